@@ -1,0 +1,1 @@
+"""A durable, staleness-aware training coordinator for large fleets of slow devices."""

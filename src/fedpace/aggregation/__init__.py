@@ -1,0 +1,1 @@
+"""From pending updates to a publication record, and replay. No I/O."""

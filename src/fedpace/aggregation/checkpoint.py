@@ -1,0 +1,54 @@
+"""What the next step needs from a version, and its stored form."""
+
+from dataclasses import dataclass
+
+import msgspec
+import numpy as np
+
+from fedpace.ledger.records import decode_value, encode_value
+from fedpace.model.schema import Vector
+from fedpace.policy.interface import PolicySpec, PolicyState
+
+
+@dataclass(frozen=True)
+class SavedPolicy:
+    """`state` belongs to the policy `spec`; any other policy starts afresh."""
+
+    spec: PolicySpec
+    state: PolicyState
+
+
+@dataclass(frozen=True)
+class Checkpoint:
+    training: Vector
+    inference: Vector  # The same object as `training` where the policy has no separate weights.
+    policy: SavedPolicy | None = None
+
+
+class _StoredArray(msgspec.Struct, array_like=True):
+    dtype: str
+    shape: tuple[int, ...]
+    data: memoryview
+
+
+class _StoredPolicy(msgspec.Struct):
+    spec: PolicySpec
+    arrays: dict[str, _StoredArray]
+
+
+def encode_policy(policy: SavedPolicy) -> bytes:
+    arrays = {
+        name: _StoredArray(array.dtype.str, array.shape, array.ravel().view(np.uint8).data)
+        for name, array in policy.state.items()
+    }
+    return encode_value(_StoredPolicy(policy.spec, arrays))
+
+
+def decode_policy(data: bytes | memoryview) -> SavedPolicy:
+    stored = decode_value(data, _StoredPolicy)
+    # The copy aligns each array.
+    state = {
+        name: np.frombuffer(array.data, array.dtype).reshape(array.shape).copy()
+        for name, array in stored.arrays.items()
+    }
+    return SavedPolicy(stored.spec, state)

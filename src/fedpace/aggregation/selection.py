@@ -1,0 +1,70 @@
+"""Which pending updates the next version resolves.
+
+A Selection is a copy, so the ledger state may advance while the publisher works on it.
+"""
+
+from collections.abc import Collection
+from dataclasses import dataclass, replace
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedpace.ledger.records import Extent, VersionEntry
+from fedpace.ledger.rows import Rows
+from fedpace.ledger.settings import MAX_UPDATES_PER_VERSION, Settings
+from fedpace.ledger.state import LedgerState
+from fedpace.ledger.updates import Outcome, UpdateNumbers
+from fedpace.model.schema import ModelSchema
+
+
+@dataclass(frozen=True)
+class Selection:
+    schema: ModelSchema
+    settings: Settings
+    control_epoch: int
+    parent: VersionEntry
+    time_seconds: float
+    numbers: UpdateNumbers
+    rows: Rows
+    outcomes: NDArray[np.uint8]
+    segments: dict[int, Extent]
+
+    def get_applied_rows(self) -> Rows:
+        return self.rows.compress(self.outcomes == Outcome.APPLIED)
+
+
+def select_updates(
+    state: LedgerState, time_seconds: float, numbers: UpdateNumbers | None = None
+) -> Selection:
+    """Select `numbers`, by default the oldest pending updates, and reject those past the bound."""
+    metadata = state.metadata
+    if numbers is None:
+        numbers = state.updates.get_pending_numbers()[:MAX_UPDATES_PER_VERSION]
+    rows = state.updates.copy_rows(numbers)
+    is_stale = metadata.version - rows["base_version"] > metadata.settings.max_staleness
+    return Selection(
+        schema=metadata.schema,
+        settings=metadata.settings,
+        control_epoch=metadata.control_epoch,
+        parent=state.get_current_entry(),
+        time_seconds=time_seconds,
+        numbers=numbers,
+        rows=rows,
+        outcomes=np.where(is_stale, Outcome.TOO_STALE, Outcome.APPLIED).astype(np.uint8),
+        segments=dict(metadata.segments),
+    )
+
+
+def exclude_segments(selection: Selection, sequences: Collection[int]) -> Selection:
+    """Leave the updates of unreadable segments pending, or reject them at their deadline."""
+    rows, outcomes = selection.rows, selection.outcomes.copy()
+    is_unreadable = np.isin(rows["segment"], list(sequences)) & (outcomes == Outcome.APPLIED)
+    age_seconds = selection.time_seconds - rows["arrival_time_seconds"]
+    outcomes[is_unreadable] = Outcome.PAYLOAD_UNAVAILABLE
+    is_kept = ~is_unreadable | (age_seconds >= selection.settings.payload_deadline_seconds)
+    return replace(
+        selection,
+        numbers=selection.numbers[is_kept],
+        rows=rows[is_kept],
+        outcomes=outcomes[is_kept],
+    )

@@ -1,0 +1,206 @@
+"""One version: header weights, the policy step and the publication record.
+
+The publisher, the virtual-clock simulator and replay all make the same calls:
+
+    plan = plan_step(selection, checkpoint)
+    totals = the total of sum_updates(...) over any partition of plan.rows
+    publication = finish_step(plan, totals)
+    record = publication.build_record(...)
+
+The first and third raise StepFailedError; `skip_step` then records the rejections.
+"""
+
+from collections.abc import Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass, replace
+
+import numpy as np
+
+from fedpace.aggregation.checkpoint import Checkpoint, SavedPolicy
+from fedpace.aggregation.selection import Selection
+from fedpace.aggregation.sums import FixedPointWeights, IntegerArray, quantize_weights
+from fedpace.errors import FedpaceError
+from fedpace.ledger.records import Extent, PublicationRecord, StoredWeights, VersionEntry
+from fedpace.ledger.rows import Rows
+from fedpace.ledger.updates import RESOLUTION_DTYPE, Outcome
+from fedpace.model.arithmetic import Float64Array
+from fedpace.model.schema import ModelSchema, Vector
+from fedpace.policy.interface import Pace, Policy, PolicyState, StepContext, UpdateBatch
+from fedpace.policy.registry import create_policy
+
+
+class StepFailedError(FedpaceError):
+    """The policy raised an exception, or returned a non-finite or misshapen result."""
+
+
+@dataclass(frozen=True)
+class StepPlan:
+    selection: Selection
+    parent: Checkpoint
+    policy: Policy
+    policy_state: PolicyState
+    context: StepContext
+    rows: Rows  # The updates to apply, one per column of the weights.
+    batch: UpdateBatch
+    weights: Float64Array
+    fixed_point: FixedPointWeights
+
+
+@dataclass(frozen=True)
+class Publication:
+    selection: Selection
+    checkpoint: Checkpoint
+    pace: Pace
+    applied_weights: Float64Array
+
+    def encode_resolutions(self) -> bytes:
+        numbers, outcomes = self.selection.numbers, self.selection.outcomes
+        resolutions = np.zeros(len(numbers), RESOLUTION_DTYPE)
+        resolutions["offset"], resolutions["outcome"] = numbers - numbers[0], outcomes
+        resolutions["weight"][outcomes == Outcome.APPLIED] = self.applied_weights
+        return resolutions.tobytes()
+
+    def build_record(
+        self,
+        *,
+        node: str,
+        incarnation: int,
+        training: StoredWeights,
+        inference: StoredWeights,
+        policy_state: Extent | None,
+    ) -> PublicationRecord:
+        """Return the record to append once the checkpoint is durable at the given extents."""
+        selection, applied_count = self.selection, len(self.applied_weights)
+        entry = VersionEntry(
+            version=selection.parent.version + 1,
+            time_seconds=selection.time_seconds,
+            training=training,
+            inference=inference,
+            policy_state=policy_state,
+            pace=self.pace,
+            applied_count=applied_count,
+            rejected_count=len(selection.numbers) - applied_count,
+        )
+        return PublicationRecord(
+            node=node,
+            incarnation=incarnation,
+            parent_version=selection.parent.version,
+            control_epoch=selection.control_epoch,
+            entry=entry,
+            first_update=int(selection.numbers[0]),
+            resolutions=self.encode_resolutions(),
+        )
+
+
+def plan_step(selection: Selection, parent: Checkpoint) -> StepPlan:
+    """Compute the weights of a selection that applies at least one update.
+
+    A policy that cannot be imported raises InputError, which must not reject any update.
+    """
+    schema, settings, rows = selection.schema, selection.settings, selection.get_applied_rows()
+    policy = create_policy(settings.policy)
+    context = StepContext(
+        version=selection.parent.version,
+        elapsed_seconds=selection.time_seconds - selection.parent.time_seconds,
+        max_staleness=settings.max_staleness,
+        shapes=schema.parameter_shapes,
+        parameters=parent.training[schema.get_mask("parameter")],
+    )
+    batch = UpdateBatch(
+        device_index=rows["device_index"].astype(np.int64),
+        staleness=context.version - rows["base_version"],
+        sample_count=rows["sample_count"].astype(np.int64),
+        norm=rows["norm"].copy(),
+        training_loss=rows["training_loss"].copy(),
+        delay_seconds=rows["delay_seconds"].copy(),
+        gap_seconds=rows["gap_seconds"].copy(),
+    )
+    with _report_policy_failure():
+        saved = parent.policy
+        if saved is None or saved.spec != settings.policy:
+            saved = SavedPolicy(settings.policy, policy.initialize_state(context))
+        weights = np.asarray(policy.compute_weights(saved.state, context, batch), np.float64)
+        _check_array("weights", weights.astype(np.float32), (max(1, len(weights)), len(rows)))
+    all_weights = weights
+    if _has_statistics(schema):
+        # A statistic's update points from its base version to the device's value. Dividing by
+        # 1 + staleness keeps the many stale updates in flight from overshooting together.
+        all_weights = np.vstack([weights, 1 / (len(rows) * (1 + batch.staleness))])
+    fixed_point = quantize_weights(all_weights, batch.norm)
+    return StepPlan(
+        selection, parent, policy, saved.state, context, rows, batch, weights, fixed_point
+    )
+
+
+def finish_step(plan: StepPlan, totals: IntegerArray) -> Publication:
+    schema, sums = plan.selection.schema, plan.fixed_point.scale_totals(totals)
+    is_parameter, training = schema.get_mask("parameter"), plan.parent.training.copy()
+    with _report_policy_failure():
+        if _has_statistics(schema):
+            is_statistic = schema.get_mask("statistic", "variance")
+            training[is_statistic] += sums[-1, is_statistic]
+            training[schema.get_mask("variance") & (training < 0)] = 0
+        parameter_sums = sums[: len(plan.weights)].compress(is_parameter, axis=1)
+        result = plan.policy.apply_step(
+            plan.policy_state, plan.context, plan.batch, plan.weights, parameter_sums
+        )
+        inference = training = _insert_parameters(schema, training, result.parameters)
+        if result.inference_parameters is not None:
+            inference = _insert_parameters(schema, training, result.inference_parameters)
+        state = {name: np.asarray(array) for name, array in result.state.items()}
+        for name, array in state.items():
+            _check_array(f"state[{name!r}]", array, array.shape)
+        pace = _normalize_pace(result.pace)
+    saved = SavedPolicy(plan.selection.settings.policy, state)
+    return Publication(
+        plan.selection, Checkpoint(training, inference, saved), pace, plan.weights[0]
+    )
+
+
+def skip_step(selection: Selection, parent: Checkpoint) -> Publication:
+    """Republish the parent's model, and reject with STEP_FAILED whatever was to be applied.
+
+    A failure also drops the policy state, which could otherwise make every later step fail.
+    """
+    is_failed = selection.outcomes == Outcome.APPLIED
+    outcomes = np.where(is_failed, Outcome.STEP_FAILED, selection.outcomes).astype(np.uint8)
+    checkpoint = replace(parent, policy=None) if is_failed.any() else parent
+    return Publication(
+        replace(selection, outcomes=outcomes), checkpoint, selection.parent.pace, np.empty(0)
+    )
+
+
+def _has_statistics(schema: ModelSchema) -> bool:
+    return any(tensor.role in ("statistic", "variance") for tensor in schema.tensors)
+
+
+def _insert_parameters(schema: ModelSchema, vector: Vector, parameters: Vector) -> Vector:
+    vector = vector.copy()
+    vector[schema.get_mask("parameter")] = parameters
+    _check_array("model", vector, (schema.size,))
+    return vector
+
+
+def _normalize_pace(pace: Pace) -> Pace:
+    """Return `pace` with Python numbers in its fields, which a record can store."""
+    values = {name: getattr(pace, name) for name in Pace.__struct_fields__}
+    _check_array("pace", np.array(list(values.values()), np.float64), (len(values),))
+    return Pace(**{name: Pace.__annotations__[name](value) for name, value in values.items()})
+
+
+def _check_array(name: str, array: Float64Array | Vector, shape: tuple[int, ...]) -> None:
+    if array.shape != shape:
+        raise ValueError(f"{name} must have shape={shape}, got {array.shape}")
+    if not np.isfinite(array).all():
+        raise ValueError(f"{name} has a non-finite value")
+
+
+@contextmanager
+def _report_policy_failure() -> Iterator[None]:
+    try:
+        with np.errstate(all="ignore"):
+            yield
+    except MemoryError:
+        raise  # Not a property of the updates: another attempt may succeed.
+    except Exception as error:
+        raise StepFailedError(f"the policy step failed: {error!r}") from error

@@ -1,0 +1,1 @@
+"""Commands. They parse arguments and format results, and hold no other logic."""

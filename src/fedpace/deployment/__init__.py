@@ -1,0 +1,1 @@
+"""Initialization, credentials and the local launcher."""

@@ -1,0 +1,21 @@
+"""Exceptions shared by every layer."""
+
+
+class FedpaceError(Exception):
+    """An expected failure. Its message is written for the user and needs no traceback."""
+
+
+class InputError(FedpaceError):
+    """A file, setting or argument is invalid."""
+
+
+class UnavailableError(FedpaceError):
+    """A quorum, peer or disk did not answer. A write that raises this may still have committed."""
+
+
+class CorruptionError(FedpaceError):
+    """Stored data fails its checksum, or has a format that this release cannot read."""
+
+
+class InvariantError(Exception):
+    """A defect. The node stops instead of continuing from an inconsistent state."""

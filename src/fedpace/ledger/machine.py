@@ -1,0 +1,263 @@
+"""The deterministic state machine. It alone decides whether a record is valid.
+
+Invariants: versions and `minimum_base_version` only increase; an identity is accepted at most
+once; an update leaves PENDING exactly once, in the record that publishes its version.
+"""
+
+import math
+
+import msgspec
+import numpy as np
+
+from fedpace.errors import InvariantError
+from fedpace.ledger import records
+from fedpace.ledger.devices import Device, compute_device_key
+from fedpace.ledger.records import Record, Seal, VersionEntry
+from fedpace.ledger.rows import Rows
+from fedpace.ledger.state import LedgerState, Metadata
+from fedpace.ledger.updates import RESOLUTION_DTYPE, Outcome, UpdateNumbers
+from fedpace.policy.budget import DeviceHistory
+
+# Enough for the dashboard's quality plot; older evaluations stay in the sealed records.
+MAX_EVALUATION_COUNT = 2000
+
+
+def apply_record(state: LedgerState, sequence: int, record: Record) -> bool:
+    """Apply the next record in place. Return False if it is invalid and was ignored."""
+    metadata = state.metadata
+    if sequence != metadata.sequence + 1:
+        raise InvariantError(f"expected sequence={metadata.sequence + 1}, got {sequence}")
+    metadata.sequence = sequence
+    if (
+        isinstance(record, records.WriterRecord)
+        and metadata.incarnations.get(record.node) != record.incarnation
+    ):
+        return False
+    match record:
+        case records.SegmentRecord():
+            _apply_segment(state, record)
+        case records.PublicationRecord():
+            return _apply_publication(state, record)
+        case (
+            records.RollbackRecord()
+            | records.SettingsRecord()
+            | records.PauseRecord()
+            | records.MemberRecord()
+        ):
+            return _apply_control_record(state, record)
+        case records.SealRecord():
+            return add_seal(state, record.seal)
+        case records.RestoreRecord():
+            _apply_restore(state, record)
+        case _:
+            return _apply_metadata_record(metadata, record)
+    return True
+
+
+def add_seal(state: LedgerState, seal: Seal) -> bool:
+    """Add the seal if it follows the last one, and drop from memory what it holds."""
+    seals = state.metadata.seals
+    if seals and seal.previous_sequence != seals[-1].sequence:
+        return False
+    seals.append(seal)
+    discard_history(state, update_count=seal.update_count, version=seal.version)
+    return True
+
+
+def discard_history(state: LedgerState, *, update_count: int, version: int) -> None:
+    """Drop resolved updates below `update_count`, and unusable versions below `version`."""
+    metadata = state.metadata
+    state.updates.discard_before(update_count)
+    first_version = min(version, metadata.minimum_base_version)
+    metadata.versions = {
+        number: entry for number, entry in metadata.versions.items() if number >= first_version
+    }
+
+
+def decode_resolutions(record: records.PublicationRecord) -> tuple[UpdateNumbers, Rows]:
+    resolutions = np.frombuffer(record.resolutions, RESOLUTION_DTYPE)
+    return resolutions["offset"].astype(np.int64) + record.first_update, resolutions
+
+
+def _apply_segment(state: LedgerState, record: records.SegmentRecord) -> None:
+    metadata, devices, updates = state.metadata, state.devices, state.updates
+    now = metadata.time_seconds = max(metadata.time_seconds, record.time_seconds)
+    for header in record.headers:
+        key = compute_device_key(header.device_id)
+        device = devices.find_device(key)
+        if state.check_admission(device, header.base_version) is not None:
+            continue
+        base_time = metadata.versions[header.base_version].time_seconds
+        index, previous_update, previous = device or (len(devices), -1, _NO_HISTORY)
+        history = DeviceHistory(header.base_version, base_time, now)
+        devices.store_device(key, Device(index, updates.next_number, history))
+        loss = math.nan if header.training_loss is None else header.training_loss
+        gap_seconds = base_time - previous.base_time_seconds
+        # fmt: off
+        updates.append_update((
+            index, header.base_version, header.digest, Outcome.PENDING, -1, 0.0,
+            previous.base_version, previous_update, header.sample_count, header.norm, loss,
+            now, now - base_time, gap_seconds, metadata.sequence, header.offset, header.encoding,
+        ))
+        # fmt: on
+        metadata.segments[metadata.sequence] = record.extent
+
+
+_NO_HISTORY = DeviceHistory(-1, math.nan, math.nan)
+
+
+def _apply_publication(state: LedgerState, record: records.PublicationRecord) -> bool:
+    metadata, updates = state.metadata, state.updates
+    numbers, resolutions = decode_resolutions(record)
+    if (
+        record.parent_version != metadata.version
+        or record.entry.version != metadata.version + 1
+        or record.control_epoch != metadata.control_epoch
+        or len(numbers) == 0
+        or numbers[0] < updates.first_pending_number
+        or numbers[-1] >= updates.next_number
+        or np.any(np.diff(numbers) <= 0)
+    ):
+        return False
+    rows, outcomes = updates.copy_rows(numbers), resolutions["outcome"]
+    is_stale = metadata.version - rows["base_version"] > metadata.settings.max_staleness
+    if (
+        np.any(rows["outcome"] != Outcome.PENDING)
+        or np.any(outcomes == Outcome.PENDING)
+        or np.any(is_stale != (outcomes == Outcome.TOO_STALE))
+    ):
+        return False
+    _publish_version(state, record.entry, numbers, resolutions)
+    return True
+
+
+def _apply_control_record(
+    state: LedgerState,
+    record: records.RollbackRecord
+    | records.SettingsRecord
+    | records.PauseRecord
+    | records.MemberRecord,
+) -> bool:
+    metadata = state.metadata
+    if record.control_epoch != metadata.control_epoch:
+        return False
+    metadata.control_epoch += 1
+    match record:
+        case records.RollbackRecord():
+            entry = msgspec.structs.replace(
+                state.get_current_entry(),
+                version=metadata.version + 1,
+                time_seconds=record.time_seconds,
+                training=record.training,
+                inference=record.inference,
+                restored_version=record.restored_version,
+            )
+            _restart_from_version(state, entry)
+        case records.SettingsRecord():
+            metadata.settings = record.settings
+            _raise_minimum_base_version(metadata)
+        case records.PauseRecord():
+            metadata.is_paused = record.is_paused
+        case records.MemberRecord(member=member) if member is not None:
+            metadata.members[record.name] = member
+        case records.MemberRecord():
+            metadata.members.pop(record.name, None)
+            metadata.incarnations.pop(record.name, None)
+    return True
+
+
+def _apply_restore(state: LedgerState, record: records.RestoreRecord) -> None:
+    metadata = state.metadata
+    metadata.members = {member.name: member for member in record.members}
+    metadata.incarnations, metadata.publisher = {}, None
+    metadata.control_epoch += 1
+    if record.version is not None and record.version > metadata.version:
+        entry = msgspec.structs.replace(
+            state.get_current_entry(),
+            version=record.version,
+            time_seconds=record.time_seconds,
+            restored_version=metadata.version,
+        )
+        _restart_from_version(state, entry)
+
+
+def _apply_metadata_record(metadata: Metadata, record: Record) -> bool:
+    match record:
+        case records.StartRecord() if record.node in metadata.members:
+            metadata.incarnations[record.node] = metadata.sequence
+        case records.ClaimRecord() if record.previous_publisher == metadata.publisher:
+            metadata.publisher = record.node
+        case records.CredentialsRecord():
+            metadata.current_key_id = max(metadata.current_key_id, record.current_key_id)
+            metadata.minimum_key_id = max(metadata.minimum_key_id, record.minimum_key_id)
+            generations = metadata.minimum_generations
+            for subject, generation in record.minimum_generations.items():
+                generations[subject] = max(generations.get(subject, 0), generation)
+        case records.EvaluationRecord() if (
+            metadata.inference_version <= record.version <= metadata.version
+        ):
+            metadata.evaluations = [*metadata.evaluations[1 - MAX_EVALUATION_COUNT :], record]
+            if record.is_accepted:
+                metadata.inference_version, metadata.inference = record.version, record.inference
+                metadata.inference_scores = record.scores
+        case records.ArchiveRecord():
+            archived = metadata.archived_sequences
+            archived[record.node] = max(archived.get(record.node, 0), record.sequence)
+        case records.PruneRecord() if (
+            metadata.settings.retention.prune_after_versions
+            and record.sequence > metadata.pruned_sequence
+            and any(seal.sequence == record.sequence for seal in metadata.seals)
+        ):
+            metadata.pruned_sequence = record.sequence
+        case _:
+            return False
+    return True
+
+
+def _restart_from_version(state: LedgerState, entry: VersionEntry) -> None:
+    """Publish `entry` with no policy state, and make every older base version unusable."""
+    metadata, numbers = state.metadata, state.updates.get_pending_numbers()
+    resolutions = np.zeros(len(numbers), RESOLUTION_DTYPE)
+    resolutions["outcome"] = Outcome.ROLLED_BACK
+    entry = msgspec.structs.replace(
+        entry,
+        time_seconds=max(entry.time_seconds, metadata.time_seconds),
+        policy_state=None,
+        applied_count=0,
+        rejected_count=len(numbers),
+    )
+    _publish_version(state, entry, numbers, resolutions)
+    metadata.minimum_base_version = entry.version
+    metadata.inference_version, metadata.inference = entry.version, entry.inference
+    metadata.inference_scores = {}
+
+
+def _publish_version(
+    state: LedgerState, entry: VersionEntry, numbers: UpdateNumbers, resolutions: Rows
+) -> None:
+    metadata, updates = state.metadata, state.updates
+    updates.resolve_updates(numbers, resolutions, entry.version)
+    for outcome, count in enumerate(np.bincount(resolutions["outcome"]).tolist()):
+        if count:
+            name = Outcome(outcome).name.lower()
+            metadata.outcome_counts[name] = metadata.outcome_counts.get(name, 0) + count
+    pending = updates.get_range(updates.first_pending_number, updates.next_number)
+    first_segment = int(pending["segment"][0]) if len(pending) else metadata.sequence
+    metadata.segments = {
+        sequence: extent
+        for sequence, extent in metadata.segments.items()
+        if sequence >= first_segment
+    }
+    metadata.versions[entry.version] = entry
+    metadata.version = entry.version
+    metadata.time_seconds = max(metadata.time_seconds, entry.time_seconds)
+    _raise_minimum_base_version(metadata)
+    if not metadata.settings.evaluation.hook:
+        metadata.inference_version, metadata.inference = entry.version, entry.inference
+        metadata.inference_scores = {}
+
+
+def _raise_minimum_base_version(metadata: Metadata) -> None:
+    metadata.minimum_base_version = max(
+        metadata.minimum_base_version, metadata.version - metadata.settings.max_staleness
+    )

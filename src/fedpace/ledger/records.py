@@ -1,0 +1,290 @@
+"""The records of the ledger, and their stored form.
+
+Appends are unconditional and may be repeated after a timeout. Each record therefore carries what
+the state machine needs to decide whether it is still valid; an invalid record changes nothing.
+"""
+
+from typing import TypeVar
+
+import msgspec
+
+from fedpace.errors import CorruptionError
+from fedpace.ledger.settings import Settings
+from fedpace.policy.interface import Pace
+
+# Covers records, snapshots, seals and checkpoints. It is the first byte of each.
+FORMAT_VERSION = 1
+
+_Value = TypeVar("_Value")
+
+
+class Extent(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """An immutable byte range of an append-only file, with its XXH3-64 checksum.
+
+    `holders` are the nodes to which the writer sent it, the writer first.
+    """
+
+    file_name: str
+    offset: int
+    length: int
+    checksum: int
+    holders: tuple[str, ...]
+
+
+class Member(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """A node. The three with etcd ports are the voters; an embedded node has none."""
+
+    name: str
+    host: str
+    port: int
+    peer_port: int
+    etcd_client_port: int | None = None
+    etcd_peer_port: int | None = None
+    failure_domain: str = ""
+
+    @property
+    def is_voter(self) -> bool:
+        return self.etcd_peer_port is not None
+
+
+class UpdateHeader(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """A validated upload. `offset` locates its payload within the segment."""
+
+    device_id: str
+    base_version: int
+    digest: bytes
+    sample_count: int
+    training_loss: float | None
+    norm: float
+    encoding: int = 0
+    offset: int = 0
+
+
+class StoredWeights(msgspec.Struct, frozen=True):
+    """A flat float32 model and its SHA-256."""
+
+    digest: bytes
+    extent: Extent
+
+
+class VersionEntry(msgspec.Struct, frozen=True):
+    """A published version. `policy_state` is None where the policy starts afresh from it."""
+
+    version: int
+    time_seconds: float
+    training: StoredWeights
+    inference: StoredWeights
+    policy_state: Extent | None
+    pace: Pace
+    applied_count: int = 0
+    rejected_count: int = 0
+    restored_version: int | None = None
+
+    def get_extents(self) -> list[Extent]:
+        extents = [self.training.extent, self.inference.extent, self.policy_state]
+        return [extent for extent in dict.fromkeys(extents) if extent is not None]
+
+
+class Seal(msgspec.Struct, frozen=True):
+    """Everything that replaces the records in (previous_sequence, sequence] once they are trimmed.
+
+    `snapshot` and `policy_state` are the state after `sequence`. `receipts` holds the updates
+    below `update_count` that no earlier seal holds. `index` locates their buckets, and lists the
+    versions up to `version` that no earlier seal lists.
+    """
+
+    previous_sequence: int
+    sequence: int
+    version: int
+    update_count: int
+    base_version_range: tuple[int, int]  # Inclusive bounds over `receipts`.
+    records: Extent
+    receipts: Extent
+    index: Extent
+    snapshot: Extent
+    policy_state: Extent | None
+
+    def get_extents(self) -> list[Extent]:
+        extents = [self.records, self.receipts, self.index, self.snapshot, self.policy_state]
+        return [extent for extent in extents if extent is not None]
+
+
+class _Record(msgspec.Struct, frozen=True, tag_field="type"):
+    def get_extents(self) -> list[Extent]:
+        """Return the extents that this record makes part of the history."""
+        return []
+
+
+class WriterRecord(_Record, frozen=True):
+    """A record that refers to its writer's files. It is ignored once the writer is fenced."""
+
+    node: str
+    incarnation: int
+
+
+class StartRecord(_Record, frozen=True, tag="start"):
+    """Fences the node's earlier incarnations. The new one is this record's sequence number."""
+
+    node: str
+
+
+class SegmentRecord(WriterRecord, frozen=True, tag="segment"):
+    time_seconds: float
+    extent: Extent
+    headers: list[UpdateHeader]
+
+    def get_extents(self) -> list[Extent]:
+        return [self.extent]
+
+
+class ClaimRecord(_Record, frozen=True, tag="claim"):
+    """Names the publisher. This only avoids duplicate work; safety does not depend on it."""
+
+    node: str
+    previous_publisher: str | None
+
+
+class PublicationRecord(WriterRecord, frozen=True, tag="publication"):
+    """Publishes `entry` and resolves the updates in `resolutions`, atomically.
+
+    `resolutions` is an array of `fedpace.ledger.updates.RESOLUTION_DTYPE`, whose offsets count
+    from `first_update`.
+    """
+
+    parent_version: int
+    control_epoch: int
+    entry: VersionEntry
+    first_update: int
+    resolutions: bytes
+
+    def get_extents(self) -> list[Extent]:
+        return self.entry.get_extents()
+
+
+class RollbackRecord(WriterRecord, frozen=True, tag="rollback"):
+    """Publishes an old model as the next version, and rejects every pending update."""
+
+    time_seconds: float
+    restored_version: int
+    training: StoredWeights
+    inference: StoredWeights
+    control_epoch: int
+
+    def get_extents(self) -> list[Extent]:
+        return list(dict.fromkeys([self.training.extent, self.inference.extent]))
+
+
+class SettingsRecord(_Record, frozen=True, tag="settings"):
+    """Replaces the settings, unless another control record came after `control_epoch`."""
+
+    control_epoch: int
+    settings: Settings
+
+
+class PauseRecord(_Record, frozen=True, tag="pause"):
+    control_epoch: int
+    is_paused: bool
+
+
+class MemberRecord(_Record, frozen=True, tag="member"):
+    """Adds or changes the member `name`, or with `member=None` removes and fences it."""
+
+    control_epoch: int
+    name: str
+    member: Member | None
+
+
+class CredentialsRecord(_Record, frozen=True, tag="credentials"):
+    """Changes which tokens are valid. It holds no secret, and repeating it changes nothing.
+
+    Keys from `minimum_key_id` to `current_key_id` are valid. A subject's token is valid from its
+    minimum generation on. All three only increase.
+    """
+
+    current_key_id: int = 0
+    minimum_key_id: int = 0
+    minimum_generations: dict[str, int] = {}
+
+
+class EvaluationRecord(_Record, frozen=True, tag="evaluation"):
+    """Scores of a version's inference weights. If `is_accepted`, they are offered to devices."""
+
+    version: int
+    inference: StoredWeights
+    scores: dict[str, float]
+    is_accepted: bool
+
+
+class SealRecord(WriterRecord, frozen=True, tag="seal"):
+    seal: Seal
+
+    def get_extents(self) -> list[Extent]:
+        return self.seal.get_extents()
+
+
+class ArchiveRecord(_Record, frozen=True, tag="archive"):
+    """`node` has archived and read back its share of the history through `sequence`."""
+
+    node: str
+    sequence: int
+
+
+class PruneRecord(_Record, frozen=True, tag="prune"):
+    """Replay now starts at the seal with this `sequence`; earlier payloads may be deleted."""
+
+    sequence: int
+
+
+class RestoreRecord(_Record, frozen=True, tag="restore"):
+    """Written by an import: replaces the members, and may republish the model as `version`."""
+
+    time_seconds: float
+    members: list[Member]
+    version: int | None
+
+
+Record = (
+    StartRecord
+    | SegmentRecord
+    | ClaimRecord
+    | PublicationRecord
+    | RollbackRecord
+    | SettingsRecord
+    | PauseRecord
+    | MemberRecord
+    | CredentialsRecord
+    | EvaluationRecord
+    | SealRecord
+    | ArchiveRecord
+    | PruneRecord
+    | RestoreRecord
+)
+
+_FORMAT_PREFIX = bytes([FORMAT_VERSION])
+_ENCODER = msgspec.msgpack.Encoder()
+_RECORD_DECODER: msgspec.msgpack.Decoder[Record] = msgspec.msgpack.Decoder(Record)
+
+
+def encode_value(value: object) -> bytes:
+    """Return the stored form of a record or other structure: FORMAT_VERSION, then MessagePack."""
+    return _FORMAT_PREFIX + _ENCODER.encode(value)
+
+
+def decode_value(data: bytes | memoryview, value_type: type[_Value]) -> _Value:
+    return _decode(data, msgspec.msgpack.Decoder(value_type))
+
+
+def decode_record(data: bytes | memoryview) -> Record:
+    return _decode(data, _RECORD_DECODER)
+
+
+def _decode(data: bytes | memoryview, decoder: "msgspec.msgpack.Decoder[_Value]") -> _Value:
+    if data[:1] != _FORMAT_PREFIX:
+        raise CorruptionError(
+            f"stored data has format_version={list(data[:1])}, "
+            f"but this release reads only {FORMAT_VERSION}"
+        )
+    try:
+        return decoder.decode(memoryview(data)[1:])
+    except msgspec.DecodeError as error:
+        raise CorruptionError(f"stored data cannot be decoded: {error}") from error

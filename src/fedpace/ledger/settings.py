@@ -1,0 +1,64 @@
+"""Settings that the ledger logs, so that every node and every replay uses the same values."""
+
+import sys
+from typing import Annotated
+
+import msgspec
+
+from fedpace.policy.interface import Pace, PolicySpec
+
+_Positive = Annotated[float, msgspec.Meta(gt=0, le=sys.float_info.max)]
+_NonNegative = Annotated[float, msgspec.Meta(ge=0, le=sys.float_info.max)]
+
+# Nine bytes per update keep a publication record under etcd's limit of 1.5 MiB.
+MAX_UPDATES_PER_VERSION = 140_000
+
+
+class _Section(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    pass
+
+
+class RetentionSettings(_Section, frozen=True):
+    # A directory that every node can reach, or an s3:// URL. Empty: no archive.
+    archive_url: str = ""
+    # Payloads and models this many versions old may be deleted, and can no longer be replayed.
+    # 0: nothing is ever deleted.
+    prune_after_versions: Annotated[int, msgspec.Meta(ge=0)] = 0
+
+
+class EvaluationSettings(_Section, frozen=True):
+    # `module:function` that scores inference weights. Empty: every version is offered.
+    hook: str = ""
+    max_regression_ratio: _NonNegative = 0.05
+
+
+class Settings(_Section, frozen=True):
+    policy: PolicySpec = msgspec.field(default_factory=PolicySpec)
+    max_staleness: Annotated[int, msgspec.Meta(ge=0, le=1_000_000)] = 1000
+    max_update_norm: Annotated[float, msgspec.Meta(gt=0, le=1e30)] = 1e6
+    # Bounds on the interval between versions, whatever the policy asks for.
+    minimum_interval_seconds: _NonNegative = 1.0
+    maximum_interval_seconds: _Positive = 3600.0
+    # An update whose payload no node can read is rejected this long after its arrival.
+    payload_deadline_seconds: _Positive = 3600.0
+    # Records are sealed and trimmed from the log when they reach this size.
+    seal_bytes: Annotated[int, msgspec.Meta(ge=1024, le=256 << 20)] = 8 << 20
+    retention: RetentionSettings = RetentionSettings()
+    evaluation: EvaluationSettings = EvaluationSettings()
+
+    def __post_init__(self) -> None:
+        if self.minimum_interval_seconds > self.maximum_interval_seconds:
+            raise ValueError(
+                f"minimum_interval_seconds={self.minimum_interval_seconds} exceeds "
+                f"maximum_interval_seconds={self.maximum_interval_seconds}"
+            )
+
+    def limit_pace(self, pace: Pace) -> Pace:
+        """Return `pace` with its intervals inside the configured bounds."""
+        lower, upper = self.minimum_interval_seconds, self.maximum_interval_seconds
+        return msgspec.structs.replace(
+            pace,
+            buffer_size=min(pace.buffer_size, MAX_UPDATES_PER_VERSION),
+            minimum_interval_seconds=min(max(pace.minimum_interval_seconds, lower), upper),
+            maximum_interval_seconds=min(max(pace.maximum_interval_seconds, lower), upper),
+        )

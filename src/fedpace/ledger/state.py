@@ -1,0 +1,144 @@
+"""The state that every node derives from the ledger, and read-only queries of it.
+
+Only `fedpace.ledger.machine` changes it. Its size depends on the devices, the staleness bound and
+the records since the last seal, plus a few hundred bytes per seal.
+"""
+
+import math
+from dataclasses import dataclass
+
+import msgspec
+import numpy as np
+
+from fedpace.ledger.devices import DEVICE_DTYPE, Device, DeviceTable, compute_device_key
+from fedpace.ledger.records import (
+    EvaluationRecord,
+    Extent,
+    Member,
+    Seal,
+    StoredWeights,
+    VersionEntry,
+)
+from fedpace.ledger.settings import MAX_UPDATES_PER_VERSION, Settings
+from fedpace.ledger.updates import UPDATE_DTYPE, UpdateTable
+from fedpace.model.schema import ModelSchema
+from fedpace.policy.budget import compute_wait_seconds
+from fedpace.policy.interface import Pace
+from fedpace.policy.trigger import compute_publication_interval
+from fedpace.protocol.reasons import Reason
+
+
+class Metadata(msgspec.Struct, kw_only=True):
+    """The state apart from the device and update tables."""
+
+    installation_id: str
+    model_name: str
+    schema: ModelSchema
+    settings: Settings
+    members: dict[str, Member]
+    # In increasing order: every version that is not sealed or can still be a base version.
+    versions: dict[int, VersionEntry]
+    # The inference weights on offer.
+    inference_version: int
+    inference: StoredWeights
+    time_seconds: float  # The latest time in any valid record.
+    sequence: int = 0
+    version: int = 0
+    minimum_base_version: int = 0
+    control_epoch: int = 0
+    is_paused: bool = False
+    publisher: str | None = None
+    incarnations: dict[str, int] = {}
+    segments: dict[int, Extent] = {}  # By sequence number, from the oldest with a pending update.
+    seals: list[Seal] = []
+    outcome_counts: dict[str, int] = {}
+    current_key_id: int = 0
+    minimum_key_id: int = 0
+    minimum_generations: dict[str, int] = {}
+    evaluations: list[EvaluationRecord] = []  # The most recent ones, oldest first.
+    inference_scores: dict[str, float] = {}  # Of the inference weights on offer.
+    archived_sequences: dict[str, int] = {}
+    pruned_sequence: int = 0
+
+
+@dataclass
+class LedgerState:
+    metadata: Metadata
+    devices: DeviceTable
+    updates: UpdateTable
+
+    def get_current_entry(self) -> VersionEntry:
+        return self.metadata.versions[self.metadata.version]
+
+    def get_pace(self) -> Pace:
+        return self.metadata.settings.limit_pace(self.get_current_entry().pace)
+
+    def get_publication_time(self) -> float:
+        """Return the ledger time at which the next version is due, or infinity."""
+        entry, pending_count = self.get_current_entry(), self.updates.pending_count
+        if pending_count >= MAX_UPDATES_PER_VERSION or (pending_count and self.metadata.is_paused):
+            return entry.time_seconds
+        return entry.time_seconds + compute_publication_interval(self.get_pace(), pending_count)
+
+    def find_device(self, device_id: str) -> Device | None:
+        return self.devices.find_device(compute_device_key(device_id))
+
+    def check_admission(self, device: Device | None, base_version: int) -> Reason | None:
+        """Return why a new update is refused, or None. TOO_STALE and SUPERSEDED are permanent.
+
+        A retry of an accepted update is refused too; the caller then looks for its receipt.
+        """
+        metadata = self.metadata
+        if base_version < metadata.minimum_base_version:
+            return Reason.TOO_STALE
+        if device is not None and base_version <= device.history.base_version:
+            return Reason.SUPERSEDED
+        if base_version > metadata.version:
+            return Reason.UNKNOWN_BASE
+        return Reason.PAUSED if metadata.is_paused else None
+
+    def compute_check_in_wait(self, device: Device | None, now_seconds: float) -> float:
+        """Return the seconds that a device should wait before it trains; 0 means train now."""
+        metadata, wait_seconds = self.metadata, 0.0
+        if device is None and not metadata.is_paused:
+            return wait_seconds
+        pace = self.get_pace()
+        if device is not None:
+            wait_seconds = compute_wait_seconds(
+                pace,
+                device.history,
+                now_seconds=now_seconds,
+                max_staleness=metadata.settings.max_staleness,
+            )
+        if metadata.is_paused or (device and device.history.base_version == metadata.version):
+            due_seconds = self.get_publication_time() - now_seconds
+            if math.isinf(due_seconds):
+                due_seconds = pace.maximum_interval_seconds
+            return max(wait_seconds, due_seconds, pace.minimum_interval_seconds, 0.001)
+        return wait_seconds
+
+
+def create_state(
+    *,
+    installation_id: str,
+    model_name: str,
+    schema: ModelSchema,
+    settings: Settings,
+    members: list[Member],
+    entry: VersionEntry,
+) -> LedgerState:
+    """Return the state of a new installation, whose only version is `entry`."""
+    metadata = Metadata(
+        installation_id=installation_id,
+        model_name=model_name,
+        schema=schema,
+        settings=settings,
+        members={member.name: member for member in members},
+        versions={entry.version: entry},
+        inference_version=entry.version,
+        inference=entry.inference,
+        time_seconds=entry.time_seconds,
+    )
+    return LedgerState(
+        metadata, DeviceTable(np.empty(0, DEVICE_DTYPE)), UpdateTable(np.empty(0, UPDATE_DTYPE), 0)
+    )

@@ -1,0 +1,1 @@
+"""Model schema, payload encodings, reproducible arithmetic, import and export."""

@@ -1,0 +1,1 @@
+"""Aggregation policies: pure functions with explicit state."""

@@ -1,0 +1,96 @@
+"""What a policy receives and returns.
+
+A policy never reads a payload. It gives each update a few scalar weights from its header, and
+maps the resulting weighted sums to the next model. Replay calls it again and expects the same
+bits, so it must be a pure function of its arguments, must not modify them, and must take
+reductions, matrix products and transcendental functions from `fedpace.model.arithmetic`.
+"""
+
+from dataclasses import dataclass
+from typing import Any, Protocol
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from fedpace.model.arithmetic import Float64Array
+from fedpace.model.schema import Shape, Vector
+
+# Stored in the checkpoint of each version. A scalar is a zero-dimensional array.
+PolicyState = dict[str, NDArray[Any]]
+
+
+class PolicySpec(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """A built-in policy's name or a `module:attribute` import path, and its keyword arguments."""
+
+    name: str = "fedbuff"
+    options: dict[str, bool | int | float | str] = {}
+
+
+class Pace(msgspec.Struct, frozen=True):
+    """When to publish next, and how often devices may train. Logged with each version."""
+
+    buffer_size: int
+    minimum_interval_seconds: float
+    maximum_interval_seconds: float
+    # The update budget; see `fedpace.policy.budget`.
+    minimum_gap_seconds: float = 0.0
+
+
+@dataclass(frozen=True)
+class UpdateBatch:
+    """Headers of the updates of one version, as non-empty columns in ledger order."""
+
+    device_index: NDArray[np.int64]  # Dense, and stable for the life of the installation.
+    staleness: NDArray[np.int64]  # The current version minus the update's base version.
+    sample_count: NDArray[np.int64]
+    norm: Float64Array
+    training_loss: Float64Array  # NaN where the device reported none.
+    delay_seconds: Float64Array  # From the publication of the base version to the arrival.
+    gap_seconds: Float64Array  # Since the device's previous base version; NaN for its first.
+
+
+@dataclass(frozen=True)
+class StepContext:
+    """The current version, which the step starts from."""
+
+    version: int
+    elapsed_seconds: float  # Since the current version was published.
+    max_staleness: int
+    shapes: tuple[Shape, ...]  # Of the parameter tensors, in the order of `parameters`.
+    parameters: Vector
+
+
+@dataclass(frozen=True)
+class StepResult:
+    state: PolicyState
+    parameters: Vector
+    pace: Pace
+    inference_parameters: Vector | None = None  # None: devices detect with `parameters`.
+
+
+class Policy(Protocol):
+    def initialize_state(self, context: StepContext) -> PolicyState:
+        """Return the state before the first step, and after a rollback or a change of policy."""
+
+    def get_initial_pace(self) -> Pace:
+        """Return the pace that holds until the first step."""
+
+    def compute_weights(
+        self, state: PolicyState, context: StepContext, batch: UpdateBatch
+    ) -> Float64Array:
+        """Return one row per weighted sum and one column per update.
+
+        Row 0 is the weight in each update's receipt. Other inputs equal, it must not increase
+        with staleness.
+        """
+
+    def apply_step(
+        self,
+        state: PolicyState,
+        context: StepContext,
+        batch: UpdateBatch,
+        weights: Float64Array,
+        sums: Vector,
+    ) -> StepResult:
+        """Return the next model, given `sums[k]` = the sum of `weights[k, i] * update[i]`."""

@@ -1,0 +1,27 @@
+"""Builds a policy from its logged specification."""
+
+import pkgutil
+
+import msgspec
+
+from fedpace.errors import InputError
+from fedpace.policy.fedbuff import FedBuff
+from fedpace.policy.interface import Policy, PolicySpec
+
+BUILT_IN_POLICIES: dict[str, type[Policy]] = {"fedbuff": FedBuff}
+
+
+def create_policy(spec: PolicySpec) -> Policy:
+    """Return the policy, or raise InputError for an unknown name or an invalid option."""
+    try:
+        if spec.name in BUILT_IN_POLICIES:
+            return msgspec.convert(spec.options, BUILT_IN_POLICIES[spec.name])
+        if ":" in spec.name:
+            policy: Policy = pkgutil.resolve_name(spec.name)(**spec.options)
+            return policy
+    except (ImportError, AttributeError, TypeError, ValueError) as error:
+        raise InputError(f"cannot create policy {spec.name!r}: {error}") from error
+    raise InputError(
+        f"policy must be one of {sorted(BUILT_IN_POLICIES)} or 'module:attribute', "
+        f"got {spec.name!r}"
+    )

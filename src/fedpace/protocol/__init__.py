@@ -1,0 +1,1 @@
+"""Wire types and reason codes of the device and administration APIs."""

@@ -1,0 +1,1 @@
+"""Scenarios, tasks, the virtual-clock engine and the process fleet."""

@@ -1,0 +1,1 @@
+"""Ledger logs, replicated extents, sealed history and the archive."""
