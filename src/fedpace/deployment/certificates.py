@@ -1,0 +1,132 @@
+"""An installation's certificate authority, and the node certificates that it signs.
+
+One certificate serves a node as TLS server and as TLS client: etcd's JSON gateway presents the
+server certificate when it dials its own gRPC port. Both certificates carry the key identifiers and
+key usage that `ssl.VERIFY_X509_STRICT`, the default from Python 3.13, requires.
+"""
+
+import datetime
+import ipaddress
+from collections.abc import Iterable
+from dataclasses import dataclass
+from pathlib import Path
+
+from cryptography import x509
+from cryptography.hazmat.primitives import hashes, serialization
+from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
+
+from fedpace.deployment.private_files import write_private_file
+from fedpace.errors import InputError
+from fedpace.storage.tls import TlsFiles
+
+# Firmware pins the authority for a meter's service life.
+AUTHORITY_LIFETIME = datetime.timedelta(days=30 * 365)
+NODE_LIFETIME = datetime.timedelta(days=10 * 365)
+# A node whose clock is wrong must still reach its peers.
+_BACKDATING = datetime.timedelta(days=365)
+_LOOPBACK_HOSTS = ("localhost", "127.0.0.1", "::1")
+_AUTHORITY_KEY_NAME = "ca.key"
+
+
+@dataclass(frozen=True)
+class CertificateAuthority:
+    certificate: x509.Certificate
+    key: ec.EllipticCurvePrivateKey
+
+    def save_files(self, directory: Path) -> None:
+        """Write `ca.pem` and `ca.key`. Nodes never get the key."""
+        write_private_file(
+            TlsFiles(directory).authority_path, _encode_certificate(self.certificate)
+        )
+        write_private_file(directory / _AUTHORITY_KEY_NAME, _encode_key(self.key))
+
+    def issue_node_files(self, directory: Path, node_name: str, hosts: Iterable[str]) -> TlsFiles:
+        """Write a node's TLS files to `directory`, valid for `hosts` and for loopback."""
+        key = ec.generate_private_key(ec.SECP256R1())
+        # No common name: etcd's gateway refuses client certificates that have one.
+        subject = x509.Name([x509.NameAttribute(NameOID.ORGANIZATIONAL_UNIT_NAME, node_name)])
+        names = [_parse_host(host) for host in dict.fromkeys([*hosts, *_LOOPBACK_HOSTS])]
+        purposes = [ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH]
+        certificate = (
+            _create_builder(subject, key, is_authority=False)
+            .issuer_name(self.certificate.subject)
+            .add_extension(x509.SubjectAlternativeName(names), critical=False)
+            .add_extension(x509.ExtendedKeyUsage(purposes), critical=False)
+            .add_extension(
+                x509.AuthorityKeyIdentifier.from_issuer_public_key(self.key.public_key()),
+                critical=False,
+            )
+            .sign(self.key, hashes.SHA256())
+        )
+        directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        files = TlsFiles(directory)
+        write_private_file(files.authority_path, _encode_certificate(self.certificate))
+        write_private_file(files.certificate_path, _encode_certificate(certificate))
+        write_private_file(files.key_path, _encode_key(key))
+        return files
+
+
+def create_authority() -> CertificateAuthority:
+    key = ec.generate_private_key(ec.SECP256R1())
+    subject = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, "fedpace authority")])
+    builder = _create_builder(subject, key, is_authority=True).issuer_name(subject)
+    return CertificateAuthority(builder.sign(key, hashes.SHA256()), key)
+
+
+def load_authority(directory: Path) -> CertificateAuthority:
+    key_path = directory / _AUTHORITY_KEY_NAME
+    try:
+        certificate_data = TlsFiles(directory).authority_path.read_bytes()
+        certificate = x509.load_pem_x509_certificate(certificate_data)
+        key = serialization.load_pem_private_key(key_path.read_bytes(), password=None)
+    except (TypeError, ValueError) as error:
+        raise InputError(f"the certificate authority in {directory} is invalid: {error}") from error
+    if not isinstance(key, ec.EllipticCurvePrivateKey):
+        raise InputError(f"{key_path} must be an elliptic-curve key, got {type(key).__name__}")
+    return CertificateAuthority(certificate, key)
+
+
+def _create_builder(
+    subject: x509.Name, key: ec.EllipticCurvePrivateKey, *, is_authority: bool
+) -> x509.CertificateBuilder:
+    now = datetime.datetime.now(datetime.UTC)
+    key_usage = x509.KeyUsage(
+        digital_signature=True,
+        key_cert_sign=is_authority,
+        crl_sign=is_authority,
+        content_commitment=False,
+        key_encipherment=False,
+        data_encipherment=False,
+        key_agreement=False,
+        encipher_only=False,
+        decipher_only=False,
+    )
+    return (
+        x509.CertificateBuilder()
+        .subject_name(subject)
+        .public_key(key.public_key())
+        .serial_number(x509.random_serial_number())
+        .not_valid_before(now - _BACKDATING)
+        .not_valid_after(now + (AUTHORITY_LIFETIME if is_authority else NODE_LIFETIME))
+        .add_extension(x509.BasicConstraints(is_authority, None), critical=True)
+        .add_extension(key_usage, critical=True)
+        .add_extension(x509.SubjectKeyIdentifier.from_public_key(key.public_key()), critical=False)
+    )
+
+
+def _parse_host(host: str) -> x509.GeneralName:
+    try:
+        return x509.IPAddress(ipaddress.ip_address(host))
+    except ValueError:
+        return x509.DNSName(host)
+
+
+def _encode_certificate(certificate: x509.Certificate) -> bytes:
+    return certificate.public_bytes(serialization.Encoding.PEM)
+
+
+def _encode_key(key: ec.EllipticCurvePrivateKey) -> bytes:
+    return key.private_bytes(
+        serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
+    )

@@ -1,0 +1,49 @@
+"""Finds unused TCP ports for nodes on this machine."""
+
+import collections
+import errno
+import random
+import socket
+
+from fedpace.errors import UnavailableError
+
+# Below the ephemeral range (from 32,768 on Linux), so that no outgoing connection takes the port
+# of a node that is restarting.
+_PORT_RANGE = range(10_000, 32_000)
+# On Linux, a socket in the abstract namespace reserves a port among concurrent callers, even while
+# no node listens on it. The oldest reservations are closed to bound the file descriptors.
+_MAX_RESERVATION_COUNT = 256
+_reservations: collections.deque[socket.socket] = collections.deque()
+
+
+def find_free_ports(port_count: int) -> list[int]:
+    """Return `port_count` ports that are free on loopback."""
+    ports: list[int] = []
+    for port in random.SystemRandom().sample(_PORT_RANGE, min(len(_PORT_RANGE), 50 * port_count)):
+        if len(ports) < port_count and _is_port_free(port) and _reserve_port(port):
+            ports.append(port)
+    if len(ports) < port_count:
+        raise UnavailableError(f"found {len(ports)} free ports, expected port_count={port_count}")
+    return ports
+
+
+def _is_port_free(port: int) -> bool:
+    with socket.socket() as probe:
+        try:
+            probe.bind(("127.0.0.1", port))
+        except OSError:
+            return False
+    return True
+
+
+def _reserve_port(port: int) -> bool:
+    reservation = socket.socket(socket.AF_UNIX)
+    try:
+        reservation.bind(f"\0fedpace-port-{port}")
+    except OSError as error:
+        reservation.close()
+        return error.errno != errno.EADDRINUSE  # Other systems have no abstract namespace.
+    _reservations.append(reservation)
+    if len(_reservations) > _MAX_RESERVATION_COUNT:
+        _reservations.popleft().close()
+    return True

@@ -1,0 +1,98 @@
+"""Checks a request's Authorization header against the root secret and the ledger's revocations.
+
+No message repeats any part of a token that has not been verified, or any signature.
+"""
+
+import base64
+from pathlib import Path
+
+from fedpace.errors import InputError
+from fedpace.ledger.state import Metadata
+from fedpace.protocol.reasons import Reason, RefusedError
+from fedpace.protocol.tokens import ROOT_SECRET_BYTES, Claims, Role, format_subject, verify_token
+
+ROOT_SECRET_NAME = "root.key"
+# The WWW-Authenticate value of a 401 response. It makes a browser ask for a password: the token.
+AUTHENTICATION_CHALLENGE = 'Basic realm="fedpace", Bearer'
+
+
+def read_root_secret(credentials_directory: Path) -> bytes:
+    path = credentials_directory / ROOT_SECRET_NAME
+    try:
+        secret = bytes.fromhex(path.read_text(encoding="ascii"))
+    except ValueError:
+        secret = b""
+    if len(secret) != ROOT_SECRET_BYTES:
+        raise InputError(f"{path} must hold {2 * ROOT_SECRET_BYTES} hexadecimal digits")
+    return secret
+
+
+class Authenticator:
+    """Both methods raise RefusedError with UNAUTHENTICATED or FORBIDDEN."""
+
+    def __init__(self, credentials_directory: Path) -> None:
+        self._root_secret = read_root_secret(credentials_directory)
+
+    def authorize_device(
+        self, metadata: Metadata, header: str | None, device_id: str | None
+    ) -> str:
+        """Return the subject of a credential that may act for `device_id` (None: any device)."""
+        claims, subject = self._authenticate_header(metadata, header)
+        if claims.role is Role.DEVICE:
+            if device_id is not None and device_id != claims.name:
+                raise RefusedError(
+                    Reason.FORBIDDEN,
+                    f"the token of device {claims.name!r} cannot act for device_id={device_id!r}",
+                )
+        elif claims.role is Role.MONITOR:
+            raise RefusedError(Reason.FORBIDDEN, "a monitor token cannot use the device API")
+        return subject
+
+    def authorize_administrator(
+        self, metadata: Metadata, header: str | None, *, read_only: bool = False
+    ) -> None:
+        """Accept an administrator token, or with `read_only` also a monitor token."""
+        role = self._authenticate_header(metadata, header)[0].role
+        if role is not Role.ADMINISTRATOR and not (read_only and role is Role.MONITOR):
+            expected = "administrator or monitor" if read_only else "administrator"
+            raise RefusedError(
+                Reason.FORBIDDEN, f"this endpoint needs an {expected} token, got role={role}"
+            )
+
+    def _authenticate_header(self, metadata: Metadata, header: str | None) -> tuple[Claims, str]:
+        if not header:
+            raise RefusedError(
+                Reason.UNAUTHENTICATED, "the header 'Authorization: Bearer TOKEN' is missing"
+            )
+        if (claims := verify_token(self._root_secret, _extract_token(header))) is None:
+            raise RefusedError(
+                Reason.UNAUTHENTICATED, "the token is malformed or belongs to another installation"
+            )
+        # key_id has no upper bound: a node that has yet to apply a rotation accepts its tokens.
+        if claims.key_id < metadata.minimum_key_id and claims.role.is_rotated:
+            raise RefusedError(
+                Reason.UNAUTHENTICATED,
+                f"the token's key_id={claims.key_id} is retired; "
+                f"minimum_key_id={metadata.minimum_key_id}",
+            )
+        subject = format_subject(claims.role, claims.name)
+        if claims.generation < metadata.minimum_generations.get(subject, 0):
+            raise RefusedError(
+                Reason.UNAUTHENTICATED,
+                f"the token of {subject!r} with generation={claims.generation} is revoked",
+            )
+        return claims, subject
+
+
+def _extract_token(header: str) -> str:
+    """Return a Bearer token, or the password of Basic authentication, or an empty string."""
+    scheme, _, value = header.partition(" ")
+    match scheme.lower():
+        case "bearer":
+            return value.strip()
+        case "basic":
+            try:
+                return base64.b64decode(value).partition(b":")[2].decode().strip()
+            except ValueError:
+                return ""
+    return ""
