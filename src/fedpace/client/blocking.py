@@ -1,0 +1,56 @@
+"""Calls to asynchronous clients from synchronous code."""
+
+import asyncio
+import threading
+from collections.abc import Callable, Coroutine
+from typing import Any, Concatenate, ParamSpec, Protocol, TypeVar
+
+_Result = TypeVar("_Result")
+_Parameters = ParamSpec("_Parameters")
+
+
+class LoopThread:
+    """An event loop on its own thread, so that it also works where a loop runs (notebooks)."""
+
+    def __init__(self) -> None:
+        self._loop = asyncio.new_event_loop()
+        self._thread = threading.Thread(target=self._loop.run_forever, daemon=True)
+        self._thread.start()
+
+    def run_coroutine(self, coroutine: Coroutine[Any, Any, _Result]) -> _Result:
+        future = asyncio.run_coroutine_threadsafe(coroutine, self._loop)
+        try:
+            return future.result()
+        finally:
+            future.cancel()  # After KeyboardInterrupt the coroutine is still running.
+
+    def is_closed(self) -> bool:
+        return self._loop.is_closed()
+
+    def close(self) -> None:
+        self.run_coroutine(self._loop.shutdown_asyncgens())
+        self._loop.call_soon_threadsafe(self._loop.stop)
+        self._thread.join()
+        self._loop.close()
+
+
+class _BlockingClient(Protocol):
+    @property
+    def _client(self) -> Any: ...
+
+    @property
+    def _loop_thread(self) -> LoopThread: ...
+
+
+def make_blocking(
+    method: Callable[Concatenate[Any, _Parameters], Coroutine[Any, Any, _Result]],
+) -> Callable[Concatenate[_BlockingClient, _Parameters], _Result]:
+    """Return a method that runs `method` of `self._client` on `self._loop_thread`."""
+
+    def call_method(
+        self: _BlockingClient, /, *arguments: _Parameters.args, **keywords: _Parameters.kwargs
+    ) -> _Result:
+        return self._loop_thread.run_coroutine(method(self._client, *arguments, **keywords))
+
+    call_method.__name__, call_method.__doc__ = method.__name__, method.__doc__
+    return call_method

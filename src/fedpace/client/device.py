@@ -1,0 +1,285 @@
+"""The device client: check in, download, upload and look up receipts.
+
+Every method retries across nodes. It raises RefusedError for a permanent refusal, and
+UnavailableError at the deadline of its RetryPolicy.
+"""
+
+import ssl
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from typing import Literal, Protocol, Self, TypedDict, Unpack
+from urllib.parse import quote
+
+import aiohttp
+import numpy as np
+
+from fedpace.client.blocking import LoopThread, make_blocking
+from fedpace.client.device_transfers import Download, Upload
+from fedpace.client.retry import RetryPolicy, TransientError
+from fedpace.client.transport import Exchange, ProtocolError, Transport
+from fedpace.errors import FedpaceError, InputError
+from fedpace.model.encoding import ByteBuffer, Encoding, compute_digest, encode_vector
+from fedpace.model.schema import ModelSchema, TensorSpec, Vector
+from fedpace.protocol import messages
+from fedpace.protocol.messages import CheckIn, Receipt
+from fedpace.protocol.reasons import Reason, RefusedError
+
+_WeightsKind = Literal["training", "inference"]
+
+
+class OutdatedVersionError(FedpaceError):
+    """The client has already returned a newer model than the requested one."""
+
+
+class BaseVersion(Protocol):
+    """The version that an update was trained from: a Model or a CheckIn."""
+
+    @property
+    def version(self) -> int: ...
+
+    @property
+    def digest(self) -> str: ...
+
+
+@dataclass(frozen=True)
+class Model:
+    """Verified weights. They are read-only, because an update is the difference from them."""
+
+    version: int
+    digest: str
+    weights: Vector
+
+
+class DeviceOptions(TypedDict, total=False):
+    # Trusts the installation's certificate authority. Default: the system's authorities.
+    ssl_context: ssl.SSLContext | None
+    retry_policy: RetryPolicy
+    # Called before each retry, for logs and counters.
+    on_retry: Callable[[TransientError], None]
+    # The largest body of one request or response. Default: a whole model.
+    chunk_bytes: int | None
+    # True (default) costs a round trip, and saves the body of an upload that headers decide.
+    expect_continue: bool
+    # The versions that the device had installed before it restarted.
+    training_version: int
+    inference_version: int
+
+
+class AsyncDeviceClient:
+    """One device. It retains no weights, so thousands can share a process and a `session`."""
+
+    def __init__(
+        self,
+        urls: str | Sequence[str],
+        model_name: str,
+        device_id: str,
+        token: str,
+        *,
+        session: aiohttp.ClientSession | None = None,
+        **options: Unpack[DeviceOptions],
+    ) -> None:
+        if unknown_names := options.keys() - DeviceOptions.__annotations__.keys():
+            raise TypeError(f"unexpected keyword arguments: {sorted(unknown_names)}")
+        messages.validate_device_id(device_id)
+        self.device_id = device_id
+        self._transport = Transport(
+            urls,
+            token,
+            session=session,
+            ssl_context=options.get("ssl_context"),
+            retry_policy=options.get("retry_policy"),
+            on_retry=options.get("on_retry"),
+        )
+        self._model_path = f"/v1/models/{quote(model_name, safe='')}"
+        self._quoted_id = quote(device_id, safe="")
+        self._chunk_bytes = options.get("chunk_bytes")
+        if self._chunk_bytes is not None and self._chunk_bytes < 1:
+            raise InputError(f"chunk_bytes must be positive, got {self._chunk_bytes}")
+        self._expect_continue = options.get("expect_continue", True)
+        self._installed_versions: dict[_WeightsKind, int] = {
+            "training": options.get("training_version", 0),
+            "inference": options.get("inference_version", 0),
+        }
+        self._offered_versions = dict(self._installed_versions)
+        self._schema: ModelSchema | None = None
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *exception_info: object) -> None:
+        await self.close()
+
+    async def close(self) -> None:
+        await self._transport.close()
+
+    async def get_schema(self) -> ModelSchema:
+        """Return the names, shapes and roles of the tensors in the flat vector."""
+        if self._schema is None:
+            path = f"{self._model_path}/schema"
+            self._schema = await self._transport.request_json("GET", path, ModelSchema)
+        return self._schema
+
+    async def check_in(self) -> CheckIn:
+        """Return the current version. A response that a newer one has overtaken is discarded."""
+        return await self._transport.run_with_retries(self._attempt_check_in)
+
+    async def _attempt_check_in(self, url: str) -> CheckIn:
+        exchange = Exchange("GET", f"{self._model_path}/check-in/{self._quoted_id}")
+        await self._transport.send_request(url, exchange)
+        check_in = exchange.decode_response(CheckIn)
+        versions: dict[_WeightsKind, int] = {
+            "training": check_in.version,
+            "inference": check_in.inference_version,
+        }
+        for kind, version in versions.items():
+            known_version = max(self._offered_versions[kind], self._installed_versions[kind])
+            if version < known_version:
+                raise TransientError(f"{kind} version {version} is older than {known_version}")
+        self._offered_versions = versions
+        return check_in
+
+    async def download_model(self, check_in: CheckIn) -> Model:
+        """Return the training weights. Raises OutdatedVersionError instead of going back."""
+        return await self._download("training", check_in.version, check_in.digest, check_in.length)
+
+    async def download_inference_model(self, check_in: CheckIn) -> Model:
+        """Return the weights to predict with. Raises OutdatedVersionError instead of going back."""
+        return await self._download(
+            "inference", check_in.inference_version, check_in.inference_digest, check_in.length
+        )
+
+    async def _download(self, kind: _WeightsKind, version: int, digest: str, length: int) -> Model:
+        self._validate_version(kind, version)
+        download = Download(
+            self._transport,
+            f"{self._model_path}/versions/{version}/{kind}",
+            digest=digest,
+            length=length,
+            chunk_bytes=self._chunk_bytes,
+        )
+        content = await self._transport.run_with_retries(download.attempt_transfer)
+        # A concurrent download of a newer version may have finished first.
+        self._validate_version(kind, version)
+        self._installed_versions[kind] = version
+        return Model(version, digest, np.frombuffer(memoryview(content).toreadonly(), "<f4"))
+
+    def _validate_version(self, kind: _WeightsKind, version: int) -> None:
+        if version < (installed_version := self._installed_versions[kind]):
+            raise OutdatedVersionError(
+                f"{kind} version {version} is older than installed version {installed_version}"
+            )
+
+    async def upload_update(
+        self,
+        base: BaseVersion,
+        delta: Vector,
+        *,
+        sample_count: int,
+        training_loss: float | None = None,
+        encoding: Encoding = Encoding.FLOAT32,
+        resume: bool = False,
+    ) -> Receipt:
+        """Upload `delta`, the trained minus the base weights, and return its durable receipt.
+
+        After UnavailableError the update may have been accepted: call again with the same
+        `delta`, and with `resume=True` to skip the bytes that the coordinator already holds.
+        """
+        if encoding == Encoding.INT8:
+            schema = await self.get_schema()
+            if delta.size != schema.size:
+                raise InputError(f"delta has {delta.size} values, expected {schema.size}")
+        else:  # The other encodings do not depend on tensor boundaries.
+            schema = ModelSchema((TensorSpec("delta", (delta.size,)),))
+        return await self.upload_payload(
+            base,
+            encode_vector(schema, delta.ravel(), encoding),
+            sample_count=sample_count,
+            training_loss=training_loss,
+            encoding=encoding,
+            resume=resume,
+        )
+
+    async def upload_payload(
+        self,
+        base: BaseVersion,
+        payload: ByteBuffer,
+        *,
+        sample_count: int,
+        training_loss: float | None = None,
+        encoding: Encoding = Encoding.FLOAT32,
+        resume: bool = False,
+    ) -> Receipt:
+        """Like `upload_update`, for a delta that is already in `encoding`."""
+        digest = compute_digest(payload).hex()
+        headers = {
+            messages.DIGEST_HEADER: digest,
+            messages.BASE_DIGEST_HEADER: base.digest,
+            messages.SAMPLE_COUNT_HEADER: str(sample_count),
+            messages.ENCODING_HEADER: Encoding(encoding).name.lower(),
+        }
+        if training_loss is not None:
+            headers[messages.TRAINING_LOSS_HEADER] = repr(float(training_loss))
+        upload = Upload(
+            self._transport,
+            self._get_update_path(base.version),
+            headers,
+            memoryview(payload).cast("B"),
+            chunk_bytes=self._chunk_bytes,
+            expect_continue=self._expect_continue,
+            resume=resume,
+        )
+        receipt = await self._transport.run_with_retries(upload.attempt_transfer)
+        if (receipt.base_version, receipt.digest) != (base.version, digest):
+            raise ProtocolError(
+                f"expected a receipt for base_version={base.version} and digest={digest}, "
+                f"got {receipt}"
+            )
+        return receipt
+
+    async def get_receipt(self, base_version: int) -> Receipt | None:
+        """Return the receipt of this device's update, or None if none was acknowledged."""
+        try:
+            path = self._get_update_path(base_version)
+            return await self._transport.request_json("GET", path, Receipt)
+        except RefusedError as error:
+            if error.reason != Reason.NOT_FOUND:
+                raise
+            return None
+
+    def _get_update_path(self, base_version: int) -> str:
+        return f"{self._model_path}/updates/{base_version}/{self._quoted_id}"
+
+
+class DeviceClient:
+    """AsyncDeviceClient with blocking methods."""
+
+    def __init__(
+        self,
+        urls: str | Sequence[str],
+        model_name: str,
+        device_id: str,
+        token: str,
+        **options: Unpack[DeviceOptions],
+    ) -> None:
+        self._client = AsyncDeviceClient(urls, model_name, device_id, token, **options)
+        self._loop_thread = LoopThread()
+        self.device_id = device_id
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        if not self._loop_thread.is_closed():
+            self._loop_thread.run_coroutine(self._client.close())
+            self._loop_thread.close()
+
+    get_schema = make_blocking(AsyncDeviceClient.get_schema)
+    check_in = make_blocking(AsyncDeviceClient.check_in)
+    download_model = make_blocking(AsyncDeviceClient.download_model)
+    download_inference_model = make_blocking(AsyncDeviceClient.download_inference_model)
+    upload_update = make_blocking(AsyncDeviceClient.upload_update)
+    upload_payload = make_blocking(AsyncDeviceClient.upload_payload)
+    get_receipt = make_blocking(AsyncDeviceClient.get_receipt)

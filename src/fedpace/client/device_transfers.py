@@ -1,0 +1,106 @@
+"""Downloads and uploads that keep their progress from one attempt to the next."""
+
+from collections.abc import Mapping
+
+from fedpace.client.retry import TransientError
+from fedpace.client.transport import Exchange, ProtocolError, Transport
+from fedpace.model.encoding import ByteBuffer, compute_digest
+from fedpace.protocol.messages import Receipt, UploadProgress
+from fedpace.protocol.reasons import Reason, RefusedError
+
+
+class Download:
+    """The bytes of one immutable version, fetched in ranges of at most `chunk_bytes`."""
+
+    def __init__(
+        self, transport: Transport, path: str, *, digest: str, length: int, chunk_bytes: int | None
+    ) -> None:
+        self._transport, self._path = transport, path
+        self._digest, self._length, self._chunk_bytes = digest, length, chunk_bytes or length
+        self._content = bytearray()
+
+    async def attempt_transfer(self, url: str) -> bytearray:
+        """Fetch the missing bytes from the node at `url`; return all bytes, verified."""
+        while len(self._content) < self._length:
+            await self._fetch_range(url)
+        content, self._content = self._content, bytearray()
+        if (digest := compute_digest(content).hex()) != self._digest:
+            raise TransientError(f"{self._path} has digest {digest}, expected {self._digest}")
+        return content
+
+    async def _fetch_range(self, url: str) -> None:
+        first = len(self._content)
+        end = min(first + self._chunk_bytes, self._length)
+        headers = {} if end - first == self._length else {"range": f"bytes={first}-{end - 1}"}
+        exchange = Exchange("GET", self._path, headers)
+        try:
+            await self._transport.send_request(url, exchange)
+        finally:
+            content_range = exchange.response_headers.get("content-range", "")
+            if exchange.status == 206 and content_range.startswith(f"bytes {first}-"):
+                self._content += exchange.response_body
+            elif exchange.status == 200 and len(exchange.response_body) > first:
+                # A proxy may ignore Range and send the whole representation.
+                self._content = exchange.response_body
+        if len(self._content) == first:
+            raise TransientError(f"{self._path} returned no bytes at offset {first}")
+
+
+class Upload:
+    """One payload, sent in ranges of at most `chunk_bytes` until a receipt arrives."""
+
+    def __init__(
+        self,
+        transport: Transport,
+        path: str,
+        headers: Mapping[str, str],
+        payload: ByteBuffer,
+        *,
+        chunk_bytes: int | None,
+        expect_continue: bool,
+        resume: bool,
+    ) -> None:
+        self._transport, self._path, self._headers = transport, path, headers
+        self._payload, self._chunk_bytes = memoryview(payload), chunk_bytes or len(payload)
+        self._expect_continue = expect_continue
+        # None: unknown until the coordinator is asked.
+        self._offset: int | None = None if resume else 0
+        self._has_restarted = False
+
+    async def attempt_transfer(self, url: str) -> Receipt:
+        """Send the missing bytes to the node at `url`, and return the receipt."""
+        while True:
+            first = self._offset
+            exchange = self._build_exchange()
+            try:
+                await self._transport.send_request(url, exchange)
+            except TransientError:
+                if exchange.sent_byte_count:
+                    self._offset = None
+                raise
+            except RefusedError as error:
+                if error.reason != Reason.DIGEST_MISMATCH or self._has_restarted:
+                    raise
+                # The digest was computed from these bytes, so they were corrupted on the way.
+                self._offset, self._has_restarted = 0, True
+                continue
+            if exchange.status != 202:
+                return exchange.decode_response(Receipt)
+            offset = exchange.decode_response(UploadProgress).offset
+            if not 0 <= offset <= len(self._payload):
+                raise ProtocolError(f"offset={offset} is outside {len(self._payload)} bytes")
+            # A complete payload without a receipt is finished by sending its last byte again.
+            self._offset = min(offset, len(self._payload) - 1)
+            if first is not None and self._offset <= first:
+                raise TransientError(f"the upload went back from offset {first} to {offset}")
+
+    def _build_exchange(self) -> Exchange:
+        first, length = self._offset, len(self._payload)
+        headers = dict(self._headers)
+        if first is None:
+            headers["content-range"] = f"bytes */{length}"
+            return Exchange("PUT", self._path, headers)
+        body = self._payload[first : first + self._chunk_bytes]
+        if len(body) < length:
+            headers["content-range"] = f"bytes {first}-{first + len(body) - 1}/{length}"
+        return Exchange("PUT", self._path, headers, body, self._expect_continue and first == 0)

@@ -1,0 +1,263 @@
+"""Authenticated HTTP requests to any node of a cluster, with retries and failover."""
+
+import asyncio
+import random
+import ssl
+import time
+from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
+from dataclasses import dataclass, field
+from typing import Any, TypeVar
+
+import aiohttp
+import msgspec
+from yarl import URL
+
+from fedpace.client.retry import RetryPolicy, RetrySchedule, TransientError
+from fedpace.errors import FedpaceError, InputError, UnavailableError
+from fedpace.model.encoding import ByteBuffer
+from fedpace.protocol.messages import Refusal
+from fedpace.protocol.reasons import RETRYABLE_STATUSES, RefusedError
+
+_Result = TypeVar("_Result")
+
+# A body is written in pieces of this size; each one that the socket takes counts as progress.
+_WRITE_BYTES = 64 << 10
+_NO_TIMEOUT = aiohttp.ClientTimeout()
+
+
+class ProtocolError(FedpaceError):
+    """The server's answer is not one that a coordinator gives."""
+
+
+class _CertificateError(TransientError):
+    pass
+
+
+@dataclass
+class Exchange:
+    """One request, and as much of its response as has arrived. `path` is percent-encoded."""
+
+    method: str
+    path: str
+    request_headers: Mapping[str, str] = field(default_factory=dict)
+    request_body: ByteBuffer = b""
+    expect_continue: bool = False
+    sent_byte_count: int = 0
+    status: int = 0
+    response_headers: Mapping[str, str] = field(default_factory=dict)
+    response_body: bytearray = field(default_factory=bytearray)
+    progress_seconds: float = field(default_factory=time.monotonic)
+
+    def decode_response(self, response_type: type[_Result]) -> _Result:
+        try:
+            return msgspec.json.decode(self.response_body, type=response_type)
+        except (msgspec.DecodeError, UnicodeDecodeError) as error:
+            raise ProtocolError(
+                f"{self.method} {self.path} returned status {self.status} with an unexpected "
+                f"body {bytes(self.response_body[:200])!r}: {error}"
+            ) from None
+
+
+def create_session() -> aiohttp.ClientSession:
+    """Return a session that many clients can share. Call it inside the event loop."""
+    # Without limit=0, time in the connection pool's queue would look like a silent node.
+    return aiohttp.ClientSession(
+        connector=aiohttp.TCPConnector(limit=0), cookie_jar=aiohttp.DummyCookieJar()
+    )
+
+
+class Transport:
+    """Starts at a random node and stays with it until an attempt fails."""
+
+    def __init__(
+        self,
+        urls: str | Sequence[str],
+        token: str,
+        *,
+        session: aiohttp.ClientSession | None = None,
+        ssl_context: ssl.SSLContext | None = None,
+        retry_policy: RetryPolicy | None = None,
+        on_retry: Callable[[TransientError], None] | None = None,
+    ) -> None:
+        self._urls = [_normalize_url(url) for url in ([urls] if isinstance(urls, str) else urls)]
+        if not self._urls:
+            raise InputError("urls must name at least one node")
+        if not (token.isascii() and token.isprintable()):
+            raise InputError("token must be printable ASCII without a line break")
+        self._authorization = f"Bearer {token}"
+        self._session, self._owns_session = session, session is None
+        self._ssl: ssl.SSLContext | bool = ssl_context or True
+        self._policy = retry_policy or RetryPolicy()
+        self._on_retry = on_retry
+        self._node_index = random.randrange(len(self._urls))
+
+    async def close(self) -> None:
+        """Close the connections, unless the session belongs to the caller."""
+        if self._owns_session and self._session is not None:
+            await self._session.close()
+            self._session = None
+
+    async def request_json(
+        self, method: str, path: str, response_type: type[_Result], body: Any = None
+    ) -> _Result:
+        """Send an idempotent request, with `body` as JSON, until a node answers it."""
+        headers = {} if body is None else {"content-type": "application/json"}
+        payload = b"" if body is None else msgspec.json.encode(body)
+
+        async def attempt_request(url: str) -> _Result:
+            exchange = Exchange(method, path, headers, payload)
+            await self.send_request(url, exchange)
+            return exchange.decode_response(response_type)
+
+        return await self.run_with_retries(attempt_request)
+
+    async def run_with_retries(self, attempt: Callable[[str], Awaitable[_Result]]) -> _Result:
+        """Call `attempt` with node URLs until it does not raise TransientError.
+
+        Raises UnavailableError at the deadline; an attempt may have taken effect even then.
+        """
+        start_seconds, node_index = time.monotonic(), self._node_index
+        schedule, untrusted_urls = None, set()
+        while True:
+            url = self._urls[node_index]
+            try:
+                return await attempt(url)
+            except TransientError as error:
+                if isinstance(error, _CertificateError):
+                    untrusted_urls.add(url)
+                    if untrusted_urls == set(self._urls):
+                        raise InputError(f"{url}: {error}; check ssl_context") from None
+                schedule = schedule or RetrySchedule(self._policy, len(self._urls), random.Random())
+                elapsed_seconds = time.monotonic() - start_seconds
+                node_index, delay_seconds = schedule.schedule_retry(
+                    node_index, error, elapsed_seconds
+                )
+                self._node_index = node_index
+                if elapsed_seconds + delay_seconds >= self._policy.deadline_seconds:
+                    raise UnavailableError(
+                        f"no node answered within deadline_seconds={self._policy.deadline_seconds}"
+                        f"; attempt {schedule.failure_count}, to {url}, failed with: {error}"
+                    ) from error
+                if self._on_retry is not None:
+                    self._on_retry(error)
+            await asyncio.sleep(delay_seconds)
+
+    async def send_request(self, url: str, exchange: Exchange) -> None:
+        """Make one attempt, and fill in `exchange` even if it fails halfway.
+
+        Raises RefusedError for a permanent refusal, and TransientError if a retry may succeed.
+        """
+        try:
+            async with asyncio.timeout(None) as timeout:
+                watchdog = asyncio.create_task(self._expire_when_idle(url, exchange, timeout))
+                try:
+                    await self._transfer_exchange(url, exchange)
+                finally:
+                    watchdog.cancel()
+        except TimeoutError:
+            idle_seconds = time.monotonic() - exchange.progress_seconds
+            raise TransientError(f"no data for {idle_seconds:.1f} s") from None
+        except aiohttp.ClientConnectorCertificateError as error:
+            raise _CertificateError(str(error.certificate_error)) from None
+        except (aiohttp.ClientError, OSError) as error:
+            # Not repr(error), which can include the Authorization header.
+            raise TransientError(f"{type(error).__name__}: {error}") from None
+        if exchange.status >= 300:
+            raise _convert_failure(exchange)
+
+    def _get_session(self) -> aiohttp.ClientSession:
+        if self._session is None:
+            self._session = create_session()
+        return self._session
+
+    async def _transfer_exchange(self, url: str, exchange: Exchange) -> None:
+        body_length = len(exchange.request_body)
+        headers = {"authorization": self._authorization, **exchange.request_headers}
+        if body_length:
+            headers["content-length"] = str(body_length)
+        async with self._get_session().request(
+            exchange.method,
+            URL(url + exchange.path, encoded=True),
+            headers=headers,
+            data=_stream_body(exchange) if body_length else None,
+            expect100=exchange.expect_continue and body_length > 0,
+            allow_redirects=False,
+            skip_auto_headers=("accept", "accept-encoding", "user-agent"),
+            ssl=self._ssl,
+            timeout=_NO_TIMEOUT,
+        ) as response:
+            exchange.status, exchange.response_headers = response.status, response.headers
+            exchange.progress_seconds = time.monotonic()
+            async for chunk in response.content.iter_any():
+                exchange.response_body += chunk
+                exchange.progress_seconds = time.monotonic()
+
+    async def _expire_when_idle(
+        self, url: str, exchange: Exchange, timeout: asyncio.Timeout
+    ) -> None:
+        """Expire `timeout` once the exchange is idle for too long, or its node is unhealthy."""
+        policy = self._policy
+        checked_seconds = 0.0
+        while True:
+            progress_seconds, now_seconds = exchange.progress_seconds, time.monotonic()
+            expiry_seconds = progress_seconds + policy.idle_timeout_seconds
+            check_seconds = max(progress_seconds, checked_seconds) + policy.failover_seconds
+            if now_seconds >= expiry_seconds:
+                break
+            if now_seconds < check_seconds:
+                await asyncio.sleep(min(expiry_seconds, check_seconds) - now_seconds)
+                continue
+            is_healthy = len(self._urls) == 1 or await self._check_health(url)
+            if not is_healthy and exchange.progress_seconds == progress_seconds:
+                break
+            checked_seconds = time.monotonic()
+        timeout.reschedule(0)
+
+    async def _check_health(self, url: str) -> bool:
+        timeout = aiohttp.ClientTimeout(total=self._policy.failover_seconds)
+        try:
+            async with self._get_session().get(
+                url + "/health", ssl=self._ssl, timeout=timeout, allow_redirects=False
+            ) as response:
+                return response.status < 500
+        except (aiohttp.ClientError, OSError):
+            return False
+
+
+async def _stream_body(exchange: Exchange) -> AsyncIterator[memoryview]:
+    body = memoryview(exchange.request_body)
+    for offset in range(0, len(body), _WRITE_BYTES):
+        chunk = body[offset : offset + _WRITE_BYTES]
+        exchange.sent_byte_count = offset + len(chunk)
+        exchange.progress_seconds = time.monotonic()
+        yield chunk
+
+
+def _convert_failure(exchange: Exchange) -> Exception:
+    is_transient = exchange.status in RETRYABLE_STATUSES or exchange.status >= 500
+    header = exchange.response_headers.get("retry-after", "")
+    retry_after_seconds = float(header) if header.isdecimal() else 0.0
+    try:
+        refusal = exchange.decode_response(Refusal)
+    except ProtocolError as error:
+        # A proxy reports an unreachable node in its own format.
+        if is_transient:
+            return TransientError(str(error), retry_after_seconds=retry_after_seconds)
+        return error
+    if not is_transient:
+        return RefusedError(refusal.reason, refusal.message, refusal.current_version)
+    return TransientError(
+        f"{refusal.reason}: {refusal.message}",
+        reason=refusal.reason,
+        retry_after_seconds=refusal.retry_after_seconds or retry_after_seconds,
+    )
+
+
+def _normalize_url(url: str) -> str:
+    try:
+        parsed = URL(url)
+    except ValueError as error:
+        raise InputError(f"url={url!r} is invalid: {error}") from None
+    if parsed.scheme not in ("http", "https") or not parsed.host:
+        raise InputError(f"url must start with http:// or https:// and name a host, got {url!r}")
+    return str(parsed).rstrip("/")
