@@ -1,0 +1,72 @@
+"""Runs a policy on explicit updates, without a ledger."""
+
+from collections.abc import Sequence
+from typing import Any
+
+import numpy as np
+from numpy.typing import ArrayLike
+
+from fedpace.model.schema import Shape
+from fedpace.policy.interface import PolicySpec, StepContext, StepResult, UpdateBatch
+from fedpace.policy.registry import create_policy
+
+
+class PolicyDriver:
+    def __init__(
+        self,
+        name: str,
+        parameters: ArrayLike,
+        *,
+        shapes: Sequence[Shape] | None = None,
+        max_staleness: int = 1000,
+        **options: Any,
+    ) -> None:
+        self.policy = create_policy(PolicySpec(name, options))
+        self.parameters = np.array(parameters, np.float32)
+        self.shapes = tuple(shapes or [self.parameters.shape])
+        self.max_staleness = max_staleness
+        self.version = 0
+        self.state = self.policy.initialize_state(self.build_context(0.0))
+        self.weights = np.empty((0, 0))
+
+    def build_context(self, elapsed_seconds: float) -> StepContext:
+        return StepContext(
+            self.version, elapsed_seconds, self.max_staleness, self.shapes, self.parameters
+        )
+
+    def apply_updates(
+        self,
+        updates: ArrayLike,
+        staleness: ArrayLike = 0,
+        *,
+        elapsed_seconds: float = 1.0,
+        **columns: ArrayLike,
+    ) -> StepResult:
+        """Publish one version. `columns` override fields of the UpdateBatch."""
+        matrix = np.array(updates, np.float64)
+        defaults = {
+            "device_index": np.arange(len(matrix)),
+            "staleness": staleness,
+            "sample_count": 1,
+            "norm": np.linalg.norm(matrix, axis=1),
+            "training_loss": np.nan,
+            "delay_seconds": (np.asarray(staleness) + 0.5) * elapsed_seconds,
+            "gap_seconds": np.nan,
+        }
+        batch = UpdateBatch(
+            **{
+                name: np.broadcast_to(column, len(matrix))
+                for name, column in (defaults | columns).items()
+            }
+        )
+        context = self.build_context(elapsed_seconds)
+        # Read-only arguments make a policy that modifies them fail.
+        for array in (self.parameters, *self.state.values()):
+            array.setflags(write=False)
+        self.weights = self.policy.compute_weights(self.state, context, batch)
+        sums = (self.weights @ matrix).astype(np.float32)
+        result = self.policy.apply_step(self.state, context, batch, self.weights, sums)
+        self.state = {name: np.asarray(array) for name, array in result.state.items()}
+        self.parameters = result.parameters
+        self.version += 1
+        return result
