@@ -1,0 +1,142 @@
+"""The description of a fleet, read from TOML. Both simulation engines run it.
+
+Times are in fleet seconds, except in `coordinator`: the coordinator's clock shows fleet seconds
+divided by `time_scale`.
+"""
+
+import math
+from collections.abc import Sequence
+from pathlib import Path
+from statistics import NormalDist
+from typing import Annotated
+
+import msgspec
+
+from fedpace.errors import InputError
+from fedpace.ledger.settings import Settings
+from fedpace.model.text_files import apply_assignments, read_toml
+
+SCENARIO_DIRECTORY = Path(__file__).with_name("scenarios")
+MAX_EVALUATION_COUNT = 100_000
+
+_Positive = Annotated[float, msgspec.Meta(gt=0, le=1e12)]
+_NonNegative = Annotated[float, msgspec.Meta(ge=0, le=1e12)]
+_Share = Annotated[float, msgspec.Meta(ge=0, le=1)]
+
+_get_normal_quantile = NormalDist().inv_cdf
+
+
+class _Table(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    pass
+
+
+class Distribution(_Table, frozen=True):
+    """Log-uniform between the bounds or, given `median`, log-normal and clipped to them."""
+
+    minimum: _Positive
+    maximum: _Positive
+    median: _Positive | None = None
+    sigma: Annotated[float, msgspec.Meta(ge=0, le=10)] = 1.0
+
+    def __post_init__(self) -> None:
+        if self.minimum > self.maximum:
+            raise ValueError(f"minimum={self.minimum} exceeds maximum={self.maximum}")
+
+
+def compute_quantile(distribution: Distribution | float, probability: float) -> float:
+    """Return the value at `probability` in [0, 1). A number stands for a constant."""
+    if not isinstance(distribution, Distribution):
+        return distribution
+    minimum, maximum = distribution.minimum, distribution.maximum
+    if distribution.median is None:
+        return minimum * math.pow(maximum / minimum, probability)
+    deviation = distribution.sigma * _get_normal_quantile(probability or 1e-17)
+    return min(max(distribution.median * math.exp(deviation), minimum), maximum)
+
+
+class Cohort(_Table, frozen=True):
+    """Devices with the same distributions. Only the upload delay is drawn again for each job."""
+
+    name: str
+    share: _Positive = 1.0  # Relative to the other cohorts.
+    check_in_interval_seconds: _Positive | Distribution = Distribution(300, 3600)
+    training_seconds: _NonNegative | Distribution = Distribution(5, 3600)
+    upload_delay_seconds: _NonNegative | Distribution = Distribution(0.01, 21600, 3.5, 1.7)
+    link_bits_per_second: _Positive | Distribution = Distribution(2e4, 1e7, 1e6, 1.3)
+    offline_share: _Share = 0.3  # Of each device's days.
+    dropout_probability: _Share = 0.05  # That a job is abandoned during training.
+    # Relative shares by class or group name. Empty: the task's own shares.
+    data_mix: dict[str, _NonNegative] = {}
+
+
+class Interruption(_Table, frozen=True):
+    """Disconnects `share` of the devices in `cohorts` (empty: in all cohorts)."""
+
+    start_seconds: _NonNegative
+    duration_seconds: _NonNegative
+    share: _Share = 1.0
+    cohorts: tuple[str, ...] = ()
+    # After an outage, each held update is uploaded at a random time within this period.
+    reconnect_seconds: _NonNegative = 60.0
+
+
+class Drift(_Table, frozen=True):
+    """Adds `amount` to the data's shift: hours for load profiles, pixels for images."""
+
+    start_seconds: _NonNegative
+    amount: Annotated[float, msgspec.Meta(ge=-1000, le=1000)]
+
+
+class TaskSpec(_Table, frozen=True):
+    """A built-in task's name or a `module:attribute` import path, and its keyword arguments."""
+
+    name: str = "autoencoder"
+    options: dict[str, bool | int | float | str | list[int]] = {}
+
+
+class Scenario(_Table, frozen=True):
+    name: str = "scenario"
+    seed: Annotated[int, msgspec.Meta(ge=0)] = 0
+    device_count: Annotated[int, msgspec.Meta(ge=1, le=10_000_000)] = 1000
+    duration_seconds: _Positive = 14 * 3600.0
+    evaluation_interval_seconds: _Positive = 300.0
+    time_scale: Annotated[float, msgspec.Meta(ge=1e-6, le=1e6)] = 1.0
+    task: TaskSpec = msgspec.field(default_factory=TaskSpec)
+    coordinator: Settings = msgspec.field(default_factory=Settings)
+    cohorts: Annotated[tuple[Cohort, ...], msgspec.Meta(min_length=1)] = (Cohort("all"),)
+    outages: tuple[Interruption, ...] = ()  # A device keeps its last update and uploads it later.
+    reboots: tuple[Interruption, ...] = ()  # A device loses its job.
+    drifts: tuple[Drift, ...] = ()
+
+    def __post_init__(self) -> None:
+        names = [cohort.name for cohort in self.cohorts]
+        if len(set(names)) != len(names):
+            raise ValueError(f"cohort names must be unique, got {names}")
+        for interruption in (*self.outages, *self.reboots):
+            if unknown := sorted(set(interruption.cohorts) - set(names)):
+                raise ValueError(f"cohorts={unknown} are not among the scenario's {names}")
+        if self.duration_seconds > MAX_EVALUATION_COUNT * self.evaluation_interval_seconds:
+            raise ValueError(
+                f"duration_seconds={self.duration_seconds} is more than {MAX_EVALUATION_COUNT} "
+                f"times evaluation_interval_seconds={self.evaluation_interval_seconds}"
+            )
+
+    def get_drift(self, time_seconds: float) -> float:
+        """Return the total amount of the drifts that started before `time_seconds`."""
+        if not self.drifts:
+            return 0.0
+        return sum(drift.amount for drift in self.drifts if drift.start_seconds < time_seconds)
+
+
+def list_scenarios() -> list[str]:
+    return sorted(path.stem for path in SCENARIO_DIRECTORY.glob("*.toml"))
+
+
+def load_scenario(source: str | Path, assignments: Sequence[str] = ()) -> Scenario:
+    """Return a shipped scenario by name or a file by path, after `dotted.key=value` assignments."""
+    path = Path(source)
+    if source in list_scenarios():
+        path = SCENARIO_DIRECTORY / f"{source}.toml"
+    elif not path.exists():
+        raise InputError(f"scenario must be a file or one of {list_scenarios()}, got '{source}'")
+    return apply_assignments(read_toml(path, Scenario), assignments)

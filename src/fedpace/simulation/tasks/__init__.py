@@ -1,0 +1,1 @@
+"""Learning tasks: a model, each device's data, local training and held-out evaluation."""

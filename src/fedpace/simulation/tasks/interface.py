@@ -1,0 +1,65 @@
+"""What a simulation needs from a learning task. Users implement `Task` for their own model.
+
+Every result must be a pure function of the arguments and of the task's options and seed, because
+each process builds its own copy of the task and jobs are grouped arbitrarily.
+"""
+
+from collections.abc import Sequence
+from typing import NamedTuple, Protocol
+
+import msgspec
+
+from fedpace.model.schema import ModelSchema, Vector
+
+MAJORITY, MINORITY = "majority", "minority"
+
+
+class DataClass(NamedTuple):
+    """A kind of device data. Scenarios that tie speed to data give MINORITY to slow devices."""
+
+    name: str
+    share: float  # Of the population; the shares add up to 1.
+    group: str = MAJORITY
+
+
+class TrainingJob(NamedTuple):
+    weights: Vector  # The base version. It must not be modified.
+    device_index: int
+    class_index: int
+    seed: int  # Differs from job to job.
+    drift: float = 0.0
+
+
+class LocalUpdate(NamedTuple):
+    delta: Vector  # Trained minus base weights.
+    sample_count: int
+    training_loss: float
+
+
+class Evaluation(msgspec.Struct, frozen=True):
+    """Held-out quality. Lists follow `Task.classes`; recall is at a fixed false-alarm rate."""
+
+    loss: float
+    class_losses: list[float] = []
+    class_recalls: list[float] = []
+
+    @property
+    def worst_class_loss(self) -> float:
+        return max(self.class_losses, default=self.loss)
+
+
+class Task(Protocol):
+    @property
+    def schema(self) -> ModelSchema: ...
+
+    @property
+    def classes(self) -> Sequence[DataClass]: ...
+
+    def create_weights(self) -> Vector:
+        """Return the untrained model."""
+
+    def train(self, jobs: Sequence[TrainingJob]) -> Sequence[LocalUpdate]:
+        """Return one update per job."""
+
+    def evaluate(self, weights: Vector, drift: float = 0.0) -> Evaluation:
+        """Return the quality on held-out data that is shifted by `drift`."""

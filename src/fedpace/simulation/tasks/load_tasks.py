@@ -1,0 +1,131 @@
+"""The autoencoder and the forecaster, which both learn from daily load profiles.
+
+Both detect an anomaly by a large prediction error.
+"""
+
+from collections.abc import Sequence
+from functools import cached_property
+from typing import Protocol
+
+import numpy as np
+
+from fedpace.model.schema import Vector
+from fedpace.simulation.tasks.interface import DataClass
+from fedpace.simulation.tasks.load_profiles import SyntheticProfiles
+from fedpace.simulation.tasks.networks import (
+    Array,
+    DenseNetwork,
+    Network,
+    differentiate_squared_error,
+)
+from fedpace.simulation.tasks.supervised import (
+    Scale,
+    Size,
+    SupervisedTask,
+    TaskOptions,
+    compute_recall,
+)
+
+_ANOMALY_STREAM = 5
+
+
+class ProfileSource(Protocol):
+    @property
+    def classes(self) -> Sequence[DataClass]: ...
+
+    @property
+    def readings_per_day(self) -> int: ...
+
+    def get_device_rows(self, device_index: int, class_index: int) -> Array: ...
+
+    def get_held_out_rows(self, class_index: int) -> Array: ...
+
+
+class _ProfileOptions(TaskOptions, frozen=True):
+    def create_source(self, seed: int) -> ProfileSource:
+        return SyntheticProfiles(seed)
+
+
+class AutoencoderOptions(_ProfileOptions, frozen=True):
+    """Reconstructs a day through a linear code. The default sizes give 49,664 parameters."""
+
+    hidden_size: Size = 192
+    code_size: Size = 32
+
+    def create_task(self, seed: int) -> SupervisedTask:
+        source = self.create_source(seed)
+        width = source.readings_per_day
+        sizes = [width, self.hidden_size, self.code_size, self.hidden_size, width]
+        network = DenseNetwork(sizes, differentiate_squared_error, linear_layers=[1])
+        dataset = ProfileDataset(source, slice(None), slice(None), seed)
+        return SupervisedTask(self, network, dataset, seed)
+
+
+class ForecasterOptions(_ProfileOptions, frozen=True):
+    """Predicts the last six hours of a day from the first eighteen."""
+
+    hidden_size: Size = 64
+    learning_rate: Scale = 0.1
+
+    def create_task(self, seed: int) -> SupervisedTask:
+        source = self.create_source(seed)
+        input_size = source.readings_per_day * 3 // 4
+        output_size = source.readings_per_day - input_size
+        sizes = [input_size, self.hidden_size, self.hidden_size, output_size]
+        network = DenseNetwork(sizes, differentiate_squared_error)
+        dataset = ProfileDataset(source, slice(input_size), slice(input_size, None), seed)
+        return SupervisedTask(self, network, dataset, seed)
+
+
+class ProfileDataset:
+    def __init__(
+        self, source: ProfileSource, input_columns: slice, target_columns: slice, seed: int
+    ) -> None:
+        self._source, self._seed = source, seed
+        self._input_columns, self._target_columns = input_columns, target_columns
+        self.classes = source.classes
+
+    def get_device_rows(self, device_index: int, class_index: int) -> Array:
+        return self._source.get_device_rows(device_index, class_index)
+
+    def create_examples(self, rows: Array, drift: float) -> tuple[Array, Array]:
+        if drift:
+            rows = np.roll(rows, round(drift * self._source.readings_per_day / 24), axis=-1)
+        return rows[..., self._input_columns], rows[..., self._target_columns]
+
+    def score_model(self, network: Network, weights: Vector, drift: float) -> tuple[Array, Array]:
+        """Each class has its own alarm threshold, or a poorly fitted class would score highest."""
+        losses, recalls = [], []
+        for rows in self._held_out_rows:
+            inputs, targets = self.create_examples(rows, drift)
+            residuals = network.predict(weights, inputs) - targets
+            normal, anomalous = np.vecdot(residuals, residuals) / residuals.shape[-1]
+            losses.append(float(normal.mean()))
+            recalls.append(compute_recall(normal, anomalous))
+        return np.array(losses), np.array(recalls)
+
+    @cached_property
+    def _held_out_rows(self) -> list[Array]:
+        """For each class, the normal rows stacked on the same rows with anomalies."""
+        generator = np.random.default_rng([self._seed, _ANOMALY_STREAM])
+        stacks = []
+        for class_index in range(len(self.classes)):
+            rows = self._source.get_held_out_rows(class_index)
+            anomalous = rows.copy()
+            inject_anomalies(anomalous[:, self._target_columns], generator)
+            stacks.append(np.array([rows, anomalous]))
+        return stacks
+
+
+def inject_anomalies(rows: Array, generator: np.random.Generator) -> None:
+    """Give the rows in turn a bypass that halves the load, a spike and a stuck register."""
+    length = max(2, rows.shape[1] // 8)
+    for index, row in enumerate(rows):
+        start = generator.integers(max(1, len(row) - length + 1))
+        window = row[start : start + length]
+        if index % 3 == 0:
+            window[:] = (window - 0.6) / 2
+        elif index % 3 == 1:
+            window[0] += generator.uniform(0.4, 1.2)
+        else:
+            window[:] = window[0]

@@ -1,0 +1,32 @@
+"""Builds a task from a scenario's specification."""
+
+import pkgutil
+
+from fedpace.errors import InputError
+from fedpace.model.text_files import convert_value
+from fedpace.simulation.scenario import TaskSpec
+from fedpace.simulation.tasks.interface import Task
+from fedpace.simulation.tasks.load_tasks import AutoencoderOptions, ForecasterOptions
+from fedpace.simulation.tasks.supervised import TaskOptions
+
+BUILT_IN_TASKS: dict[str, type[TaskOptions]] = {
+    "autoencoder": AutoencoderOptions,
+    "forecaster": ForecasterOptions,
+}
+
+
+def create_task(spec: TaskSpec, seed: int = 0) -> Task:
+    """Return the task. A user's factory is called as `factory(seed=seed, **options)`."""
+    if spec.name in BUILT_IN_TASKS:
+        source = f"options of task {spec.name!r}"
+        options = convert_value(spec.options, BUILT_IN_TASKS[spec.name], source=source)
+        return options.create_task(seed)
+    if ":" not in spec.name:
+        raise InputError(
+            f"task must be one of {sorted(BUILT_IN_TASKS)} or 'module:attribute', got {spec.name!r}"
+        )
+    try:
+        task: Task = pkgutil.resolve_name(spec.name)(seed=seed, **spec.options)
+    except (ImportError, AttributeError, TypeError, ValueError) as error:
+        raise InputError(f"cannot create task {spec.name!r}: {error}") from error
+    return task

@@ -1,0 +1,126 @@
+"""Local minibatch SGD and held-out evaluation, shared by the built-in tasks."""
+
+from collections.abc import Sequence
+from typing import Annotated, Protocol
+
+import msgspec
+import numpy as np
+
+from fedpace.errors import InputError
+from fedpace.model.schema import ModelSchema, Vector, join_tensors
+from fedpace.simulation.tasks.interface import DataClass, Evaluation, LocalUpdate, TrainingJob
+from fedpace.simulation.tasks.networks import Array, Network, initialize_tensor
+
+FALSE_ALARM_RATE = 0.05
+MAX_PARAMETER_COUNT = 100_000_000
+# Stacks of this many weights measured fastest; see journal/simulator-speed.md.
+_STACK_VALUE_COUNT = 200_000
+_WEIGHT_STREAM = 2
+
+Size = Annotated[int, msgspec.Meta(ge=1, le=10_000)]
+Scale = Annotated[float, msgspec.Meta(ge=1e-12, le=1e12)]
+
+
+class TaskOptions(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    local_steps: Annotated[int, msgspec.Meta(ge=1, le=1000)] = 4
+    batch_size: Annotated[int, msgspec.Meta(ge=1, le=1024)] = 16
+    learning_rate: Scale = 0.3
+    # These three test a policy's robustness. `weight_scale` changes the unit of stored weights
+    # and updates, and `update_scale` multiplies the updates alone.
+    weight_scale: Scale = 1.0
+    update_scale: Scale = 1.0
+    zero_last_layer: bool = False
+
+    def create_task(self, seed: int) -> "SupervisedTask":
+        raise NotImplementedError
+
+
+class Dataset(Protocol):
+    @property
+    def classes(self) -> Sequence[DataClass]: ...
+
+    def get_device_rows(self, device_index: int, class_index: int) -> Array:
+        """Return a device's samples, one per row, in random order."""
+
+    def create_examples(self, rows: Array, drift: float) -> tuple[Array, Array]:
+        """Return the inputs and targets of rows, which may have several leading axes."""
+
+    def score_model(self, network: Network, weights: Vector, drift: float) -> tuple[Array, Array]:
+        """Return the held-out loss and the recall of each class."""
+
+
+def compute_recall(negative_scores: Array, positive_scores: Array) -> float:
+    """Return the share of positives above the score that FALSE_ALARM_RATE of negatives exceed."""
+    rank = len(negative_scores) - 1 - int(FALSE_ALARM_RATE * len(negative_scores))
+    threshold = np.partition(negative_scores, rank)[rank]
+    return int(np.count_nonzero(positive_scores > threshold)) / len(positive_scores)
+
+
+class SupervisedTask:
+    def __init__(self, options: TaskOptions, network: Network, dataset: Dataset, seed: int) -> None:
+        self.options, self.network, self.dataset, self._seed = options, network, dataset, seed
+        self.schema, self.classes = ModelSchema(tuple(network.tensors)), dataset.classes
+        if self.schema.size > MAX_PARAMETER_COUNT:
+            raise InputError(
+                f"the model has {self.schema.size} parameters; the limit is {MAX_PARAMETER_COUNT}"
+            )
+        self._stack_size = max(1, _STACK_VALUE_COUNT // self.schema.size)
+        self._row_offsets = np.arange(options.local_steps * options.batch_size)
+
+    def create_weights(self) -> Vector:
+        generator = np.random.default_rng([self._seed, _WEIGHT_STREAM])
+        tensors = [initialize_tensor(tensor, generator) for tensor in self.schema.tensors]
+        if self.options.zero_last_layer:
+            tensors[-2][:] = 0
+        return join_tensors(tensor * self.options.weight_scale for tensor in tensors)
+
+    def train(self, jobs: Sequence[TrainingJob]) -> list[LocalUpdate]:
+        updates = []
+        # A diverged job gives a non-finite update, which the coordinator refuses.
+        with np.errstate(all="ignore"):
+            for start in range(0, len(jobs), self._stack_size):
+                updates += self._train_stack(jobs[start : start + self._stack_size])
+        return updates
+
+    def evaluate(self, weights: Vector, drift: float = 0.0) -> Evaluation:
+        with np.errstate(all="ignore"):
+            unscaled = weights / np.float32(self.options.weight_scale)
+            losses, recalls = self.dataset.score_model(self.network, unscaled, drift)
+        loss = float(np.dot(losses, [data_class.share for data_class in self.classes]))
+        return Evaluation(loss, losses.tolist(), recalls.tolist())
+
+    def _train_stack(self, jobs: Sequence[TrainingJob]) -> list[LocalUpdate]:
+        options = self.options
+        inputs, targets, sample_counts = self._draw_examples(jobs)
+        weights = np.array([job.weights for job in jobs])
+        if options.weight_scale != 1:
+            weights /= options.weight_scale
+        step, losses = np.empty_like(weights), np.zeros(len(jobs))
+        for start in range(0, inputs.shape[1], options.batch_size):
+            batch = slice(start, start + options.batch_size)
+            losses += self.network.compute_gradients(
+                weights, inputs[:, batch], targets[:, batch], -options.learning_rate, step
+            )
+            weights += step
+        if options.weight_scale != 1:
+            weights *= options.weight_scale
+        for trained, job in zip(weights, jobs, strict=True):
+            trained -= job.weights
+        if options.update_scale != 1:
+            weights *= options.update_scale
+        mean_losses = (losses / options.local_steps).tolist()
+        return list(map(LocalUpdate, weights, sample_counts, mean_losses))
+
+    def _draw_examples(self, jobs: Sequence[TrainingJob]) -> tuple[Array, Array, list[int]]:
+        """Each job cycles through its device's rows from a random start."""
+        samples = [self.dataset.get_device_rows(job.device_index, job.class_index) for job in jobs]
+        rows = np.empty((len(jobs), len(self._row_offsets), samples[0].shape[1]), samples[0].dtype)
+        for job, device_rows, job_rows in zip(jobs, samples, rows, strict=True):
+            indexes = self._row_offsets + job.seed % len(device_rows)
+            device_rows.take(indexes, axis=0, out=job_rows, mode="wrap")
+        if len({job.drift for job in jobs}) == 1:
+            inputs, targets = self.dataset.create_examples(rows, jobs[0].drift)
+        else:
+            examples = map(self.dataset.create_examples, rows, [job.drift for job in jobs])
+            inputs, targets = map(np.array, zip(*examples, strict=True))
+        return inputs, targets, [len(device_rows) for device_rows in samples]
