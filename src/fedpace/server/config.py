@@ -3,6 +3,8 @@
 Settings that all nodes must share are in the ledger; see `fedpace.ledger.settings`.
 """
 
+import ipaddress
+import re
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Annotated, Literal
@@ -14,6 +16,11 @@ from fedpace.storage.config import StorageConfig
 
 _Positive = Annotated[float, msgspec.Meta(gt=0)]
 _PositiveInteger = Annotated[int, msgspec.Meta(gt=0)]
+
+TlsMode = Literal["auto", "on", "proxy"]
+VOTER_COUNT = 3
+_NODE_NAME_PATTERN = re.compile(r"[a-z0-9][a-z0-9-]{0,31}")
+_HOST_NAME_PATTERN = re.compile(r"[A-Za-z0-9_][A-Za-z0-9_.-]{0,252}")
 
 
 class Limits(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -36,11 +43,23 @@ class NodeConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_onl
     # The address to bind. Empty: this node's `host` in `members`.
     bind_host: str = ""
     # Device API. "auto" serves TLS unless it binds to loopback; "proxy" leaves TLS to a proxy.
-    tls: Literal["auto", "on", "proxy"] = "auto"
+    tls: TlsMode = "auto"
     # This node and the voters. The ledger holds the full, current list.
     members: list[Member]
     limits: Limits = Limits()
     storage: StorageConfig = msgspec.field(default_factory=StorageConfig)
+
+    def __post_init__(self) -> None:
+        names = [member.name for member in self.members]
+        if self.name not in names or len(set(names)) != len(names):
+            raise ValueError(f"members must be unique and include name={self.name!r}, got {names}")
+        if (voter_count := len(self.get_voters())) != VOTER_COUNT and (voter_count or names[1:]):
+            raise ValueError(
+                f"members must be one embedded node or include {VOTER_COUNT} with etcd ports, "
+                f"got {voter_count}"
+            )
+        for member in self.members:
+            validate_member(member)
 
     def get_own_member(self) -> Member:
         return next(member for member in self.members if member.name == self.name)
@@ -51,6 +70,49 @@ class NodeConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_onl
 
     def get_bind_host(self) -> str:
         return self.bind_host or self.get_own_member().host
+
+    def is_tls_enabled(self) -> bool:
+        """Return whether the node itself serves TLS on its device and administration API."""
+        return self.tls == "on" or (self.tls == "auto" and not is_loopback(self.get_bind_host()))
+
+    def get_url(self) -> str:
+        member = self.get_own_member()
+        host = f"[{member.host}]" if ":" in member.host else member.host
+        return f"{'https' if self.is_tls_enabled() else 'http'}://{host}:{member.port}"
+
+
+def is_loopback(host: str) -> bool:
+    address = _parse_address(host)
+    return host == "localhost" if address is None else address.is_loopback
+
+
+def validate_member(member: Member) -> None:
+    """Raise ValueError unless the name is safe in a path and the host and ports are usable."""
+    if not _NODE_NAME_PATTERN.fullmatch(member.name):
+        raise ValueError(
+            "a node name must be 1 to 32 lowercase letters, digits and hyphens, "
+            f"got {member.name!r}"
+        )
+    address = _parse_address(member.host)
+    if address.is_unspecified if address else not _HOST_NAME_PATTERN.fullmatch(member.host):
+        raise ValueError(
+            f"the host of {member.name} must be a host name or an IP address that other nodes can "
+            f"reach, without a port, got {member.host!r}"
+        )
+    ports = [member.port, member.peer_port]
+    if member.etcd_client_port is not None or member.etcd_peer_port is not None:
+        ports += [member.etcd_client_port or 0, member.etcd_peer_port or 0]
+    if len(set(ports)) != len(ports) or not all(1 <= port <= 65535 for port in ports):
+        raise ValueError(
+            f"the ports of {member.name} must be distinct and between 1 and 65535, got {ports}"
+        )
+
+
+def _parse_address(host: str) -> ipaddress.IPv4Address | ipaddress.IPv6Address | None:
+    try:
+        return ipaddress.ip_address(host)
+    except ValueError:
+        return None
 
 
 @dataclass(frozen=True)

@@ -1,0 +1,192 @@
+"""`fedpace init`, `serve` and `cluster up`."""
+
+import shlex
+import signal
+import time
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated, Literal
+
+import typer
+
+from fedpace.cli.options import split_list
+from fedpace.errors import InputError
+
+if TYPE_CHECKING:
+    from fedpace.model.schema import ModelSchema, Vector
+
+_DEFAULT_TASK = "autoencoder"
+
+HostsOption = Annotated[
+    str, typer.Option(help="Each node's host name or address, comma-separated. Default: loopback.")
+]
+BasePortOption = Annotated[
+    int, typer.Option(min=0, max=65532, help="The first of a node's four ports. 0: free ports.")
+]
+TlsOption = Annotated[
+    Literal["auto", "on", "proxy"],
+    typer.Option(help="auto: serve TLS except on loopback. proxy: a proxy terminates TLS."),
+]
+NodeAssignmentsOption = Annotated[
+    list[str] | None,
+    typer.Option("--node-set", metavar="KEY=VALUE", help="Set a key of every node.toml."),
+]
+
+
+def register_commands(app: typer.Typer) -> None:
+    app.command("init")(initialize_directory)
+    app.command("serve")(serve_node)
+    cluster_app = typer.Typer(help="Run a cluster on this machine.", no_args_is_help=True)
+    cluster_app.command("up")(start_cluster)
+    app.add_typer(cluster_app, name="cluster")
+
+
+def initialize_directory(
+    directory: Annotated[Path, typer.Argument(help="An absent or empty directory.")],
+    nodes: Annotated[
+        int | None, typer.Option(help="1 (embedded), or 3 and more. Default: one per host.")
+    ] = None,
+    hosts: HostsOption = "",
+    failure_domains: Annotated[
+        str, typer.Option(help="Each node's rack or zone, comma-separated.")
+    ] = "",
+    base_port: BasePortOption = 8700,
+    tls: TlsOption = "auto",
+    name: Annotated[str, typer.Option(help="The model's name in URLs.")] = "default",
+    model: Annotated[Path | None, typer.Option(help="A .safetensors or .npz file.")] = None,
+    roles: Annotated[
+        list[str] | None,
+        typer.Option("--role", metavar="PATTERN=ROLE", help="The role of tensors in --model."),
+    ] = None,
+    task: Annotated[
+        str | None, typer.Option(help=f"Take a simulation task's model. Default: {_DEFAULT_TASK}.")
+    ] = None,
+    parameter_count: Annotated[
+        int | None, typer.Option(min=1, max=1 << 28, help="Take a model of this many zeros.")
+    ] = None,
+    assignments: Annotated[
+        list[str] | None,
+        typer.Option("--set", metavar="KEY=VALUE", help="Set a setting, such as max_staleness."),
+    ] = None,
+    node_assignments: NodeAssignmentsOption = None,
+) -> None:
+    """Create an installation: configuration, credentials and version 0 of the model."""
+    from fedpace.deployment.installation import initialize_installation
+    from fedpace.deployment.layout import Layout
+    from fedpace.deployment.overrides import override_settings
+    from fedpace.ledger.settings import Settings
+
+    schema, weights = _create_model(model, roles or [], task, parameter_count)
+    connection = initialize_installation(
+        directory,
+        layout=Layout(
+            node_count=nodes,
+            hosts=split_list(hosts),
+            failure_domains=split_list(failure_domains),
+            base_port=base_port,
+            tls=tls,
+            node_assignments=node_assignments or [],
+        ),
+        schema=schema,
+        weights=weights,
+        settings=override_settings(Settings(), assignments or []),
+        model_name=name,
+    )
+    typer.echo(f"Created model {name!r} with {schema.size:,} values in {directory}")
+    _print_urls(connection.node_urls)
+    typer.echo(f"Keep {connection.admin_directory} private, and back it up: it holds every secret.")
+    quoted_directory = shlex.quote(str(directory))
+    if hosts:
+        typer.echo("Next: copy each node's directory to its host, and run `fedpace serve` on it.")
+    elif len(connection.urls) > 1:
+        typer.echo(f"Next: fedpace cluster up {quoted_directory}")
+    else:
+        typer.echo(f"Next: fedpace serve {quoted_directory}")
+
+
+def serve_node(
+    directory: Annotated[
+        Path, typer.Argument(help="A node's directory, or an installation with one node.")
+    ],
+    log_level: Literal["debug", "info", "warning", "error"] = "info",
+    stop_with_parent: Annotated[bool, typer.Option(hidden=True)] = False,
+) -> None:
+    """Run one node. SIGTERM or Ctrl-C finishes the requests in progress, then stops it."""
+    from threadpoolctl import threadpool_limits
+
+    from fedpace.deployment import launcher
+    from fedpace.deployment.limits import raise_open_file_limit
+    from fedpace.deployment.logs import configure_logging
+    from fedpace.deployment.node_files import find_node_directory, load_node_config
+    from fedpace.server.node import run_node
+
+    node_directory = find_node_directory(directory)
+    config = load_node_config(node_directory)
+    configure_logging(config.name, log_level)
+    raise_open_file_limit()
+    if stop_with_parent:
+        launcher.stop_with_parent()
+    # Idle BLAS threads spin, and would take cores from ingest.
+    with threadpool_limits(1):
+        run_node(node_directory, config)
+
+
+def start_cluster(
+    directory: Annotated[
+        Path, typer.Argument(help="An installation. If it is absent, one is created.")
+    ] = Path("fedpace-cluster"),
+    nodes: Annotated[int | None, typer.Option(help="For a new installation. Default: 3.")] = None,
+    base_port: BasePortOption = 8700,
+) -> None:
+    """Start every node and etcd member on this machine. Ctrl-C stops them all."""
+    from fedpace.deployment.launcher import LocalCluster
+    from fedpace.storage.etcd.supervisor import find_etcd
+
+    if not directory.exists() or not any(directory.iterdir()):
+        if nodes != 1:
+            find_etcd()
+        initialize_directory(directory, nodes=3 if nodes is None else nodes, base_port=base_port)
+    cluster = LocalCluster(directory)
+    if nodes not in (None, node_count := len(cluster.connection.urls)):
+        raise InputError(f"{directory} already holds {node_count} nodes, but --nodes is {nodes}")
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    typer.echo(f"Starting {node_count} nodes; logs are in {directory / 'logs'}")
+    try:
+        with cluster:
+            _print_urls(cluster.connection.node_urls)
+            quoted_directory = shlex.quote(str(directory))
+            typer.echo(f"Ready. Ctrl-C stops all. Next: fedpace fleet {quoted_directory}")
+            while True:
+                time.sleep(0.5)
+                for name, status in cluster.remove_exited_nodes().items():
+                    typer.echo(f"{name} exited with status {status}; the others continue", err=True)
+                if not cluster.processes:
+                    raise typer.Exit(1)
+    except KeyboardInterrupt:
+        typer.echo("Stopped every node.")
+
+
+def _print_urls(node_urls: dict[str, str]) -> None:
+    for name, url in node_urls.items():
+        typer.echo(f"  {name}  {url}")
+
+
+def _create_model(
+    path: Path | None, roles: list[str], task_name: str | None, parameter_count: int | None
+) -> tuple["ModelSchema", "Vector"]:
+    if sum(value is not None for value in (path, task_name, parameter_count)) > 1:
+        raise InputError("pass only one of --model, --task and --parameter-count")
+    if path is not None:
+        from fedpace.model.files import load_model, parse_roles
+
+        return load_model(path, roles=parse_roles(roles))
+    if roles:
+        raise InputError(f"--role {roles[0]} needs --model")
+    if parameter_count is not None:
+        from fedpace.deployment.installation import create_zero_model
+
+        return create_zero_model(parameter_count)
+    from fedpace.simulation.scenario import TaskSpec
+    from fedpace.simulation.tasks.registry import create_task
+
+    task = create_task(TaskSpec(name=task_name or _DEFAULT_TASK))
+    return task.schema, task.create_weights()

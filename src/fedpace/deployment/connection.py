@@ -1,0 +1,98 @@
+"""An installation's `admin/` directory: where its nodes are, and how to authenticate to them."""
+
+import ssl
+import urllib.request
+from dataclasses import dataclass
+from functools import cached_property
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+import tomli_w
+
+from fedpace.deployment.credentials import TOKEN_FILE_NAMES, TokenIssuer
+from fedpace.deployment.private_files import write_private_file
+from fedpace.errors import InputError
+from fedpace.model.text_files import read_toml
+from fedpace.protocol.tokens import Role
+from fedpace.storage.tls import TlsFiles
+
+ADMIN_DIRECTORY_NAME = "admin"
+_CONNECTION_FILE_NAME = "connection.toml"
+
+_Url = Annotated[str, msgspec.Meta(pattern=r"^https?://[^\s/@?#]+$")]
+
+
+class _ConnectionFile(msgspec.Struct, forbid_unknown_fields=True):
+    model_name: str
+    nodes: Annotated[dict[str, _Url], msgspec.Meta(min_length=1)]
+
+
+@dataclass(frozen=True)
+class Connection:
+    """Secrets are read on first use, so a copy of `admin/` needs only those that it uses."""
+
+    admin_directory: Path
+    model_name: str
+    node_urls: dict[str, str]
+
+    @property
+    def urls(self) -> list[str]:
+        return list(self.node_urls.values())
+
+    @property
+    def authority_path(self) -> Path:
+        return TlsFiles(self.admin_directory).authority_path
+
+    @cached_property
+    def ssl_context(self) -> ssl.SSLContext:
+        """Trusts the certificates in `ca.pem` only. Append a proxy's authority to that file."""
+        return ssl.create_default_context(cafile=self.authority_path)
+
+    @cached_property
+    def issuer(self) -> TokenIssuer:
+        return TokenIssuer(self.admin_directory)
+
+    @property
+    def admin_token(self) -> str:
+        return self._read_token(Role.ADMINISTRATOR)
+
+    @property
+    def monitor_token(self) -> str:
+        return self._read_token(Role.MONITOR)
+
+    @property
+    def gateway_token(self) -> str:
+        return self._read_token(Role.GATEWAY)
+
+    def get_device_token(self, device_id: str) -> str:
+        return self.issuer.issue_token(Role.DEVICE, device_id)
+
+    def create_url_opener(self) -> urllib.request.OpenerDirector:
+        """Return an opener that connects directly, as the device and admin clients do."""
+        return urllib.request.build_opener(
+            urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=self.ssl_context)
+        )
+
+    def save_file(self) -> None:
+        content = {"model_name": self.model_name, "nodes": self.node_urls}
+        write_private_file(self.admin_directory / _CONNECTION_FILE_NAME, tomli_w.dumps(content))
+
+    def _read_token(self, role: Role) -> str:
+        path = self.admin_directory / TOKEN_FILE_NAMES[role]
+        token = path.read_text(encoding="ascii", errors="replace").strip()
+        if not (token.isascii() and token.isprintable() and token.startswith(f"{role}.")):
+            raise InputError(f"{path} must hold one token with role={role}")
+        return token
+
+
+def load_connection(directory: Path) -> Connection:
+    """`directory` is what `fedpace init` wrote, or its `admin/` subdirectory."""
+    for admin_directory in (directory / ADMIN_DIRECTORY_NAME, directory):
+        if (path := admin_directory / _CONNECTION_FILE_NAME).is_file():
+            content = read_toml(path, _ConnectionFile)
+            return Connection(admin_directory, content.model_name, content.nodes)
+    raise InputError(
+        f"{directory} has no {ADMIN_DIRECTORY_NAME}/{_CONNECTION_FILE_NAME}; "
+        f"create an installation with `fedpace init {directory}`"
+    )

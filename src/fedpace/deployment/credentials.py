@@ -1,0 +1,70 @@
+"""Issues tokens from the root secret in an installation's `admin/` directory."""
+
+import secrets
+from pathlib import Path
+
+import msgspec
+
+from fedpace.deployment.private_files import write_private_file
+from fedpace.errors import InputError
+from fedpace.ledger.records import CredentialsRecord
+from fedpace.protocol.messages import validate_device_id
+from fedpace.protocol.reasons import RefusedError
+from fedpace.protocol.tokens import ROOT_SECRET_BYTES, Claims, Role, create_token, format_subject
+from fedpace.server.authentication import ROOT_SECRET_NAME, read_root_secret
+
+# The name in the tokens that initialization generates.
+DEFAULT_NAME = "default"
+TOKEN_FILE_NAMES = {
+    Role.ADMINISTRATOR: "admin.token",
+    Role.MONITOR: "monitor.token",
+    Role.GATEWAY: "gateway.token",
+}
+_STATE_FILE_NAME = "token_state.json"
+
+
+class TokenIssuer:
+    """`state` is the ledger's key identifiers and generations, as this directory last saw them."""
+
+    def __init__(self, admin_directory: Path) -> None:
+        self._directory = admin_directory
+        self.root_secret = read_root_secret(admin_directory)
+        self.state = CredentialsRecord()
+        if (path := admin_directory / _STATE_FILE_NAME).exists():
+            try:
+                self.state = msgspec.json.decode(path.read_bytes(), type=CredentialsRecord)
+            except msgspec.DecodeError as error:
+                raise InputError(f"{path} is invalid and can be deleted: {error}") from error
+
+    def get_generation(self, role: Role, name: str) -> int:
+        return self.state.minimum_generations.get(format_subject(role, name), 0)
+
+    def issue_token(self, role: Role, name: str) -> str:
+        validate_name(name)
+        key_id = self.state.current_key_id if role.is_rotated else 0
+        return create_token(
+            self.root_secret, Claims(role, name, key_id, self.get_generation(role, name))
+        )
+
+    def save_state(self, state: CredentialsRecord) -> None:
+        """Store `state`, and reissue the token files under it."""
+        self.state = state
+        write_private_file(self._directory / _STATE_FILE_NAME, msgspec.json.encode(state))
+        for role, file_name in TOKEN_FILE_NAMES.items():
+            token = self.issue_token(role, DEFAULT_NAME)
+            write_private_file(self._directory / file_name, f"{token}\n")
+
+
+def validate_name(name: str) -> None:
+    """Raise InputError unless `name` follows the rules for a device_id."""
+    try:
+        validate_device_id(name)
+    except RefusedError as error:
+        raise InputError(error.message) from error
+
+
+def create_credentials(admin_directory: Path) -> None:
+    """Write a new root secret and the default tokens."""
+    secret = secrets.token_hex(ROOT_SECRET_BYTES)
+    write_private_file(admin_directory / ROOT_SECRET_NAME, f"{secret}\n")
+    TokenIssuer(admin_directory).save_state(CredentialsRecord())

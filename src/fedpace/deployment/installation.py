@@ -1,0 +1,107 @@
+"""Creates an installation: one directory per node, and `admin/` for the operator."""
+
+import contextlib
+import re
+import shutil
+from collections.abc import Iterator
+from dataclasses import dataclass
+from pathlib import Path
+
+import numpy as np
+
+from fedpace.deployment.certificates import create_authority
+from fedpace.deployment.connection import ADMIN_DIRECTORY_NAME, Connection
+from fedpace.deployment.credentials import create_credentials
+from fedpace.deployment.layout import Layout
+from fedpace.deployment.node_files import write_node_files
+from fedpace.deployment.private_files import synchronize_directory
+from fedpace.errors import InputError
+from fedpace.ledger.records import Member
+from fedpace.ledger.settings import Settings
+from fedpace.model.schema import ModelSchema, TensorSpec, Vector
+from fedpace.server.bootstrap import write_initial_state
+from fedpace.server.config import NodeDirectory
+from fedpace.storage.etcd.supervisor import prepare_bootstrap
+
+DEFAULT_MODEL_NAME = "default"
+_MODEL_NAME_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9_.-]{0,63}")
+
+
+@dataclass(frozen=True)
+class NewInstallation:
+    connection: Connection
+    members: list[Member]
+    # The voters, or the embedded node. These need an initial state; the others catch up.
+    seed_directories: list[NodeDirectory]
+
+
+def initialize_installation(
+    directory: Path,
+    *,
+    layout: Layout,
+    schema: ModelSchema,
+    weights: Vector,
+    settings: Settings,
+    model_name: str = DEFAULT_MODEL_NAME,
+) -> Connection:
+    """Write a complete installation whose version 0 is `weights`."""
+    with create_installation(directory, model_name=model_name, layout=layout) as created:
+        write_initial_state(
+            created.seed_directories,
+            model_name=model_name,
+            schema=schema,
+            weights=weights,
+            settings=settings,
+            members=created.members,
+        )
+    return created.connection
+
+
+@contextlib.contextmanager
+def create_installation(
+    directory: Path, *, model_name: str, layout: Layout
+) -> Iterator[NewInstallation]:
+    """Write configuration and credentials, then let the caller write the initial state.
+
+    `directory` must be absent or empty, and is empty again after an exception.
+    """
+    if not _MODEL_NAME_PATTERN.fullmatch(model_name):
+        raise InputError(
+            f"model_name must be 1 to 64 letters, digits and '_.-', got {model_name!r}"
+        )
+    members = layout.plan_members()
+    configs = [layout.create_config(member, members) for member in members]
+    directory.mkdir(parents=True, exist_ok=True)
+    if any(path.name != "lost+found" for path in directory.iterdir()):
+        raise InputError(f"{directory} is not empty; initialization never overwrites data")
+
+    admin_directory = directory / ADMIN_DIRECTORY_NAME
+    admin_directory.mkdir(mode=0o700)
+    try:
+        create_authority().save_files(admin_directory)
+        create_credentials(admin_directory)
+        seed_directories = []
+        for member, config in zip(members, configs, strict=True):
+            node_directory = NodeDirectory(directory / member.name)
+            write_node_files(node_directory, config, admin_directory)
+            if member.is_voter or len(members) == 1:
+                node_directory.data_directory.mkdir()
+                seed_directories.append(node_directory)
+            if member.is_voter:
+                prepare_bootstrap(node_directory.etcd_directory)
+            synchronize_directory(node_directory.root)
+        node_urls = {config.name: config.get_url() for config in configs}
+        connection = Connection(admin_directory, model_name, node_urls)
+        yield NewInstallation(connection, members, seed_directories)
+        connection.save_file()  # Last: its presence marks a complete installation.
+        synchronize_directory(directory)
+    except BaseException:
+        for name in (ADMIN_DIRECTORY_NAME, *(member.name for member in members)):
+            shutil.rmtree(directory / name, ignore_errors=True)
+        raise
+
+
+def create_zero_model(parameter_count: int) -> tuple[ModelSchema, Vector]:
+    """Return a model of one all-zero tensor, for tests and benchmarks."""
+    schema = ModelSchema((TensorSpec("weights", (parameter_count,)),))
+    return schema, np.zeros(parameter_count, np.float32)

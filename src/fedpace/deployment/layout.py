@@ -1,0 +1,95 @@
+"""Assigns names, hosts and ports to the nodes of a new installation."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+from fedpace.deployment.ports import find_free_ports
+from fedpace.errors import InputError
+from fedpace.ledger.records import Member
+from fedpace.model.text_files import apply_assignments
+from fedpace.server.config import VOTER_COUNT, NodeConfig, TlsMode
+
+DEFAULT_HOST = "127.0.0.1"
+DEFAULT_BASE_PORT = 8700
+MAX_NODE_COUNT = 256
+# A node uses four ports: its API, its peer API, and on a voter etcd's client and peer ports.
+_PORT_COUNT = 4
+_PORT_STRIDE = 10
+
+
+@dataclass(frozen=True, kw_only=True)
+class Layout:
+    """`node_count` defaults to the number of `hosts`, or 1. `base_port=0` picks free ports."""
+
+    node_count: int | None = None
+    hosts: Sequence[str] = ()
+    failure_domains: Sequence[str] = ()
+    base_port: int = DEFAULT_BASE_PORT
+    tls: TlsMode = "auto"
+    # `key=value` assignments to every node's NodeConfig.
+    node_assignments: Sequence[str] = ()
+
+    def plan_members(self) -> list[Member]:
+        node_count = max(len(self.hosts), 1) if self.node_count is None else self.node_count
+        if node_count != 1 and not VOTER_COUNT <= node_count <= MAX_NODE_COUNT:
+            raise InputError(
+                f"the node count must be 1 or between {VOTER_COUNT} and {MAX_NODE_COUNT}, "
+                f"got {node_count}"
+            )
+        for name, values in (("hosts", self.hosts), ("failure domains", self.failure_domains)):
+            if values and len(values) != node_count:
+                raise InputError(f"expected {node_count} {name}, one per node, got {list(values)}")
+        members: list[Member] = []
+        for index in range(node_count):
+            member = plan_member(
+                f"node{index + 1}",
+                self.hosts[index] if self.hosts else DEFAULT_HOST,
+                members,
+                base_port=self.base_port,
+                is_voter=node_count > 1 and index < VOTER_COUNT,
+                failure_domain=self.failure_domains[index] if self.failure_domains else "",
+            )
+            members.append(member)
+        return members
+
+    def create_config(self, member: Member, members: Sequence[Member]) -> NodeConfig:
+        """Return the configuration of `member`, which is one of `members`."""
+        known_members = [other for other in members if other.is_voter or other == member]
+        try:
+            config = NodeConfig(name=member.name, tls=self.tls, members=known_members)
+        except ValueError as error:
+            raise InputError(str(error)) from error
+        return apply_assignments(config, self.node_assignments)
+
+
+def plan_member(
+    name: str,
+    host: str,
+    others: Sequence[Member],
+    *,
+    base_port: int,
+    is_voter: bool,
+    failure_domain: str,
+) -> Member:
+    """Return a member on the first ports from `base_port` that no other on `host` uses."""
+    if base_port == 0:
+        ports = find_free_ports(_PORT_COUNT)
+    else:
+        used_ports = {
+            port
+            for other in others
+            if other.host == host
+            for port in (other.port, other.peer_port, other.etcd_client_port, other.etcd_peer_port)
+        }
+        ports = list(range(base_port, base_port + _PORT_COUNT))
+        while used_ports.intersection(ports):
+            ports = [port + _PORT_STRIDE for port in ports]
+    return Member(
+        name=name,
+        host=host,
+        port=ports[0],
+        peer_port=ports[1],
+        etcd_client_port=ports[2] if is_voter else None,
+        etcd_peer_port=ports[3] if is_voter else None,
+        failure_domain=failure_domain,
+    )

@@ -1,0 +1,65 @@
+"""Writes, finds and reads the directory that defines one node."""
+
+from pathlib import Path
+
+import msgspec
+import tomli_w
+
+from fedpace.deployment.certificates import load_authority
+from fedpace.deployment.private_files import write_private_file
+from fedpace.errors import InputError
+from fedpace.model.text_files import read_toml
+from fedpace.server.authentication import ROOT_SECRET_NAME
+from fedpace.server.config import NodeConfig, NodeDirectory
+
+
+def write_node_files(directory: NodeDirectory, config: NodeConfig, admin_directory: Path) -> None:
+    """Write `node.toml` and the credentials. A node without `data/` catches up from its peers."""
+    directory.root.mkdir(mode=0o700, exist_ok=True)
+    load_authority(admin_directory).issue_node_files(
+        directory.credentials_directory, config.name, [config.get_own_member().host]
+    )
+    root_secret = (admin_directory / ROOT_SECRET_NAME).read_bytes()
+    write_private_file(directory.credentials_directory / ROOT_SECRET_NAME, root_secret)
+    save_node_config(directory, config)
+
+
+def save_node_config(directory: NodeDirectory, config: NodeConfig) -> None:
+    write_private_file(
+        directory.config_path, tomli_w.dumps(_remove_nulls(msgspec.to_builtins(config)))
+    )
+
+
+def load_node_config(directory: NodeDirectory) -> NodeConfig:
+    return read_toml(directory.config_path, NodeConfig)
+
+
+def list_node_directories(installation_directory: Path) -> list[NodeDirectory]:
+    candidates = [NodeDirectory(path) for path in sorted(installation_directory.glob("*/"))]
+    return [candidate for candidate in candidates if candidate.config_path.is_file()]
+
+
+def find_node_directory(path: Path) -> NodeDirectory:
+    """Return the node at `path`, or the only node of the installation at `path`."""
+    if NodeDirectory(path).config_path.is_file():
+        return NodeDirectory(path)
+    directories = list_node_directories(path)
+    if not directories:
+        raise InputError(f"{path} has no node.toml; create one with `fedpace init {path}`")
+    if len(directories) > 1:
+        raise InputError(
+            f"{path} holds {len(directories)} nodes; name one, such as {directories[0].root}, "
+            f"or start all with `fedpace cluster up {path}`"
+        )
+    return directories[0]
+
+
+def _remove_nulls(table: dict[str, object]) -> dict[str, object]:
+    """TOML has no null, and every optional field defaults to None."""
+
+    def convert_value(value: object) -> object:
+        if isinstance(value, list | tuple):
+            return [convert_value(item) for item in value]
+        return _remove_nulls(value) if isinstance(value, dict) else value
+
+    return {key: convert_value(value) for key, value in table.items() if value is not None}

@@ -1,0 +1,19 @@
+"""Applies an operator's `key=value` assignments to the ledger's settings."""
+
+from collections.abc import Sequence
+
+import msgspec
+
+from fedpace.ledger.settings import Settings
+from fedpace.model.text_files import apply_assignments
+from fedpace.policy.registry import create_policy
+
+
+def override_settings(settings: Settings, assignments: Sequence[str]) -> Settings:
+    """Return validated settings. A change of `policy.name` drops the old policy's options."""
+    changed = apply_assignments(settings, assignments)
+    if changed.policy.name != settings.policy.name:
+        policy = msgspec.structs.replace(settings.policy, options={})
+        changed = apply_assignments(msgspec.structs.replace(settings, policy=policy), assignments)
+    create_policy(changed.policy)
+    return changed

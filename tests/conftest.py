@@ -1,0 +1,60 @@
+"""Fixtures for every test. Plain helpers are in `tests/support/`."""
+
+import contextlib
+import os
+import shutil
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import TYPE_CHECKING, Any
+
+import pytest
+
+if TYPE_CHECKING:
+    from fedpace.deployment.launcher import LocalCluster
+
+# `make test` installs etcd here. Without etcd, cluster tests fail; they are never skipped.
+_TOOLS_DIRECTORY = Path(__file__).parent.parent / ".tools" / "bin"
+os.environ["PATH"] = f"{_TOOLS_DIRECTORY}{os.pathsep}{os.environ['PATH']}"
+os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+
+
+@contextlib.contextmanager
+def _manage_clusters(factory: pytest.TempPathFactory) -> Iterator[Callable[..., "LocalCluster"]]:
+    from fedpace.deployment.launcher import LocalCluster
+    from tests.support.installations import create_test_installation
+
+    def remove_node_data(directory: Path) -> None:
+        for path in directory.glob("*/data"):  # etcd preallocates 128 MB. The logs are kept.
+            shutil.rmtree(path, ignore_errors=True)
+
+    with contextlib.ExitStack() as stack:
+
+        def start(**options: Any) -> LocalCluster:
+            directory = factory.mktemp("installation")
+            stack.callback(remove_node_data, directory)
+            create_test_installation(directory, **options)
+            cluster = LocalCluster(directory)
+            stack.callback(cluster.stop_nodes, timeout_seconds=0)
+            cluster.start_nodes()
+            cluster.wait_until_ready()
+            return cluster
+
+        yield start
+
+
+@pytest.fixture
+def start_cluster(
+    tmp_path_factory: pytest.TempPathFactory,
+) -> Iterator[Callable[..., "LocalCluster"]]:
+    """Return a function that takes `create_test_installation`'s options and starts the nodes."""
+    with _manage_clusters(tmp_path_factory) as start:
+        yield start
+
+
+@pytest.fixture(scope="module")
+def start_module_cluster(
+    tmp_path_factory: pytest.TempPathFactory,
+) -> Iterator[Callable[..., "LocalCluster"]]:
+    """As `start_cluster`, for nodes that the tests of one module share."""
+    with _manage_clusters(tmp_path_factory) as start:
+        yield start
