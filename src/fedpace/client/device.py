@@ -24,7 +24,7 @@ from fedpace.protocol import messages
 from fedpace.protocol.messages import CheckIn, Receipt
 from fedpace.protocol.reasons import Reason, RefusedError
 
-_WeightsKind = Literal["training", "inference"]
+WeightsKind = Literal["training", "inference"]
 
 
 class OutdatedVersionError(FedpaceError):
@@ -96,7 +96,7 @@ class AsyncDeviceClient:
         if self._chunk_bytes is not None and self._chunk_bytes < 1:
             raise InputError(f"chunk_bytes must be positive, got {self._chunk_bytes}")
         self._expect_continue = options.get("expect_continue", True)
-        self._installed_versions: dict[_WeightsKind, int] = {
+        self._installed_versions: dict[WeightsKind, int] = {
             "training": options.get("training_version", 0),
             "inference": options.get("inference_version", 0),
         }
@@ -127,7 +127,7 @@ class AsyncDeviceClient:
         exchange = Exchange("GET", f"{self._model_path}/check-in/{self._quoted_id}")
         await self._transport.send_request(url, exchange)
         check_in = exchange.decode_response(CheckIn)
-        versions: dict[_WeightsKind, int] = {
+        versions: dict[WeightsKind, int] = {
             "training": check_in.version,
             "inference": check_in.inference_version,
         }
@@ -140,30 +140,51 @@ class AsyncDeviceClient:
 
     async def download_model(self, check_in: CheckIn) -> Model:
         """Return the training weights. Raises OutdatedVersionError instead of going back."""
-        return await self._download("training", check_in.version, check_in.digest, check_in.length)
+        return await self._install("training", check_in.version, check_in.digest, check_in.length)
 
     async def download_inference_model(self, check_in: CheckIn) -> Model:
         """Return the weights to predict with. Raises OutdatedVersionError instead of going back."""
-        return await self._download(
+        return await self._install(
             "inference", check_in.inference_version, check_in.inference_digest, check_in.length
         )
 
-    async def _download(self, kind: _WeightsKind, version: int, digest: str, length: int) -> Model:
+    async def download_version(self, version: int, kind: WeightsKind = "inference") -> Model:
+        """Return any published version, for tools. It does not count as installed."""
+
+        async def attempt_first_byte(url: str) -> Exchange:
+            # Not HEAD, whose refusals have no body to give the reason.
+            exchange = Exchange("GET", path, {"range": "bytes=0-0"})
+            await self._transport.send_request(url, exchange)
+            return exchange
+
+        path = self._get_version_path(kind, version)
+        headers = (await self._transport.run_with_retries(attempt_first_byte)).response_headers
+        digest, length = headers.get("etag", "").strip('"'), 4 * (await self.get_schema()).size
+        return await self._download(kind, version, digest, length)
+
+    async def _install(self, kind: WeightsKind, version: int, digest: str, length: int) -> Model:
         self._validate_version(kind, version)
+        model = await self._download(kind, version, digest, length)
+        # A concurrent download of a newer version may have finished first.
+        self._validate_version(kind, version)
+        self._installed_versions[kind] = version
+        return model
+
+    async def _download(self, kind: WeightsKind, version: int, digest: str, length: int) -> Model:
         download = Download(
             self._transport,
-            f"{self._model_path}/versions/{version}/{kind}",
+            self._get_version_path(kind, version),
             digest=digest,
             length=length,
             chunk_bytes=self._chunk_bytes,
         )
         content = await self._transport.run_with_retries(download.attempt_transfer)
-        # A concurrent download of a newer version may have finished first.
-        self._validate_version(kind, version)
-        self._installed_versions[kind] = version
         return Model(version, digest, np.frombuffer(memoryview(content).toreadonly(), "<f4"))
 
-    def _validate_version(self, kind: _WeightsKind, version: int) -> None:
+    def _get_version_path(self, kind: WeightsKind, version: int) -> str:
+        return f"{self._model_path}/versions/{version}/{kind}"
+
+    def _validate_version(self, kind: WeightsKind, version: int) -> None:
         if version < (installed_version := self._installed_versions[kind]):
             raise OutdatedVersionError(
                 f"{kind} version {version} is older than installed version {installed_version}"
@@ -280,6 +301,7 @@ class DeviceClient:
     check_in = make_blocking(AsyncDeviceClient.check_in)
     download_model = make_blocking(AsyncDeviceClient.download_model)
     download_inference_model = make_blocking(AsyncDeviceClient.download_inference_model)
+    download_version = make_blocking(AsyncDeviceClient.download_version)
     upload_update = make_blocking(AsyncDeviceClient.upload_update)
     upload_payload = make_blocking(AsyncDeviceClient.upload_payload)
     get_receipt = make_blocking(AsyncDeviceClient.get_receipt)

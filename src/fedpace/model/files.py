@@ -1,0 +1,173 @@
+"""Import and export: between a model file and a schema with its flat float32 vector."""
+
+import fnmatch
+import re
+from collections.abc import Iterable, Mapping
+from pathlib import Path
+from typing import Any, cast, get_args
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from fedpace.errors import InputError
+from fedpace.model import containers
+from fedpace.model.c_header import format_c_header
+from fedpace.model.containers import StoredTensor
+from fedpace.model.schema import ModelSchema, TensorRole, TensorSpec, Vector, join_tensors
+
+EXPORT_SUFFIXES = (".safetensors", ".npz", ".h")
+
+# safetensors reorders tensors, so an exported file records their order and roles here.
+_ROLES_METADATA_KEY = "fedpace.roles"
+# The names that PyTorch, Keras (with TensorFlow's ":0") and Flax give to normalization statistics.
+_STATISTIC_NAME = re.compile(
+    r"(?:(?:^|[./])(?:running|moving)_|batch_stats(?:[./].*)?[./])(mean|var|variance)(?::\d+)?$",
+    re.IGNORECASE,
+)
+
+
+def parse_roles(assignments: Iterable[str]) -> dict[str, TensorRole]:
+    """Return the `roles` argument of `load_model`, given PATTERN=ROLE strings."""
+    roles = {}
+    for assignment in assignments:
+        pattern, _, role = assignment.rpartition("=")
+        pattern, role = pattern.strip(), role.strip().lower()
+        if not pattern or role not in get_args(TensorRole):
+            raise InputError(
+                f"expected PATTERN=ROLE with ROLE one of {', '.join(get_args(TensorRole))}, "
+                f"got {assignment!r}"
+            )
+        roles[pattern] = cast(TensorRole, role)
+    return roles
+
+
+def infer_role(name: str, dtype: str) -> TensorRole:
+    """Return the role that a tensor's name and dtype suggest."""
+    if "float" not in dtype:
+        return "constant"
+    if match := _STATISTIC_NAME.search(name):
+        return "statistic" if match[1].lower() == "mean" else "variance"
+    return "parameter"
+
+
+def load_model(
+    path: Path | str, roles: Mapping[str, TensorRole] | None = None
+) -> tuple[ModelSchema, Vector]:
+    """Read a .safetensors or .npz file.
+
+    `roles` maps tensor names or glob patterns to roles that replace the inferred ones. The last
+    match applies.
+    """
+    path = Path(path)
+    try:
+        tensors, assigned_roles = _read_tensors(path)
+        for pattern, role in (roles or {}).items():
+            names = [pattern] if pattern in tensors else fnmatch.filter(tensors, pattern)
+            if not names:
+                raise InputError(f"pattern {pattern!r} matches none of {list(tensors)}")
+            assigned_roles |= dict.fromkeys(names, role)
+        schema = ModelSchema(
+            tuple(
+                TensorSpec(name, tensors[name].values.shape, role, tensors[name].dtype)
+                for name, role in assigned_roles.items()
+            )
+        )
+        return schema, join_tensors(
+            [_import_values(tensor, tensors[tensor.name].values) for tensor in schema.tensors]
+        )
+    except OSError as error:
+        raise InputError(f"cannot read model file {path}: {error.strerror or error}") from None
+    except InputError as error:
+        raise InputError(f"model file {path}: {error}") from None
+
+
+def _read_tensors(path: Path) -> tuple[dict[str, StoredTensor], dict[str, TensorRole]]:
+    if path.suffix.lower() == ".safetensors":
+        tensors, metadata = containers.read_safetensors(path)
+    elif path.suffix.lower() == ".npz":
+        tensors, metadata = containers.read_npz(path), {}
+    else:
+        raise InputError(
+            "the name must end in .safetensors or .npz; save a PyTorch model with "
+            "safetensors.torch.save_file(model.state_dict(), 'model.safetensors')"
+        )
+    try:
+        recorded = msgspec.json.decode(
+            metadata.get(_ROLES_METADATA_KEY, "{}"), type=dict[str, TensorRole]
+        )
+    except msgspec.DecodeError as error:
+        raise InputError(f"metadata {_ROLES_METADATA_KEY!r} is invalid: {error}") from None
+    roles = {name: role for name, role in recorded.items() if name in tensors}
+    for name, tensor in tensors.items():
+        roles.setdefault(name, infer_role(name, tensor.dtype))
+    return tensors, roles
+
+
+def _import_values(tensor: TensorSpec, values: NDArray[Any]) -> Vector:
+    with np.errstate(over="ignore", invalid="ignore"):
+        converted = values.astype(np.float32)
+        if not np.isfinite(converted).all():
+            raise InputError(f"tensor {tensor.name!r} has a value that is not finite in float32")
+        if values.dtype.kind in "iu" and (converted.astype(values.dtype) != values).any():
+            raise InputError(
+                f"tensor {tensor.name!r} has an integer that float32 cannot represent; "
+                f"every integer up to {2**24} is allowed"
+            )
+    if tensor.role == "variance" and (converted < 0).any():
+        raise InputError(f"tensor {tensor.name!r} has role='variance' and a negative value")
+    return converted
+
+
+def validate_export_path(path: Path) -> None:
+    if path.suffix.lower() not in EXPORT_SUFFIXES:
+        raise InputError(f"the output name must end in {', '.join(EXPORT_SUFFIXES)}, got {path}")
+
+
+def save_model(path: Path | str, schema: ModelSchema, weights: Vector, *, version: int = 0) -> None:
+    """Write a .safetensors or .npz file in the original dtypes, or a float32 C header (.h)."""
+    path = Path(path)
+    validate_export_path(path)
+    if weights.shape != (schema.size,):
+        raise InputError(f"weights has shape={weights.shape}, expected ({schema.size},)")
+    if path.suffix.lower() == ".h":
+        content = format_c_header(schema, weights, version).encode()
+    else:
+        views = schema.split_vector(weights)
+        tensors = {
+            tensor.name: StoredTensor(tensor.dtype, _export_values(tensor, views[tensor.name]))
+            for tensor in schema.tensors
+        }
+        if path.suffix.lower() == ".npz":
+            content = containers.encode_npz(tensors)
+        else:
+            roles = msgspec.json.encode({tensor.name: tensor.role for tensor in schema.tensors})
+            metadata = {_ROLES_METADATA_KEY: roles.decode(), "fedpace.version": str(version)}
+            content = containers.encode_safetensors(tensors, metadata)
+    try:
+        path.write_bytes(content)
+    except OSError as error:
+        raise InputError(f"cannot write model file {path}: {error.strerror}") from None
+
+
+def _export_values(tensor: TensorSpec, values: Vector) -> NDArray[Any]:
+    flat = values.ravel()
+    converted: NDArray[Any]
+    with np.errstate(over="ignore", invalid="ignore"):
+        if tensor.dtype == "bfloat16":
+            # Round to the nearest value with 16 zero low bits, ties to even.
+            bits = flat.view(np.uint32)
+            converted = ((bits + 0x7FFF + ((bits >> 16) & 1)) & 0xFFFF0000).view(np.float32)
+            is_in_range = np.isfinite(converted).all()
+        elif "float" in tensor.dtype:
+            converted = flat.astype(tensor.dtype)
+            is_in_range = np.isfinite(converted).all()
+        else:
+            converted = np.rint(flat).astype(tensor.dtype)
+            is_in_range = (converted == np.rint(flat)).all()
+    if not is_in_range:
+        raise InputError(
+            f"tensor {tensor.name!r} has values from {flat.min()} to {flat.max()}, "
+            f"which dtype={tensor.dtype} cannot represent"
+        )
+    return converted.reshape(tensor.shape)
