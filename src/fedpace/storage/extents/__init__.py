@@ -1,0 +1,1 @@
+"""Replicated append-only files: writes, reads, repair, garbage collection and the archive."""

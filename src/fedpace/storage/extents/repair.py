@@ -1,0 +1,121 @@
+"""Checks this node's copies, and fetches those that are missing or corrupt."""
+
+import asyncio
+import time
+from collections import OrderedDict
+from collections.abc import Sequence
+
+import structlog
+
+from fedpace.errors import FedpaceError
+from fedpace.ledger.records import Extent
+from fedpace.storage.extents.local import describe_extent
+from fedpace.storage.extents.reader import ExtentReader
+from fedpace.storage.extents.status import StorageStatus
+from fedpace.storage.extents.topology import Topology
+
+_logger = structlog.get_logger()
+
+# About 15 MB. When the queue overflows, a walk over the ledger finds what it dropped.
+MAX_QUEUE_LENGTH = 50_000
+# The third copy usually arrives just after its record, and then needs no repair.
+_QUEUE_DELAY_SECONDS = 1.0
+_CONCURRENT_REPAIR_COUNT = 4
+
+
+class RateLimiter:
+    def __init__(self, bytes_per_second: int) -> None:
+        self._bytes_per_second, self._next_time = bytes_per_second, 0.0
+
+    async def consume_bytes(self, byte_count: int) -> None:
+        """Wait until the bytes of earlier calls are within the rate."""
+        now = time.monotonic()
+        start_time = max(self._next_time, now - 0.1)
+        self._next_time = start_time + byte_count / self._bytes_per_second
+        await asyncio.sleep(max(0.0, start_time - now))
+
+
+class RepairQueue:
+    """Extents that this node should hold and may not. `add_extent` is thread-safe."""
+
+    def __init__(self) -> None:
+        self._due_times: OrderedDict[Extent, float] = OrderedDict()
+        # While this is set, some copies may be missing that the queue does not list.
+        self.needs_walk = True
+
+    def __len__(self) -> int:
+        return len(self._due_times)
+
+    def add_extent(self, extent: Extent) -> None:
+        if len(self._due_times) >= MAX_QUEUE_LENGTH:
+            self.needs_walk = True
+        else:
+            self._due_times.setdefault(extent, time.monotonic() + _QUEUE_DELAY_SECONDS)
+
+    def take_due_extents(self, max_count: int) -> list[Extent]:
+        extents: list[Extent] = []
+        now = time.monotonic()
+        while self._due_times and len(extents) < max_count:
+            extent, due_time = self._due_times.popitem(last=False)
+            if due_time > now:
+                self._due_times[extent] = due_time
+                self._due_times.move_to_end(extent, last=False)
+                break
+            extents.append(extent)
+        return extents
+
+    def clear(self) -> None:
+        self._due_times.clear()
+
+
+class Repairer:
+    def __init__(
+        self, topology: Topology, reader: ExtentReader, status: StorageStatus, bytes_per_second: int
+    ) -> None:
+        self._disk, self._reader, self._status = topology.disk, reader, status
+        self._rate_limiter = RateLimiter(bytes_per_second)
+        self._semaphore = asyncio.Semaphore(_CONCURRENT_REPAIR_COUNT)
+
+    async def verify_copy(self, extent: Extent) -> None:
+        """Read the copy back, repairing it first if necessary. It is not rate-limited."""
+        if await self.find_damaged([extent], reads_data=True):
+            await self._fetch_copy(extent)
+
+    async def find_damaged(self, extents: Sequence[Extent], *, reads_data: bool) -> list[Extent]:
+        """Return the extents that are missing here, or with `reads_data` also the corrupt ones."""
+        files, corrupt = self._disk.files, []
+
+        def is_damaged(extent: Extent) -> bool:
+            if not files.has_range(extent):
+                return True
+            if reads_data and not files.verify_extent(extent):
+                corrupt.append(extent)
+                return True
+            return False
+
+        nonempty_extents = [extent for extent in extents if extent.length]
+        damaged = await self._disk.run_read(lambda: list(filter(is_damaged, nonempty_extents)))
+        for extent in corrupt:
+            self._status.corrupt_count += 1
+            _logger.warning("local copy is corrupt", extent=describe_extent(extent))
+        return damaged
+
+    async def repair_extents(self, extents: Sequence[Extent]) -> dict[Extent, FedpaceError]:
+        """Fetch a copy of each extent, at the repair rate. Return the failures."""
+        failures = {}
+
+        async def repair_extent(extent: Extent) -> None:
+            async with self._semaphore:
+                await self._rate_limiter.consume_bytes(extent.length)
+                try:
+                    await self._fetch_copy(extent)
+                except FedpaceError as error:
+                    failures[extent] = error
+
+        await asyncio.gather(*map(repair_extent, extents))
+        return failures
+
+    async def _fetch_copy(self, extent: Extent) -> None:
+        self._disk.check_space_for(extent.file_name)
+        await self._disk.write_extent(extent, await self._reader.read(extent, includes_local=False))
+        self._status.repaired_count += 1

@@ -1,0 +1,26 @@
+"""What a node reports about its storage."""
+
+import msgspec
+
+
+class StorageStatus(msgspec.Struct, kw_only=True):
+    """Counts are of extents, since the node started."""
+
+    free_bytes: int = 0
+    used_bytes: int = 0  # Of the file system that holds the files.
+    write_bytes_per_second: float = 0.0
+    days_until_full: float | None = None  # None: the files are not growing.
+    failing_nodes: list[str] = []  # Holders whose last write from this node failed.
+    write_error_count: int = 0  # Writes and fsyncs that failed on this node's disk.
+    missing_count: int = 0  # Known to be missing here and not repaired yet.
+    repaired_count: int = 0
+    corrupt_count: int = 0  # Copies here that failed their checksum.
+    lost_count: int = 0  # No good copy on any node or in the archive.
+    is_repairing: bool = True  # The node has not yet confirmed that it holds all that it should.
+    scrub_count: int = 0  # Completed passes.
+    scrub_progress: float = 0.0  # Of the current pass, from 0 to 1.
+    deleted_bytes: int = 0
+    archived_bytes: int = 0  # Uploaded by this node.
+    archived_sequence: int = 0  # The history through this record is in the archive.
+    unarchived_seal_count: int = 0
+    errors: dict[str, str] = {}  # The latest failure of each maintenance job that is failing.

@@ -1,0 +1,152 @@
+"""A node's interface to replicated extents.
+
+An extent is durable when `append` returns, but it is part of the history only once a valid ledger
+record refers to it. `fedpace.storage.extents.maintenance` repairs and deletes by that rule.
+"""
+
+import asyncio
+from collections.abc import Iterable, Mapping, Sequence
+from pathlib import Path
+
+import msgspec
+
+from fedpace.errors import FedpaceError
+from fedpace.ledger.records import Extent, Member
+from fedpace.model.encoding import ByteBuffer
+from fedpace.storage.config import StorageConfig
+from fedpace.storage.extents.disk import LocalDisk
+from fedpace.storage.extents.names import FileKind
+from fedpace.storage.extents.placement import COPY_COUNT, Placement
+from fedpace.storage.extents.reader import ExtentReader
+from fedpace.storage.extents.remote import RemoteDisks, add_handlers
+from fedpace.storage.extents.repair import Repairer, RepairQueue
+from fedpace.storage.extents.space import DiskFullError
+from fedpace.storage.extents.status import StorageStatus
+from fedpace.storage.extents.topology import Topology
+from fedpace.storage.extents.writer import ExtentWriter
+from fedpace.storage.peers import PeerClient, PeerServer
+
+__all__ = ["DiskFullError", "ExtentStore", "FileKind", "StorageStatus"]
+
+
+class ExtentStore:
+    """Without a `peer_client` it keeps one copy. It serves peers as soon as it exists."""
+
+    def __init__(
+        self,
+        directory: Path,
+        *,
+        node_name: str,
+        members: Mapping[str, Member],
+        config: StorageConfig,
+        peer_server: PeerServer | None,
+        peer_client: PeerClient | None,
+    ) -> None:
+        self.config, self.status = config, StorageStatus()
+        disk = LocalDisk(directory, config, self.status)
+        quorum_count = 1 if peer_client is None else 2
+        self.topology = Topology(
+            node_name, quorum_count, Placement(members), disk, RemoteDisks(peer_client)
+        )
+        self.writer = ExtentWriter(self.topology, config)
+        self._reader = ExtentReader(self.topology, self.read_local)
+        self.repair_queue = RepairQueue()
+        self.repairer = Repairer(
+            self.topology, self._reader, self.status, config.repair_bytes_per_second
+        )
+        if peer_server is not None:
+            add_handlers(
+                peer_server, disk, read_local=self.read_local, verify_copy=self.repairer.verify_copy
+            )
+
+    def set_members(self, members: Mapping[str, Member]) -> None:
+        if members != self.topology.placement.members:
+            self.topology.placement = Placement(members)
+            self.repair_queue.needs_walk = True
+
+    def set_archive(self, url: str) -> None:
+        """Also read from this archive, besides the earlier ones. An empty `url` adds none."""
+        if url:
+            self.topology.add_archive(url)
+
+    def start_writing(self, incarnation: int) -> None:
+        self.writer.start_writing(incarnation)
+
+    async def append(
+        self, kind: FileKind, parts: Sequence[ByteBuffer], *, all_copies: bool = False
+    ) -> Extent:
+        """Store the concatenated `parts` on a quorum of holders, or with `all_copies` on each.
+
+        The caller may reuse the memory of `parts` once this has returned or raised. After
+        UnavailableError or DiskFullError some copies may exist, but nothing refers to them.
+        """
+        return await self.writer.append(kind, parts, all_copies=all_copies)
+
+    async def read(self, extent: Extent) -> memoryview:
+        """Return the verified bytes of an extent, or of any part of one with its own checksum.
+
+        It raises CorruptionError if every node and archive has answered without a good copy, and
+        otherwise UnavailableError.
+        """
+        return await self._reader.read(extent)
+
+    def read_local(self, extent: Extent) -> memoryview | None:
+        """Return the verified local copy, or queue a repair. It blocks and is thread-safe."""
+        data = self.topology.disk.files.read_extent(extent)
+        if data is None and self.topology.is_holder(extent):
+            self.repair_queue.add_extent(extent)
+        return data
+
+    async def verify_copies(self, extents: Iterable[Extent]) -> int:
+        """Have each holder read back, or repair, its copies. Return the lowest count of copies."""
+        topology = self.topology
+
+        async def verify_copy(holder: str, extent: Extent) -> bool:
+            try:
+                if holder == topology.node_name:
+                    await self.repairer.verify_copy(extent)
+                else:
+                    await topology.peers.verify_copy(topology.get_member(holder), extent)
+            except FedpaceError:
+                return False
+            return True
+
+        async def count_copies(extent: Extent) -> int:
+            holders = self.get_holders(extent)
+            return sum(await asyncio.gather(*(verify_copy(name, extent) for name in holders)))
+
+        return min(await asyncio.gather(*map(count_copies, extents)), default=COPY_COUNT)
+
+    def get_holders(self, extent: Extent) -> list[str]:
+        """Return the nodes that should hold the extent now, the writer first if it is one."""
+        return list(self.topology.placement.get_holders(extent))
+
+    def observe_extents(self, extents: Iterable[Extent]) -> None:
+        """Check possession of the extents of a valid record that was just applied."""
+        topology, allocator = self.topology, self.writer.allocator
+        for extent in extents:
+            if allocator is not None:
+                allocator.observe_extent(extent)
+            if topology.is_holder(extent) and not topology.disk.confirm_recent_write(extent):
+                self.repair_queue.add_extent(extent)
+
+    def has_free_space(self) -> bool:
+        return self.topology.disk.space.has_free_space()
+
+    def get_status(self) -> StorageStatus:
+        space = self.topology.disk.space
+        return msgspec.structs.replace(
+            self.status,
+            days_until_full=space.compute_days_until_full(),
+            free_bytes=space.free_bytes,
+            used_bytes=space.used_bytes,
+            write_bytes_per_second=space.compute_write_rate(),
+            deleted_bytes=space.deleted_bytes,
+            failing_nodes=self.writer.list_failing_nodes(),
+            missing_count=self.status.missing_count + len(self.repair_queue),
+            errors=dict(self.status.errors),
+        )
+
+    async def close(self) -> None:
+        await self.writer.close()
+        await self.topology.disk.close()

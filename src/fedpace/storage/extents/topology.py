@@ -1,0 +1,33 @@
+"""Everywhere that this node can find a copy: its disk, its peers and the archives."""
+
+from dataclasses import dataclass, field
+
+from fedpace.errors import UnavailableError
+from fedpace.ledger.records import Extent, Member
+from fedpace.storage.extents.archive import Archive
+from fedpace.storage.extents.disk import LocalDisk
+from fedpace.storage.extents.placement import Placement
+from fedpace.storage.extents.remote import RemoteDisks
+
+
+@dataclass
+class Topology:
+    node_name: str
+    quorum_count: int
+    placement: Placement
+    disk: LocalDisk
+    peers: RemoteDisks
+    archives: dict[str, Archive] = field(default_factory=dict)  # By URL.
+
+    def get_member(self, name: str) -> Member:
+        if name not in self.placement.members:
+            raise UnavailableError(f"node={name} is not a member")
+        return self.placement.members[name]
+
+    def is_holder(self, extent: Extent) -> bool:
+        return self.node_name in self.placement.get_holders(extent)
+
+    def add_archive(self, url: str) -> Archive:
+        if url not in self.archives:
+            self.archives[url] = Archive(url)
+        return self.archives[url]
