@@ -1,0 +1,12 @@
+/* The callbacks on POSIX: TCP sockets, OpenSSL's SHA-256, and files in place of flash. */
+#ifndef FEDPACE_HOST_PLATFORM_H
+#define FEDPACE_HOST_PLATFORM_H
+
+#include "fedpace.h"
+
+/* The callbacks share one socket and one hash, so a process can use one platform. */
+fedpace_platform create_host_platform(void);
+/* Opens or creates the file, or exits the process. */
+fedpace_storage open_file_storage(const char *path);
+
+#endif

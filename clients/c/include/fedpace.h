@@ -1,0 +1,177 @@
+/* The fedpace device client: freestanding C99 with no heap, no clock and no global state.
+ *
+ * Calls block, retry across nodes, and close their connection before they return. Models and
+ * updates stream through fedpace_storage, so their size does not affect RAM.
+ */
+#ifndef FEDPACE_H
+#define FEDPACE_H
+
+#include <stdbool.h>
+#include <stddef.h>
+#include <stdint.h>
+
+#ifdef __cplusplus
+extern "C" {
+#endif
+
+/* The largest length that any callback receives. Use one value for all translation units. */
+#ifndef FEDPACE_BUFFER_BYTES
+#define FEDPACE_BUFFER_BYTES 1024
+#endif
+#define FEDPACE_DIGEST_BYTES 32
+#define FEDPACE_REASON_BYTES 24
+
+typedef enum {
+    FEDPACE_OK,
+    /* Permanent for this request. client.refusal has the reason. */
+    FEDPACE_REFUSED,
+    /* Call again after client.refusal.retry_after_milliseconds. An upload may have been accepted.
+     */
+    FEDPACE_UNAVAILABLE,
+    /* The requested model is older than one that this client has installed. */
+    FEDPACE_OUTDATED,
+    FEDPACE_STORAGE_ERROR,
+    FEDPACE_INVALID_ARGUMENT
+} fedpace_status;
+
+typedef enum { FEDPACE_TRAINING, FEDPACE_INFERENCE } fedpace_weights_kind;
+typedef enum { FEDPACE_FLOAT32, FEDPACE_FLOAT16, FEDPACE_INT8 } fedpace_encoding;
+typedef enum { FEDPACE_PENDING, FEDPACE_APPLIED, FEDPACE_REJECTED } fedpace_outcome;
+
+/* Supplied by the firmware. Each callback receives `context`. */
+typedef struct {
+    void *context;
+    /* Opens a byte stream (TCP or TLS) to `host`, an element of fedpace_config.hosts. */
+    bool (*connect)(void *context, const char *host);
+    /* Sends all bytes. Returns false after an error or the firmware's idle timeout. */
+    bool (*send)(void *context, const uint8_t *data, size_t length);
+    /* Returns 1 to `capacity` bytes, or 0 after a close, an error or the idle timeout. */
+    size_t (*receive)(void *context, uint8_t *data, size_t capacity);
+    void (*disconnect)(void *context);
+    void (*sleep)(void *context, uint32_t milliseconds);
+    /* Only spreads load, so it need not be cryptographic. It must differ between devices. */
+    uint32_t (*get_random)(void *context);
+    /* SHA-256. One computation is active at a time. */
+    void (*start_hash)(void *context);
+    void (*update_hash)(void *context, const uint8_t *data, size_t length);
+    void (*finish_hash)(void *context, uint8_t digest[FEDPACE_DIGEST_BYTES]);
+} fedpace_platform;
+
+/* A region of flash. Writes are sequential; a write at offset 0 starts the region again. */
+typedef struct {
+    void *context;
+    bool (*read)(void *context, uint32_t offset, uint8_t *data, size_t length);
+    bool (*write)(void *context, uint32_t offset, const uint8_t *data, size_t length);
+} fedpace_storage;
+
+typedef struct {
+    const char *const *hosts; /* "name:port" of each node; also the Host header. */
+    uint32_t host_count;
+    const char *model_name;
+    const char *device_id; /* UTF-8. The client percent-encodes it. */
+    const char *token;
+    /* The largest body of one download or upload request. 0: the whole remainder. */
+    uint32_t chunk_bytes;
+    /* A call returns FEDPACE_UNAVAILABLE after this many failed attempts without progress. */
+    uint32_t maximum_attempt_count;
+    /* The longest sleep. For a longer Retry-After, the call returns FEDPACE_UNAVAILABLE. */
+    uint32_t maximum_backoff_milliseconds;
+} fedpace_config;
+
+typedef struct {
+    uint64_t version;
+    uint8_t digest[FEDPACE_DIGEST_BYTES];
+    uint32_t length; /* Bytes of little-endian float32. */
+    fedpace_weights_kind kind;
+} fedpace_model;
+
+typedef struct {
+    fedpace_model training;
+    fedpace_model inference;
+    uint32_t retry_after_milliseconds; /* When to check in again, if should_train is false. */
+    bool should_train;
+} fedpace_offer;
+
+/* Describes a stored payload: the trained minus the base weights. Persist it with the payload. */
+typedef struct {
+    fedpace_model base;
+    uint32_t length;
+    uint32_t sample_count;
+    fedpace_encoding encoding;
+    float training_loss;
+    bool has_training_loss;
+} fedpace_update;
+
+typedef struct {
+    uint64_t current_version;
+    uint64_t version; /* The version that applied or rejected the update. */
+    float weight;
+    fedpace_outcome outcome;
+    char reason[FEDPACE_REASON_BYTES]; /* Empty unless the outcome is FEDPACE_REJECTED. */
+} fedpace_receipt;
+
+typedef struct {
+    char reason[FEDPACE_REASON_BYTES]; /* A reason code; empty if no node gave one. */
+    uint32_t retry_after_milliseconds;
+    uint16_t http_status; /* 0: no response. */
+} fedpace_refusal;
+
+typedef struct {
+    /* Indexed by fedpace_weights_kind. After a reboot, set these to the versions in flash. */
+    uint64_t installed_versions[2];
+    /* Valid after FEDPACE_REFUSED or FEDPACE_UNAVAILABLE. */
+    fedpace_refusal refusal;
+
+    /* Private. */
+    const fedpace_config *config;
+    const fedpace_platform *platform;
+    uint64_t offered_versions[2];
+    uint32_t host_index;
+    uint32_t failure_count;
+    size_t buffer_start;
+    size_t buffer_end;
+    bool is_connected;
+    bool has_failed;
+    uint8_t buffer[FEDPACE_BUFFER_BYTES];
+} fedpace_client;
+
+/* `config` and `platform` must outlive `client`. They can be in flash. */
+fedpace_status fedpace_initialize(fedpace_client *client, const fedpace_config *config,
+                                  const fedpace_platform *platform);
+
+/* Gets the current versions. They are never below ones that `client` has already seen. */
+fedpace_status fedpace_check_in(fedpace_client *client, fedpace_offer *offer);
+
+/* Writes `model` to `storage` from *offset on, then reads it back and verifies its digest.
+ *
+ * *offset is the number of bytes of this model that `storage` already holds; it is updated after
+ * each write. Use the weights only after FEDPACE_OK.
+ */
+fedpace_status fedpace_download(fedpace_client *client, const fedpace_model *model,
+                                const fedpace_storage *storage, uint32_t *offset);
+
+/* Uploads the payload in `storage`. FEDPACE_OK means that the update is durable.
+ *
+ * It first asks which bytes the coordinator holds, so calling it again after a reboot resumes the
+ * upload or returns the original receipt. storage->write may be NULL.
+ */
+fedpace_status fedpace_upload(fedpace_client *client, const fedpace_update *update,
+                              const fedpace_storage *storage, fedpace_receipt *receipt);
+
+/* Returns FEDPACE_REFUSED with the reason "not_found" if no such update was acknowledged. */
+fedpace_status fedpace_get_receipt(fedpace_client *client, uint64_t base_version,
+                                   fedpace_receipt *receipt);
+
+/* Conversions between values and payload bytes, on CPUs of either byte order. */
+float fedpace_decode_float32(const uint8_t bytes[4]);
+void fedpace_encode_float32(float value, uint8_t bytes[4]);
+void fedpace_encode_float16(float value, uint8_t bytes[2]);
+/* An int8 tensor is its scale as float32, then one byte per value. */
+float fedpace_compute_int8_scale(float largest_magnitude);
+uint8_t fedpace_encode_int8(float value, float scale);
+
+#ifdef __cplusplus
+}
+#endif
+
+#endif

@@ -1,0 +1,120 @@
+/* Initialization, the retry policy, and the steps that the operations share. */
+#include "internal.h"
+
+#define INITIAL_BACKOFF_MILLISECONDS 250
+#define MAX_DEVICE_ID_BYTES 128
+
+/* Whether `text` has 1 to `maximum_length` bytes, none of which could end a header. */
+static bool is_valid_text(const char *text, size_t maximum_length) {
+    size_t length = 0;
+    while (text && (uint8_t)text[length] >= ' ') length++;
+    return length > 0 && length <= maximum_length && !text[length];
+}
+
+fedpace_status fedpace_initialize(fedpace_client *client, const fedpace_config *config,
+                                  const fedpace_platform *platform) {
+    if (!config->hosts || !config->host_count || !config->maximum_attempt_count ||
+        !is_valid_text(config->model_name, SIZE_MAX) || !is_valid_text(config->token, SIZE_MAX) ||
+        !is_valid_text(config->device_id, MAX_DEVICE_ID_BYTES)) {
+        return FEDPACE_INVALID_ARGUMENT;
+    }
+    for (uint32_t index = 0; index < config->host_count; index++) {
+        if (!is_valid_text(config->hosts[index], SIZE_MAX)) return FEDPACE_INVALID_ARGUMENT;
+    }
+    /* Not a compound literal, for which a compiler may put a second client on the stack. */
+    for (size_t index = 0; index < sizeof *client; index++) ((uint8_t *)client)[index] = 0;
+    client->config = config;
+    client->platform = platform;
+    client->host_index = platform->get_random(platform->context) % config->host_count;
+    return FEDPACE_OK;
+}
+
+bool fedpace_continue_call(fedpace_client *client, fedpace_status status) {
+    const fedpace_config *config = client->config;
+    const fedpace_platform *platform = client->platform;
+    fedpace_disconnect(client);
+    if (status == FEDPACE_UNAVAILABLE) {
+        const uint32_t maximum = config->maximum_backoff_milliseconds;
+        const uint32_t doubling_count = get_minimum(client->failure_count / config->host_count, 20);
+        const uint32_t backoff =
+            get_minimum((uint32_t)INITIAL_BACKOFF_MILLISECONDS << doubling_count, maximum);
+        const uint32_t jitter = platform->get_random(platform->context) % (backoff + 1);
+        uint32_t *delay = &client->refusal.retry_after_milliseconds;
+        const bool is_short_delay = *delay <= maximum;
+        if (is_short_delay) *delay += get_minimum(jitter, maximum - *delay);
+        client->host_index = (client->host_index + 1) % config->host_count;
+        if (++client->failure_count < config->maximum_attempt_count && is_short_delay) {
+            platform->sleep(platform->context, *delay);
+            return true;
+        }
+    }
+    client->failure_count = 0;
+    return false;
+}
+
+void fedpace_record_progress(fedpace_client *client, uint32_t offset, uint32_t *highest_offset) {
+    if (offset <= *highest_offset) return;
+    *highest_offset = offset;
+    client->failure_count = 0;
+}
+
+bool fedpace_is_same_digest(const uint8_t *left, const uint8_t *right) {
+    for (size_t index = 0; index < FEDPACE_DIGEST_BYTES; index++) {
+        if (left[index] != right[index]) return false;
+    }
+    return true;
+}
+
+void fedpace_copy_bytes(void *destination, const void *source, size_t length) {
+    while (length--) ((uint8_t *)destination)[length] = ((const uint8_t *)source)[length];
+}
+
+bool fedpace_has_fields(const fedpace_message *message, unsigned field_mask) {
+    return (message->field_mask & field_mask) == field_mask;
+}
+
+bool fedpace_hash_storage(fedpace_client *client, const fedpace_storage *storage, uint32_t length,
+                          uint8_t digest[FEDPACE_DIGEST_BYTES]) {
+    const fedpace_platform *platform = client->platform;
+    uint32_t offset = 0;
+    platform->start_hash(platform->context);
+    while (offset < length) {
+        const uint32_t count = get_minimum(length - offset, FEDPACE_BUFFER_BYTES);
+        if (!storage->read(storage->context, offset, client->buffer, count)) break;
+        platform->update_hash(platform->context, client->buffer, count);
+        offset += count;
+    }
+    platform->finish_hash(platform->context, digest);
+    return offset == length;
+}
+
+fedpace_status fedpace_read_json_body(fedpace_client *client, fedpace_response *response,
+                                      fedpace_message *message) {
+    fedpace_refusal *refusal = &client->refusal;
+    const unsigned status = refusal->http_status;
+    const bool is_valid = fedpace_read_message(client, response, message);
+    fedpace_finish_response(client, response);
+    if (status < 300) return is_valid ? FEDPACE_OK : FEDPACE_UNAVAILABLE;
+    /* Without a reason, the answer is truncated or a proxy's, and does not justify data loss. */
+    if (!is_valid || !fedpace_has_fields(message, FIELD_BIT(REASON))) return FEDPACE_UNAVAILABLE;
+    fedpace_copy_bytes(refusal->reason, message->reason, FEDPACE_REASON_BYTES);
+    if (fedpace_has_fields(message, FIELD_BIT(RETRY_AFTER_SECONDS))) {
+        refusal->retry_after_milliseconds = message->retry_after_milliseconds;
+    }
+    return status == 408 || status == 429 || status >= 500 ? FEDPACE_UNAVAILABLE : FEDPACE_REFUSED;
+}
+
+fedpace_status fedpace_read_json_response(fedpace_client *client, fedpace_message *message) {
+    fedpace_response response;
+    if (!fedpace_read_head(client, &response)) return FEDPACE_UNAVAILABLE;
+    return fedpace_read_json_body(client, &response, message);
+}
+
+uint32_t fedpace_write_range(fedpace_client *client, uint32_t first, uint32_t length) {
+    const uint32_t chunk_bytes = client->config->chunk_bytes;
+    const uint32_t end = chunk_bytes ? first + get_minimum(chunk_bytes, length - first) : length;
+    fedpace_write_integer(client, first);
+    fedpace_write_text(client, "-");
+    fedpace_write_integer(client, end - 1);
+    return end;
+}

@@ -1,0 +1,71 @@
+/* Resumable, verified download of one version. */
+#include "internal.h"
+
+static fedpace_status download_range(fedpace_client *client, const fedpace_model *model,
+                                     const fedpace_storage *storage, uint32_t *offset) {
+    const uint32_t first = *offset;
+    fedpace_response response;
+    fedpace_start_request(client, "GET");
+    fedpace_write_text(client, "versions/");
+    fedpace_write_integer(client, model->version);
+    fedpace_write_text(client, model->kind == FEDPACE_TRAINING ? "/training" : "/inference");
+    fedpace_start_headers(client);
+    fedpace_write_text(client, "\r\nrange: bytes=");
+    fedpace_write_range(client, first, model->length);
+    fedpace_finish_headers(client);
+    if (!fedpace_read_head(client, &response)) return FEDPACE_UNAVAILABLE;
+    if (client->refusal.http_status >= 300) {
+        fedpace_message message;
+        return fedpace_read_json_body(client, &response, &message);
+    }
+    /* A proxy may ignore Range and send the whole model; the bytes before `first` are skipped. */
+    const uint64_t start = response.has_range ? response.range_start : 0;
+    if (start > first) return FEDPACE_UNAVAILABLE;
+    for (uint32_t position = (uint32_t)start; position < model->length;) {
+        const uint32_t limit = (position < first ? first : model->length) - position;
+        const uint8_t *data;
+        const size_t count =
+            fedpace_read_body(client, &response, get_minimum(limit, FEDPACE_BUFFER_BYTES), &data);
+        if (count == 0) break;
+        if (position >= first) {
+            if (!storage->write(storage->context, position, data, count)) {
+                return FEDPACE_STORAGE_ERROR;
+            }
+            *offset += (uint32_t)count;
+        }
+        position += (uint32_t)count;
+    }
+    fedpace_finish_response(client, &response);
+    if (*offset == model->length) return FEDPACE_OK;
+    return client->has_failed || *offset == first ? FEDPACE_UNAVAILABLE : FEDPACE_OK;
+}
+
+static fedpace_status attempt_download(fedpace_client *client, const fedpace_model *model,
+                                       const fedpace_storage *storage, uint32_t *offset,
+                                       uint32_t *highest_offset) {
+    uint8_t digest[FEDPACE_DIGEST_BYTES];
+    while (*offset < model->length) {
+        const fedpace_status status = download_range(client, model, storage, offset);
+        fedpace_record_progress(client, *offset, highest_offset);
+        if (status != FEDPACE_OK) return status;
+    }
+    if (!fedpace_hash_storage(client, storage, model->length, digest)) return FEDPACE_STORAGE_ERROR;
+    if (fedpace_is_same_digest(digest, model->digest)) return FEDPACE_OK;
+    *offset = 0;
+    client->refusal = (fedpace_refusal){"digest_mismatch", 0, 0};
+    return FEDPACE_UNAVAILABLE;
+}
+
+fedpace_status fedpace_download(fedpace_client *client, const fedpace_model *model,
+                                const fedpace_storage *storage, uint32_t *offset) {
+    uint32_t highest_offset = *offset;
+    fedpace_status status;
+    if ((unsigned)model->kind > FEDPACE_INFERENCE || *offset > model->length) {
+        return FEDPACE_INVALID_ARGUMENT;
+    }
+    if (model->version < client->installed_versions[model->kind]) return FEDPACE_OUTDATED;
+    do status = attempt_download(client, model, storage, offset, &highest_offset);
+    while (fedpace_continue_call(client, status));
+    if (status == FEDPACE_OK) client->installed_versions[model->kind] = model->version;
+    return status;
+}

@@ -1,0 +1,54 @@
+/* The payload encodings. `float` must be IEEE 754 binary32. */
+#include "fedpace.h"
+
+#define INT8_LIMIT 127.0f
+
+typedef union {
+    float value;
+    uint32_t bits;
+} float_bits;
+
+float fedpace_decode_float32(const uint8_t bytes[4]) {
+    float_bits number = {.bits = 0};
+    for (int index = 3; index >= 0; index--) number.bits = number.bits << 8 | bytes[index];
+    return number.value;
+}
+
+void fedpace_encode_float32(float value, uint8_t bytes[4]) {
+    const float_bits number = {.value = value};
+    for (int index = 0; index < 4; index++) bytes[index] = (uint8_t)(number.bits >> 8 * index);
+}
+
+/* Returns value / 2^shift, rounded to the nearest integer with ties to even. */
+static uint32_t shift_and_round(uint32_t value, uint32_t shift) {
+    return (value + (UINT32_C(1) << (shift - 1)) - 1 + (value >> shift & 1)) >> shift;
+}
+
+void fedpace_encode_float16(float value, uint8_t bytes[2]) {
+    const float_bits number = {.value = value};
+    const uint32_t magnitude = number.bits & 0x7FFFFFFF, exponent = magnitude >> 23;
+    uint32_t half = 0;
+    if (exponent >= 127 + 16) { /* Infinity or NaN, which the coordinator refuses. */
+        half = magnitude > 0x7F800000 ? 0x7E00 : 0x7C00;
+    } else if (exponent >= 127 - 14) {
+        half = shift_and_round(magnitude - ((uint32_t)(127 - 15) << 23), 13);
+    } else if (exponent >= 127 - 25) { /* Subnormal: a multiple of 2^-24. */
+        half = shift_and_round((magnitude & 0x7FFFFF) | 0x800000, 126 - exponent);
+    }
+    bytes[0] = (uint8_t)half;
+    bytes[1] = (uint8_t)(half >> 8 | (number.bits >> 24 & 0x80));
+}
+
+float fedpace_compute_int8_scale(float largest_magnitude) {
+    return largest_magnitude / INT8_LIMIT;
+}
+
+uint8_t fedpace_encode_int8(float value, float scale) {
+    if (!(scale > 0)) return 0;
+    float magnitude = (value < 0 ? -value : value) / scale;
+    if (!(magnitude < INT8_LIMIT)) magnitude = INT8_LIMIT;
+    int rounded = (int)magnitude;
+    const float fraction = magnitude - (float)rounded;
+    if (fraction > 0.5f || (fraction == 0.5f && rounded % 2)) rounded++;
+    return (uint8_t)(value < 0 ? -rounded : rounded);
+}

@@ -1,0 +1,110 @@
+/* Declarations shared by the client's translation units. */
+#ifndef FEDPACE_INTERNAL_H
+#define FEDPACE_INTERNAL_H
+
+#include "fedpace.h"
+
+static inline uint32_t get_minimum(uint32_t left, uint32_t right) {
+    return left < right ? left : right;
+}
+
+/* text.c */
+
+/* Returns the text after the lowercase `prefix`, which matches in either case, or NULL. */
+const char *fedpace_skip_prefix(const char *text, const char *prefix);
+bool fedpace_equal_text(const char *text, const char *lowercase);
+/* Returns the text after the digits, or NULL if there is no digit or the value overflows. */
+const char *fedpace_parse_integer(const char *text, unsigned base, uint64_t *value);
+bool fedpace_parse_float(const char *text, float *value);
+bool fedpace_parse_digest(const char *text, uint8_t digest[FEDPACE_DIGEST_BYTES]);
+
+/* request.c: a failed send sets client->has_failed, and later sends do nothing. */
+
+/* Connects if necessary, and writes "METHOD /v1/models/NAME/". */
+void fedpace_start_request(fedpace_client *client, const char *method);
+void fedpace_write_text(fedpace_client *client, const char *text);
+void fedpace_write_path_segment(fedpace_client *client, const char *text);
+void fedpace_write_integer(fedpace_client *client, uint64_t value);
+void fedpace_write_float(fedpace_client *client, float value);
+void fedpace_write_digest(fedpace_client *client, const uint8_t digest[FEDPACE_DIGEST_BYTES]);
+/* Ends the request line and writes the common headers. Further headers start with "\r\n". */
+void fedpace_start_headers(fedpace_client *client);
+void fedpace_finish_headers(fedpace_client *client);
+void fedpace_send_buffer(fedpace_client *client, size_t length);
+void fedpace_disconnect(fedpace_client *client);
+
+/* response.c: a failed or malformed read sets client->has_failed. */
+
+typedef struct {
+    uint64_t remaining_bytes; /* Of the body, or of the current chunk. */
+    uint64_t range_start;
+    bool has_range;
+    bool is_chunked;
+    bool has_started_chunk;
+    bool should_close;
+} fedpace_response;
+
+/* Skips interim responses, and stores the status and Retry-After in client->refusal. */
+bool fedpace_read_head(fedpace_client *client, fedpace_response *response);
+/* Points *data at up to `limit` body bytes and returns their count; 0 at the end or on failure. */
+size_t fedpace_read_body(fedpace_client *client, fedpace_response *response, size_t limit,
+                         const uint8_t **data);
+/* Leaves the connection open only if it can carry another request. */
+void fedpace_finish_response(fedpace_client *client, fedpace_response *response);
+
+/* message.c */
+
+typedef enum {
+    FIELD_VERSION,
+    FIELD_INFERENCE_VERSION,
+    FIELD_BASE_VERSION,
+    FIELD_CURRENT_VERSION,
+    FIELD_LENGTH,
+    FIELD_OFFSET,
+    FIELD_DIGEST, /* The fields before this one are integers. */
+    FIELD_INFERENCE_DIGEST,
+    FIELD_RETRY_AFTER_SECONDS,
+    FIELD_WEIGHT,
+    FIELD_STATUS,
+    FIELD_ACTION,
+    FIELD_REASON,
+    FIELD_COUNT
+} fedpace_field;
+
+#define FIELD_BIT(name) (1u << FIELD_##name)
+
+/* The union of the fields of all JSON bodies. */
+typedef struct {
+    uint64_t integers[FIELD_DIGEST];
+    uint8_t digests[2][FEDPACE_DIGEST_BYTES];
+    unsigned field_mask; /* The fields that are present and valid. */
+    uint32_t retry_after_milliseconds;
+    float weight;
+    fedpace_outcome outcome; /* FIELD_STATUS is set only for the status of a receipt. */
+    bool should_train;
+    char reason[FEDPACE_REASON_BYTES];
+} fedpace_message;
+
+/* Reads a JSON object of any length. Unknown fields are skipped, whatever their type. */
+bool fedpace_read_message(fedpace_client *client, fedpace_response *response,
+                          fedpace_message *message);
+
+/* client.c: an operation repeats its attempt while that returns FEDPACE_UNAVAILABLE. */
+
+/* Returns true, after a backoff and with the next node selected, if the call should retry. */
+bool fedpace_continue_call(fedpace_client *client, fedpace_status status);
+/* Only a new maximum resets failure_count, so a transfer that keeps restarting terminates. */
+void fedpace_record_progress(fedpace_client *client, uint32_t offset, uint32_t *highest_offset);
+bool fedpace_is_same_digest(const uint8_t *left, const uint8_t *right);
+void fedpace_copy_bytes(void *destination, const void *source, size_t length);
+bool fedpace_has_fields(const fedpace_message *message, unsigned field_mask);
+bool fedpace_hash_storage(fedpace_client *client, const fedpace_storage *storage, uint32_t length,
+                          uint8_t digest[FEDPACE_DIGEST_BYTES]);
+/* Reads the JSON body of a response whose head has been read, and classifies the response. */
+fedpace_status fedpace_read_json_body(fedpace_client *client, fedpace_response *response,
+                                      fedpace_message *message);
+fedpace_status fedpace_read_json_response(fedpace_client *client, fedpace_message *message);
+/* Writes "FIRST-LAST" for the next range of a transfer, and returns the range's end. */
+uint32_t fedpace_write_range(fedpace_client *client, uint32_t first, uint32_t length);
+
+#endif

@@ -1,0 +1,145 @@
+/* Runs one client call against scripted responses, for tests/client/test_c_client.py.
+ *
+ * driver encode BIT_COUNT           float32 values on stdin; the payload on stdout
+ * driver CALL DEVICE_ID PIECE_BYTES ATTEMPT_COUNT INSTALLED_VERSION [VERSION DIGEST LENGTH OFFSET]
+ *
+ * Responses come from stdin, PIECE_BYTES at a time; the n-th connection stops at the n-th 0x1E
+ * separator. Requests go to requests.bin, and storage.bin is the flash. The result is JSON.
+ */
+#include <inttypes.h>
+#include <math.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+
+#include "../host/platform.h"
+
+#define SEPARATOR 0x1E
+
+static FILE *requests;
+static size_t piece_bytes;
+static bool is_at_separator;
+
+static bool connect_script(void *context, const char *host) {
+    (void)context, (void)host;
+    is_at_separator = false;
+    return true;
+}
+
+static bool record_request(void *context, const uint8_t *data, size_t length) {
+    (void)context;
+    return fwrite(data, 1, length, requests) == length;
+}
+
+static size_t receive_script(void *context, uint8_t *data, size_t capacity) {
+    size_t count = 0;
+    (void)context;
+    while (count < capacity && count < piece_bytes && !is_at_separator) {
+        const int byte = getchar();
+        is_at_separator = byte == SEPARATOR || byte == EOF;
+        if (!is_at_separator) data[count++] = (uint8_t)byte;
+    }
+    return count;
+}
+
+static void disconnect_script(void *context) {
+    uint8_t byte;
+    while (receive_script(context, &byte, 1)) continue;
+}
+
+static void record_sleep(void *context, uint32_t milliseconds) {
+    (void)context;
+    printf("%" PRIu32 ",", milliseconds);
+}
+
+static uint32_t get_zero(void *context) {
+    (void)context;
+    return 0;
+}
+
+static void print_hexadecimal(const char *name, const void *data, size_t length) {
+    printf(",\"%s\":\"", name);
+    for (size_t index = 0; index < length; index++) printf("%02x", ((const uint8_t *)data)[index]);
+    putchar('"');
+}
+
+static int encode_values(int bit_count) {
+    static float values[1 << 20];
+    float largest_magnitude = 0;
+    size_t count = 0;
+    uint8_t bytes[4];
+    for (; count < sizeof values / sizeof *values && fread(bytes, 4, 1, stdin); count++) {
+        values[count] = fedpace_decode_float32(bytes);
+        largest_magnitude = fmaxf(largest_magnitude, fabsf(values[count]));
+    }
+    const float scale = fedpace_compute_int8_scale(largest_magnitude);
+    fedpace_encode_float32(scale, bytes);
+    if (bit_count == 8) fwrite(bytes, 4, 1, stdout);
+    for (size_t index = 0; index < count; index++) {
+        if (bit_count == 32) fedpace_encode_float32(values[index], bytes);
+        if (bit_count == 16) fedpace_encode_float16(values[index], bytes);
+        if (bit_count == 8) bytes[0] = fedpace_encode_int8(values[index], scale);
+        fwrite(bytes, (size_t)bit_count / 8, 1, stdout);
+    }
+    return EXIT_SUCCESS;
+}
+
+int main(int argument_count, char **arguments) {
+    static const char *const hosts[] = {"node1:80", "node2:80"};
+    static const char *const statuses[] = {"ok",       "refused",       "unavailable",
+                                           "outdated", "storage_error", "invalid_argument"};
+    static const char *const outcomes[] = {"pending", "applied", "rejected"};
+    if (argument_count == 3) return encode_values(atoi(arguments[2]));
+    if (argument_count != 10) return EXIT_FAILURE;
+    const fedpace_config config = {
+        hosts, 2, "model", arguments[2], "secret", 0, (uint32_t)atoi(arguments[4]), 30000};
+    fedpace_platform platform = create_host_platform();
+    platform.connect = connect_script;
+    platform.send = record_request;
+    platform.receive = receive_script;
+    platform.disconnect = disconnect_script;
+    platform.sleep = record_sleep;
+    platform.get_random = get_zero;
+    piece_bytes = (size_t)atoi(arguments[3]);
+    requests = fopen("requests.bin", "wb");
+
+    const fedpace_storage storage = open_file_storage("storage.bin");
+    fedpace_update update = {.sample_count = 20, .training_loss = 0.25f, .has_training_loss = true};
+    update.base.version = strtoull(arguments[6], NULL, 10);
+    for (size_t index = 0; index < FEDPACE_DIGEST_BYTES; index++) {
+        sscanf(arguments[7] + 2 * index, "%2hhx", &update.base.digest[index]);
+    }
+    update.length = update.base.length = (uint32_t)atoi(arguments[8]);
+    uint32_t offset = (uint32_t)atoi(arguments[9]);
+    fedpace_offer offer = {0};
+    fedpace_receipt receipt = {0};
+    fedpace_client client = {0};
+
+    printf("{\"sleeps\":[");
+    fedpace_status status = fedpace_initialize(&client, &config, &platform);
+    client.installed_versions[FEDPACE_TRAINING] = strtoull(arguments[5], NULL, 10);
+    if (status == FEDPACE_OK) {
+        const char *call = arguments[1];
+        status =
+            !strcmp(call, "check-in")   ? fedpace_check_in(&client, &offer)
+            : !strcmp(call, "download") ? fedpace_download(&client, &update.base, &storage, &offset)
+            : !strcmp(call, "upload") ? fedpace_upload(&client, &update, &storage, &receipt)
+                                      : fedpace_get_receipt(&client, update.base.version, &receipt);
+    }
+    printf("null],\"result\":\"%s\",\"offset\":%" PRIu32, statuses[status], offset);
+    const bool is_offer = !strcmp(arguments[1], "check-in");
+    const char *reason = status == FEDPACE_OK ? receipt.reason : client.refusal.reason;
+    print_hexadecimal("reason", reason, strlen(reason));
+    print_hexadecimal("digest", offer.training.digest, FEDPACE_DIGEST_BYTES);
+    print_hexadecimal("inference_digest", offer.inference.digest, FEDPACE_DIGEST_BYTES);
+    printf(",\"action\":\"%s\",\"status\":\"%s\",\"length\":%" PRIu32 ",\"version\":%" PRIu64
+           ",\"inference_version\":%" PRIu64 ",\"current_version\":%" PRIu64
+           ",\"weight\":\"%g\",\"retry_after_seconds\":%.3f}\n",
+           offer.should_train ? "train" : "wait", outcomes[receipt.outcome], offer.training.length,
+           is_offer ? offer.training.version : receipt.version, offer.inference.version,
+           receipt.current_version, (double)receipt.weight,
+           (status == FEDPACE_OK ? offer.retry_after_milliseconds
+                                 : client.refusal.retry_after_milliseconds) /
+               1000.0);
+    return fclose(requests);
+}
