@@ -23,10 +23,13 @@ MAX_EVALUATION_COUNT = 2000
 
 
 def apply_record(state: LedgerState, sequence: int, record: Record) -> bool:
-    """Apply the next record in place. Return False if it is invalid and was ignored."""
+    """Apply the next record in place. Return False if it is invalid and was ignored.
+
+    The caller may skip only records that are known to be invalid, as sealed history does.
+    """
     metadata = state.metadata
-    if sequence != metadata.sequence + 1:
-        raise InvariantError(f"expected sequence={metadata.sequence + 1}, got {sequence}")
+    if sequence <= metadata.sequence:
+        raise InvariantError(f"sequence must exceed {metadata.sequence}, got {sequence}")
     metadata.sequence = sequence
     if (
         isinstance(record, records.WriterRecord)
@@ -35,6 +38,9 @@ def apply_record(state: LedgerState, sequence: int, record: Record) -> bool:
         return False
     match record:
         case records.SegmentRecord():
+            closed_number = metadata.closed_file_numbers.get(record.node)
+            if closed_number is not None and record.extent.file_number < closed_number:
+                return False
             _apply_segment(state, record)
         case records.PublicationRecord():
             return _apply_publication(state, record)
@@ -58,7 +64,8 @@ def add_seal(state: LedgerState, seal: Seal) -> bool:
     """Add the seal if it follows the last one, and drop from memory what it holds."""
     seals = state.metadata.seals
     if seals and seal.previous_sequence != seals[-1].sequence:
-        return False
+        # A node that started from this seal's snapshot meets its record afterwards.
+        return seal == seals[-1]
     seals.append(seal)
     discard_history(state, update_count=seal.update_count, version=seal.version)
     return True
@@ -72,6 +79,20 @@ def discard_history(state: LedgerState, *, update_count: int, version: int) -> N
     metadata.versions = {
         number: entry for number, entry in metadata.versions.items() if number >= first_version
     }
+
+
+def find_prunable_seal(metadata: Metadata, max_sequence: int) -> Seal | None:
+    """Return the newest seal up to `max_sequence` at which the settings allow replay to start."""
+    retention = metadata.settings.retention
+    if retention.archive_url:
+        max_sequence = min(max_sequence, metadata.archived_sequences.get(records.ALL_NODES, 0))
+    max_version = metadata.version - retention.prune_after_versions
+    for seal in reversed(metadata.seals) if retention.prune_after_versions else ():
+        if seal.sequence <= metadata.pruned_sequence:
+            break
+        if seal.sequence <= max_sequence and seal.version <= max_version:
+            return seal
+    return None
 
 
 def decode_resolutions(record: records.PublicationRecord) -> tuple[UpdateNumbers, Rows]:
@@ -139,7 +160,10 @@ def _apply_control_record(
     | records.MemberRecord,
 ) -> bool:
     metadata = state.metadata
-    if record.control_epoch != metadata.control_epoch:
+    if record.control_epoch != metadata.control_epoch or (
+        isinstance(record, records.RollbackRecord)
+        and record.restored_version < metadata.pruned_version
+    ):
         return False
     metadata.control_epoch += 1
     match record:
@@ -170,6 +194,8 @@ def _apply_restore(state: LedgerState, record: records.RestoreRecord) -> None:
     metadata = state.metadata
     metadata.members = {member.name: member for member in record.members}
     metadata.incarnations, metadata.publisher = {}, None
+    # The import holds the whole history, and the old archive may be what was lost.
+    metadata.archived_sequences, metadata.archive_urls = {}, []
     metadata.control_epoch += 1
     if record.version is not None and record.version > metadata.version:
         entry = msgspec.structs.replace(
@@ -185,6 +211,10 @@ def _apply_metadata_record(metadata: Metadata, record: Record) -> bool:
     match record:
         case records.StartRecord() if record.node in metadata.members:
             metadata.incarnations[record.node] = metadata.sequence
+            metadata.closed_file_numbers.pop(record.node, None)
+        case records.CloseRecord():
+            closed = metadata.closed_file_numbers
+            closed[record.node] = max(closed.get(record.node, 0), record.file_number)
         case records.ClaimRecord() if record.previous_publisher == metadata.publisher:
             metadata.publisher = record.node
         case records.CredentialsRecord():
@@ -194,21 +224,21 @@ def _apply_metadata_record(metadata: Metadata, record: Record) -> bool:
             for subject, generation in record.minimum_generations.items():
                 generations[subject] = max(generations.get(subject, 0), generation)
         case records.EvaluationRecord() if (
-            metadata.inference_version <= record.version <= metadata.version
+            max(metadata.inference_version, metadata.pruned_version)
+            <= record.version
+            <= metadata.version
         ):
             metadata.evaluations = [*metadata.evaluations[1 - MAX_EVALUATION_COUNT :], record]
             if record.is_accepted:
                 metadata.inference_version, metadata.inference = record.version, record.inference
                 metadata.inference_scores = record.scores
-        case records.ArchiveRecord():
+        case records.ArchiveRecord() if record.url == metadata.settings.retention.archive_url:
+            if record.url not in metadata.archive_urls:
+                metadata.archive_urls.append(record.url)
             archived = metadata.archived_sequences
             archived[record.node] = max(archived.get(record.node, 0), record.sequence)
-        case records.PruneRecord() if (
-            metadata.settings.retention.prune_after_versions
-            and record.sequence > metadata.pruned_sequence
-            and any(seal.sequence == record.sequence for seal in metadata.seals)
-        ):
-            metadata.pruned_sequence = record.sequence
+        case records.PruneRecord() if seal := find_prunable_seal(metadata, record.sequence):
+            metadata.pruned_sequence, metadata.pruned_version = seal.sequence, seal.version
         case _:
             return False
     return True

@@ -14,6 +14,7 @@ from fedpace.policy.interface import Pace
 
 # Covers records, snapshots, seals and checkpoints. It is the first byte of each.
 FORMAT_VERSION = 1
+ALL_NODES = "*"
 
 _Value = TypeVar("_Value")
 
@@ -29,6 +30,11 @@ class Extent(msgspec.Struct, frozen=True, array_like=True, gc=False):
     length: int
     checksum: int
     holders: tuple[str, ...]
+
+    @property
+    def file_number(self) -> int:
+        """The last part of `file_name`. It increases within a writer's incarnation."""
+        return int(self.file_name.rpartition("-")[2])
 
 
 class Member(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -89,8 +95,8 @@ class Seal(msgspec.Struct, frozen=True):
     """Everything that replaces the records in (previous_sequence, sequence] once they are trimmed.
 
     `snapshot` and `policy_state` are the state after `sequence`. `receipts` holds the updates
-    below `update_count` that no earlier seal holds. `index` locates their buckets, and lists the
-    versions up to `version` that no earlier seal lists.
+    below `update_count` that no earlier seal holds, and `index` locates their buckets. `versions`
+    lists the versions up to `version` that no earlier seal lists.
     """
 
     previous_sequence: int
@@ -101,12 +107,17 @@ class Seal(msgspec.Struct, frozen=True):
     records: Extent
     receipts: Extent
     index: Extent
+    versions: Extent
     snapshot: Extent
     policy_state: Extent | None
 
+    def get_ledger_extents(self) -> list[Extent]:
+        """Return the extents that pruning never deletes."""
+        return [self.records, self.receipts, self.index, self.versions]
+
     def get_extents(self) -> list[Extent]:
-        extents = [self.records, self.receipts, self.index, self.snapshot, self.policy_state]
-        return [extent for extent in extents if extent is not None]
+        extents = [*self.get_ledger_extents(), self.snapshot]
+        return extents if self.policy_state is None else [*extents, self.policy_state]
 
 
 class _Record(msgspec.Struct, frozen=True, tag_field="type"):
@@ -137,6 +148,15 @@ class SegmentRecord(WriterRecord, frozen=True, tag="segment"):
         return [self.extent]
 
 
+class CloseRecord(WriterRecord, frozen=True, tag="close"):
+    """Fences the writer's payload files below `file_number`, so that they can be deleted.
+
+    Otherwise a writer could store a segment, pause while its file is pruned, and then commit it.
+    """
+
+    file_number: int
+
+
 class ClaimRecord(_Record, frozen=True, tag="claim"):
     """Names the publisher. This only avoids duplicate work; safety does not depend on it."""
 
@@ -148,7 +168,8 @@ class PublicationRecord(WriterRecord, frozen=True, tag="publication"):
     """Publishes `entry` and resolves the updates in `resolutions`, atomically.
 
     `resolutions` is an array of `fedpace.ledger.updates.RESOLUTION_DTYPE`, whose offsets count
-    from `first_update`.
+    from `first_update`. With `is_policy_reset`, the parent's policy state was lost, and the policy
+    started afresh.
     """
 
     parent_version: int
@@ -156,6 +177,7 @@ class PublicationRecord(WriterRecord, frozen=True, tag="publication"):
     entry: VersionEntry
     first_update: int
     resolutions: bytes
+    is_policy_reset: bool = False
 
     def get_extents(self) -> list[Extent]:
         return self.entry.get_extents()
@@ -214,6 +236,9 @@ class EvaluationRecord(_Record, frozen=True, tag="evaluation"):
     scores: dict[str, float]
     is_accepted: bool
 
+    def get_extents(self) -> list[Extent]:
+        return [self.inference.extent] if self.is_accepted else []
+
 
 class SealRecord(WriterRecord, frozen=True, tag="seal"):
     seal: Seal
@@ -223,10 +248,15 @@ class SealRecord(WriterRecord, frozen=True, tag="seal"):
 
 
 class ArchiveRecord(_Record, frozen=True, tag="archive"):
-    """`node` has archived and read back its share of the history through `sequence`."""
+    """The extents that `node` wrote for the seal at `sequence` are at `url`, and were read back.
+
+    With `node` = ALL_NODES it covers the whole history through `sequence`, whose local copies may
+    then be deleted.
+    """
 
     node: str
     sequence: int
+    url: str
 
 
 class PruneRecord(_Record, frozen=True, tag="prune"):
@@ -246,6 +276,7 @@ class RestoreRecord(_Record, frozen=True, tag="restore"):
 Record = (
     StartRecord
     | SegmentRecord
+    | CloseRecord
     | ClaimRecord
     | PublicationRecord
     | RollbackRecord

@@ -32,11 +32,20 @@ def encode_snapshot(state: LedgerState) -> list[bytes]:
     ]
 
 
+def decode_snapshot_metadata(data: bytes | memoryview) -> Metadata:
+    return _decode_header(data)[0].metadata
+
+
 def decode_snapshot(data: bytes | memoryview) -> LedgerState:
-    offset = _LENGTH_FORMAT.size + _LENGTH_FORMAT.unpack_from(data)[0]
-    header = decode_value(memoryview(data)[_LENGTH_FORMAT.size : offset], _Header)
+    header, offset = _decode_header(data)
     updates = np.frombuffer(data, UPDATE_DTYPE, header.update_count, offset)
     devices = np.frombuffer(memoryview(data)[offset + updates.nbytes :], DEVICE_DTYPE)
     return LedgerState(
         header.metadata, DeviceTable(devices), UpdateTable(updates, header.first_update)
     )
+
+
+def _decode_header(data: bytes | memoryview) -> tuple[_Header, int]:
+    """Return the header and the offset at which it ends."""
+    offset = _LENGTH_FORMAT.size + _LENGTH_FORMAT.unpack_from(data)[0]
+    return decode_value(memoryview(data)[_LENGTH_FORMAT.size : offset], _Header), offset

@@ -57,8 +57,12 @@ class Metadata(msgspec.Struct, kw_only=True):
     minimum_generations: dict[str, int] = {}
     evaluations: list[EvaluationRecord] = []  # The most recent ones, oldest first.
     inference_scores: dict[str, float] = {}  # Of the inference weights on offer.
+    closed_file_numbers: dict[str, int] = {}  # Of each node's current incarnation.
     archived_sequences: dict[str, int] = {}
+    archive_urls: list[str] = []  # Every archive that holds part of the history.
     pruned_sequence: int = 0
+    # Older models may be deleted, except the inference weights on offer.
+    pruned_version: int = 0
 
 
 @dataclass
