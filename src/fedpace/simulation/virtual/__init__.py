@@ -1,0 +1,1 @@
+"""The deterministic virtual-clock engine, over the real ledger, aggregation and policy code."""

@@ -1,0 +1,113 @@
+"""A coordinator without I/O: the real ledger and publication step, driven by the engine's clock.
+
+An upload is admitted from its header, and trained only when its version is published. Its sample
+count, norm and loss are filled in then. An update above `max_update_norm` is therefore rejected by
+that version, where a real node refuses it on arrival.
+"""
+
+from dataclasses import replace
+
+import numpy as np
+
+from fedpace.aggregation.checkpoint import Checkpoint
+from fedpace.aggregation.selection import Selection, select_updates
+from fedpace.aggregation.step import Publication, StepFailedError, finish_step, plan_step, skip_step
+from fedpace.errors import InvariantError
+from fedpace.ledger import records
+from fedpace.ledger.machine import apply_record, discard_history
+from fedpace.ledger.settings import Settings
+from fedpace.ledger.state import create_state
+from fedpace.ledger.updates import Outcome
+from fedpace.model.schema import ModelSchema, Vector
+from fedpace.policy.registry import create_policy
+from fedpace.simulation.tasks.interface import TrainingJob
+from fedpace.simulation.virtual.trainer import Trainer
+
+_NODE = "virtual"
+_NO_EXTENT = records.Extent("", 0, 0, 0, ())
+_NO_DIGEST = bytes(32)
+_NO_WEIGHTS = records.StoredWeights(_NO_DIGEST, _NO_EXTENT)
+_DISCARD_UPDATE_COUNT = 50_000
+
+
+class VirtualCoordinator:
+    """Times are on the coordinator's clock."""
+
+    def __init__(
+        self, schema: ModelSchema, settings: Settings, weights: Vector, trainer: Trainer
+    ) -> None:
+        pace = create_policy(settings.policy).get_initial_pace()
+        self.state = create_state(
+            installation_id=_NODE,
+            model_name=_NODE,
+            schema=schema,
+            settings=settings,
+            members=[records.Member(_NODE, "", 0, 0)],
+            entry=records.VersionEntry(0, 0.0, _NO_WEIGHTS, _NO_WEIGHTS, None, pace),
+        )
+        self.checkpoint = Checkpoint(weights, weights)
+        self.failed_step_count = 0
+        self._trainer = trainer
+        self._append_record(records.StartRecord(_NODE))
+        self._incarnation = self.state.metadata.incarnations[_NODE]
+
+    def check_in(self, device_id: str, now_seconds: float) -> float:
+        """Return the seconds that the device should wait; 0 means train now."""
+        return self.state.compute_check_in_wait(self.state.find_device(device_id), now_seconds)
+
+    def upload(
+        self, device_id: str, base_version: int, job: TrainingJob, now_seconds: float
+    ) -> bool:
+        """Return whether the update was accepted. A refused job is never trained."""
+        pending_count = self.state.updates.pending_count
+        header = records.UpdateHeader(device_id, base_version, _NO_DIGEST, 1, None, 0.0)
+        self._append_record(
+            records.SegmentRecord(_NODE, self._incarnation, now_seconds, _NO_EXTENT, [header])
+        )
+        if self.state.updates.pending_count == pending_count:
+            return False
+        self._trainer.add_job(job)
+        return True
+
+    def publish_version(self, now_seconds: float) -> Publication:
+        """Resolve every pending update."""
+        publication = self._compute_publication(self._select_trained_updates(now_seconds))
+        self._append_record(
+            publication.build_record(
+                node=_NODE,
+                incarnation=self._incarnation,
+                training=_NO_WEIGHTS,
+                inference=_NO_WEIGHTS,
+                policy_state=None,
+            )
+        )
+        self.checkpoint = publication.checkpoint
+        updates = self.state.updates
+        if updates.first_pending_number - updates.first_number > _DISCARD_UPDATE_COUNT:
+            version = self.state.metadata.version
+            discard_history(self.state, update_count=updates.first_pending_number, version=version)
+        return publication
+
+    def _select_trained_updates(self, now_seconds: float) -> Selection:
+        selection = select_updates(self.state, now_seconds)
+        rows = selection.rows
+        rows["sample_count"], rows["norm"], rows["training_loss"] = self._trainer.finish_jobs().T
+        is_valid = (rows["norm"] <= selection.settings.max_update_norm) & (rows["sample_count"] > 0)
+        if is_valid.all():
+            return selection
+        outcomes = np.where(is_valid, selection.outcomes, Outcome.STEP_FAILED).astype(np.uint8)
+        return replace(selection, outcomes=outcomes)
+
+    def _compute_publication(self, selection: Selection) -> Publication:
+        is_applied = selection.outcomes == Outcome.APPLIED.value
+        if is_applied.any():
+            try:
+                plan = plan_step(selection, self.checkpoint)
+                return finish_step(plan, self._trainer.sum_updates(is_applied, plan.fixed_point))
+            except StepFailedError:
+                self.failed_step_count += 1
+        return skip_step(selection, self.checkpoint)
+
+    def _append_record(self, record: records.Record) -> None:
+        if not apply_record(self.state, self.state.metadata.sequence + 1, record):
+            raise InvariantError(f"the ledger ignored a simulated {type(record).__name__}")
