@@ -1,0 +1,36 @@
+"""The benchmark commands. Each prints its figures as a last line of JSON."""
+
+import sys
+from collections.abc import Callable
+
+import typer
+
+from benchmarks import burst, devices, remote, rooflines, throughput
+from benchmarks.load.results import CheckFailedError
+from fedpace.errors import FedpaceError
+
+_COMMANDS: dict[str, Callable[..., None]] = {
+    "throughput": throughput.measure_throughput,
+    "burst": burst.measure_burst,
+    "devices": devices.measure_devices,
+    "rooflines": rooflines.measure_rooflines,
+    "network": rooflines.measure_network,
+    "init": remote.initialize_cluster,
+    "load": remote.generate_load,
+    "monitor": remote.monitor_node,
+    "report": remote.report_results,
+}
+
+
+def main() -> None:
+    app = typer.Typer(help=__doc__, add_completion=False, pretty_exceptions_enable=False)
+    for name, function in _COMMANDS.items():
+        app.command(name)(function)
+    try:
+        app()
+    except (CheckFailedError, FedpaceError) as error:
+        sys.exit(f"error: {error}")
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,118 @@
+"""Creates, inspects and verifies the installation under test, through its CLI and HTTP API."""
+
+import contextlib
+import json
+import subprocess
+import sys
+import tempfile
+import time
+import urllib.request
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+from typing import Any
+
+from benchmarks.load.results import CheckFailedError
+from benchmarks.resources import Sampler, pin_to_cpus
+from fedpace.deployment.connection import Connection
+from fedpace.deployment.launcher import LocalCluster
+from fedpace.policy.interface import PolicySpec
+
+_HTTP_TIMEOUT_SECONDS = 10.0
+
+
+def run_command(*arguments: str | Path) -> str:
+    """Run `fedpace` with `arguments`, and return its standard output."""
+    command = [sys.executable, "-m", "fedpace", *map(str, arguments)]
+    process = subprocess.run(command, capture_output=True, text=True)
+    if process.returncode != 0:
+        raise CheckFailedError(f"{command[2:]} failed: {process.stdout[-500:]}{process.stderr}")
+    return process.stdout
+
+
+def initialize_installation(directory: Path, options: Sequence[str]) -> None:
+    """Run `fedpace init` for the default policy, no update budget and a version every 1 to 2 s.
+
+    `options` are further arguments, and take precedence.
+    """
+    settings = ["minimum_interval_seconds=1", "maximum_interval_seconds=2"]
+    # Early commits have FedBuff as their default policy, and it has no update budget.
+    if PolicySpec().name == "fedpace":
+        settings.append("policy.options.update_budget=false")
+    run_command("init", directory, *(f"--set={setting}" for setting in settings), *options)
+
+
+@contextlib.contextmanager
+def run_local_cluster(
+    parent_directory: Path | None, cpus: tuple[int, ...], options: Sequence[str]
+) -> Iterator[LocalCluster]:
+    """Run a new installation on `cpus`, in a temporary directory under `parent_directory`."""
+    with (
+        tempfile.TemporaryDirectory(prefix="fedpace-", dir=parent_directory) as directory,
+        contextlib.ExitStack() as stack,
+    ):
+        initialize_installation(Path(directory), ["--base-port=0", *options])
+        with pin_to_cpus(cpus):
+            cluster = stack.enter_context(LocalCluster(Path(directory)))
+        try:
+            yield cluster
+        except Exception:
+            for name in cluster.connection.node_urls:
+                print(cluster.get_log_path(name).read_text()[-2000:], file=sys.stderr)
+            raise
+
+
+def get_process_ids(cluster: LocalCluster) -> list[int]:
+    return [process.pid for process in list(cluster.processes.values())]
+
+
+def fetch_json(connection: Connection, path: str) -> Any:
+    """Return the first node's answer to a GET of `path`, which follows the model's prefix."""
+    opener = urllib.request.build_opener(
+        urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=connection.ssl_context)
+    )
+    headers, errors = {"Authorization": f"Bearer {connection.admin_token}"}, []
+    for url in connection.urls:
+        request = urllib.request.Request(
+            f"{url}/v1/models/{connection.model_name}/{path}", None, headers
+        )
+        try:
+            with opener.open(request, timeout=_HTTP_TIMEOUT_SECONDS) as response:
+                return json.load(response)
+        except OSError as error:
+            errors.append(error)
+    raise ConnectionError(f"no node answered {path}: {errors}")
+
+
+def create_backlog_sampler(connection: Connection) -> Sampler:
+    """Return a sampler of the number of acknowledged updates that wait for publication."""
+
+    def fetch_pending_count() -> float:
+        try:
+            return float(fetch_json(connection, "admin/status")["pending_count"])
+        except ConnectionError:
+            return 0.0  # During a failover. The backlog that it causes shows in the next sample.
+
+    return Sampler(fetch_pending_count, interval_seconds=0.5)
+
+
+def count_accepted_updates(connection: Connection) -> int:
+    status = fetch_json(connection, "admin/status")
+    return int(sum(status["outcome_counts"].values()) + status["pending_count"])
+
+
+def check_outcome_counts(connection: Connection, acknowledged_count: int) -> None:
+    """Check that the ledger holds exactly as many updates as devices saw acknowledged."""
+    if (accepted_count := count_accepted_updates(connection)) != acknowledged_count:
+        raise CheckFailedError(f"{acknowledged_count=}, but the ledger has {accepted_count=}")
+
+
+def verify_history(directory: Path) -> dict[str, float]:
+    """Replay every version that is not pruned."""
+    start_seconds = time.monotonic()
+    report = json.loads(run_command("verify", directory, "--json").splitlines()[-1])
+    elapsed_seconds = time.monotonic() - start_seconds
+    return {
+        "version_count": report["version_count"],
+        "verified_version_count": report["verified_version_count"],
+        "verified_updates_per_second": round(report["update_count"] / elapsed_seconds),
+    }

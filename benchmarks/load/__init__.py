@@ -1,0 +1,1 @@
+"""A load generator that speaks the device protocol directly and checks every response."""

@@ -1,0 +1,186 @@
+"""A small HTTP/1.1 client. It sends prepared buffers and keeps no large response in memory.
+
+The device library hashes and copies each body, which would cost the load generator as much CPU
+as the server under test.
+"""
+
+import asyncio
+import ssl
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, field
+from typing import cast
+from urllib.parse import urlsplit
+
+import httptools
+
+BodyConsumer = Callable[[bytes], object]
+
+# Below the usual idle timeouts of servers, so that a pooled connection is rarely found closed.
+_MAX_IDLE_SECONDS = 10.0
+# One full TLS record of a constrained device.
+_PACED_CHUNK_BYTES = 8192
+
+
+@dataclass(slots=True)
+class Request:
+    method: str
+    path: str
+    headers: str = ""  # Complete lines, each ending in CRLF.
+    body: Sequence[memoryview] = ()
+    expects_continue: bool = False
+    bytes_per_second: float | None = None  # None: as fast as the socket allows.
+
+
+@dataclass(slots=True)
+class Response:
+    status: int = 0
+    body: bytes = b""
+    was_body_sent: bool = field(default=True)
+
+
+class HttpConnection(asyncio.Protocol):
+    """Carries one request at a time. Every transport failure raises an OSError."""
+
+    def __init__(self) -> None:
+        self.is_reusable = True
+        self.idle_since_seconds = 0.0
+        self._parser = httptools.HttpResponseParser(self)
+        self._loop = asyncio.get_running_loop()
+        self._future: asyncio.Future[Response] | None = None
+        self._consume_body: BodyConsumer | None = None
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+
+    def connection_lost(self, error: Exception | None) -> None:
+        self._fail(ConnectionResetError(f"the server closed the connection: {error}"))
+
+    def data_received(self, data: bytes) -> None:
+        self._parser.feed_data(data)
+
+    def close(self) -> None:
+        self.is_reusable = False
+        self._transport.abort()
+
+    async def send_request(
+        self, request: Request, host: str, consume_body: BodyConsumer | None, timeout_seconds: float
+    ) -> Response:
+        """Return the response. With `consume_body`, the body of a 200 goes there instead."""
+        head = f"{request.method} {request.path} HTTP/1.1\r\nHost: {host}\r\n{request.headers}"
+        if request.body:
+            head += f"Content-Length: {sum(map(len, request.body))}\r\n"
+        if request.expects_continue:
+            head += "Expect: 100-continue\r\n"
+        self._request, self._consume_body = request, consume_body
+        self._response = Response(was_body_sent=not request.body)
+        self._future = self._loop.create_future()
+        head_bytes = (head + "\r\n").encode()
+        if request.expects_continue:
+            self._transport.write(head_bytes)
+        else:
+            self._send_body([head_bytes])
+        timer = self._loop.call_later(timeout_seconds, self._fail, TimeoutError("no response"))
+        try:
+            return await self._future
+        finally:
+            timer.cancel()
+
+    def on_headers_complete(self) -> None:
+        self._response.status = self._parser.get_status_code()
+
+    def on_body(self, chunk: bytes) -> None:
+        if self._consume_body and self._response.status == 200:
+            self._consume_body(chunk)
+        else:
+            self._response.body += chunk
+
+    def on_message_complete(self) -> None:
+        if self._future is None or self._future.done():
+            return
+        if self._response.status == 100:
+            self._send_body([])
+            return
+        # After a refused PUT the server may not have read the whole body.
+        is_body_unread = self._request.body and self._response.status != 200
+        if is_body_unread or not (
+            self._parser.should_keep_alive() and self._response.was_body_sent
+        ):
+            self.is_reusable = False
+        self._future.set_result(self._response)
+
+    def _send_body(self, prefix: list[bytes]) -> None:
+        if self._request.bytes_per_second is None:
+            self._transport.writelines([*prefix, *self._request.body])
+            self._response.was_body_sent = True
+            return
+        self._transport.writelines(prefix)
+        chunks = [
+            part[offset : offset + _PACED_CHUNK_BYTES]
+            for part in self._request.body
+            for offset in range(0, len(part), _PACED_CHUNK_BYTES)
+        ]
+        self._schedule_chunk(chunks[::-1], self._loop.time(), self._request.bytes_per_second)
+
+    def _schedule_chunk(self, chunks: list[memoryview], time_seconds: float, rate: float) -> None:
+        """Write the last of `chunks` when a link of `rate` bytes per second has carried it."""
+        time_seconds += len(chunks[-1]) / rate
+
+        def write_chunk() -> None:
+            if self.is_reusable:
+                self._transport.write(chunks.pop())
+                if chunks:
+                    self._schedule_chunk(chunks, time_seconds, rate)
+                else:
+                    self._response.was_body_sent = True
+
+        self._loop.call_at(time_seconds, write_chunk)
+
+    def _fail(self, error: OSError) -> None:
+        self.close()
+        if self._future is not None and not self._future.done():
+            self._future.set_exception(error)
+
+
+class ConnectionPool:
+    """The idle connections to one node."""
+
+    def __init__(self, url: str, ssl_context: ssl.SSLContext | None) -> None:
+        parts = urlsplit(url)
+        self._host, self._port = parts.hostname or "", parts.port or 0
+        self._ssl_context = ssl_context if parts.scheme == "https" else None
+        self._idle_connections: list[HttpConnection] = []
+        self._loop = asyncio.get_running_loop()
+
+    async def send_request(
+        self, request: Request, timeout_seconds: float, consume_body: BodyConsumer | None = None
+    ) -> Response:
+        connection = self._pop_idle_connection() or await self._connect(timeout_seconds)
+        try:
+            response = await connection.send_request(
+                request, self._host, consume_body, timeout_seconds
+            )
+        except BaseException:
+            connection.close()
+            raise
+        if connection.is_reusable:
+            connection.idle_since_seconds = self._loop.time()
+            self._idle_connections.append(connection)
+        else:
+            connection.close()
+        return response
+
+    def _pop_idle_connection(self) -> HttpConnection | None:
+        while self._idle_connections:
+            connection = self._idle_connections.pop()
+            idle_seconds = self._loop.time() - connection.idle_since_seconds
+            if connection.is_reusable and idle_seconds < _MAX_IDLE_SECONDS:
+                return connection
+            connection.close()
+        return None
+
+    async def _connect(self, timeout_seconds: float) -> HttpConnection:
+        async with asyncio.timeout(timeout_seconds):
+            _, connection = await self._loop.create_connection(
+                HttpConnection, self._host, self._port, ssl=self._ssl_context
+            )
+        return connection

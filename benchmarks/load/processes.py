@@ -1,0 +1,77 @@
+"""Runs a workload in several processes, then audits their receipts."""
+
+import multiprocessing
+import os
+import resource
+import time
+from concurrent.futures import Future, ProcessPoolExecutor
+from dataclasses import dataclass
+from pathlib import Path
+
+import numpy as np
+import uvloop
+
+from benchmarks.load.results import LoadResult, merge_results
+from benchmarks.load.session import LoadSession
+from benchmarks.load.workloads import Share, Workload
+
+# Time for the load processes to start and prepare their devices.
+START_DELAY_SECONDS = 3.0
+
+
+@dataclass(frozen=True)
+class LoadPlan:
+    """`start_time` is the Unix time of second 0. Load machines differ only in `machine_index`."""
+
+    directory: Path
+    workload: Workload
+    start_time: float
+    process_count: int
+    cpus: tuple[int, ...] = ()  # Empty: any.
+    seed: int = 0
+    audit_stride: int = 1
+    machine_index: int = 0
+    machine_count: int = 1
+
+    def sleep_until(self, second: float) -> None:
+        time.sleep(max(0.0, self.start_time + second - time.time()))
+
+
+class LoadRun:
+    """Starts the processes of `plan`, and returns at once."""
+
+    def __init__(self, plan: LoadPlan) -> None:
+        self._executor = ProcessPoolExecutor(
+            plan.process_count, multiprocessing.get_context("spawn"), max_tasks_per_child=1
+        )
+        self._futures: list[Future[LoadResult]] = [
+            self._executor.submit(_run_process, plan, index) for index in range(plan.process_count)
+        ]
+
+    def wait_for_result(self) -> LoadResult:
+        with self._executor:
+            return merge_results([future.result() for future in self._futures])
+
+
+def raise_open_file_limit() -> None:
+    hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+
+
+def _run_process(plan: LoadPlan, process_index: int) -> LoadResult:
+    if plan.cpus:
+        os.sched_setaffinity(0, plan.cpus)
+    raise_open_file_limit()
+    index = plan.machine_index * plan.process_count + process_index
+    generator = np.random.default_rng([plan.seed, index])
+    share = Share(index, plan.machine_count * plan.process_count, generator)
+    return uvloop.run(_run_share(plan, share))
+
+
+async def _run_share(plan: LoadPlan, share: Share) -> LoadResult:
+    session = LoadSession(plan.directory, plan.start_time, int(share.generator.integers(1 << 62)))
+    start_cpu_seconds = time.process_time()
+    await plan.workload.run(session, share)
+    session.result.add_count("load_cpu_ms", round(1000 * (time.process_time() - start_cpu_seconds)))
+    await session.audit_receipts(plan.audit_stride)
+    return session.result

@@ -1,0 +1,201 @@
+"""Device operations with retries across nodes, and a check of every response."""
+
+import asyncio
+import hashlib
+import itertools
+import math
+import random
+import struct
+import time
+from collections.abc import Callable
+from dataclasses import dataclass
+from pathlib import Path
+
+import msgspec
+import xxhash
+
+from benchmarks.load.http import BodyConsumer, ConnectionPool, Request, Response
+from benchmarks.load.results import CheckFailedError, LoadResult
+from benchmarks.load.traffic import Payload
+from fedpace.deployment.connection import load_connection
+from fedpace.protocol import messages
+from fedpace.protocol.messages import CheckIn, Receipt, Refusal
+from fedpace.protocol.reasons import RETRYABLE_STATUSES
+
+_REQUEST_TIMEOUT_SECONDS = 30.0
+_RETRY_DEADLINE_SECONDS = 300.0
+_FIRST_BACKOFF_SECONDS = 0.01
+_MAX_BACKOFF_SECONDS = 2.0
+_AUDIT_CONCURRENCY = 32
+_AUDIT_POLL_SECONDS = 0.2
+_RESOLUTION_DEADLINE_SECONDS = 120.0
+# The device index, base version and payload digest of an acknowledged update.
+_ACKNOWLEDGEMENT_FORMAT = struct.Struct("<qq32s")
+
+_CHECK_IN_DECODER = msgspec.json.Decoder(CheckIn)
+_RECEIPT_DECODER = msgspec.json.Decoder(Receipt)
+_REFUSAL_DECODER = msgspec.json.Decoder(Refusal)
+
+
+@dataclass(slots=True)
+class Device:
+    index: int
+    device_id: str
+    headers: str
+    node_index: int  # The node that answered last; a failure moves the device to the next one.
+
+
+class LoadSession:
+    """The connections and results of one process. Times count from the Unix time `start_time`."""
+
+    def __init__(self, directory: Path, start_time: float, seed: int) -> None:
+        self._connection = load_connection(directory)
+        self._pools = [
+            ConnectionPool(url, self._connection.ssl_context) for url in self._connection.urls
+        ]
+        self._prefix = f"/v1/models/{self._connection.model_name}"
+        self._clock_offset = time.time() - time.monotonic() - start_time
+        self._highest_version = 0
+        self._checksums: dict[str, int] = {}
+        self._acknowledgements = bytearray()
+        self.random = random.Random(seed)
+        self.result = LoadResult()
+
+    def get_time(self) -> float:
+        return time.monotonic() + self._clock_offset
+
+    def record_latency(self, name: str, start_seconds: float) -> None:
+        now_seconds = self.get_time()
+        self.result.add_latency(name, now_seconds, now_seconds - start_seconds)
+
+    def create_device(self, index: int) -> Device:
+        device_id = f"meter-{index}"
+        headers = f"Authorization: Bearer {self._connection.get_device_token(device_id)}\r\n"
+        return Device(index, device_id, headers, self.random.randrange(len(self._pools)))
+
+    async def check_in(self, device: Device) -> CheckIn:
+        request = Request("GET", f"{self._prefix}/check-in/{device.device_id}", device.headers)
+        minimum_version, start_seconds = self._highest_version, self.get_time()
+        response = await self._send_with_retries(device, request)
+        self.record_latency("check_in", start_seconds)
+        check_in = _CHECK_IN_DECODER.decode(_require_success(request, response))
+        if check_in.version < minimum_version:
+            raise CheckFailedError(f"version={check_in.version} after version={minimum_version}")
+        self._highest_version = max(self._highest_version, check_in.version)
+        return check_in
+
+    async def download_model(self, device: Device, check_in: CheckIn) -> None:
+        """Check a version's SHA-256 once, and later downloads against that copy's XXH3."""
+        path = f"{self._prefix}/versions/{check_in.version}/training"
+        request, checksum = Request("GET", path, device.headers), xxhash.xxh3_64()
+        expected_checksum, chunks = self._checksums.get(check_in.digest), list[bytes]()
+
+        def start_attempt() -> BodyConsumer:
+            checksum.reset()
+            chunks.clear()
+            return chunks.append if expected_checksum is None else checksum.update
+
+        _require_success(request, await self._send_with_retries(device, request, start_attempt))
+        if expected_checksum is None:
+            body = b"".join(chunks)
+            is_intact = hashlib.sha256(body).hexdigest() == check_in.digest
+            self._checksums[check_in.digest] = xxhash.xxh3_64_intdigest(body)
+        else:
+            is_intact = checksum.intdigest() == expected_checksum
+        if not is_intact:
+            raise CheckFailedError(f"{path} does not match digest={check_in.digest}")
+
+    async def upload_update(
+        self,
+        device: Device,
+        base: CheckIn,
+        payload: Payload,
+        *,
+        expects_continue: bool = False,
+        bytes_per_second: float | None = None,
+    ) -> Receipt | Refusal:
+        """Return the receipt, or a refusal that no retry can change."""
+        headers = (
+            f"{device.headers}{messages.DIGEST_HEADER}: {payload.digest}\r\n"
+            f"{messages.BASE_DIGEST_HEADER}: {base.digest}\r\n"
+            f"{messages.SAMPLE_COUNT_HEADER}: {64 + device.index % 64}\r\n"
+        )
+        path = f"{self._prefix}/updates/{base.version}/{device.device_id}"
+        request = Request("PUT", path, headers, payload.parts, expects_continue, bytes_per_second)
+        response = await self._send_with_retries(device, request)
+        if response.status != 200:
+            self.result.add_count("refused_after_body_count", response.was_body_sent)
+            return _REFUSAL_DECODER.decode(response.body)
+        receipt = _check_receipt(response, base.version, payload.digest)
+        self.result.add_count("acknowledged_count")
+        self._acknowledgements += _ACKNOWLEDGEMENT_FORMAT.pack(
+            device.index, base.version, bytes.fromhex(payload.digest)
+        )
+        return receipt
+
+    async def audit_receipts(self, stride: int = 1) -> None:
+        """Fetch the final receipt of every `stride`-th acknowledged update, from a random node."""
+        acknowledgements = _ACKNOWLEDGEMENT_FORMAT.iter_unpack(self._acknowledgements)
+        sample = itertools.islice(acknowledgements, 0, None, stride)
+        deadline_seconds = self.get_time() + _RESOLUTION_DEADLINE_SECONDS
+
+        async def audit_sample() -> None:
+            for index, base_version, digest in sample:
+                device = self.create_device(index)
+                path = f"{self._prefix}/updates/{base_version}/{device.device_id}"
+                request = Request("GET", path, device.headers)
+                while (response := await self._send_with_retries(device, request)).status == 200:
+                    status = _check_receipt(response, base_version, digest.hex()).status
+                    if status != "pending" or self.get_time() > deadline_seconds:
+                        self.result.add_count(f"{status}_count")
+                        break
+                    await asyncio.sleep(_AUDIT_POLL_SECONDS)
+                else:
+                    self.result.add_count("lost_count")
+
+        await asyncio.gather(*(audit_sample() for _ in range(_AUDIT_CONCURRENCY)))
+
+    async def _send_with_retries(
+        self,
+        device: Device,
+        request: Request,
+        start_attempt: Callable[[], BodyConsumer] | None = None,
+    ) -> Response:
+        timeout_seconds = _REQUEST_TIMEOUT_SECONDS
+        timeout_seconds += sum(map(len, request.body)) / (request.bytes_per_second or math.inf)
+        deadline_seconds = self.get_time() + _RETRY_DEADLINE_SECONDS
+        backoff_seconds = _FIRST_BACKOFF_SECONDS
+        while self.get_time() < deadline_seconds:
+            delay_seconds = self.random.random() * backoff_seconds
+            try:
+                response = await self._pools[device.node_index].send_request(
+                    request, timeout_seconds, start_attempt() if start_attempt else None
+                )
+            except OSError as error:
+                cause = type(error).__name__
+            else:
+                if response.status not in RETRYABLE_STATUSES:
+                    return response
+                refusal = _REFUSAL_DECODER.decode(response.body)
+                cause, delay_seconds = refusal.reason, refusal.retry_after_seconds or delay_seconds
+            self.result.add_count(f"retry_after_{cause}_count")
+            # A random other node, so that a dead node's share is spread evenly.
+            step = self.random.randint(1, max(1, len(self._pools) - 1))
+            device.node_index = (device.node_index + step) % len(self._pools)
+            backoff_seconds = min(2 * backoff_seconds, _MAX_BACKOFF_SECONDS)
+            await asyncio.sleep(delay_seconds)
+        raise CheckFailedError(f"{request.method} {request.path} had no final response: {cause}")
+
+
+def _require_success(request: Request, response: Response) -> bytes:
+    if response.status != 200:
+        raise CheckFailedError(f"{request.path} gave status={response.status}: {response.body!r}")
+    return response.body
+
+
+def _check_receipt(response: Response, base_version: int, digest: str) -> Receipt:
+    receipt = _RECEIPT_DECODER.decode(response.body)
+    is_resolved_too_early = receipt.status != "pending" and (receipt.version or 0) <= base_version
+    if (receipt.base_version, receipt.digest) != (base_version, digest) or is_resolved_too_early:
+        raise CheckFailedError(f"expected {base_version=} and {digest=}, got {receipt}")
+    return receipt
