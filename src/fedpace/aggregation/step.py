@@ -68,6 +68,7 @@ class Publication:
         training: StoredWeights,
         inference: StoredWeights,
         policy_state: Extent | None,
+        is_policy_reset: bool = False,
     ) -> PublicationRecord:
         """Return the record to append once the checkpoint is durable at the given extents."""
         selection, applied_count = self.selection, len(self.applied_weights)
@@ -89,6 +90,7 @@ class Publication:
             entry=entry,
             first_update=int(selection.numbers[0]),
             resolutions=self.encode_resolutions(),
+            is_policy_reset=is_policy_reset,
         )
 
 

@@ -65,7 +65,7 @@ def add_seal(state: LedgerState, seal: Seal) -> bool:
     seals = state.metadata.seals
     if seals and seal.previous_sequence != seals[-1].sequence:
         # A node that started from this seal's snapshot meets its record afterwards.
-        return seal == seals[-1]
+        return seal in reversed(seals)
     seals.append(seal)
     discard_history(state, update_count=seal.update_count, version=seal.version)
     return True
@@ -197,6 +197,8 @@ def _apply_restore(state: LedgerState, record: records.RestoreRecord) -> None:
     # The import holds the whole history, and the old archive may be what was lost.
     metadata.archived_sequences, metadata.archive_urls = {}, []
     metadata.control_epoch += 1
+    if record.has_new_credentials:
+        metadata.current_key_id, metadata.minimum_key_id, metadata.minimum_generations = 0, 0, {}
     if record.version is not None and record.version > metadata.version:
         entry = msgspec.structs.replace(
             state.get_current_entry(),

@@ -271,6 +271,7 @@ class RestoreRecord(_Record, frozen=True, tag="restore"):
     time_seconds: float
     members: list[Member]
     version: int | None
+    has_new_credentials: bool = False
 
 
 Record = (

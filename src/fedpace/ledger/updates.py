@@ -5,12 +5,13 @@ same device, so a lookup follows a short chain from the device's row.
 """
 
 import enum
-from typing import Any
+from typing import Any, Literal
 
 import numpy as np
 from numpy.typing import NDArray
 
 from fedpace.ledger.rows import RowBuffer, Rows
+from fedpace.protocol.reasons import Reason
 
 UpdateNumbers = NDArray[np.int64]
 
@@ -24,6 +25,14 @@ class Outcome(enum.IntEnum):
     PAYLOAD_UNAVAILABLE = 3
     STEP_FAILED = 4
     ROLLED_BACK = 5
+
+    def get_status(self) -> Literal["pending", "applied", "rejected"]:
+        if self is Outcome.PENDING:
+            return "pending"
+        return "applied" if self is Outcome.APPLIED else "rejected"
+
+    def get_reason(self) -> Reason | None:
+        return Reason(self.name.lower()) if self.get_status() == "rejected" else None
 
 
 RECEIPT_FIELDS = [

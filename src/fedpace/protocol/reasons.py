@@ -26,6 +26,7 @@ class Reason(enum.StrEnum):
     HEADERS_TOO_LARGE = "headers_too_large"
     BODY_TOO_LARGE = "body_too_large"
     NOT_FOUND = "not_found"
+    UNKNOWN_PATH = "unknown_path"
     METHOD_NOT_ALLOWED = "method_not_allowed"
     PRUNED = "pruned"
     UNAUTHENTICATED = "unauthenticated"
@@ -54,6 +55,7 @@ HTTP_STATUS = {
     Reason.HEADERS_TOO_LARGE: 431,
     Reason.BODY_TOO_LARGE: 413,
     Reason.NOT_FOUND: 404,
+    Reason.UNKNOWN_PATH: 404,
     Reason.METHOD_NOT_ALLOWED: 405,
     Reason.PRUNED: 410,
     Reason.UNAUTHENTICATED: 401,

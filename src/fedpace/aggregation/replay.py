@@ -1,0 +1,76 @@
+"""Recomputes a logged publication, and compares the result with its record."""
+
+from collections.abc import Awaitable, Callable
+from dataclasses import replace
+
+import numpy as np
+
+from fedpace.aggregation.checkpoint import Checkpoint
+from fedpace.aggregation.selection import Selection, select_updates
+from fedpace.aggregation.step import (
+    Publication,
+    StepFailedError,
+    StepPlan,
+    finish_step,
+    plan_step,
+    skip_step,
+)
+from fedpace.aggregation.sums import IntegerArray
+from fedpace.errors import CorruptionError
+from fedpace.ledger.machine import decode_resolutions
+from fedpace.ledger.records import PublicationRecord
+from fedpace.ledger.state import LedgerState
+from fedpace.ledger.updates import Outcome
+from fedpace.model.encoding import compute_digest, encode_vector
+
+
+async def replay_publication(
+    state: LedgerState,
+    record: PublicationRecord,
+    parent: Checkpoint,
+    compute_totals: Callable[[StepPlan], Awaitable[IntegerArray]],
+) -> Checkpoint:
+    """Return the checkpoint of `record`, given the state before it. A mismatch raises."""
+    selection = _select_logged_updates(state, record)
+    if record.is_policy_reset:
+        parent = replace(parent, policy=None)
+    publication = skip_step(selection, parent)
+    if np.any(selection.outcomes == Outcome.APPLIED):
+        try:
+            plan = plan_step(selection, parent)
+            publication = finish_step(plan, await compute_totals(plan))
+        except StepFailedError:
+            pass  # The comparison requires that the record shows the same failure.
+    _compare_publication(publication, record)
+    return publication.checkpoint
+
+
+def _select_logged_updates(state: LedgerState, record: PublicationRecord) -> Selection:
+    """Only which payloads were unavailable is taken from the record's outcomes."""
+    numbers, resolutions = decode_resolutions(record)
+    selection = select_updates(state, record.entry.time_seconds, numbers)
+    selection.outcomes[resolutions["outcome"] == Outcome.PAYLOAD_UNAVAILABLE] = (
+        Outcome.PAYLOAD_UNAVAILABLE
+    )
+    return selection
+
+
+def _compare_publication(publication: Publication, record: PublicationRecord) -> None:
+    schema, checkpoint, entry = publication.selection.schema, publication.checkpoint, record.entry
+    comparisons = {
+        "outcomes and weights": (publication.encode_resolutions(), record.resolutions),
+        "training digest": (
+            compute_digest(encode_vector(schema, checkpoint.training)),
+            entry.training.digest,
+        ),
+        "inference digest": (
+            compute_digest(encode_vector(schema, checkpoint.inference)),
+            entry.inference.digest,
+        ),
+        "pace": (publication.pace, entry.pace),
+    }
+    mismatches = [name for name, (actual, expected) in comparisons.items() if actual != expected]
+    if mismatches:
+        raise CorruptionError(
+            f"replay of version={entry.version} differs from the ledger in: {', '.join(mismatches)}"
+        )

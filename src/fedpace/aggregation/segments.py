@@ -1,0 +1,74 @@
+"""A step's summation, split into one task per segment so that any holder can do its share."""
+
+from collections.abc import Callable, Iterator, Sequence
+from itertools import pairwise
+
+import msgspec
+import numpy as np
+
+from fedpace.aggregation.step import StepPlan
+from fedpace.aggregation.sums import IntegerArray, sum_updates
+from fedpace.ledger.records import Extent
+from fedpace.model.encoding import ByteBuffer, decode_vector, get_payload_length
+from fedpace.model.schema import ModelSchema, Vector
+
+
+class SegmentTask(msgspec.Struct, frozen=True, array_like=True):
+    """The lists have one element per applied update of the segment."""
+
+    sequence: int
+    extent: Extent
+    offsets: list[int]
+    encodings: list[int]
+    update_shifts: list[int]
+    integers: list[list[int]]
+
+
+def build_segment_tasks(plan: StepPlan) -> list[SegmentTask]:
+    sequences = plan.rows["segment"]
+    offsets, encodings = plan.rows["offset"].tolist(), plan.rows["encoding"].tolist()
+    shifts, integers = plan.fixed_point.update_shifts.tolist(), plan.fixed_point.integers.T.tolist()
+    boundaries = [0, *(np.flatnonzero(np.diff(sequences)) + 1).tolist(), len(sequences)]
+    tasks = []
+    for start, stop in pairwise(boundaries):
+        sequence, rows = int(sequences[start]), slice(start, stop)
+        extent = plan.selection.segments[sequence]
+        tasks.append(
+            SegmentTask(
+                sequence, extent, offsets[rows], encodings[rows], shifts[rows], integers[rows]
+            )
+        )
+    return tasks
+
+
+def slice_payload(
+    schema: ModelSchema, segment: ByteBuffer, offset: int, encoding: int
+) -> memoryview:
+    return memoryview(segment)[offset : offset + get_payload_length(schema, encoding)]
+
+
+def sum_segments(
+    schema: ModelSchema,
+    tasks: Sequence[SegmentTask],
+    read_segment: Callable[[Extent], ByteBuffer | None],
+) -> tuple[IntegerArray, list[int]]:
+    """Return the totals of one or more tasks, and the sequences of the unreadable segments.
+
+    Segments are read one at a time, and an unreadable one adds nothing to the totals.
+    """
+    unreadable_sequences = []
+
+    def generate_updates() -> Iterator[Vector]:
+        for task in tasks:
+            segment = read_segment(task.extent)
+            if segment is None:
+                unreadable_sequences.append(task.sequence)
+                yield from [np.zeros(schema.size, np.float32)] * len(task.offsets)
+                continue
+            for offset, encoding in zip(task.offsets, task.encodings, strict=True):
+                payload = slice_payload(schema, segment, offset, encoding)
+                yield decode_vector(schema, payload, encoding)
+
+    shifts = np.array([shift for task in tasks for shift in task.update_shifts], np.int64)
+    integers = np.array([column for task in tasks for column in task.integers], np.int64).T
+    return sum_updates(generate_updates(), shifts, integers, schema.size), unreadable_sequences

@@ -1,0 +1,150 @@
+"""`fedpace verify`, `export` and `import`."""
+
+import asyncio
+import json
+import shlex
+import time
+from pathlib import Path
+from typing import Annotated
+
+import typer
+from rich.console import Console
+
+from fedpace.cli.installation import BasePortOption, HostsOption, NodeAssignmentsOption, TlsOption
+from fedpace.cli.options import JsonOption, split_list
+
+_SourceArgument = Annotated[
+    Path, typer.Argument(metavar="DIRECTORY", help="A running installation, or an export.")
+]
+
+
+def register_commands(app: typer.Typer) -> None:
+    app.command("verify")(verify_directory)
+    app.command("export")(export_directory)
+    app.command("import")(import_directory)
+
+
+def verify_directory(
+    directory: _SourceArgument,
+    from_version: Annotated[
+        int, typer.Option(min=0, help="Start at the last snapshot at or before this version.")
+    ] = 0,
+    as_json: JsonOption = False,
+) -> None:
+    """Recompute every version from the logged updates, and compare the digests."""
+    import msgspec
+
+    from fedpace.deployment.sources import open_history
+    from fedpace.storage.verification import VerificationReport, verify_history
+
+    async def verify_source() -> VerificationReport:
+        async with open_history(directory) as source:
+            with Console(stderr=True).status("Reading the ledger") as status:
+                return await verify_history(
+                    source,
+                    from_version=from_version,
+                    on_progress=lambda report: status.update(
+                        f"Verified version {report.last_version} of {source.history.version}"
+                    ),
+                )
+
+    start_time = time.monotonic()
+    report = asyncio.run(verify_source())
+    duration_seconds = round(time.monotonic() - start_time, 3)
+    if as_json:
+        typer.echo(json.dumps(msgspec.to_builtins(report) | {"duration_seconds": duration_seconds}))
+    else:
+        typer.echo(
+            f"Reproduced versions {report.first_version} to {report.last_version} bit for bit "
+            f"from {report.update_count:,} updates in {duration_seconds:.1f} s."
+        )
+
+
+def export_directory(
+    directory: _SourceArgument,
+    output: Annotated[Path, typer.Argument(help="An absent or empty directory.")],
+    offline: Annotated[
+        bool,
+        typer.Option(
+            "--offline", help="Read one stopped node's own directory, when no quorum is left."
+        ),
+    ] = False,
+    as_json: JsonOption = False,
+) -> None:
+    """Copy the ledger, payloads and models into a directory that needs no coordinator."""
+    import msgspec
+
+    from fedpace.deployment.sources import open_history, open_stopped_node
+    from fedpace.storage.export import ExportReport, write_export
+
+    async def export_source() -> ExportReport:
+        async with (open_stopped_node if offline else open_history)(directory) as source:
+            with Console(stderr=True).status("Reading the ledger") as status:
+                return await write_export(
+                    source,
+                    output,
+                    lambda report: status.update(
+                        f"Copied version {report.version} of {source.history.version}"
+                    ),
+                )
+
+    report = asyncio.run(export_source())
+    if as_json:
+        typer.echo(msgspec.json.encode(report))
+    else:
+        typer.echo(
+            f"Exported {report.update_count:,} updates through version {report.version} "
+            f"({report.byte_count / 1e6:,.1f} MB) to {output}"
+        )
+    if report.missing_extent_count:
+        typer.echo(
+            f"error: {report.missing_extent_count} extents have no intact copy. "
+            "The export can be imported, but the versions that need them cannot be verified.",
+            err=True,
+        )
+        raise typer.Exit(1)
+
+
+def import_directory(
+    export: Annotated[Path, typer.Argument(help="The directory that `fedpace export` wrote.")],
+    directory: Annotated[Path, typer.Argument(help="An absent or empty directory.")],
+    nodes: Annotated[
+        int | None, typer.Option(help="1 (embedded), or 3 and more. Default: one per host.")
+    ] = None,
+    hosts: HostsOption = "",
+    base_port: BasePortOption = 8700,
+    tls: TlsOption = "auto",
+    credentials_from: Annotated[
+        Path | None, typer.Option(help="The old installation, so that its tokens stay valid.")
+    ] = None,
+    next_version: Annotated[
+        int | None,
+        typer.Option(help="Continue from this version. Required unless exported while paused."),
+    ] = None,
+    node_assignments: NodeAssignmentsOption = None,
+) -> None:
+    """Create an installation that continues an export's history."""
+    from fedpace.deployment.layout import Layout
+    from fedpace.deployment.restore import import_installation
+
+    layout = Layout(
+        node_count=nodes,
+        hosts=split_list(hosts),
+        base_port=base_port,
+        tls=tls,
+        node_assignments=node_assignments or [],
+    )
+    with Console(stderr=True).status("Copying the history"):
+        import_installation(
+            export,
+            directory,
+            layout=layout,
+            next_version=next_version,
+            credentials_from=credentials_from,
+        )
+    typer.echo(f"Imported {export} into {directory}. Never start the old installation again.")
+    if credentials_from is None:
+        typer.echo("The credentials are new, so every device needs a new token.")
+    typer.echo(
+        f"Next: start the nodes and, if paused, `fedpace resume {shlex.quote(str(directory))}`"
+    )

@@ -1,0 +1,95 @@
+"""The administrator's client. Every request may go to any node."""
+
+import ssl
+from collections.abc import Callable, Sequence
+from types import TracebackType
+from typing import Any, Self, TypeVar
+
+import msgspec
+
+from fedpace.client.retry import RetryPolicy
+from fedpace.client.transport import Exchange, Transport
+from fedpace.errors import UnavailableError
+from fedpace.ledger.records import Extent, Record, decode_value, encode_value
+from fedpace.ledger.state import Metadata
+from fedpace.storage.history import History, HistorySource
+
+_Result = TypeVar("_Result")
+
+_DEADLINE_SECONDS = 20.0
+_MAX_CONTROL_ATTEMPTS = 10
+
+
+class _CommitResult(msgspec.Struct):
+    is_valid: bool
+
+
+class AdminClient:
+    """An async context manager. Methods raise RefusedError, or UnavailableError at the deadline."""
+
+    def __init__(
+        self,
+        urls: Sequence[str],
+        model_name: str,
+        token: str,
+        *,
+        ssl_context: ssl.SSLContext | None = None,
+        retry_policy: RetryPolicy | None = None,
+    ) -> None:
+        retry_policy = retry_policy or RetryPolicy(deadline_seconds=_DEADLINE_SECONDS)
+        self._transport = Transport(urls, token, ssl_context=ssl_context, retry_policy=retry_policy)
+        self._prefix = f"/v1/models/{model_name}/admin/"
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(
+        self,
+        error_type: type[BaseException] | None,
+        error: BaseException | None,
+        traceback: TracebackType | None,
+    ) -> None:
+        await self._transport.close()
+
+    async def request_json(
+        self, method: str, endpoint: str, response_type: type[_Result], body: Any = None
+    ) -> _Result:
+        """Call an idempotent endpoint below `admin/`."""
+        path = self._prefix + endpoint
+        return await self._transport.request_json(method, path, response_type, body)
+
+    async def get_metadata(self) -> Metadata:
+        """Return the ledger's metadata, without seals, evaluations and earlier versions."""
+        return await self.request_json("GET", "metadata", Metadata)
+
+    async def commit_record(self, record: Record) -> bool:
+        """Return whether the record was valid. After a retry, False may hide an earlier success."""
+        return (await self.request_json("POST", "records", _CommitResult, record)).is_valid
+
+    async def change_metadata(self, build_record: Callable[[Metadata], Record | None]) -> Metadata:
+        """Commit what `build_record` returns for the newest metadata, until it returns None."""
+        for _ in range(_MAX_CONTROL_ATTEMPTS):
+            metadata = await self.get_metadata()
+            if (record := build_record(metadata)) is None:
+                return metadata
+            await self.commit_record(record)
+        raise UnavailableError(
+            f"the change did not take effect in {_MAX_CONTROL_ATTEMPTS} attempts; "
+            "another administrator may be making changes"
+        )
+
+    async def open_history(self) -> HistorySource:
+        history = decode_value(await self._request_bytes("GET", "history"), History)
+        return HistorySource(history, self._read_extents)
+
+    async def _read_extents(self, extents: Sequence[Extent]) -> list[memoryview | None]:
+        content = await self._request_bytes("POST", "extents", encode_value(extents))
+        return decode_value(content, list[memoryview | None])
+
+    async def _request_bytes(self, method: str, endpoint: str, body: bytes = b"") -> memoryview:
+        async def attempt_request(url: str) -> memoryview:
+            exchange = Exchange(method, self._prefix + endpoint, request_body=body)
+            await self._transport.send_request(url, exchange)
+            return memoryview(exchange.response_body)
+
+        return await self._transport.run_with_retries(attempt_request)

@@ -1,0 +1,65 @@
+"""Creates a new installation from an export: to move to a cluster, or after a disaster."""
+
+import asyncio
+import shutil
+import time
+from pathlib import Path
+
+from fedpace.deployment.connection import Connection
+from fedpace.deployment.installation import create_installation
+from fedpace.deployment.layout import Layout
+from fedpace.errors import InputError
+from fedpace.ledger.machine import apply_record
+from fedpace.ledger.records import RestoreRecord, encode_value
+from fedpace.ledger.state import LedgerState
+from fedpace.server.bootstrap import open_offline_store, write_bootstrap
+from fedpace.storage.export import FILES_DIRECTORY_NAME, open_export
+
+# A record names versions as 64-bit integers, and JSON readers keep only 53 bits.
+_MAX_VERSION = 2**53
+
+
+def import_installation(
+    export_directory: Path,
+    directory: Path,
+    *,
+    layout: Layout,
+    next_version: int | None,
+    credentials_from: Path | None,
+) -> Connection:
+    """With `next_version`, the model is republished under that number and the buffer rejected."""
+    source = open_export(export_directory)
+    state = asyncio.run(source.read_final_state())
+    _check_next_version(state, next_version)
+    with create_installation(
+        directory,
+        model_name=state.metadata.model_name,
+        layout=layout,
+        credentials_from=credentials_from,
+    ) as created:
+        record = RestoreRecord(time.time(), created.members, next_version, credentials_from is None)
+        apply_record(state, state.metadata.sequence + 1, record)
+        records = [*source.history.records, (state.metadata.sequence, encode_value(record))]
+        first_directory = created.seed_directories[0]
+        shutil.copytree(export_directory / FILES_DIRECTORY_NAME, first_directory.files_directory)
+
+        async def write_state() -> None:
+            async with open_offline_store(first_directory, created.members[0]) as store:
+                await write_bootstrap(created.seed_directories, store, state, records)
+
+        asyncio.run(write_state())
+    return created.connection
+
+
+def _check_next_version(state: LedgerState, next_version: int | None) -> None:
+    version = state.metadata.version
+    if next_version is None and (not state.metadata.is_paused or state.updates.pending_count):
+        raise InputError(
+            f"the export ends at version={version} and was not taken while paused and drained, so "
+            "devices may hold later versions; set next_version above any that was ever published"
+        )
+    if next_version is not None and not version < next_version <= _MAX_VERSION:
+        raise InputError(
+            f"next_version must be above the export's version={version} and at most "
+            f"{_MAX_VERSION}, got {next_version}"
+        )

@@ -1,0 +1,91 @@
+"""The administrator's access to the ledger: its metadata, control records and raw history."""
+
+import asyncio
+
+import msgspec
+
+from fedpace.errors import CorruptionError, InputError
+from fedpace.ledger import records
+from fedpace.ledger.records import Extent, decode_value, encode_value
+from fedpace.server.http import Request, Response, build_json_response, build_response
+from fedpace.server.routing import Route, get_model_prefix
+from fedpace.server.services import Services
+from fedpace.server.settings_check import validate_settings
+from fedpace.storage.history import MAX_GROUP_SIZE, capture_history
+from fedpace.storage.ledger_log import MAX_RECORD_BYTES
+
+_ControlRecord = (
+    records.SettingsRecord | records.PauseRecord | records.MemberRecord | records.CredentialsRecord
+)
+_BINARY_TYPE = "application/octet-stream"
+
+
+async def authorize_administrator(
+    services: Services, request: Request, *, read_only: bool = False
+) -> None:
+    """Pass a read barrier, which also applies any revocation, and check the credential."""
+    header, replica = request.headers.get("authorization"), services.replica
+    authorize = services.authenticator.authorize_administrator
+    authorize(replica.state.metadata, header, read_only=read_only)
+    await replica.synchronize()
+    authorize(replica.state.metadata, header, read_only=read_only)
+
+
+class AdminApi:
+    def __init__(self, services: Services) -> None:
+        self._services, self._replica = services, services.replica
+
+    def get_routes(self) -> list[Route]:
+        prefix = get_model_prefix(self._replica.state.metadata.model_name) + "/admin"
+        return [
+            Route("metadata", f"{prefix}/metadata", {"GET": self._get_metadata}),
+            Route("records", f"{prefix}/records", {"POST": self._commit_record}),
+            Route("history", f"{prefix}/history", {"GET": self._get_history}),
+            Route("extents", f"{prefix}/extents", {"POST": self._read_extents}),
+        ]
+
+    async def _get_metadata(self, request: Request) -> Response:
+        """Return the metadata without its long lists: only the current version, and no seals."""
+        await authorize_administrator(self._services, request, read_only=True)
+        state = self._replica.state
+        versions = {state.metadata.version: state.get_current_entry()}
+        return build_json_response(
+            msgspec.structs.replace(
+                state.metadata, versions=versions, segments={}, seals=[], evaluations=[]
+            )
+        )
+
+    async def _commit_record(self, request: Request) -> Response:
+        await authorize_administrator(self._services, request)
+        try:
+            record = msgspec.json.decode(
+                await request.read_body(MAX_RECORD_BYTES), type=_ControlRecord
+            )
+        except msgspec.DecodeError as error:
+            raise InputError(f"the body is not a control record: {error}") from error
+        if isinstance(record, records.SettingsRecord):
+            validate_settings(record.settings)
+        return build_json_response({"is_valid": await self._replica.commit(record)})
+
+    async def _get_history(self, request: Request) -> Response:
+        await authorize_administrator(self._services, request)
+        history = capture_history(self._replica.state, self._replica.get_unsealed_records())
+        return build_response(_BINARY_TYPE, encode_value(history))
+
+    async def _read_extents(self, request: Request) -> Response:
+        """Return each requested extent's bytes, or null where every copy is corrupt or gone."""
+        await authorize_administrator(self._services, request)
+        try:
+            extents = decode_value(await request.read_body(MAX_RECORD_BYTES), list[Extent])
+        except CorruptionError as error:
+            raise InputError(f"the body is not a list of extents: {error}") from error
+        if len(extents) > MAX_GROUP_SIZE:
+            raise InputError(f"at most {MAX_GROUP_SIZE} extents are allowed, got {len(extents)}")
+        contents = await asyncio.gather(*map(self._read_extent, extents))
+        return build_response(_BINARY_TYPE, encode_value(contents))
+
+    async def _read_extent(self, extent: Extent) -> bytes | memoryview | None:
+        try:
+            return await self._services.store.read(extent)
+        except CorruptionError:
+            return None

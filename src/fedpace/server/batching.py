@@ -1,0 +1,70 @@
+"""Shares one round trip among many concurrent requests."""
+
+import asyncio
+import time
+from collections import deque
+from collections.abc import Awaitable, Callable
+from typing import Generic, NoReturn, TypeVar
+
+from fedpace.errors import FedpaceError
+
+_Item = TypeVar("_Item")
+
+
+class Batcher(Generic[_Item]):
+    """Passes items to `process_batch`. An item's batch always starts after its submission."""
+
+    def __init__(
+        self,
+        process_batch: Callable[[list[_Item]], Awaitable[None]],
+        *,
+        max_batch_size: int,
+        max_concurrent_batches: int,
+        get_interval_seconds: Callable[[], float],
+    ) -> None:
+        """`get_interval_seconds` is the least time between the starts of batches not yet full."""
+        self._process_batch = process_batch
+        self._max_batch_size = max_batch_size
+        self._get_interval_seconds = get_interval_seconds
+        self._slots = asyncio.Semaphore(max_concurrent_batches)
+        self._queue: deque[tuple[_Item, asyncio.Future[None]]] = deque()
+        self._has_items = asyncio.Event()
+
+    def submit(self, item: _Item) -> asyncio.Future[None]:
+        """Return a future that ends with the item's batch, and with its FedpaceError if any."""
+        future = asyncio.get_running_loop().create_future()
+        self._queue.append((item, future))
+        self._has_items.set()
+        return future
+
+    async def run(self) -> NoReturn:
+        start_time = 0.0
+        async with asyncio.TaskGroup() as group:
+            while True:
+                await self._has_items.wait()
+                await self._slots.acquire()
+                wait_seconds = start_time + self._get_interval_seconds() - time.monotonic()
+                if wait_seconds > 0 and len(self._queue) < self._max_batch_size:
+                    await asyncio.sleep(wait_seconds)
+                start_time = time.monotonic()
+                count = min(len(self._queue), self._max_batch_size)
+                group.create_task(self._run_batch([self._queue.popleft() for _ in range(count)]))
+                if not self._queue:
+                    self._has_items.clear()
+
+    async def _run_batch(self, batch: list[tuple[_Item, asyncio.Future[None]]]) -> None:
+        failure = None
+        try:
+            await self._process_batch([item for item, _ in batch])
+        except FedpaceError as error:
+            failure = error
+        finally:
+            self._slots.release()
+        for _, future in batch:
+            if future.done():
+                continue
+            if failure is None:
+                future.set_result(None)
+            else:
+                # A shared exception object would accumulate every waiter's traceback.
+                future.set_exception(type(failure)(*failure.args))

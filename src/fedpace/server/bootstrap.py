@@ -1,0 +1,116 @@
+"""The first seal of an installation, which takes the place of a genesis record."""
+
+import asyncio
+import secrets
+import shutil
+import time
+from collections.abc import AsyncIterator, Sequence
+from contextlib import asynccontextmanager
+
+from fedpace.errors import CorruptionError, UnavailableError
+from fedpace.ledger.machine import add_seal
+from fedpace.ledger.records import Member, VersionEntry, decode_value, encode_value
+from fedpace.ledger.settings import Settings
+from fedpace.ledger.state import LedgerState, create_state
+from fedpace.model.schema import ModelSchema, Vector
+from fedpace.policy.registry import create_policy
+from fedpace.server.config import NodeDirectory
+from fedpace.server.replica import RETRY_SECONDS
+from fedpace.server.settings_check import validate_settings
+from fedpace.storage.checkpoints import write_weights
+from fedpace.storage.config import StorageConfig
+from fedpace.storage.extents.local import LocalFiles, sync_path
+from fedpace.storage.extents.store import ExtentStore
+from fedpace.storage.history import EncodedRecords
+from fedpace.storage.ledger_log import LedgerLog, Manifest
+from fedpace.storage.sealing import build_manifest, capture_seal_contents, write_seal
+
+
+def write_initial_state(
+    directories: Sequence[NodeDirectory],
+    *,
+    model_name: str,
+    schema: ModelSchema,
+    weights: Vector,
+    settings: Settings,
+    members: list[Member],
+) -> None:
+    """Give the voters, or the embedded node, a ledger whose version 0 is `weights`."""
+    validate_settings(settings)
+    pace = create_policy(settings.policy).get_initial_pace()
+
+    async def write_state() -> None:
+        async with open_offline_store(directories[0], members[0]) as store:
+            stored = await write_weights(store, schema, weights)
+            state = create_state(
+                installation_id=secrets.token_hex(16),
+                model_name=model_name,
+                schema=schema,
+                settings=settings,
+                members=members,
+                entry=VersionEntry(0, time.time(), stored, stored, None, pace),
+            )
+            await write_bootstrap(directories, store, state, [])
+
+    asyncio.run(write_state())
+
+
+@asynccontextmanager
+async def open_offline_store(
+    directory: NodeDirectory, member: Member
+) -> AsyncIterator[ExtentStore]:
+    store = ExtentStore(
+        directory.files_directory,
+        node_name=member.name,
+        members={member.name: member},
+        config=StorageConfig(reserved_disk_bytes=0),
+        peer_server=None,
+        peer_client=None,
+    )
+    try:
+        store.start_writing(0)
+        yield store
+    finally:
+        await store.close()
+
+
+async def write_bootstrap(
+    directories: Sequence[NodeDirectory],
+    store: ExtentStore,
+    state: LedgerState,
+    unsealed_records: EncodedRecords,
+) -> None:
+    """Seal `state` into the first directory's `store`, and copy that store to the others."""
+    contents = capture_seal_contents(state, unsealed_records)
+    # Where an imported policy state is missing, the first publication records a reset.
+    extent = contents.current_entry.policy_state
+    policy_state = None if extent is None else store.read_local(extent)
+    add_seal(state, await write_seal(contents, policy_state, store))
+    for directory in directories:
+        if directory != directories[0]:
+            shutil.copytree(
+                directories[0].files_directory, directory.files_directory, dirs_exist_ok=True
+            )
+        LocalFiles(directory.files_directory).sync()
+        directory.bootstrap_path.write_bytes(encode_value(build_manifest(state)))
+        sync_path(directory.bootstrap_path)
+        sync_path(directory.data_directory)
+
+
+async def consume_bootstrap(directory: NodeDirectory, log: LedgerLog, *, is_embedded: bool) -> None:
+    """Create the log at the first start. A log that is missing later is never created again."""
+    if not directory.bootstrap_path.exists():
+        if is_embedded and await log.read_manifest() is None:
+            raise CorruptionError(
+                f"{directory.sqlite_path} holds no ledger; restore an export with `fedpace import`"
+            )
+        return
+    manifest = decode_value(directory.bootstrap_path.read_bytes(), Manifest)
+    while True:
+        try:
+            await log.initialize_log(manifest)
+            break
+        except UnavailableError:
+            await asyncio.sleep(RETRY_SECONDS)
+    directory.bootstrap_path.unlink()
+    sync_path(directory.data_directory)

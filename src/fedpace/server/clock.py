@@ -1,0 +1,16 @@
+"""Ledger time: seconds since the Unix epoch that ignore jumps of the wall clock."""
+
+import time
+
+
+class LedgerClock:
+    """Starts at the wall clock, advances with the monotonic clock, and never trails a record."""
+
+    def __init__(self) -> None:
+        self._offset_seconds = time.time() - time.monotonic()
+
+    def get_time(self) -> float:
+        return time.monotonic() + self._offset_seconds
+
+    def advance_to(self, time_seconds: float) -> None:
+        self._offset_seconds = max(self._offset_seconds, time_seconds - time.monotonic())

@@ -1,0 +1,116 @@
+"""The endpoints that devices call.
+
+A read barrier, started after the request arrived, precedes every answer that names the current
+version or says that something does not exist.
+"""
+
+from fedpace.protocol.messages import CheckIn, UploadProgress, validate_device_id
+from fedpace.protocol.reasons import Reason, RefusedError
+from fedpace.server.activity import RecentRefusal
+from fedpace.server.downloads import build_download_response
+from fedpace.server.http import Request, Response, build_json_response, parse_integer
+from fedpace.server.rate_limit import RateLimiter
+from fedpace.server.receipts import build_receipt, find_update
+from fedpace.server.routing import Route, convert_to_refusal, get_model_prefix
+from fedpace.server.services import Services
+from fedpace.server.upload_request import parse_upload_request
+
+_DEVICE_SUBJECT_PREFIX = "device:"
+
+
+class DeviceApi:
+    def __init__(self, services: Services) -> None:
+        self._services, self._replica = services, services.replica
+        self._rate_limiter = RateLimiter(services.config.limits)
+
+    def get_routes(self) -> list[Route]:
+        prefix = get_model_prefix(self._replica.state.metadata.model_name)
+        return [
+            Route("check_in", f"{prefix}/check-in/(.*)", {"GET": self._check_in}),
+            Route(
+                "update",
+                f"{prefix}/updates/([^/]*)/(.*)",
+                {"PUT": self._upload_update, "GET": self._get_receipt},
+            ),
+            Route(
+                "download",
+                f"{prefix}/versions/([^/]*)/(training|inference)",
+                {"GET": self._download_weights},
+            ),
+            Route("schema", f"{prefix}/schema", {"GET": self._get_schema}),
+        ]
+
+    async def _check_in(self, request: Request, device_id: str) -> Response:
+        self._admit_request(request, device_id)
+        await self._replica.synchronize()
+        state = self._replica.state
+        wait_seconds = state.compute_check_in_wait(
+            state.find_device(device_id), self._replica.clock.get_time()
+        )
+        training = state.get_current_entry().training
+        check_in = CheckIn(
+            action="wait" if wait_seconds else "train",
+            retry_after_seconds=max(round(wait_seconds, 3), 0.001) if wait_seconds else 0.0,
+            version=state.metadata.version,
+            digest=training.digest.hex(),
+            length=training.extent.length,
+            inference_version=state.metadata.inference_version,
+            inference_digest=state.metadata.inference.digest.hex(),
+        )
+        return build_json_response(check_in)
+
+    async def _download_weights(self, request: Request, version_text: str, kind: str) -> Response:
+        self._admit_request(request, None)
+        version, metadata = parse_integer("version", version_text), self._replica.state.metadata
+        if kind == "inference" and version == metadata.inference_version:
+            weights = metadata.inference
+        else:
+            entry = await self._services.versions.get_entry(version)
+            weights = entry.training if kind == "training" else entry.inference
+        content = await self._services.versions.read_weights(version, weights)
+        return build_download_response(request.headers, weights.digest, content)
+
+    async def _upload_update(self, request: Request, version_text: str, device_id: str) -> Response:
+        self._admit_request(request, device_id)
+        base_version = parse_integer("base_version", version_text)
+        try:
+            schema = self._replica.state.metadata.schema
+            upload = parse_upload_request(schema, device_id, base_version, request.headers)
+            result = await self._services.ingest.accept_upload(upload, request.body)
+        except Exception as error:
+            reason, now = convert_to_refusal(error).reason, self._replica.clock.get_time()
+            refusal = RecentRefusal(now, device_id, base_version, reason)
+            self._services.activity.recent_refusals.append(refusal)
+            raise
+        return build_json_response(result, 202 if isinstance(result, UploadProgress) else 200)
+
+    async def _get_receipt(self, request: Request, version_text: str, device_id: str) -> Response:
+        self._admit_request(request, device_id)
+        base_version = parse_integer("base_version", version_text)
+        await self._replica.synchronize()
+        state = self._replica.state
+        device = state.find_device(device_id)
+        row = await find_update(state, self._services.seal_reader, device, base_version)
+        if row is None:
+            raise RefusedError(
+                Reason.NOT_FOUND,
+                f"this device has no accepted update for base_version={base_version}",
+                state.metadata.version,
+            )
+        return build_json_response(build_receipt(row, state.metadata.version))
+
+    async def _get_schema(self, request: Request) -> Response:
+        self._admit_request(request, None)
+        return build_json_response(self._replica.state.metadata.schema)
+
+    def _admit_request(self, request: Request, device_id: str | None) -> None:
+        """Check the identifier, the credential and the rate limit."""
+        if device_id is not None:
+            validate_device_id(device_id)
+        subject = self._services.authenticator.authorize_device(
+            self._replica.state.metadata, request.headers.get("authorization"), device_id
+        )
+        if device_id is not None:
+            self._rate_limiter.count_request(device_id)
+        elif subject.startswith(_DEVICE_SUBJECT_PREFIX):
+            self._rate_limiter.count_request(subject.removeprefix(_DEVICE_SUBJECT_PREFIX))

@@ -1,0 +1,108 @@
+"""Decides when this voter acts as the publisher, and runs the publisher's duties."""
+
+import asyncio
+import random
+import time
+from collections.abc import Awaitable, Callable
+from typing import NoReturn
+
+import structlog
+
+from fedpace.errors import FedpaceError
+from fedpace.ledger.records import ClaimRecord
+from fedpace.server.heartbeats import HeartbeatMonitor
+from fedpace.server.publisher import Publisher
+from fedpace.server.replica import RETRY_SECONDS, Replica
+
+_POLL_SECONDS = 0.1
+# How long a version may be overdue before a standby claims the role: briefly where the publisher
+# fails its heartbeats, and much longer where it only makes no progress.
+_TAKEOVER_SECONDS = 0.3
+_STALL_SECONDS = 30.0
+# After a failed attempt, a publisher reports for this long that another voter may take over.
+_FAILURE_MEMORY_SECONDS = 2.0
+
+_logger = structlog.get_logger()
+
+
+class Leadership:
+    def __init__(self, replica: Replica, monitor: HeartbeatMonitor, publisher: Publisher) -> None:
+        self._replica, self._monitor, self._publisher = replica, monitor, publisher
+        self._failure_time = -_FAILURE_MEMORY_SECONDS
+        # Why the last attempt to publish failed; None once the ledger has a newer version.
+        self._failure: tuple[int, str] | None = None
+
+    def is_publisher(self) -> bool:
+        return self._replica.state.metadata.publisher == self._replica.node_name
+
+    def can_publish(self) -> bool:
+        return time.monotonic() - self._failure_time >= _FAILURE_MEMORY_SECONDS
+
+    def get_failure(self) -> str | None:
+        """Return why this node last failed to publish the version that is still outstanding."""
+        if self._failure is None or self._failure[0] != self._replica.state.metadata.version:
+            return None
+        return self._failure[1]
+
+    async def run(self) -> NoReturn:
+        replica = self._replica
+        while True:
+            wait_seconds = self._get_seconds_until_due()
+            try:
+                if replica.state.metadata.publisher is None:
+                    await replica.commit(ClaimRecord(replica.node_name, None))
+                elif not self.is_publisher():
+                    await self._watch_publisher()
+                elif wait_seconds > 0:
+                    await replica.wait_for_change(min(wait_seconds, 1.0))
+                else:
+                    await self._publisher.publish_version()
+                    self._failure_time = -_FAILURE_MEMORY_SECONDS
+            except FedpaceError as error:
+                _logger.warning("cannot publish", cause=str(error))
+                self._failure_time = time.monotonic()
+                self._failure = replica.state.metadata.version, str(error)
+                await asyncio.sleep(RETRY_SECONDS)
+
+    async def repeat_duty(
+        self, duty: Callable[[], Awaitable[None]], *, retry_seconds: float
+    ) -> NoReturn:
+        """Call `duty` several times a second whenever this node is the publisher."""
+        while True:
+            await asyncio.sleep(_POLL_SECONDS)
+            try:
+                if self.is_publisher():
+                    await duty()
+            except FedpaceError as error:
+                _logger.warning("duty failed", duty=duty.__name__, cause=str(error))
+                await asyncio.sleep(retry_seconds)
+
+    def _get_seconds_until_due(self) -> float:
+        return self._replica.state.get_publication_time() - self._replica.clock.get_time()
+
+    async def _watch_publisher(self) -> None:
+        """Return when the version or the publisher changes, or after claiming the role."""
+        replica = self._replica
+        publisher, version = replica.state.metadata.publisher, replica.state.metadata.version
+        # The jitter keeps both standbys from claiming at once.
+        takeover_seconds = _TAKEOVER_SECONDS * random.uniform(1, 2)
+        healthy_time = idle_time = time.monotonic()
+        while publisher is not None:
+            await asyncio.sleep(_POLL_SECONDS)
+            metadata, now = replica.state.metadata, time.monotonic()
+            if (metadata.publisher, metadata.version) != (publisher, version):
+                return
+            if self._monitor.can_publish(publisher) or not self.can_publish():
+                healthy_time = now
+            if self._get_seconds_until_due() > 0:
+                idle_time = now
+                if self._monitor.is_reachable(publisher) or not self._reaches_majority():
+                    continue
+            if now - healthy_time > takeover_seconds or now - idle_time > _STALL_SECONDS:
+                if await replica.commit(ClaimRecord(replica.node_name, publisher)):
+                    _logger.info("took over publication", previous_publisher=publisher)
+                return
+
+    def _reaches_majority(self) -> bool:
+        members = self._replica.state.metadata.members.values()
+        return sum(self._monitor.is_reachable(item.name) for item in members if item.is_voter) >= 2

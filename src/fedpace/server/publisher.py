@@ -1,0 +1,125 @@
+"""Publishes the next version.
+
+Commit order: sums, then the checkpoint on a majority of the voters, then the record. A crash
+before the record leaves only unreferenced extents. A publisher that loses a race discards its
+checkpoint, and never builds on a state that the ledger did not accept.
+"""
+
+import asyncio
+from dataclasses import replace
+
+import numpy as np
+import structlog
+
+from fedpace.aggregation.checkpoint import Checkpoint, SavedPolicy, decode_policy, encode_policy
+from fedpace.aggregation.selection import Selection, exclude_segments, select_updates
+from fedpace.aggregation.step import Publication, StepFailedError, finish_step, plan_step, skip_step
+from fedpace.errors import CorruptionError, UnavailableError
+from fedpace.ledger.records import Extent, VersionEntry
+from fedpace.ledger.updates import Outcome
+from fedpace.server.replica import Replica
+from fedpace.server.summation import Summation
+from fedpace.storage.checkpoints import read_checkpoint, write_weights
+from fedpace.storage.extents.store import ExtentStore
+from fedpace.storage.failpoints import reach_failpoint
+
+_logger = structlog.get_logger()
+
+
+class Publisher:
+    def __init__(self, replica: Replica, store: ExtentStore, summation: Summation) -> None:
+        self._replica, self._store, self._summation = replica, store, summation
+        self._last_published: tuple[VersionEntry, Checkpoint] | None = None
+        self._unreadable_sequences: set[int] = set()
+
+    async def publish_version(self) -> None:
+        """Resolve the pending updates in a new version, unless the ledger moves on first."""
+        replica = self._replica
+        incarnation = replica.incarnation
+        selection = select_updates(replica.state, replica.clock.get_time())
+        parent = await self._load_checkpoint(selection)
+        publication = await self._compute_publication(selection, parent)
+        reach_failpoint("publication.after_sums")
+
+        schema, checkpoint = selection.schema, publication.checkpoint
+        vectors = [checkpoint.training]
+        if checkpoint.inference is not checkpoint.training:
+            vectors.append(checkpoint.inference)
+        weights, policy_state = await asyncio.gather(
+            asyncio.gather(*(write_weights(self._store, schema, vector) for vector in vectors)),
+            self._write_policy(checkpoint.policy),
+        )
+        reach_failpoint("publication.after_checkpoint")
+
+        record = publication.build_record(
+            node=replica.node_name,
+            incarnation=incarnation,
+            training=weights[0],
+            inference=weights[-1],
+            policy_state=policy_state,
+            is_policy_reset=parent.policy is None and selection.parent.policy_state is not None,
+        )
+        is_valid = await replica.commit(record)
+        reach_failpoint("publication.after_append")
+        if is_valid:
+            entry = record.entry
+            self._last_published = entry, checkpoint
+            _logger.info(
+                "published",
+                version=entry.version,
+                applied_count=entry.applied_count,
+                rejected_count=entry.rejected_count,
+                duration_seconds=round(replica.clock.get_time() - entry.time_seconds, 3),
+            )
+
+    async def _load_checkpoint(self, selection: Selection) -> Checkpoint:
+        entry = selection.parent
+        if self._last_published is not None and self._last_published[0] == entry:
+            return self._last_published[1]
+        checkpoint = await read_checkpoint(
+            self._store.read, selection.schema, entry.training, entry.inference
+        )
+        if entry.policy_state is None:
+            return checkpoint
+        try:
+            policy = decode_policy(await self._store.read(entry.policy_state))
+        except CorruptionError as error:
+            # Also reached when the state was deleted as superseded; the record is then invalid.
+            _logger.error("policy state is lost", version=entry.version, cause=str(error))
+            return checkpoint
+        return replace(checkpoint, policy=policy)
+
+    async def _compute_publication(self, selection: Selection, parent: Checkpoint) -> Publication:
+        """Weights depend on the whole buffer, so an unreadable segment restarts the step."""
+        await self._recheck_unreadable_segments(selection)
+        while True:
+            selection = exclude_segments(selection, self._unreadable_sequences)
+            if len(selection.numbers) == 0:
+                raise UnavailableError(
+                    f"none of the {len(self._unreadable_sequences)} pending segments is readable"
+                )
+            if not np.any(selection.outcomes == Outcome.APPLIED):
+                return skip_step(selection, parent)
+            try:
+                plan = await asyncio.to_thread(plan_step, selection, parent)
+                totals, unreadable_sequences = await self._summation.compute_totals(plan)
+                if not unreadable_sequences:
+                    return await asyncio.to_thread(finish_step, plan, totals)
+            except StepFailedError as error:
+                _logger.error("step failed", version=selection.parent.version, cause=str(error))
+                return skip_step(selection, parent)
+            _logger.error("segments are unreadable", sequences=unreadable_sequences[:20])
+            self._unreadable_sequences.update(unreadable_sequences)
+
+    async def _recheck_unreadable_segments(self, selection: Selection) -> None:
+        async def recheck_segment(sequence: int) -> None:
+            if await self._summation.read_segment(selection.segments[sequence]) is not None:
+                self._unreadable_sequences.discard(sequence)
+
+        self._unreadable_sequences.intersection_update(selection.segments)
+        await asyncio.gather(*map(recheck_segment, list(self._unreadable_sequences)))
+
+    async def _write_policy(self, policy: SavedPolicy | None) -> Extent | None:
+        if policy is None:
+            return None
+        return await self._store.append("state", [encode_policy(policy)])

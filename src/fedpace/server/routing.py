@@ -1,0 +1,117 @@
+"""Dispatches a request to its endpoint, and turns every failure into a refusal."""
+
+import asyncio
+import re
+from collections.abc import Awaitable, Callable, Iterable, Mapping
+from typing import NamedTuple
+
+import structlog
+
+from fedpace.errors import FedpaceError, InputError
+from fedpace.protocol.messages import MAX_HEADER_BYTES
+from fedpace.protocol.reasons import Reason, RefusedError
+from fedpace.server.activity import Activity
+from fedpace.server.http import (
+    BodyInterruptedError,
+    Request,
+    Response,
+    build_refusal_response,
+    shorten_text,
+)
+from fedpace.storage.extents.space import DiskFullError
+
+_logger = structlog.get_logger()
+
+
+class Route(NamedTuple):
+    """Each handler receives the request and the groups of `pattern`, and checks the credential."""
+
+    name: str
+    pattern: str
+    handlers: Mapping[str, Callable[..., Awaitable[Response]]]  # By method. GET also serves HEAD.
+
+
+def get_model_prefix(model_name: str) -> str:
+    return re.escape(f"/v1/models/{model_name}")
+
+
+class Router:
+    """Refuses everything until it has routes, which a node adds once it has caught up."""
+
+    def __init__(self, activity: Activity) -> None:
+        self._activity = activity
+        self._routes: list[tuple[re.Pattern[str], Route]] = []
+        self._closed_message = "this node is catching up with the ledger"
+        self._active_count = 0
+
+    def open_routes(self, routes: Iterable[Route]) -> None:
+        self._routes = [(re.compile(route.pattern, re.DOTALL), route) for route in routes]
+
+    async def drain_requests(self) -> None:
+        """Send new requests elsewhere, and return when those in progress have finished."""
+        self._routes, self._closed_message = [], "this node is shutting down"
+        while self._active_count:
+            await asyncio.sleep(0.01)
+
+    async def handle_request(self, request: Request) -> Response:
+        route_name = "unknown"
+        self._active_count += 1
+        try:
+            route, arguments = self._find_route(request)
+            route_name = route.name
+            handler = route.handlers.get("GET" if request.method == "HEAD" else request.method)
+            if handler is None:
+                response = self._refuse_method(request, route)
+            else:
+                response = await handler(request, *arguments)
+        except Exception as error:
+            refusal = convert_to_refusal(error)
+            if not isinstance(error, FedpaceError | BodyInterruptedError):
+                _logger.exception("request failed", route=route_name)
+            self._activity.refusal_counts[refusal.reason] += 1
+            response = build_refusal_response(refusal)
+        finally:
+            self._active_count -= 1
+        self._activity.response_counts[route_name, response.status] += 1
+        return response
+
+    def _find_route(self, request: Request) -> tuple[Route, tuple[str, ...]]:
+        if not self._routes:
+            raise RefusedError(Reason.UNAVAILABLE, self._closed_message)
+        headers = request.headers
+        size = len(request.path) + sum(map(len, headers)) + sum(map(len, headers.values()))
+        if size > MAX_HEADER_BYTES:
+            raise RefusedError(
+                Reason.HEADERS_TOO_LARGE,
+                f"the path and headers may have {MAX_HEADER_BYTES} bytes, got {size}",
+            )
+        for pattern, route in self._routes:
+            if match := pattern.fullmatch(request.path):
+                return route, match.groups()
+        # Not NOT_FOUND: a mistyped model name must not look like an update that was never accepted.
+        raise RefusedError(
+            Reason.UNKNOWN_PATH, f"no model or endpoint has path={shorten_text(request.path)}"
+        )
+
+    def _refuse_method(self, request: Request, route: Route) -> Response:
+        methods = ", ".join([*route.handlers, *(["HEAD"] if "GET" in route.handlers else [])])
+        message = f"method must be one of {methods}, got {shorten_text(request.method)}"
+        response = build_refusal_response(RefusedError(Reason.METHOD_NOT_ALLOWED, message))
+        response.headers.append(("allow", methods))
+        return response
+
+
+def convert_to_refusal(error: Exception) -> RefusedError:
+    match error:
+        case RefusedError():
+            return error
+        case BodyInterruptedError():
+            return RefusedError(Reason.BODY_TIMEOUT, "the body stopped before its end")
+        case InputError():
+            return RefusedError(Reason.INVALID_REQUEST, str(error))
+        case DiskFullError():
+            return RefusedError(Reason.DISK_FULL, str(error)[:500])
+        case FedpaceError():
+            return RefusedError(Reason.UNAVAILABLE, str(error)[:500])
+        case _:
+            return RefusedError(Reason.UNAVAILABLE, "an internal error was logged on this node")

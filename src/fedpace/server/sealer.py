@@ -1,0 +1,84 @@
+"""Moves old records from the log into sealed files.
+
+Commit order: the files, then the SealRecord, then a read-back on every voter, then the manifest
+and the trim in one transaction. After a crash in between, the next publisher continues from the
+ledger's last seal.
+"""
+
+import asyncio
+
+import structlog
+
+from fedpace.errors import UnavailableError
+from fedpace.ledger.records import SealRecord
+from fedpace.server.heartbeats import HeartbeatMonitor
+from fedpace.server.replica import Replica
+from fedpace.storage.extents.store import ExtentStore
+from fedpace.storage.failpoints import reach_failpoint
+from fedpace.storage.sealing import build_manifest, capture_seal_contents, write_seal
+
+# A snapshot is 48 bytes per device; this keeps it within five times the records that it replaces.
+_SEAL_BYTES_PER_DEVICE = 10
+# With a voter missing, this many seals stay in the log before two copies are enough to trim them.
+_PRESSURE_SEAL_COUNT = 4
+# Time for the other nodes to apply the sealed records, so that they need not load the snapshot.
+_TRIM_DELAY_SECONDS = 1.0
+
+_logger = structlog.get_logger()
+
+
+class Sealer:
+    def __init__(self, replica: Replica, store: ExtentStore, monitor: HeartbeatMonitor) -> None:
+        self._replica, self._store, self._monitor = replica, store, monitor
+        self._trimmed_sequence = 0  # A lower bound: another voter may have trimmed further.
+
+    async def seal_if_due(self) -> None:
+        if not self._is_seal_due():
+            return
+        replica, incarnation = self._replica, self._replica.incarnation
+        contents = capture_seal_contents(replica.state, replica.get_unsealed_records())
+        extent = contents.current_entry.policy_state
+        policy_state = None if extent is None else await self._store.read(extent)
+        seal = await write_seal(contents, policy_state, self._store)
+        reach_failpoint("seal.after_files")
+        if await replica.commit(SealRecord(replica.node_name, incarnation, seal)):
+            _logger.info("sealed", sequence=seal.sequence, version=seal.version)
+        reach_failpoint("seal.after_append")
+
+    async def trim_if_due(self) -> None:
+        replica = self._replica
+        if replica.state.metadata.seals[-1].sequence <= self._trimmed_sequence:
+            return
+        self._trimmed_sequence = await replica.read_manifest_sequence()
+        metadata, manifest = replica.state.metadata, build_manifest(replica.state)
+        seals = [seal for seal in metadata.seals if seal.sequence > self._trimmed_sequence]
+        voters = [name for name, member in metadata.members.items() if member.is_voter]
+        required_count = len(voters) or 1
+        if voters and len(seals) >= _PRESSURE_SEAL_COUNT:
+            required_count -= 1
+        if not replica.is_embedded:
+            await asyncio.sleep(_TRIM_DELAY_SECONDS)
+        if not seals or (voters and sum(map(self._monitor.is_reachable, voters)) < required_count):
+            return
+        # Only the newest snapshot is needed to start; older ones may already be pruned.
+        extents = [
+            *(extent for seal in seals[:-1] for extent in seal.get_ledger_extents()),
+            *seals[-1].get_extents(),
+        ]
+        if (copy_count := await self._store.verify_copies(extents)) < required_count:
+            raise UnavailableError(
+                f"sealed files have {copy_count} verified copies, and a trim needs {required_count}"
+            )
+        await replica.log.trim_records(manifest)
+        reach_failpoint("seal.after_trim")
+        self._trimmed_sequence = manifest.sequence
+
+    def _is_seal_due(self) -> bool:
+        state = self._replica.state
+        metadata, settings = state.metadata, state.metadata.settings
+        # Pruning proceeds by whole seals, and 8 MiB of records can stand for 20 GB of payloads.
+        prune_count = settings.retention.prune_after_versions
+        if prune_count and metadata.version - metadata.seals[-1].version > prune_count // 2:
+            return True
+        threshold_bytes = max(settings.seal_bytes, _SEAL_BYTES_PER_DEVICE * len(state.devices))
+        return self._replica.unsealed_bytes >= threshold_bytes

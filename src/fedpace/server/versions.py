@@ -1,0 +1,47 @@
+"""Looks up published versions, and caches the weights that devices download."""
+
+from functools import partial
+
+from async_lru import alru_cache
+
+from fedpace.errors import CorruptionError, UnavailableError
+from fedpace.ledger.records import StoredWeights, VersionEntry
+from fedpace.protocol.reasons import Reason, RefusedError
+from fedpace.server.replica import Replica
+from fedpace.storage.checkpoints import read_weights
+from fedpace.storage.extents.store import ExtentStore
+from fedpace.storage.sealing import SealReader
+
+# Enough for the versions published during an 80-second download, and two of the largest models.
+_CACHE_BYTES = 16 << 20
+_CACHED_VERSION_RANGE = (2, 64)
+
+
+class VersionCatalog:
+    def __init__(self, replica: Replica, store: ExtentStore, seal_reader: SealReader) -> None:
+        self._replica, self._seal_reader = replica, seal_reader
+        lower, upper = _CACHED_VERSION_RANGE
+        count = _CACHE_BYTES // (4 * replica.state.metadata.schema.size)
+        self._read_weights = alru_cache(min(max(count, lower), upper))(
+            partial(read_weights, store.read)
+        )
+
+    async def get_entry(self, version: int) -> VersionEntry:
+        """Return a version's entry. NOT_FOUND is raised only after a read barrier."""
+        if version > self._replica.state.metadata.version:
+            await self._replica.synchronize()
+        metadata = self._replica.state.metadata
+        entry = metadata.versions.get(version)
+        if entry is None:
+            entry = await self._seal_reader.find_version(list(metadata.seals), version)
+        if entry is None:
+            raise RefusedError(Reason.NOT_FOUND, f"version={version} was not published")
+        return entry
+
+    async def read_weights(self, version: int, weights: StoredWeights) -> bytes:
+        try:
+            return await self._read_weights(weights)
+        except (CorruptionError, UnavailableError):
+            if version < self._replica.state.metadata.pruned_version:
+                raise RefusedError(Reason.PRUNED, f"version={version} was pruned") from None
+            raise

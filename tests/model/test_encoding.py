@@ -1,0 +1,49 @@
+import math
+import struct
+
+import numpy as np
+import pytest
+
+from fedpace.errors import InputError
+from fedpace.model.encoding import (
+    Encoding,
+    compute_payload_norm,
+    decode_vector,
+    encode_vector,
+    get_payload_length,
+)
+from fedpace.model.schema import ModelSchema, TensorSpec
+
+SCHEMA = ModelSchema((TensorSpec("kernel", (1, 2)), TensorSpec("bias", ())))
+VECTOR = np.float32([63.5, -1.0, 0.0])
+
+
+@pytest.mark.parametrize(
+    ("encoding", "expected"),
+    [
+        (Encoding.FLOAT32, struct.pack("<3f", 63.5, -1, 0)),
+        (Encoding.FLOAT16, struct.pack("<3e", 63.5, -1, 0)),
+        (Encoding.INT8, struct.pack("<fbbfb", 0.5, 127, -2, 0, 0)),
+    ],
+)
+def test_encoding_has_the_documented_bytes(encoding, expected):
+    assert encode_vector(SCHEMA, VECTOR, encoding) == expected
+    assert get_payload_length(SCHEMA, encoding) == len(expected)
+    assert decode_vector(SCHEMA, expected, encoding).tolist() == VECTOR.tolist()
+
+
+@pytest.mark.parametrize("value", [1e-25, 1e18, 3e38])
+def test_norm_of_extreme_finite_values_is_finite_and_positive(value):
+    assert compute_payload_norm(np.full(4, value, np.float32)) == pytest.approx(
+        2 * value, rel=1e-6, abs=0
+    )
+
+
+@pytest.mark.parametrize("value", [math.nan, math.inf, -math.inf])
+def test_norm_reveals_a_non_finite_value(value):
+    assert not math.isfinite(compute_payload_norm(np.float32([1, value])))
+
+
+def test_schema_refuses_repeated_names():
+    with pytest.raises(InputError, match="unique"):
+        ModelSchema((TensorSpec("bias", (1,)), TensorSpec("bias", (2,))))
