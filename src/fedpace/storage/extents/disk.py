@@ -46,7 +46,7 @@ class LocalDisk:
                 self._read_threads, function, *arguments
             )
         except OSError as error:
-            raise UnavailableError(f"cannot read {self.files.directory}: {error}") from error
+            raise UnavailableError(f"cannot access {self.files.directory}: {error}") from error
 
     async def write_blocks(self, file_name: str, offset: int, blocks: memoryview) -> None:
         """Store one chunk of a new extent durably."""

@@ -70,21 +70,18 @@ class LocalFiles:
         return hole_offset >= extent.offset + extent.length
 
     def verify_extent(self, extent: Extent) -> bool:
-        """Return whether the copy is correct and durable, using one chunk of memory."""
+        """Return whether the copy is correct, using one chunk of memory."""
         hasher, end = create_hasher(), extent.offset + extent.length
         for offset in range(extent.offset, end, CHUNK_BYTES):
             data = self.read_range(extent.file_name, offset, min(CHUNK_BYTES, end - offset))
             if data is None:
                 return False
             hasher.update(data)
-        if hasher.intdigest() != extent.checksum:
-            return False
-        # A process that was killed before its fsync leaves readable bytes that are not durable.
-        try:
-            self._write_range(extent.file_name, 0, b"", os.O_WRONLY)
-        except OSError:
-            return False
-        return True
+        return hasher.intdigest() == extent.checksum
+
+    def sync_file(self, file_name: str) -> None:
+        """A process that was killed before its fsync leaves bytes that are not durable."""
+        self._write_range(file_name, 0, b"", os.O_WRONLY)
 
     def write_extent(self, extent: Extent, data: ByteBuffer) -> None:
         """Write exactly the extent's bytes, at any alignment."""

@@ -40,32 +40,35 @@ class RepairQueue:
 
     def __init__(self) -> None:
         self._due_times: OrderedDict[Extent, float] = OrderedDict()
+        self._due_extents: dict[Extent, None] = {}
         # While this is set, some copies may be missing that the queue does not list.
         self.needs_walk = True
 
     def __len__(self) -> int:
-        return len(self._due_times)
+        return len(self._due_times) + len(self._due_extents)
 
     def add_extent(self, extent: Extent) -> None:
-        if len(self._due_times) >= MAX_QUEUE_LENGTH:
+        if len(self) >= MAX_QUEUE_LENGTH:
             self.needs_walk = True
         else:
             self._due_times.setdefault(extent, time.monotonic() + _QUEUE_DELAY_SECONDS)
 
     def take_due_extents(self, max_count: int) -> list[Extent]:
-        extents: list[Extent] = []
+        """Return the newest first, since a publication is more likely to need those."""
         now = time.monotonic()
-        while self._due_times and len(extents) < max_count:
+        while self._due_times:
             extent, due_time = self._due_times.popitem(last=False)
             if due_time > now:
                 self._due_times[extent] = due_time
                 self._due_times.move_to_end(extent, last=False)
                 break
-            extents.append(extent)
-        return extents
+            self._due_extents[extent] = None
+        count = min(max_count, len(self._due_extents))
+        return [self._due_extents.popitem()[0] for _ in range(count)]
 
     def clear(self) -> None:
         self._due_times.clear()
+        self._due_extents.clear()
 
 
 class Repairer:
@@ -80,6 +83,12 @@ class Repairer:
         """Read the copy back, repairing it first if necessary. It is not rate-limited."""
         if await self.find_damaged([extent], reads_data=True):
             await self._fetch_copy(extent)
+        else:
+            await self.sync_copies([extent])
+
+    async def sync_copies(self, extents: Sequence[Extent]) -> None:
+        for file_name in {extent.file_name for extent in extents if extent.length}:
+            await self._disk.run_read(self._disk.files.sync_file, file_name)
 
     async def find_damaged(self, extents: Sequence[Extent], *, reads_data: bool) -> list[Extent]:
         """Return the extents that are missing here, or with `reads_data` also the corrupt ones."""

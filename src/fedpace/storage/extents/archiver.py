@@ -1,0 +1,141 @@
+"""Copies the history to the archive, one seal at a time.
+
+A share is the extents of a seal with the same first recorded holder. That node archives it from
+its own disk, and its successors take over if it is late. Shares do not depend on the current
+members, so a change of members cannot leave an extent in nobody's share.
+"""
+
+import asyncio
+import time
+from collections import defaultdict
+from collections.abc import Iterator
+
+from fedpace.errors import UnavailableError
+from fedpace.ledger.records import ALL_NODES, ArchiveRecord, Extent, Seal
+from fedpace.storage.extents.archive import Archive
+from fedpace.storage.extents.retention import get_floor_sequence, iterate_history_extents
+from fedpace.storage.extents.store import ExtentStore
+from fedpace.storage.failpoints import reach_failpoint
+from fedpace.storage.history import LedgerView, read_sealed_records
+
+_IDLE_SECONDS = 0.5
+_POLL_SECONDS = 0.05
+# Bounds memory, apart from a single larger extent.
+_MAX_OBJECT_BYTES = 32 << 20
+_MAX_GAP_BYTES = 1 << 20
+
+
+class Archiver:
+    def __init__(self, store: ExtentStore, ledger: LedgerView) -> None:
+        self._store, self._ledger = store, ledger
+        # Nodes whose previous share this node took over. It does not wait for them again.
+        self._absent_nodes: set[str] = set()
+
+    async def archive_next_seal(self) -> float:
+        """Return once the oldest unarchived seal is complete, with the seconds until the next."""
+        metadata, status = self._ledger.state.metadata, self._store.status
+        url, floor_sequence = metadata.settings.retention.archive_url, get_floor_sequence(metadata)
+        seals = [seal for seal in metadata.seals if seal.sequence > floor_sequence] if url else []
+        status.archived_sequence = metadata.archived_sequences.get(ALL_NODES, 0)
+        status.unarchived_seal_count = len(seals)
+        if not seals:
+            return _IDLE_SECONDS
+        seal, archive = seals[0], self._store.topology.add_archive(url)
+        shares = await self._read_shares(seal)
+        await self._archive_shares(archive, seal, shares)
+        # Only one node needs to go on; the delay usually lets the others see its record.
+        await asyncio.sleep(2 * _POLL_SECONDS * self._get_rank(ALL_NODES))
+        if self._is_pending(ALL_NODES, archive, seal):
+            for node_name, extents in shares.items():
+                await self._check_readable(node_name, min(extents, key=lambda item: item.length))
+            await self._ledger.commit(ArchiveRecord(ALL_NODES, seal.sequence, url))
+            reach_failpoint("archive.after_record")
+        return 0.0
+
+    async def _read_shares(self, seal: Seal) -> dict[str, set[Extent]]:
+        extents = seal.get_extents()
+        records = await read_sealed_records(self._store.read, seal)
+        async for batch in iterate_history_extents(records):
+            extents += batch
+        shares: defaultdict[str, set[Extent]] = defaultdict(set)
+        for extent in extents:
+            if extent.length:
+                shares[extent.holders[0]].add(extent)
+        return shares
+
+    async def _archive_shares(
+        self, archive: Archive, seal: Seal, shares: dict[str, set[Extent]]
+    ) -> None:
+        start_time, taken_over = time.monotonic(), set()
+        while pending := [name for name in shares if self._is_pending(name, archive, seal)]:
+            node_name = min(pending, key=self._get_delay_seconds)
+            if time.monotonic() < start_time + self._get_delay_seconds(node_name):
+                await asyncio.sleep(_POLL_SECONDS)
+                continue
+            for run in _group_into_runs(shares[node_name]):
+                if not self._is_pending(node_name, archive, seal):
+                    break
+                await self._archive_run(archive, run)
+            else:
+                reach_failpoint("archive.before_record")
+                await self._ledger.commit(ArchiveRecord(node_name, seal.sequence, archive.url))
+                taken_over.add(node_name)
+        self._absent_nodes = taken_over - {self._store.topology.node_name}
+
+    async def _archive_run(self, archive: Archive, run: list[Extent]) -> None:
+        start = run[0].offset
+        if len(run) == 1:
+            data = await self._store.read(run[0])
+        else:
+            data = memoryview(bytearray(run[-1].offset + run[-1].length - start))
+            for extent in run:
+                position = extent.offset - start
+                data[position : position + extent.length] = await self._store.read(extent)
+        await archive.write_range(run[0].file_name, start, data)
+        self._store.status.archived_bytes += len(data)
+
+    async def _check_readable(self, node_name: str, extent: Extent) -> None:
+        """A directory that the nodes do not share would leave one copy, on one node."""
+        archives = list(self._store.topology.archives.values())
+        for archive in archives:
+            if await archive.read_extent(extent) is not None:
+                return
+        raise UnavailableError(
+            f"this node cannot see what was archived for node={node_name}; "
+            f"archive_url={archives[-1].url} must be the same storage on every node"
+        )
+
+    def _is_pending(self, node_name: str, archive: Archive, seal: Seal) -> bool:
+        """A change of `archive_url` ends the work too; records with the old one are invalid."""
+        metadata = self._ledger.state.metadata
+        archived = metadata.archived_sequences.get(node_name, 0)
+        return (
+            metadata.settings.retention.archive_url == archive.url
+            and max(archived, get_floor_sequence(metadata)) < seal.sequence
+        )
+
+    def _get_delay_seconds(self, node_name: str) -> float:
+        if node_name in self._absent_nodes:
+            return _POLL_SECONDS  # After this node's own share.
+        return self._get_rank(node_name) * self._store.config.archive_takeover_seconds
+
+    def _get_rank(self, node_name: str) -> int:
+        topology = self._store.topology
+        return [*topology.placement.list_successors(node_name), topology.node_name].index(
+            topology.node_name
+        )
+
+
+def _group_into_runs(extents: set[Extent]) -> Iterator[list[Extent]]:
+    """Yield extents that lie close together in one file, in the order of their offsets."""
+    run: list[Extent] = []
+    for extent in sorted(extents, key=lambda item: (item.file_name, item.offset)):
+        if run and (
+            extent.file_name != run[0].file_name
+            or extent.offset + extent.length - run[0].offset > _MAX_OBJECT_BYTES
+            or extent.offset - (run[-1].offset + run[-1].length) > _MAX_GAP_BYTES
+        ):
+            yield run
+            run = []
+        run.append(extent)
+    yield run

@@ -1,0 +1,203 @@
+"""Keeps this node's copies complete: the repair queue, the walk over the ledger, and the scrubber.
+
+A walk visits every retained extent that this node should hold, the most urgent first. It runs at
+each start, since the disk may be old or empty, after each change of members, and after any failed
+repair. The scrubber is a slow walk that reads the data. Both hold one seal in memory at a time.
+"""
+
+import math
+import random
+import time
+from collections.abc import AsyncIterator, Iterator
+
+import structlog
+
+from fedpace.errors import CorruptionError, FedpaceError
+from fedpace.ledger.records import Extent, Seal
+from fedpace.storage.extents.buffers import CHUNK_BYTES
+from fedpace.storage.extents.garbage import GarbageCollector
+from fedpace.storage.extents.local import describe_extent
+from fedpace.storage.extents.names import has_kind
+from fedpace.storage.extents.repair import RateLimiter
+from fedpace.storage.extents.retention import (
+    RetainedSet,
+    Retention,
+    get_floor_sequence,
+    iterate_history_extents,
+)
+from fedpace.storage.extents.store import ExtentStore
+from fedpace.storage.history import LedgerView, read_sealed_records
+
+_logger = structlog.get_logger()
+
+_POLL_SECONDS = 0.2
+_QUEUE_BATCH_SIZE = 16
+_MAX_RETRY_SECONDS = 60.0
+_MAX_TRACKED_FAILURE_COUNT = 10_000
+# A smaller read costs about as much as one of this size.
+_MINIMUM_READ_BYTES = 64 << 10
+_MINIMUM_SCRUB_INTERVAL_SECONDS = 15.0
+_SCRUB_INTERVAL_FACTOR = 20
+
+
+class Auditor:
+    def __init__(
+        self,
+        store: ExtentStore,
+        ledger: LedgerView,
+        retention: Retention,
+        collector: GarbageCollector,
+    ) -> None:
+        self._store, self._ledger = store, ledger
+        self._retention, self._collector = retention, collector
+        self._scrub_rate = RateLimiter(store.config.scrub_bytes_per_second)
+        # The next walk reads these files' extents instead of only checking that they exist.
+        self._suspect_files: set[str] = set()
+        self._unrecoverable_extents: set[Extent] = set()
+        self._retry_seconds, self._retry_time = 0.0, math.inf
+        # The first walk covers the records that were applied while catching up.
+        store.repair_queue.clear()
+
+    async def repair_queued_extents(self) -> float:
+        store = self._store
+        extents = store.repair_queue.take_due_extents(_QUEUE_BATCH_SIZE)
+        unconfirmed = [
+            extent
+            for extent in extents
+            if not (store.topology.disk.confirm_recent_write(extent) or self._is_obsolete(extent))
+        ]
+        if unconfirmed:
+            try:
+                damaged = await store.repairer.find_damaged(unconfirmed, reads_data=True)
+                await store.repairer.sync_copies(list(set(unconfirmed).difference(damaged)))
+            except FedpaceError:
+                store.repair_queue.needs_walk = True
+                raise
+            await self._repair_or_request_walk(damaged)
+        return 0.0 if extents else _POLL_SECONDS
+
+    async def walk_if_needed(self) -> float:
+        queue, status = self._store.repair_queue, self._store.status
+        start_time = time.monotonic()
+        if not queue.needs_walk and start_time < self._retry_time:
+            return _POLL_SECONDS
+        queue.needs_walk, status.is_repairing, self._retry_time = False, True, start_time
+        failure_count = await self._walk_history()
+        duration_seconds = time.monotonic() - start_time
+        status.missing_count = failure_count - status.lost_count
+        status.is_repairing = status.missing_count > 0
+        if failure_count:
+            self._retry_seconds = min(2 * self._retry_seconds or 1.0, _MAX_RETRY_SECONDS)
+            self._retry_time = time.monotonic() + max(self._retry_seconds, 4 * duration_seconds)
+        else:
+            self._retry_seconds, self._retry_time = 0.0, math.inf
+        return max(1.0, min(duration_seconds, _MAX_RETRY_SECONDS))
+
+    async def scrub_history(self) -> float:
+        status, start_time = self._store.status, time.monotonic()
+        if status.is_repairing and not status.missing_count:
+            return 1.0
+        retained = self._retention.capture_retained_set()
+        seals = retained.list_seals_after(retained.floor_sequence)
+        # A random start gives every seal a turn even if the node restarts during each pass.
+        first_index = random.randrange(len(seals) + 1)
+        seals = seals[first_index:] + seals[:first_index]
+        async for seal_count, extents in self._iterate_held_extents(retained, seals, []):
+            status.scrub_progress = seal_count / (len(seals) + 1)
+            await self._scrub_rate.consume_bytes(sum(map(_get_read_cost, extents)))
+            extents = [extent for extent in extents if not self._is_obsolete(extent)]
+            damaged = await self._store.repairer.find_damaged(extents, reads_data=True)
+            await self._repair_or_request_walk(damaged)
+        status.scrub_count, status.scrub_progress = status.scrub_count + 1, 1.0
+        interval_seconds = _SCRUB_INTERVAL_FACTOR * (time.monotonic() - start_time)
+        return min(
+            max(interval_seconds, _MINIMUM_SCRUB_INTERVAL_SECONDS),
+            self._store.config.max_scrub_interval_seconds,
+        )
+
+    async def _walk_history(self) -> int:
+        """Return the number of extents that are still missing."""
+        repairer, retained = self._store.repairer, self._retention.capture_retained_set()
+        suspect_files = self._suspect_files | {item.file_name for item in retained.live_extents}
+        self._suspect_files, failure_count = set(), 0
+        unrecoverable: set[Extent] = set()
+        unreadable: list[Extent] = []
+        seals = retained.list_seals_after(retained.floor_sequence)[::-1]
+        async for _, extents in self._iterate_held_extents(retained, seals, unreadable):
+            suspects = [extent for extent in extents if extent.file_name in suspect_files]
+            others = [extent for extent in extents if extent.file_name not in suspect_files]
+            damaged = await repairer.find_damaged(suspects, reads_data=True)
+            damaged += await repairer.find_damaged(others, reads_data=False)
+            for extent, error in (await self._repair_extents(damaged)).items():
+                failure_count += extent not in unrecoverable
+                is_tracked = len(unrecoverable) < _MAX_TRACKED_FAILURE_COUNT
+                if isinstance(error, CorruptionError) and is_tracked:
+                    unrecoverable.add(extent)
+        # Pruning may overtake one walk, but the next walk then leaves those extents out.
+        lost_extents = unrecoverable & self._unrecoverable_extents
+        if len(lost_extents) > self._store.status.lost_count:
+            example = describe_extent(next(iter(lost_extents)))
+            _logger.error("extents have no good copy", count=len(lost_extents), example=example)
+        self._unrecoverable_extents = unrecoverable
+        self._store.status.lost_count = len(lost_extents)
+        return failure_count + len(set(unreadable) - unrecoverable)
+
+    async def _iterate_held_extents(
+        self, retained: RetainedSet, seals: list[Seal], unreadable: list[Extent]
+    ) -> AsyncIterator[tuple[int, list[Extent]]]:
+        """Yield the number of finished seals and a batch. Seals that fail go to `unreadable`."""
+        for batch in self._split_held_extents(retained.live_extents + retained.sealed_extents):
+            yield 0, batch
+        async for extents in iterate_history_extents(retained.decode_unsealed_records()):
+            for batch in self._split_held_extents(extents):
+                yield 0, batch
+        try:
+            for batch in self._split_held_extents(
+                await self._retention.read_replay_extents(retained)
+            ):
+                yield 0, batch
+        except FedpaceError:
+            unreadable.append(retained.history.find_start_seal().snapshot)
+        for seal_count, seal in enumerate(seals):
+            if seal.sequence <= get_floor_sequence(self._ledger.state.metadata):
+                continue
+            try:
+                records = await read_sealed_records(self._store.read, seal)
+            except FedpaceError:
+                unreadable.append(seal.records)
+                continue
+            async for extents in iterate_history_extents(records):
+                for batch in self._split_held_extents(extents):
+                    yield seal_count, batch
+
+    def _split_held_extents(self, extents: list[Extent]) -> Iterator[list[Extent]]:
+        batch: list[Extent] = []
+        batch_bytes = 0
+        for extent in filter(self._store.topology.is_holder, extents):
+            batch.append(extent)
+            batch_bytes += _get_read_cost(extent)
+            if batch_bytes >= CHUNK_BYTES:
+                yield batch
+                batch, batch_bytes = [], 0
+        if batch:
+            yield batch
+
+    async def _repair_or_request_walk(self, extents: list[Extent]) -> None:
+        if await self._repair_extents(extents):
+            self._store.repair_queue.needs_walk = True
+
+    async def _repair_extents(self, extents: list[Extent]) -> dict[Extent, FedpaceError]:
+        needed = [extent for extent in extents if not self._is_obsolete(extent)]
+        failures = await self._store.repairer.repair_extents(needed)
+        failures = {key: error for key, error in failures.items() if not self._is_obsolete(key)}
+        self._suspect_files.update(extent.file_name for extent in failures)
+        return failures
+
+    def _is_obsolete(self, extent: Extent) -> bool:
+        if has_kind(extent.file_name, "state"):
+            return extent != self._ledger.state.get_current_entry().policy_state
+        return self._collector.is_garbage(extent.file_name)
+
+
+def _get_read_cost(extent: Extent) -> int:
+    return max(extent.length, _MINIMUM_READ_BYTES)

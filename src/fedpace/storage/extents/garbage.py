@@ -1,0 +1,166 @@
+"""Deletes files that no retained extent lies in and no future record can refer to.
+
+One rule covers data that was never committed, pruned data and archived data. A node decides from
+its own applied state, which is a prefix of the ledger, so a lagging node only deletes later.
+
+No future record can refer to a file once one of these is applied:
+
+- any kind: the fence of the writer's incarnation;
+- payload: a CloseRecord with a higher file number;
+- model, state, snapshot: a record that refers to a later file of the same kind and incarnation.
+  A node publishes and seals one at a time, so its earlier record has lost its parent by then.
+"""
+
+from collections.abc import Iterable
+
+from fedpace.ledger.records import Extent, Record
+from fedpace.storage.extents.names import FileName, has_kind, parse_file_name
+from fedpace.storage.extents.retention import RetainedSet, Retention, iterate_extents
+from fedpace.storage.extents.store import ExtentStore
+from fedpace.storage.history import LedgerView, read_sealed_records
+
+# A pass lists the directory, so passes are further apart on a node with many files.
+_MINIMUM_INTERVAL_SECONDS = 0.5
+_INTERVAL_SECONDS_PER_FILE = 1e-4
+
+
+class _HighestNumbers:
+    """The highest file number that a valid record refers to, per kind and incarnation."""
+
+    def __init__(self) -> None:
+        self._numbers: dict[tuple[str, str, int], int] = {}
+
+    def add_file(self, file_name: str) -> None:
+        if name := parse_file_name(file_name):
+            self._numbers[name[:3]] = max(self._numbers.get(name[:3], -1), name.number)
+
+    def is_closed(self, name: FileName) -> bool:
+        highest_number = self._numbers.get(name[:3], -1)
+        if name.kind in ("state", "snapshot"):  # These files hold one extent each.
+            return name.number <= highest_number
+        return name.kind == "model" and name.number < highest_number
+
+
+def _is_fenced(name: FileName, sequence: int, incarnations: dict[str, int]) -> bool:
+    # An incarnation above `sequence` has a StartRecord that this node has yet to apply.
+    return name.incarnation <= sequence and incarnations.get(name.writer) != name.incarnation
+
+
+class GarbageCollector:
+    """Its memory is one dictionary entry for each file with a reference after the floor."""
+
+    def __init__(self, store: ExtentStore, retention: Retention) -> None:
+        self._store, self._retention = store, retention
+        self._last_references: dict[str, int] = {}
+        self._highest_numbers = _HighestNumbers()
+        self._indexed_sequence = self._floor_sequence = self._seal_count = 0
+        # As of the last pass, which had indexed every record through `RetainedSet.sequence`.
+        self._last_pass: tuple[RetainedSet, set[str]] | None = None
+
+    def is_garbage(self, file_name: str) -> bool:
+        """Return False while a pass is in progress or has failed."""
+        if self._last_pass is None:
+            return False
+        retained, retained_names = self._last_pass
+        if file_name in retained_names or file_name in self._last_references:
+            return False
+        name = parse_file_name(file_name)
+        return name is not None and name.kind != "state" and self._is_closed(name, retained)
+
+    async def collect_garbage(self) -> float:
+        """Run one pass, and return the seconds until the next. Any failure deletes nothing."""
+        disk, self._last_pass = self._store.topology.disk, None
+        retained = self._retention.capture_retained_set()
+        replay_extents = await self._retention.read_replay_extents(retained)
+        await self._index_references(retained)
+        extents = [*retained.live_extents, *retained.sealed_extents, *replay_extents]
+        retained_names = {extent.file_name for extent in extents}
+        for extent in [*retained.live_extents, *self._list_new_snapshots(retained)]:
+            self._highest_numbers.add_file(extent.file_name)
+        self._last_pass = retained, retained_names
+        file_names = await disk.run_read(disk.files.list_files)
+        for file_name in filter(self.is_garbage, file_names):
+            await disk.delete_file(file_name)
+        return _compute_interval_seconds(len(file_names) + len(extents))
+
+    async def _index_references(self, retained: RetainedSet) -> None:
+        floor_sequence = retained.floor_sequence
+        if floor_sequence < self._floor_sequence:
+            self._indexed_sequence = 0
+        self._indexed_sequence = max(self._indexed_sequence, floor_sequence)
+        for seal in retained.list_seals_after(self._indexed_sequence):
+            await self._index_records(await read_sealed_records(self._store.read, seal))
+            self._indexed_sequence = seal.sequence
+        await self._index_records(retained.decode_unsealed_records(self._indexed_sequence))
+        self._indexed_sequence = retained.sequence
+        if floor_sequence != self._floor_sequence:
+            self._floor_sequence = floor_sequence
+            self._last_references = {
+                file_name: sequence
+                for file_name, sequence in self._last_references.items()
+                if sequence > floor_sequence
+            }
+
+    async def _index_records(self, records: Iterable[tuple[int, Record]]) -> None:
+        references = self._last_references
+        async for batch in iterate_extents(records):
+            for sequence, extent in batch:
+                file_name = extent.file_name
+                if has_kind(file_name, "state"):
+                    continue
+                if file_name not in references:
+                    self._highest_numbers.add_file(file_name)
+                references[file_name] = max(references.get(file_name, 0), sequence)
+
+    def _list_new_snapshots(self, retained: RetainedSet) -> list[Extent]:
+        new_seals = retained.history.seals[self._seal_count :]
+        self._seal_count += len(new_seals)
+        return [seal.snapshot for seal in new_seals]
+
+    def _is_closed(self, name: FileName, retained: RetainedSet) -> bool:
+        if _is_fenced(name, retained.sequence, retained.incarnations):
+            return True
+        if name.kind == "payload":
+            is_current = name.incarnation == retained.incarnations.get(name.writer)
+            return is_current and name.number < retained.closed_file_numbers.get(name.writer, 0)
+        return self._highest_numbers.is_closed(name)
+
+
+class PolicyStateCollector:
+    """Deletes superseded policy states. It reads no history, so it never waits for any."""
+
+    def __init__(self, store: ExtentStore, ledger: LedgerView) -> None:
+        self._disk, self._ledger = store.topology.disk, ledger
+        self._highest_numbers = _HighestNumbers()
+        self._seen_version = -1
+        self._superseded_names: list[str] = []
+
+    async def collect_garbage(self) -> float:
+        """Delete what the previous pass found, which gives reads in progress time to finish."""
+        for file_name in self._superseded_names:
+            await self._disk.delete_file(file_name)
+        file_names = await self._disk.run_read(self._disk.files.list_files)
+        metadata = self._ledger.state.metadata
+        for entry in reversed(metadata.versions.values()):
+            if entry.version <= self._seen_version:
+                break
+            if entry.policy_state is not None:
+                self._highest_numbers.add_file(entry.policy_state.file_name)
+        self._seen_version = metadata.version
+        current_state = self._ledger.state.get_current_entry().policy_state
+        self._superseded_names = [
+            file_name
+            for file_name in file_names
+            if has_kind(file_name, "state")
+            and (current_state is None or file_name != current_state.file_name)
+            and (name := parse_file_name(file_name))
+            and (
+                _is_fenced(name, metadata.sequence, metadata.incarnations)
+                or self._highest_numbers.is_closed(name)
+            )
+        ]
+        return _compute_interval_seconds(len(file_names))
+
+
+def _compute_interval_seconds(file_count: int) -> float:
+    return max(_MINIMUM_INTERVAL_SECONDS, file_count * _INTERVAL_SECONDS_PER_FILE)

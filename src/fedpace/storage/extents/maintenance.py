@@ -1,0 +1,93 @@
+"""Runs a node's background storage jobs. A job that fails reports its cause and retries."""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+
+import structlog
+
+from fedpace.errors import FedpaceError
+from fedpace.ledger.machine import find_prunable_seal
+from fedpace.ledger.records import CloseRecord, PruneRecord
+from fedpace.storage.extents.archiver import Archiver
+from fedpace.storage.extents.audit import Auditor
+from fedpace.storage.extents.garbage import GarbageCollector, PolicyStateCollector
+from fedpace.storage.extents.retention import Retention
+from fedpace.storage.extents.store import ExtentStore
+from fedpace.storage.history import LedgerView
+
+_logger = structlog.get_logger()
+
+_RETENTION_INTERVAL_SECONDS = 0.5
+_MINIMUM_RETRY_SECONDS = 0.5
+# Pruning must resume soon after a failover, while a failing archive should not be flooded.
+_MAX_RETRY_SECONDS = {"archive": 30.0}
+_DEFAULT_MAX_RETRY_SECONDS = 2.0
+
+
+async def run_maintenance(store: ExtentStore, ledger: LedgerView) -> None:
+    """Repair, scrub, collect garbage, archive and prune until cancelled."""
+    retention = Retention(store, ledger)
+    collector = GarbageCollector(store, retention)
+    auditor = Auditor(store, ledger, retention, collector)
+
+    async def advance_retention() -> float:
+        await _close_payload_files(store, ledger)
+        await _prune_history(store, ledger)
+        await retention.refresh_manifest()
+        return _RETENTION_INTERVAL_SECONDS
+
+    jobs = {
+        "repair": auditor.repair_queued_extents,
+        "walk": auditor.walk_if_needed,
+        "scrub": auditor.scrub_history,
+        "garbage": collector.collect_garbage,
+        "policy_state": PolicyStateCollector(store, ledger).collect_garbage,
+        "archive": Archiver(store, ledger).archive_next_seal,
+        "retention": advance_retention,
+    }
+    async with asyncio.TaskGroup() as group:
+        for name, run_step in jobs.items():
+            group.create_task(_repeat_job(name, run_step, store.status.errors))
+
+
+async def _repeat_job(
+    name: str, run_step: Callable[[], Awaitable[float]], errors: dict[str, str]
+) -> None:
+    """`run_step` returns the seconds until it should run again."""
+    retry_seconds = _MINIMUM_RETRY_SECONDS
+    while True:
+        try:
+            delay_seconds = await run_step()
+        except FedpaceError as error:
+            if name not in errors:
+                _logger.warning("storage maintenance failed", job=name, cause=str(error))
+            errors[name], delay_seconds = str(error), retry_seconds
+            max_retry_seconds = _MAX_RETRY_SECONDS.get(name, _DEFAULT_MAX_RETRY_SECONDS)
+            retry_seconds = min(2 * retry_seconds, max_retry_seconds)
+        else:
+            errors.pop(name, None)
+            retry_seconds = _MINIMUM_RETRY_SECONDS
+        await asyncio.sleep(delay_seconds)
+
+
+async def _close_payload_files(store: ExtentStore, ledger: LedgerView) -> None:
+    metadata, allocator = ledger.state.metadata, store.writer.allocator
+    retention, node_name = metadata.settings.retention, store.topology.node_name
+    if (
+        allocator is None
+        or allocator.incarnation != metadata.incarnations.get(node_name)
+        or not (retention.archive_url or retention.prune_after_versions)
+    ):
+        return
+    file_number = allocator.close_payload_files()
+    if file_number > metadata.closed_file_numbers.get(node_name, 0):
+        await ledger.commit(CloseRecord(node_name, allocator.incarnation, file_number))
+
+
+async def _prune_history(store: ExtentStore, ledger: LedgerView) -> None:
+    """Any node may prune. Leaving it to the publisher only avoids duplicate records."""
+    metadata = ledger.state.metadata
+    if metadata.publisher in (None, store.topology.node_name) and (
+        seal := find_prunable_seal(metadata, metadata.sequence)
+    ):
+        await ledger.commit(PruneRecord(seal.sequence))
