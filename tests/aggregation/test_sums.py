@@ -34,9 +34,8 @@ def test_sums_match_float64_at_any_scale(scale):
     updates = (scale * generator.standard_normal((100, 300))).astype(np.float32)
     weights = generator.uniform(-1, 1, (2, 100))
     expected = weights @ updates.astype(np.float64)
-    assert np.abs(compute_sums(updates, weights) - expected).max() < 1e-2 * scale
-    if scale > 1e-30:
-        assert np.abs(compute_sums(updates, weights) - expected).max() < 1e-4 * scale
+    # Each value is rounded to 2^-127 at the finest, the bottom of float32's normal range.
+    assert np.abs(compute_sums(updates, weights) - expected).max() < 1e-4 * scale + 50 * 2.0**-127
 
 
 def test_clipped_outlier_and_zero_update_leave_the_others_precise():

@@ -63,7 +63,7 @@ class LedgerMachine(RuleBasedStateMachine):
         unreadable = list(self.metadata.segments)[:1] if is_first_unreadable else []
         self.submit_record(self.coordinator.prepare_publication(node, unreadable), is_delayed)
 
-    @rule(bound=st.integers(0, 4), deadline=st.integers(1, 9), is_delayed=st.booleans())
+    @rule(bound=st.integers(0, 4), deadline=st.floats(1, 9), is_delayed=st.booleans())
     def change_settings(self, bound, deadline, is_delayed):
         changed = msgspec.structs.replace(
             self.metadata.settings, max_staleness=bound, payload_deadline_seconds=deadline

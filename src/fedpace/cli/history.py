@@ -74,7 +74,8 @@ def export_directory(
     """Copy the ledger, payloads and models into a directory that needs no coordinator."""
     import msgspec
 
-    from fedpace.deployment.sources import open_history, open_stopped_node
+    from fedpace.deployment.offline import open_stopped_node
+    from fedpace.deployment.sources import open_history
     from fedpace.storage.export import ExportReport, write_export
 
     async def export_source() -> ExportReport:

@@ -79,7 +79,8 @@ class UpdateTable:
 
     def get_range(self, start_number: int, stop_number: int) -> Rows:
         """Return a view that is valid until the next change to the table."""
-        return self._rows.array[start_number - self.first_number : stop_number - self.first_number]
+        rows = self._rows.get_rows()
+        return rows[start_number - self.first_number : stop_number - self.first_number]
 
     def copy_rows(self, numbers: UpdateNumbers) -> Rows:
         return self._rows.get_rows().take(numbers - self.first_number)

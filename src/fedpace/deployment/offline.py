@@ -1,0 +1,56 @@
+"""Reads the history from one stopped node, for recovery when no quorum is left."""
+
+from collections.abc import AsyncIterator
+from contextlib import AsyncExitStack, aclosing, asynccontextmanager
+from pathlib import Path
+
+from fedpace.deployment.node_files import find_node_directory, load_node_config
+from fedpace.errors import CorruptionError
+from fedpace.ledger.machine import apply_record
+from fedpace.ledger.records import decode_record, decode_value
+from fedpace.server.node import lock_directory
+from fedpace.storage.etcd.recovery import open_offline_log
+from fedpace.storage.export import open_files
+from fedpace.storage.history import History, HistorySource, capture_history, read_sealed_state
+from fedpace.storage.ledger_log import LedgerLog
+from fedpace.storage.sealing import Root
+from fedpace.storage.sqlite_log import SqliteLog
+from fedpace.storage.tls import TlsFiles
+
+
+@asynccontextmanager
+async def open_stopped_node(path: Path) -> AsyncIterator[HistorySource]:
+    """A single voter may lack the last acknowledged updates. Its directory is left as it is."""
+    directory = find_node_directory(path)
+    config = load_node_config(directory)
+    async with AsyncExitStack() as stack:
+        stack.enter_context(lock_directory(directory))
+        if config.get_voters():
+            tls = TlsFiles(directory.credentials_directory)
+            log: LedgerLog = await stack.enter_async_context(
+                open_offline_log(directory.etcd_directory, config.get_own_member(), tls)
+            )
+        else:
+            log = SqliteLog(directory.sqlite_path)
+            stack.push_async_callback(log.close)
+        yield await _read_log_history(log, directory.files_directory)
+
+
+async def _read_log_history(log: LedgerLog, files_directory: Path) -> HistorySource:
+    """Return the history of a log to which nothing is being appended."""
+    if (manifest := await log.read_manifest()) is None:
+        raise CorruptionError("the ledger log has no manifest")
+    seal = decode_value(manifest.data, Root).seal
+    files = open_files(History([seal], [], seal.version, None, 0), files_directory)
+    state, head, records = (
+        await read_sealed_state(files.read_extent, seal),
+        await log.read_head(),
+        [],
+    )
+    async with aclosing(log.follow_records(seal.sequence)) as batches:
+        while state.metadata.sequence < head:
+            for data in await anext(batches):
+                if apply_record(state, state.metadata.sequence + 1, decode_record(data)):
+                    records.append((state.metadata.sequence, data))
+    records = [item for item in records if item[0] > state.metadata.seals[-1].sequence]
+    return files._replace(history=capture_history(state, records))

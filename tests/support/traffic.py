@@ -1,0 +1,48 @@
+"""Uploads and queries against a running installation, through the product's own clients."""
+
+import asyncio
+import json
+
+import numpy as np
+
+from fedpace.client.device import DeviceClient
+from fedpace.deployment.sources import create_admin_client
+from tests.support.installations import run_fedpace
+from tests.support.waiting import wait_until
+
+# Every update becomes a version at once.
+FAST_SETTINGS = [
+    "policy.name=fedbuff",
+    "policy.options.buffer_size=1",
+    "minimum_interval_seconds=0",
+    "maximum_interval_seconds=0.2",
+]
+
+
+def open_device(connection, device_id, urls=None):
+    token = connection.get_device_token(device_id)
+    return DeviceClient(urls or connection.urls, connection.model_name, device_id, token)
+
+
+def upload_and_resolve(connection, device_id, value=0.01):
+    """Upload a constant update on the current version, and return its final receipt."""
+    with open_device(connection, device_id) as device:
+        check_in = device.check_in()
+        delta = np.full(check_in.length // 4, value, np.float32)
+        device.upload_update(check_in, delta, sample_count=1)
+        wait_until(lambda: device.get_receipt(check_in.version).status != "pending")
+        return device.get_receipt(check_in.version)
+
+
+def call_admin(connection, call):
+    """Return the result of `await call(admin_client)`."""
+
+    async def run_call():
+        async with create_admin_client(connection) as client:
+            return await call(client)
+
+    return asyncio.run(run_call())
+
+
+def run_json(*arguments):
+    return json.loads(run_fedpace(*arguments, "--json").stdout.splitlines()[-1])
