@@ -1,0 +1,65 @@
+"""A voter's etcd directory: the current data, the last two replaced ones, and the marker."""
+
+import shutil
+from pathlib import Path
+
+from fedpace.errors import UnavailableError
+from fedpace.storage.extents.local import sync_path
+
+_MAX_REPLACED_COUNT = 2
+# etcd preallocates two WAL files of 64 MB, and then receives the database.
+_REQUIRED_FREE_BYTES = 192 << 20
+
+
+class MemberDirectory:
+    def __init__(self, root: Path) -> None:
+        self.root = root.resolve()
+        self.data_directory = self.root / "current"
+        self.wal_directory = self.data_directory / "member" / "wal"
+        self.log_path = self.root / "etcd.log"
+        # Permits the creation of a new cluster. It is deleted when the member first has a quorum.
+        self.marker_path = self.root / "bootstrap"
+
+    def create_marker(self) -> None:
+        self.root.mkdir(mode=0o700, parents=True, exist_ok=True)
+        self.marker_path.touch()
+        self.synchronize_entries()
+
+    def delete_marker(self) -> None:
+        self.marker_path.unlink(missing_ok=True)
+        self.synchronize_entries()
+
+    def synchronize_entries(self) -> None:
+        """Make the path to the data durable. etcd synchronizes only what lies below it."""
+        for directory in (self.data_directory, self.root, self.root.parent):
+            if directory.exists():
+                sync_path(directory)
+
+    def reserve_space(self) -> None:
+        """Raise unless a new member fits, after deleting replaced data if that is necessary."""
+        self.root.mkdir(mode=0o700, parents=True, exist_ok=True)
+        if shutil.disk_usage(self.root).free < _REQUIRED_FREE_BYTES:
+            self._delete_replaced_data(keep_count=0)
+        if (free_bytes := shutil.disk_usage(self.root).free) < _REQUIRED_FREE_BYTES:
+            raise UnavailableError(
+                f"etcd needs {_REQUIRED_FREE_BYTES} free bytes in {self.root}, found {free_bytes}"
+            )
+
+    def move_data_aside(self) -> None:
+        """Leave an empty data directory."""
+        if self.data_directory.exists() and any(self.data_directory.iterdir()):
+            for preallocated_path in self.wal_directory.glob("*.tmp"):
+                preallocated_path.unlink()
+            number = max(self._list_replaced_numbers(), default=0) + 1
+            self.data_directory.rename(self.root / f"replaced-{number}")
+        self._delete_replaced_data(keep_count=_MAX_REPLACED_COUNT)
+        self.data_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        self.synchronize_entries()
+
+    def _list_replaced_numbers(self) -> list[int]:
+        suffixes = (path.name.removeprefix("replaced-") for path in self.root.glob("replaced-*"))
+        return sorted((int(suffix) for suffix in suffixes if suffix.isdecimal()), reverse=True)
+
+    def _delete_replaced_data(self, *, keep_count: int) -> None:
+        for number in self._list_replaced_numbers()[keep_count:]:
+            shutil.rmtree(self.root / f"replaced-{number}")

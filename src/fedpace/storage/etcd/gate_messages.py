@@ -1,0 +1,50 @@
+"""What the three supervisors tell each other."""
+
+from typing import Literal
+
+import msgspec
+
+from fedpace.storage.etcd.process import InitialCluster
+from fedpace.storage.etcd.wal import WalState
+
+# waiting: etcd is stopped. joining: it catches up as a learner. starting: a cold start has started
+# it, and it has not yet seen a quorum. running: it has passed the gate.
+Phase = Literal["waiting", "joining", "starting", "running"]
+
+STATUS_CALL = "gate.status"
+STOP_CALL = "gate.stop"
+START_CALL = "gate.start"
+
+
+class SupervisorStatus(msgspec.Struct):
+    phase: Phase
+    # Why the member is not running, for operators.
+    reason: str
+    # Changes with every start and stop of the member, and with every restart of its node.
+    nonce: str
+    # While starting: whether the member has applied the entries that it knows to be committed.
+    has_replayed_log: bool = False
+    process_id: int | None = None
+    database_bytes: int = 0
+
+    @property
+    def is_running(self) -> bool:
+        return self.phase == "running"
+
+
+class StopReport(msgspec.Struct):
+    """The disk of a stopped member. It is valid while the member's nonce stays `nonce`."""
+
+    nonce: str
+    wal: WalState | None
+    has_marker: bool = False
+    # etcd cannot start from this data, or it holds a record that fails its checksum.
+    is_corrupt: bool = False
+
+
+class StartCommand(msgspec.Struct):
+    nonce: str
+    # None: start from the existing data. Otherwise move it aside and start empty.
+    initial_cluster: InitialCluster | None = None
+    # No log is newer, so every entry of this one will be committed.
+    is_first: bool = False

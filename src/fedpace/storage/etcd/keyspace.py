@@ -1,0 +1,221 @@
+"""The ledger's three etcd keys, and the operations on them at a single member.
+
+The log is the history of `HEAD_KEY`: an append overwrites it, and etcd's `version` of each value
+numbers that record. Compaction is therefore trimming, and nothing else may compact this etcd.
+Initialization writes version 1, which stands for the first manifest's sequence number.
+"""
+
+from typing import NamedTuple
+
+from fedpace.errors import CorruptionError, UnavailableError
+from fedpace.ledger.records import Member
+from fedpace.storage.etcd.gateway import (
+    CompactedError,
+    Gateway,
+    KeyValue,
+    RangeResponse,
+    Request,
+    TransactionResponse,
+)
+from fedpace.storage.ledger_log import Manifest
+from fedpace.storage.log_encoding import (
+    decode_manifest,
+    decode_value,
+    encode_manifest,
+    encode_value,
+)
+
+HEAD_KEY = b"fedpace/head"
+MANIFEST_KEY = b"fedpace/manifest"
+BASE_KEY = b"fedpace/base"
+
+# Deleting an absent key goes through Raft but stores nothing. etcd's own linearizable reads can be
+# stale after a process pause before 3.4.42 and 3.5.28.
+_BARRIER: Request = {"key": b"fedpace/absent"}
+_READ_HEAD: Request = {"request_range": {"key": HEAD_KEY, "keys_only": True}}
+# In the order of the keys.
+_READ_ROOT: list[Request] = [
+    {"request_range": {"key": BASE_KEY}},
+    _READ_HEAD,
+    {"request_range": {"key": MANIFEST_KEY}},
+]
+# etcd's default limit of operations per transaction.
+_MAX_READ_COUNT = 128
+_TARGET_READ_BYTES = 1 << 20
+
+
+class Position(NamedTuple):
+    """A value of `HEAD_KEY`: its version, and the revision that wrote it."""
+
+    version: int
+    revision: int
+
+
+class Root(NamedTuple):
+    head: Position
+    # A record's sequence number is its version plus this.
+    sequence_offset: int
+    manifest: Manifest
+    manifest_revision: int
+
+
+def get_position(value: KeyValue) -> Position:
+    return Position(value.version, value.mod_revision)
+
+
+def decode_record(value: KeyValue, voter: Member) -> bytes:
+    return decode_value(value.value, f"etcd revision {value.mod_revision} on node={voter.name}")
+
+
+async def commit_barrier(gateway: Gateway, voter: Member) -> None:
+    """Return once `voter` has applied a new Raft entry. Unlike a transaction, it needs no quota."""
+    await gateway.call(voter, "kv/deleterange", _BARRIER, RangeResponse)
+
+
+async def create_root(gateway: Gateway, voter: Member, manifest: Manifest) -> None:
+    values = {
+        HEAD_KEY: b"",
+        BASE_KEY: encode_manifest(Manifest(manifest.sequence, b"")),
+        MANIFEST_KEY: encode_manifest(manifest),
+    }
+    await _write_values(gateway, voter, values, manifest_revision=0)
+
+
+async def replace_manifest(gateway: Gateway, voter: Member, root: Root, manifest: Manifest) -> None:
+    """Store `manifest`, unless the manifest has changed since `root` was read."""
+    values = {MANIFEST_KEY: encode_manifest(manifest)}
+    await _write_values(gateway, voter, values, manifest_revision=root.manifest_revision)
+
+
+async def append_value(gateway: Gateway, voter: Member, record: bytes) -> Position:
+    put = {"request_put": {"key": HEAD_KEY, "value": encode_value(record)}}
+    return _parse_head(await _run_transaction(gateway, voter, {"success": [put, _READ_HEAD]}))
+
+
+async def read_head(gateway: Gateway, voter: Member) -> Position:
+    request = {"success": [_READ_HEAD], "failure": [{"request_delete_range": _BARRIER}]}
+    return _parse_head(await _run_transaction(gateway, voter, request))
+
+
+async def read_root(gateway: Gateway, voter: Member) -> Root | None:
+    """Return the current root, or None before initialization."""
+    request = {"success": _READ_ROOT, "failure": [{"request_delete_range": _BARRIER}]}
+    return _parse_root(await _run_transaction(gateway, voter, request), voter)
+
+
+async def read_local_root(gateway: Gateway, voter: Member) -> Root | None:
+    """Return the member's own, possibly stale root. It works on a learner and above the quota."""
+    request = {"key": b"fedpace/", "range_end": b"fedpace0", "serializable": True}
+    response = await gateway.call(voter, "kv/range", request, RangeResponse)
+    if not response.kvs and response.header and response.header.revision > 1:
+        raise CorruptionError(f"etcd on node={voter.name} has revisions but no ledger keys")
+    return _parse_root(response.kvs, voter)
+
+
+async def find_position(gateway: Gateway, voter: Member, version: int, later: Position) -> Position:
+    """Return the position of `version`, given a `later` one.
+
+    Each revision writes the head or the manifest. So the first estimate is too high by the number
+    of manifests since `version`, and no estimate is too low.
+    """
+    while later.version > version:
+        request = _create_read(later.revision - (later.version - version)) | {"keys_only": True}
+        values = (await gateway.call(voter, "kv/range", request, RangeResponse)).kvs
+        if not values or not version <= values[0].version < later.version:
+            raise CorruptionError(f"etcd on node={voter.name} lacks head version={version}")
+        later = get_position(values[0])
+    return later
+
+
+async def read_records(
+    gateway: Gateway, voter: Member, after: Position, head: Position, revision_count: int
+) -> tuple[list[bytes], Position]:
+    """Return the records in up to `revision_count` revisions after `after`, and the last position.
+
+    Committed revisions never change, so any member that has them may answer without a quorum.
+    """
+    records: list[bytes] = []
+    revision = after.revision
+    while not records:
+        if revision >= head.revision:
+            raise CorruptionError(f"etcd on node={voter.name} lacks head version={head.version}")
+        revisions = range(revision + 1, min(revision + revision_count, head.revision) + 1)
+        reads = [{"request_range": _create_read(revision)} for revision in revisions]
+        for value in await _run_transaction(gateway, voter, {"success": reads}):
+            if value.version == after.version + 1:
+                records.append(decode_record(value, voter))
+                after = get_position(value)
+            elif get_position(value) != after:  # A manifest's revision repeats the head.
+                raise CorruptionError(
+                    f"etcd on node={voter.name} has head version={value.version} "
+                    f"after version={after.version}"
+                )
+        revision = revisions[-1]
+    return records, after
+
+
+def compute_read_count(records: list[bytes]) -> int:
+    """Return the `revision_count` for the read that follows the one that returned `records`."""
+    mean_bytes = 1 + sum(map(len, records)) // len(records)
+    return max(1, min(_MAX_READ_COUNT, 4 * len(records), _TARGET_READ_BYTES // mean_bytes))
+
+
+async def compact_records(gateway: Gateway, voter: Member, root: Root) -> None:
+    """Delete the records that the manifest of `root` covers, on every member."""
+    try:
+        version = root.manifest.sequence - root.sequence_offset
+        position = await find_position(gateway, voter, version, root.head)
+        await gateway.call(voter, "kv/compaction", {"revision": position.revision}, RangeResponse)
+    except CompactedError:
+        return  # This or a newer manifest was compacted already.
+
+
+async def verify_records(gateway: Gateway, voter: Member) -> None:
+    """Raise CorruptionError unless the member's own copy of the log is complete and intact."""
+    root = await read_local_root(gateway, voter)
+    if root is None:
+        return
+    version = root.manifest.sequence - root.sequence_offset
+    position = await find_position(gateway, voter, version, root.head)
+    read_count = 1
+    while position.version < root.head.version:
+        records, position = await read_records(gateway, voter, position, root.head, read_count)
+        read_count = compute_read_count(records)
+
+
+def _create_read(revision: int) -> Request:
+    return {"key": HEAD_KEY, "revision": revision, "serializable": True}
+
+
+async def _run_transaction(gateway: Gateway, voter: Member, request: Request) -> list[KeyValue]:
+    return (await gateway.call(voter, "kv/txn", request, TransactionResponse)).get_values()
+
+
+async def _write_values(
+    gateway: Gateway, voter: Member, values: dict[bytes, bytes], *, manifest_revision: int
+) -> None:
+    request = {
+        "compare": [{"key": MANIFEST_KEY, "target": "MOD", "mod_revision": manifest_revision}],
+        "success": [{"request_put": {"key": key, "value": data}} for key, data in values.items()],
+    }
+    await _run_transaction(gateway, voter, request)
+
+
+def _parse_head(values: list[KeyValue]) -> Position:
+    if not values:
+        raise UnavailableError("the ledger is not initialized")
+    return get_position(values[0])
+
+
+def _parse_root(values: list[KeyValue], voter: Member) -> Root | None:
+    if not values:
+        return None
+    if len(values) != len(_READ_ROOT):
+        raise CorruptionError(f"etcd on node={voter.name} has {len(values)} of 3 ledger keys")
+    base, head, manifest = values
+    return Root(
+        get_position(head),
+        decode_manifest(base.value).sequence - 1,
+        decode_manifest(manifest.value),
+        manifest.mod_revision,
+    )

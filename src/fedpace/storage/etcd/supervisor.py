@@ -1,0 +1,286 @@
+"""Runs a voter's etcd member, and gates every start of it.
+
+A node cannot tell whether its own disk is current, and etcd with an old disk silently loses
+acknowledged writes. So the member never simply restarts:
+
+- If the other two have a quorum, it is replaced by an empty learner, which catches up and is then
+  promoted (`member.py`).
+- Otherwise it waits for a cold start, which needs all three nodes (`cold_start.py`).
+
+At most one activity owns the member at a time. It ends with etcd stopped and the phase "waiting".
+"""
+
+import asyncio
+import contextlib
+import secrets
+from collections.abc import Awaitable, Callable, Coroutine, Sequence
+from pathlib import Path
+
+import msgspec
+import structlog
+
+from fedpace.errors import FedpaceError, InputError, UnavailableError
+from fedpace.ledger.records import Member
+from fedpace.storage.etcd import keyspace
+from fedpace.storage.etcd.cold_start import POLL_SECONDS, ColdStartCoordinator
+from fedpace.storage.etcd.directory import MemberDirectory
+from fedpace.storage.etcd.gate_client import GateClient
+from fedpace.storage.etcd.gate_messages import (
+    START_CALL,
+    STATUS_CALL,
+    STOP_CALL,
+    Phase,
+    StartCommand,
+    StopReport,
+    SupervisorStatus,
+)
+from fedpace.storage.etcd.gateway import Gateway
+from fedpace.storage.etcd.member import LocalMember, run_to_completion
+from fedpace.storage.etcd.process import (
+    EtcdProcess,
+    find_etcd,
+    kill_orphans,
+    resolve_listen_address,
+)
+from fedpace.storage.etcd.wal import read_wal_state
+from fedpace.storage.failpoints import reach_failpoint
+from fedpace.storage.peers import PeerClient, PeerHandler, PeerServer
+from fedpace.storage.tls import TlsFiles
+
+__all__ = ["EtcdSupervisor", "SupervisorStatus", "find_etcd", "prepare_bootstrap"]
+
+_logger = structlog.get_logger()
+
+VOTER_COUNT = 3
+# The limit for passing the gate doubles after each timeout, so that any database size passes.
+_START_TIMEOUT_SECONDS = 30.0
+_MAX_RETRY_SECONDS = 5.0
+_TRANSFER_TIMEOUT_SECONDS = 0.5
+
+
+def prepare_bootstrap(etcd_directory: Path) -> None:
+    """Permit a new cluster. It is created once all three voters have this permission."""
+    MemberDirectory(etcd_directory).create_marker()
+
+
+class EtcdSupervisor:
+    def __init__(
+        self,
+        directory: Path,
+        *,
+        node_name: str,
+        voters: Sequence[Member],
+        bind_host: str,
+        tls: TlsFiles,
+        peer_server: PeerServer,
+        peer_client: PeerClient,
+    ) -> None:
+        names = sorted({voter.name for voter in voters})
+        if len(names) != VOTER_COUNT or node_name not in names:
+            raise InputError(
+                f"voters must be {VOTER_COUNT} nodes that include node={node_name}, got {names}"
+            )
+        self._handlers: dict[str, PeerHandler] = {
+            STATUS_CALL: self._handle_status,
+            STOP_CALL: self._handle_stop,
+            START_CALL: self._handle_start,
+        }
+        self._bind_host = bind_host
+        self._gateway = Gateway(tls)
+        self._client = GateClient(node_name, voters, peer_client, self._handlers)
+        self._member = LocalMember(
+            MemberDirectory(directory), self._client.voters[node_name], tls, self._gateway
+        )
+        self._coordinator = ColdStartCoordinator(self._client, self._gateway)
+        self._is_coordinator = node_name == names[0]
+        self._phase: Phase = "waiting"
+        self._reason = "the node is starting"
+        self._nonce = secrets.token_hex(16)
+        self._has_replayed_log = False
+        self._failure_count = 0
+        self._start_timeout_seconds = _START_TIMEOUT_SECONDS
+        self._activity: asyncio.Task[None] | None = None
+        self._lock = asyncio.Lock()
+        # Set while `run` is active and no earlier etcd process is left.
+        self._task_group: asyncio.TaskGroup | None = None
+        for name, handler in self._handlers.items():
+            peer_server.add_handler(name, handler)
+
+    def set_voters(self, voters: Sequence[Member]) -> None:
+        """Use new addresses for the other voters. Their names never change."""
+        other_names = {voter.name for voter in self._client.get_other_voters()}
+        self._client.voters.update({v.name: v for v in voters if v.name in other_names})
+
+    def get_status(self) -> SupervisorStatus:
+        process = self._member.process
+        return SupervisorStatus(
+            phase=self._phase,
+            reason="" if self._phase == "running" else self._coordinator.failure or self._reason,
+            nonce=self._nonce,
+            has_replayed_log=self._has_replayed_log,
+            process_id=process.pid if process else None,
+            database_bytes=self._member.database_bytes,
+        )
+
+    async def run(self) -> None:
+        """Supervise etcd until cancelled. InputError means that it is missing or has no port."""
+        find_etcd()
+        await asyncio.to_thread(kill_orphans, self._member.directory)
+        self._member.listen_address = await asyncio.to_thread(
+            resolve_listen_address, self._bind_host, self._member.voter
+        )
+        try:
+            async with asyncio.TaskGroup() as task_group:
+                self._task_group = task_group
+                if self._is_coordinator:
+                    task_group.create_task(self._coordinator.run())
+                try:
+                    await self._rejoin_when_possible()
+                finally:
+                    self._task_group = None
+                    await self._transfer_leadership()
+        finally:
+            await self._member.stop()
+            await self._gateway.close()
+
+    async def _transfer_leadership(self) -> None:
+        if self._phase == "running":
+            with contextlib.suppress(UnavailableError, TimeoutError):
+                async with asyncio.timeout(_TRANSFER_TIMEOUT_SECONDS):
+                    await self._member.transfer_leadership()
+
+    async def _rejoin_when_possible(self) -> None:
+        while True:
+            nonce = self._nonce
+            if self._phase == "waiting" and await self._have_others_quorum():
+                async with self._lock:
+                    if nonce == self._nonce:
+                        self._start_activity("joining", self._rejoin_cluster)
+            if self._activity is not None:
+                await asyncio.wait([self._activity])
+            await asyncio.sleep(
+                min(_MAX_RETRY_SECONDS, POLL_SECONDS * (1 + self._failure_count**2))
+            )
+
+    async def _have_others_quorum(self) -> bool:
+        statuses = await self._client.read_statuses()
+        others = self._client.get_other_voters()
+        # A supervisor that does not answer may be paused while its member works.
+        if all(statuses[other.name].is_running for other in others if other.name in statuses):
+            with contextlib.suppress(UnavailableError):
+                await keyspace.commit_barrier(self._gateway, others[0])
+                return True
+        if absent_names := sorted(other.name for other in others if other.name not in statuses):
+            reason = f"etcd has no quorum, and a cold start needs {' and '.join(absent_names)}"
+            if reason != self._reason:
+                self._reason = reason
+                _logger.info("etcd is waiting", reason=reason)
+        return False
+
+    async def _rejoin_cluster(self) -> None:
+        others = self._client.get_other_voters()
+        member_id, initial_cluster = await self._member.replace_membership(others)
+        process = await self._member.start_empty(initial_cluster)
+        reach_failpoint("gate.after_learner_start")
+
+        async def pass_gate() -> None:
+            await self._member.promote_learner(member_id, others)
+            await self._member.wait_for_quorum(verifies_copy=False)
+
+        await self._supervise_process(process, pass_gate)
+
+    async def _start_cold(self, command: StartCommand) -> None:
+        process, replay_index = await self._member.start_for_cold_start(command)
+
+        async def pass_gate() -> None:
+            if command.is_first:
+                await self._member.wait_for_replay(process, replay_index)
+                self._has_replayed_log = True
+            await self._member.wait_for_quorum(verifies_copy=True)
+
+        await self._supervise_process(process, pass_gate)
+
+    async def _supervise_process(
+        self, process: EtcdProcess, pass_gate: Callable[[], Awaitable[None]]
+    ) -> None:
+        """Pass the gate and monitor the member. Raise when it exits or fails."""
+
+        async def run_member() -> None:
+            try:
+                await asyncio.wait_for(pass_gate(), self._start_timeout_seconds)
+            except TimeoutError:
+                self._start_timeout_seconds *= 2
+                raise UnavailableError("etcd did not reach a quorum in time") from None
+            self._phase, self._failure_count = "running", 0
+            self._start_timeout_seconds = _START_TIMEOUT_SECONDS
+            _logger.info("etcd is running")
+            await self._member.monitor_health(self._client.get_other_voters)
+
+        tasks = [asyncio.create_task(run_member()), asyncio.create_task(process.wait_for_exit())]
+        try:
+            await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+            if tasks[0].done():
+                tasks[0].result()
+            raise UnavailableError(process.describe_exit())
+        finally:
+            for task in tasks:
+                task.cancel()
+            await asyncio.gather(*tasks, return_exceptions=True)
+
+    def _start_activity(
+        self, phase: Phase, activity: Callable[[], Coroutine[None, None, None]]
+    ) -> None:
+        async def run_activity() -> None:
+            try:
+                await activity()
+            except (FedpaceError, OSError) as error:
+                self._failure_count += 1
+                _logger.warning("etcd has stopped", phase=self._phase, reason=str(error))
+                await self._member.stop()
+                self._set_phase("waiting", str(error))
+
+        task_group = self._get_task_group()
+        self._set_phase(phase, "etcd is catching up")
+        self._activity = task_group.create_task(run_activity())
+
+    def _set_phase(self, phase: Phase, reason: str) -> None:
+        self._phase, self._reason, self._nonce = phase, reason, secrets.token_hex(16)
+        self._has_replayed_log = False
+
+    def _get_task_group(self) -> asyncio.TaskGroup:
+        if self._task_group is None:
+            raise UnavailableError(f"the supervisor of node={self._client.node_name} is not active")
+        return self._task_group
+
+    async def _handle_status(self, _: bytes) -> bytes:
+        self._get_task_group()
+        return msgspec.msgpack.encode(self.get_status())
+
+    async def _handle_stop(self, _: bytes) -> bytes:
+        async with self._lock:
+            self._get_task_group()
+            if self._activity is not None:
+                self._activity.cancel()
+                await asyncio.wait([self._activity])
+            await self._member.stop()
+            self._set_phase("waiting", "etcd was stopped for a cold start")
+            self._failure_count = 0
+            return msgspec.msgpack.encode(await run_to_completion(self._read_report))
+
+    async def _handle_start(self, body: bytes) -> bytes:
+        command = msgspec.msgpack.decode(body, type=StartCommand)
+        async with self._lock:
+            if command.nonce != self._nonce or self._phase != "waiting":
+                raise UnavailableError(f"node={self._client.node_name} did not stay stopped")
+            self._start_activity("starting", lambda: self._start_cold(command))
+        return msgspec.msgpack.encode(self.get_status())
+
+    def _read_report(self) -> StopReport:
+        directory = self._member.directory
+        try:
+            wal = read_wal_state(directory.wal_directory)
+            return StopReport(
+                self._nonce, wal, directory.marker_path.exists(), self._member.is_corrupt
+            )
+        except OSError as error:
+            raise UnavailableError(f"cannot read {directory.wal_directory}: {error}") from error

@@ -1,0 +1,187 @@
+"""Three supervisors with real etcd members, each in its own process, and faults for them."""
+
+import asyncio
+import contextlib
+import os
+import shutil
+import signal
+import subprocess
+import sys
+from collections.abc import Awaitable, Callable
+from pathlib import Path
+from typing import TypeVar
+
+import msgspec
+import psutil
+
+from fedpace.deployment.certificates import create_authority
+from fedpace.deployment.ports import find_free_ports
+from fedpace.errors import UnavailableError
+from fedpace.ledger.records import Member
+from fedpace.storage.etcd import membership
+from fedpace.storage.etcd.directory import MemberDirectory
+from fedpace.storage.etcd.gate_client import GateClient
+from fedpace.storage.etcd.gate_messages import SupervisorStatus
+from fedpace.storage.etcd.gateway import Gateway
+from fedpace.storage.etcd.log import EtcdLog
+from fedpace.storage.etcd.process import has_terminated
+from fedpace.storage.etcd.supervisor import prepare_bootstrap
+from fedpace.storage.ledger_log import LedgerLog, Manifest
+from fedpace.storage.peers import PeerClient
+from tests.support.waiting import wait_until
+
+_Value = TypeVar("_Value")
+
+NAMES = ("node1", "node2", "node3")
+TIMEOUT_SECONDS = 120.0
+
+
+async def poll_until(get_value: Callable[[], Awaitable[_Value | None]]) -> _Value:
+    """Return the first true result of `get_value`, ignoring UnavailableError."""
+    async with asyncio.timeout(TIMEOUT_SECONDS):
+        while True:
+            with contextlib.suppress(UnavailableError):
+                if value := await get_value():
+                    return value
+            await asyncio.sleep(0.05)
+
+
+async def read_records(log: LedgerLog, after_sequence: int, record_count: int) -> list[bytes]:
+    records: list[bytes] = []
+    async with (
+        asyncio.timeout(TIMEOUT_SECONDS),
+        contextlib.aclosing(log.follow_records(after_sequence)) as batches,
+    ):
+        while len(records) < record_count:
+            records += await anext(batches)
+    return records
+
+
+def create_voter(name: str) -> Member:
+    return Member(name, "127.0.0.1", *find_free_ports(4))
+
+
+class EtcdCluster:
+    """Remembers every acknowledged append, so that a test can check that none is lost."""
+
+    def __init__(self, directory: Path) -> None:
+        self.directory = directory
+        self.voters = {name: create_voter(name) for name in NAMES}
+        self.tls = create_authority().issue_node_files(directory / "credentials", "node", [])
+        self.processes: dict[str, subprocess.Popen[bytes]] = {}
+        self.gateway = Gateway(self.tls)
+        self.log = self.create_log("client")
+        self.acknowledged: dict[int, bytes] = {}
+        self._peer_client = PeerClient(self.tls)
+        for name in NAMES:
+            prepare_bootstrap(directory / name)
+
+    def create_log(self, node_name: str) -> EtcdLog:
+        return EtcdLog(list(self.voters.values()), node_name, self.tls)
+
+    def get_directory(self, name: str) -> MemberDirectory:
+        return MemberDirectory(self.directory / name)
+
+    def start_nodes(self, *names: str, **environment: str) -> None:
+        voters_path = self.directory / "voters.json"
+        voters_path.with_suffix(".new").write_bytes(msgspec.json.encode([*self.voters.values()]))
+        voters_path.with_suffix(".new").replace(voters_path)
+        for name in names:
+            with (self.directory / f"{name}.log").open("ab") as output:
+                self.processes[name] = subprocess.Popen(
+                    [sys.executable, "-m", "tests.support.etcd_voter", self.directory, name],
+                    cwd=Path(__file__).parents[2],
+                    env=os.environ | environment,
+                    stdout=output,
+                    stderr=subprocess.STDOUT,
+                    process_group=0,
+                )
+
+    def signal_nodes(self, signal_number: int, *names: str) -> None:
+        for name in names:
+            with contextlib.suppress(ProcessLookupError):
+                os.killpg(self.processes[name].pid, signal_number)
+
+    def kill_nodes(self, *names: str) -> None:
+        children = [child for name in names for child in self.list_children(name)]
+        self.signal_nodes(signal.SIGKILL, *names)
+        for name in names:
+            self.processes.pop(name).wait()
+        wait_until(lambda: all(map(has_terminated, children)))
+
+    def list_children(self, name: str) -> list[psutil.Process]:
+        process = self.processes[name]
+        return [] if process.poll() is not None else psutil.Process(process.pid).children()
+
+    async def wait_for_exit(self, name: str) -> int:
+        return await asyncio.to_thread(self.processes[name].wait, TIMEOUT_SECONDS)
+
+    def save_disk(self, name: str) -> None:
+        """Copy the directory of a stopped or paused node."""
+        shutil.copytree(self.directory / name, self.directory / f"{name}.saved")
+
+    def restore_disk(self, name: str) -> None:
+        self.erase_disk(name)
+        (self.directory / f"{name}.saved").rename(self.directory / name)
+
+    def erase_disk(self, name: str) -> None:
+        shutil.rmtree(self.directory / name)
+
+    async def read_status(self, name: str) -> SupervisorStatus:
+        client = GateClient("client", list(self.voters.values()), self._peer_client, {})
+        return await client.read_status(name)
+
+    async def wait_for_status(self, name: str, accepts: Callable[[SupervisorStatus], bool]) -> None:
+        async def is_accepted() -> bool:
+            return accepts(await self.read_status(name))
+
+        await poll_until(is_accepted)
+
+    async def wait_until_running(self) -> None:
+        async def are_all_running() -> bool:
+            return all([(await self.read_status(name)).is_running for name in self.processes])
+
+        await poll_until(are_all_running)
+
+    async def find_leader(self) -> str:
+        async def read_leader() -> str | None:
+            for name in self.processes:
+                status = await membership.read_member_status(self.gateway, self.voters[name])
+                if status.leader == status.header.member_id:
+                    return name
+            return None
+
+        return await poll_until(read_leader)
+
+    async def initialize(self, **environment: str) -> None:
+        self.start_nodes(*NAMES, **environment)
+        await self.wait_until_running()
+        await self.log.initialize_log(Manifest(0, b"first"))
+
+    async def append_records(self, record_count: int) -> None:
+        for _ in range(record_count):
+            record = os.urandom(16).hex().encode()
+            sequence = await poll_until(lambda record=record: self.log.append_record(record))
+            assert sequence not in self.acknowledged, f"sequence={sequence} was reused"
+            self.acknowledged[sequence] = record
+
+    async def verify_recovery(self) -> None:
+        """Check that all three vote again, and that no acknowledged record is lost or moved."""
+        await self.wait_until_running()
+        await self.append_records(1)
+        records = await read_records(self.log, 0, max(self.acknowledged))
+        assert {sequence: records[sequence - 1] for sequence in self.acknowledged} == (
+            self.acknowledged
+        )
+        members = await membership.list_members(self.gateway, self.voters[await self.find_leader()])
+        assert sorted((member.name, member.is_learner) for member in members) == [
+            (name, False) for name in NAMES
+        ]
+
+    async def aclose(self) -> None:
+        self.kill_nodes(*self.processes)
+        await self.log.close()
+        await self.gateway.close()
+        await self._peer_client.close()
+        for path in self.directory.glob("node*/*"):  # Each WAL file has 64 MB. Logs are kept.
+            shutil.rmtree(path, ignore_errors=True)
