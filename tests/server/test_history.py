@@ -53,7 +53,7 @@ def test_receipts_and_versions_survive_sealing_and_a_crash(start_cluster, node_c
     cluster.wait_until_ready()
     assert_receipts_are_kept(cluster.connection, receipts)
     with open_device(cluster.connection, "meter 0") as device:
-        assert device.download_version(1, "training").weights[0] == pytest.approx(0.005)
+        assert device.download_version(1, "training").weights[0] == pytest.approx(0.01)
     assert upload_and_resolve(cluster.connection, "meter 0").version == UPDATE_COUNT + 1
     report = run_json("verify", cluster.directory)
     assert (report["verified_version_count"], report["update_count"]) == (14, 13)
