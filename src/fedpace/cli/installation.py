@@ -4,15 +4,12 @@ import shlex
 import signal
 import time
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated, Literal
+from typing import Annotated, Literal
 
 import typer
 
 from fedpace.cli.options import split_list
 from fedpace.errors import InputError
-
-if TYPE_CHECKING:
-    from fedpace.model.schema import ModelSchema, Vector
 
 _DEFAULT_TASK = "autoencoder"
 
@@ -63,6 +60,9 @@ def initialize_directory(
     parameter_count: Annotated[
         int | None, typer.Option(min=1, max=1 << 28, help="Take a model of this many zeros.")
     ] = None,
+    scenario: Annotated[
+        str | None, typer.Option(help="Take a scenario's model and coordinator settings.")
+    ] = None,
     assignments: Annotated[
         list[str] | None,
         typer.Option("--set", metavar="KEY=VALUE", help="Set a setting, such as max_staleness."),
@@ -70,12 +70,30 @@ def initialize_directory(
     node_assignments: NodeAssignmentsOption = None,
 ) -> None:
     """Create an installation: configuration, credentials and version 0 of the model."""
-    from fedpace.deployment.installation import initialize_installation
+    from fedpace.deployment.installation import create_zero_model, initialize_installation
     from fedpace.deployment.layout import Layout
     from fedpace.deployment.overrides import override_settings
     from fedpace.ledger.settings import Settings
 
-    schema, weights = _create_model(model, roles or [], task, parameter_count)
+    if sum(value is not None for value in (model, task, parameter_count, scenario)) > 1:
+        raise InputError("pass only one of --model, --task, --parameter-count and --scenario")
+    if roles and model is None:
+        raise InputError(f"--role {roles[0]} needs --model")
+    settings = Settings()
+    if model is not None:
+        from fedpace.model.files import load_model, parse_roles
+
+        schema, weights = load_model(model, roles=parse_roles(roles or []))
+    elif parameter_count is not None:
+        schema, weights = create_zero_model(parameter_count)
+    else:
+        from fedpace.simulation.scenario import Scenario, TaskSpec, load_scenario
+        from fedpace.simulation.tasks.registry import create_task
+
+        default_scenario = Scenario(task=TaskSpec(name=task or _DEFAULT_TASK))
+        source = default_scenario if scenario is None else load_scenario(scenario)
+        source_task, settings = create_task(source.task, source.seed), source.coordinator
+        schema, weights = source_task.schema, source_task.create_weights()
     connection = initialize_installation(
         directory,
         layout=Layout(
@@ -88,7 +106,7 @@ def initialize_directory(
         ),
         schema=schema,
         weights=weights,
-        settings=override_settings(Settings(), assignments or []),
+        settings=override_settings(settings, assignments or []),
         model_name=name,
     )
     typer.echo(f"Created model {name!r} with {schema.size:,} values in {directory}")
@@ -168,25 +186,3 @@ def start_cluster(
 def _print_urls(node_urls: dict[str, str]) -> None:
     for name, url in node_urls.items():
         typer.echo(f"  {name}  {url}")
-
-
-def _create_model(
-    path: Path | None, roles: list[str], task_name: str | None, parameter_count: int | None
-) -> tuple["ModelSchema", "Vector"]:
-    if sum(value is not None for value in (path, task_name, parameter_count)) > 1:
-        raise InputError("pass only one of --model, --task and --parameter-count")
-    if path is not None:
-        from fedpace.model.files import load_model, parse_roles
-
-        return load_model(path, roles=parse_roles(roles))
-    if roles:
-        raise InputError(f"--role {roles[0]} needs --model")
-    if parameter_count is not None:
-        from fedpace.deployment.installation import create_zero_model
-
-        return create_zero_model(parameter_count)
-    from fedpace.simulation.scenario import TaskSpec
-    from fedpace.simulation.tasks.registry import create_task
-
-    task = create_task(TaskSpec(name=task_name or _DEFAULT_TASK))
-    return task.schema, task.create_weights()

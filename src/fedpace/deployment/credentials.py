@@ -39,20 +39,23 @@ class TokenIssuer:
     def get_generation(self, role: Role, name: str) -> int:
         return self.state.minimum_generations.get(format_subject(role, name), 0)
 
-    def issue_token(self, role: Role, name: str) -> str:
+    def issue_token(self, role: Role, name: str, generation: int | None = None) -> str:
         validate_name(name)
+        if generation is None:
+            generation = self.get_generation(role, name)
         key_id = self.state.current_key_id if role.is_rotated else 0
-        return create_token(
-            self.root_secret, Claims(role, name, key_id, self.get_generation(role, name))
-        )
+        return create_token(self.root_secret, Claims(role, name, key_id, generation))
 
     def save_state(self, state: CredentialsRecord) -> None:
         """Store `state`, and reissue the token files under it."""
-        self.state = state
-        write_private_file(self._directory / _STATE_FILE_NAME, msgspec.json.encode(state))
-        for role, file_name in TOKEN_FILE_NAMES.items():
-            token = self.issue_token(role, DEFAULT_NAME)
-            write_private_file(self._directory / file_name, f"{token}\n")
+        self.state, content = state, msgspec.json.encode(state).decode()
+        write_private_file(self._directory / _STATE_FILE_NAME, content)
+        for role in TOKEN_FILE_NAMES:
+            self.save_token_file(role)
+
+    def save_token_file(self, role: Role, generation: int | None = None) -> None:
+        token = self.issue_token(role, DEFAULT_NAME, generation)
+        write_private_file(self._directory / TOKEN_FILE_NAMES[role], f"{token}\n")
 
 
 def validate_name(name: str) -> None:
@@ -63,8 +66,12 @@ def validate_name(name: str) -> None:
         raise InputError(error.message) from error
 
 
-def create_credentials(admin_directory: Path) -> None:
-    """Write a new root secret and the default tokens."""
-    secret = secrets.token_hex(ROOT_SECRET_BYTES)
-    write_private_file(admin_directory / ROOT_SECRET_NAME, f"{secret}\n")
-    TokenIssuer(admin_directory).save_state(CredentialsRecord())
+def create_credentials(admin_directory: Path, source: TokenIssuer | None = None) -> None:
+    """Write a root secret and the default tokens: new ones, or those of `source`."""
+    secret = source.root_secret if source else secrets.token_bytes(ROOT_SECRET_BYTES)
+    write_root_secret(admin_directory, secret)
+    TokenIssuer(admin_directory).save_state(source.state if source else CredentialsRecord())
+
+
+def write_root_secret(directory: Path, secret: bytes) -> None:
+    write_private_file(directory / ROOT_SECRET_NAME, f"{secret.hex()}\n")

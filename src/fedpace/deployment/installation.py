@@ -9,12 +9,11 @@ from pathlib import Path
 
 import numpy as np
 
-from fedpace.deployment.certificates import create_authority
-from fedpace.deployment.connection import ADMIN_DIRECTORY_NAME, Connection
+from fedpace.deployment.certificates import create_authority, load_authority
+from fedpace.deployment.connection import ADMIN_DIRECTORY_NAME, Connection, load_connection
 from fedpace.deployment.credentials import create_credentials
 from fedpace.deployment.layout import Layout
 from fedpace.deployment.node_files import write_node_files
-from fedpace.deployment.private_files import synchronize_directory
 from fedpace.errors import InputError
 from fedpace.ledger.records import Member
 from fedpace.ledger.settings import Settings
@@ -22,6 +21,7 @@ from fedpace.model.schema import ModelSchema, TensorSpec, Vector
 from fedpace.server.bootstrap import write_initial_state
 from fedpace.server.config import NodeDirectory
 from fedpace.storage.etcd.supervisor import prepare_bootstrap
+from fedpace.storage.extents.local import sync_path
 
 DEFAULT_MODEL_NAME = "default"
 _MODEL_NAME_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9_.-]{0,63}")
@@ -59,16 +59,18 @@ def initialize_installation(
 
 @contextlib.contextmanager
 def create_installation(
-    directory: Path, *, model_name: str, layout: Layout
+    directory: Path, *, model_name: str, layout: Layout, credentials_from: Path | None = None
 ) -> Iterator[NewInstallation]:
     """Write configuration and credentials, then let the caller write the initial state.
 
-    `directory` must be absent or empty, and is empty again after an exception.
+    `directory` must be absent or empty, and is empty again after an exception. With
+    `credentials_from`, that installation's authority and tokens stay valid.
     """
     if not _MODEL_NAME_PATTERN.fullmatch(model_name):
         raise InputError(
             f"model_name must be 1 to 64 letters, digits and '_.-', got {model_name!r}"
         )
+    source = None if credentials_from is None else load_connection(credentials_from)
     members = layout.plan_members()
     configs = [layout.create_config(member, members) for member in members]
     directory.mkdir(parents=True, exist_ok=True)
@@ -78,8 +80,9 @@ def create_installation(
     admin_directory = directory / ADMIN_DIRECTORY_NAME
     admin_directory.mkdir(mode=0o700)
     try:
-        create_authority().save_files(admin_directory)
-        create_credentials(admin_directory)
+        authority = load_authority(source.admin_directory) if source else create_authority()
+        authority.save_files(admin_directory)
+        create_credentials(admin_directory, source.issuer if source else None)
         seed_directories = []
         for member, config in zip(members, configs, strict=True):
             node_directory = NodeDirectory(directory / member.name)
@@ -89,12 +92,12 @@ def create_installation(
                 seed_directories.append(node_directory)
             if member.is_voter:
                 prepare_bootstrap(node_directory.etcd_directory)
-            synchronize_directory(node_directory.root)
+            sync_path(node_directory.root)
         node_urls = {config.name: config.get_url() for config in configs}
         connection = Connection(admin_directory, model_name, node_urls)
         yield NewInstallation(connection, members, seed_directories)
         connection.save_file()  # Last: its presence marks a complete installation.
-        synchronize_directory(directory)
+        sync_path(directory)
     except BaseException:
         for name in (ADMIN_DIRECTORY_NAME, *(member.name for member in members)):
             shutil.rmtree(directory / name, ignore_errors=True)

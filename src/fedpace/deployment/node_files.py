@@ -6,10 +6,11 @@ import msgspec
 import tomli_w
 
 from fedpace.deployment.certificates import load_authority
+from fedpace.deployment.credentials import write_root_secret
 from fedpace.deployment.private_files import write_private_file
 from fedpace.errors import InputError
 from fedpace.model.text_files import read_toml
-from fedpace.server.authentication import ROOT_SECRET_NAME
+from fedpace.server.authentication import read_root_secret
 from fedpace.server.config import NodeConfig, NodeDirectory
 
 
@@ -19,8 +20,7 @@ def write_node_files(directory: NodeDirectory, config: NodeConfig, admin_directo
     load_authority(admin_directory).issue_node_files(
         directory.credentials_directory, config.name, [config.get_own_member().host]
     )
-    root_secret = (admin_directory / ROOT_SECRET_NAME).read_bytes()
-    write_private_file(directory.credentials_directory / ROOT_SECRET_NAME, root_secret)
+    write_root_secret(directory.credentials_directory, read_root_secret(admin_directory))
     save_node_config(directory, config)
 
 

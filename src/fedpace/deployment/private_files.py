@@ -1,28 +1,31 @@
 """Atomic, durable writes of files that only their owner may read."""
 
+import contextlib
 import os
 import tempfile
+from collections.abc import Iterator
 from pathlib import Path
+from typing import TextIO
+
+from fedpace.storage.extents.local import sync_path
 
 
-def write_private_file(path: Path, content: bytes | str) -> None:
-    """Replace `path` with a file of mode 0600. A crash leaves the old or the new content."""
+@contextlib.contextmanager
+def open_private_file(path: Path) -> Iterator[TextIO]:
+    """Replace `path` with a file of mode 0600. A failure or crash leaves the old content."""
     descriptor, temporary_path = tempfile.mkstemp(dir=path.parent, prefix=f".{path.name}.")
     try:
-        with open(descriptor, "wb") as file:
-            file.write(content.encode() if isinstance(content, str) else content)
+        with open(descriptor, "w", encoding="utf-8", newline="") as file:
+            yield file
             file.flush()
             os.fsync(descriptor)
         os.replace(temporary_path, path)
-    except OSError:
+    except BaseException:
         os.unlink(temporary_path)
         raise
-    synchronize_directory(path.parent)
+    sync_path(path.parent)
 
 
-def synchronize_directory(directory: Path) -> None:
-    descriptor = os.open(directory, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
+def write_private_file(path: Path, content: str) -> None:
+    with open_private_file(path) as file:
+        file.write(content)

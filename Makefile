@@ -1,0 +1,82 @@
+# Every target does its own set-up, in the ignored directories .venv/ and .tools/.
+# Pass options with ARGS, as in `make demo ARGS=--json` or `make test ARGS=tests/ledger`.
+
+PYTHON ?= python3
+BIN := .venv/bin
+INSTALL := $(BIN)/python -m pip install --quiet --disable-pip-version-check -c requirements.lock
+# Cluster tests start several processes each, so more workers only compete for the disk.
+PYTEST := $(BIN)/python -m pytest --numprocesses auto --maxprocesses 8 --dist worksteal
+export PATH := $(CURDIR)/.tools/bin:$(PATH)
+
+.PHONY: help demo demo-cluster test test-external test-all lint format fault-test \
+	benchmark-throughput benchmark-burst benchmark-policy lock etcd
+
+help: ## List the targets
+	@awk -F ':.*## ' '/^[a-z-]+:.*## / {printf "  %-22s %s\n", $$1, $$2}' Makefile
+
+demo: .venv/runtime.stamp ## Train with 1,000 simulated meters and an embedded node
+	@$(BIN)/fedpace demo $(ARGS)
+
+demo-cluster: .venv/runtime.stamp etcd ## The same on three nodes, with the publisher killed
+	@$(BIN)/fedpace demo --nodes 3 $(ARGS)
+
+test: .venv/dev.stamp etcd ## Run the tests that need no program other than etcd
+	$(PYTEST) -m "not external" $(ARGS)
+
+test-external: .venv/external.stamp etcd ## Run the other tests; installs Debian packages
+	scripts/install_external_tools.sh
+	$(PYTEST) -m external $(ARGS)
+
+test-all: test test-external ## Run every test
+
+lint: .venv/dev.stamp ## Check formatting, lint, types and import layers
+	$(BIN)/ruff format --check .
+	$(BIN)/ruff check .
+	$(BIN)/mypy
+	$(BIN)/lint-imports
+
+format: .venv/dev.stamp ## Format the code
+	$(BIN)/ruff check --fix-only .
+	$(BIN)/ruff format .
+
+fault-test: .venv/dev.stamp etcd ## Inject faults under load for at most 15 minutes
+	@$(BIN)/python -m tests.faults $(ARGS)
+
+benchmark-throughput: .venv/dev.stamp .tools/flower/stamp ## Measure cycles/s beside Flower
+	@$(BIN)/python -m benchmarks throughput --peer-python .tools/flower/bin/python $(ARGS)
+
+benchmark-burst: .venv/dev.stamp etcd ## Measure a burst of uploads with the leader killed
+	@$(BIN)/python -m benchmarks burst $(ARGS)
+
+benchmark-policy: .venv/dev.stamp ## Compare the default policy with tuned baselines
+	@$(BIN)/python -m benchmarks.policy $(ARGS)
+
+lock: .venv/dev.stamp ## Pin the dependencies; ARGS=--upgrade moves them to the newest releases
+	$(BIN)/uv pip compile --quiet --universal --python-version 3.11 --no-annotate \
+		--custom-compile-command "make lock" --extra dev --extra external \
+		--output-file requirements.lock pyproject.toml $(ARGS)
+
+etcd:
+	@scripts/install_etcd.sh
+
+$(BIN)/pip:
+	@$(PYTHON) -c 'import sys; sys.version_info >= (3, 11) or \
+		sys.exit("error: fedpace needs Python 3.11 or newer; pass PYTHON=/path/to/python3.11")'
+	$(PYTHON) -m venv .venv
+
+.venv/runtime.stamp: pyproject.toml requirements.lock | $(BIN)/pip
+	$(INSTALL) --editable .
+	@touch $@
+
+.venv/dev.stamp: pyproject.toml requirements.lock | $(BIN)/pip
+	$(INSTALL) --editable '.[dev]'
+	@touch .venv/runtime.stamp $@
+
+.venv/external.stamp: .venv/dev.stamp
+	$(INSTALL) --editable '.[dev,external]'
+	@touch $@
+
+.tools/flower/stamp: benchmarks/flower/requirements.txt
+	$(PYTHON) -m venv .tools/flower
+	.tools/flower/bin/python -m pip install --quiet --disable-pip-version-check -r $<
+	@touch $@

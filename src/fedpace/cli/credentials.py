@@ -1,0 +1,125 @@
+"""`fedpace token`, `enroll`, `revoke` and `rotate-key`."""
+
+import asyncio
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from fedpace.cli.options import InstallationArgument, YesOption, confirm_action
+from fedpace.errors import InputError
+from fedpace.protocol.tokens import Role, derive_role_key
+
+if TYPE_CHECKING:
+    from fedpace.deployment.credentials import TokenIssuer
+
+_RoleOption = Annotated[Role, typer.Option(case_sensitive=False, help="The kind of credential.")]
+_ColumnOption = Annotated[
+    str | None, typer.Option(help="The CSV column of identifiers. Default: device_id or similar.")
+]
+_RefreshOption = Annotated[
+    bool,
+    typer.Option(
+        "--refresh", help="First fetch revocations and rotations made from another admin directory."
+    ),
+]
+
+
+def register_commands(app: typer.Typer) -> None:
+    app.command("token")(print_token)
+    app.command("fleet-key")(print_fleet_key)
+    app.command("enroll")(enroll_devices)
+    app.command("revoke")(revoke_credentials)
+    app.command("rotate-key")(rotate_fleet_key)
+
+
+def print_token(
+    directory: InstallationArgument,
+    name: Annotated[str, typer.Argument(help="The device_id, or a name for another role.")],
+    role: _RoleOption = Role.DEVICE,
+    refresh: _RefreshOption = False,
+) -> None:
+    """Print a token. It needs no running node."""
+    typer.echo(_load_issuer(directory, refresh).issue_token(role, name))
+
+
+def print_fleet_key(directory: InstallationArgument, refresh: _RefreshOption = False) -> None:
+    """Print the key_id and the key with which a provisioning system derives device tokens."""
+    issuer = _load_issuer(directory, refresh)
+    key_id = issuer.state.current_key_id
+    typer.echo(f"{key_id} {derive_role_key(issuer.root_secret, Role.DEVICE, key_id).hex()}")
+
+
+def enroll_devices(
+    directory: InstallationArgument,
+    devices: Annotated[Path, typer.Argument(help="A CSV file with a header row.")],
+    output: Annotated[Path, typer.Argument(help="A new .csv or .jsonl file.")],
+    column: _ColumnOption = None,
+    refresh: _RefreshOption = False,
+) -> None:
+    """Write a token for every device in a CSV file. It needs no running node."""
+    from fedpace.deployment.enrollment import read_device_ids, write_tokens
+
+    if output.exists():
+        raise InputError(f"{output} already exists; name a new file")
+    device_ids = read_device_ids(devices, column)
+    write_tokens(output, _load_issuer(directory, refresh), device_ids)
+    typer.echo(f"Wrote the tokens of {len(device_ids):,} devices to {output}")
+
+
+def revoke_credentials(
+    directory: InstallationArgument,
+    names: Annotated[list[str] | None, typer.Argument(help="Device identifiers or names.")] = None,
+    devices: Annotated[Path | None, typer.Option("--file", help="A CSV file of names.")] = None,
+    column: _ColumnOption = None,
+    role: _RoleOption = Role.DEVICE,
+    yes: YesOption = False,
+) -> None:
+    """Invalidate every token issued so far for these names."""
+    from fedpace.deployment.connection import load_connection
+    from fedpace.deployment.enrollment import read_device_ids
+    from fedpace.deployment.revocation import revoke_tokens
+
+    connection = load_connection(directory)
+    names = [*(names or []), *([] if devices is None else read_device_ids(devices, column))]
+    if not names:
+        raise InputError("name the credentials to revoke, or pass --file")
+    described = f"{role} {names[0]!r}" if len(names) == 1 else f"{len(names):,} {role}s"
+    confirm_action(f"Revoke the tokens of {described}?", yes)
+    asyncio.run(revoke_tokens(connection, role, names))
+    typer.echo(f"Revoked the tokens of {described}. `fedpace token` now issues new ones.")
+
+
+def rotate_fleet_key(
+    directory: InstallationArgument,
+    retire: Annotated[
+        bool, typer.Option("--retire", help="Finish a rotation: invalidate the earlier keys.")
+    ] = False,
+    yes: YesOption = False,
+) -> None:
+    """Issue device and gateway tokens under a new key. Old ones work until --retire."""
+    from fedpace.deployment.connection import load_connection
+    from fedpace.deployment.revocation import retire_keys, rotate_key
+
+    connection = load_connection(directory)
+    if retire:
+        confirm_action("Refuse every device and gateway that has a token of an earlier key?", yes)
+        state = asyncio.run(retire_keys(connection))
+        typer.echo(f"Only key {state.minimum_key_id} is valid.")
+    else:
+        state = asyncio.run(rotate_key(connection))
+        typer.echo(
+            f"Keys {state.minimum_key_id} to {state.current_key_id} are valid. Next: "
+            "`fedpace enroll`, distribute the tokens, then `fedpace rotate-key --retire`."
+        )
+
+
+def _load_issuer(directory: Path, refresh: bool) -> "TokenIssuer":
+    from fedpace.deployment.connection import load_connection
+
+    connection = load_connection(directory)
+    if refresh:
+        from fedpace.deployment.revocation import refresh_token_state
+
+        asyncio.run(refresh_token_state(connection))
+    return connection.issuer

@@ -1,0 +1,185 @@
+"""`fedpace fleet` and `fedpace demo`."""
+
+import contextlib
+import json
+import shlex
+import signal
+import tempfile
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated, Any
+
+import typer
+
+from fedpace.cli.options import InstallationArgument, JsonOption
+from fedpace.errors import CorruptionError
+
+if TYPE_CHECKING:
+    from fedpace.simulation.fleet.reports import FleetResult, Sample
+
+_ScenarioOption = Annotated[
+    str, typer.Option("--scenario", help="A TOML file, or a shipped scenario such as woodmere.")
+]
+_AssignmentsOption = Annotated[
+    list[str] | None,
+    typer.Option("--set", metavar="KEY=VALUE", help="Change the scenario, as in seed=1."),
+]
+_MAX_ROW_COUNT = 20
+# A run whose devices were this late did not follow its scenario.
+_LAG_WARNING_SECONDS = 5.0
+
+
+def register_commands(app: typer.Typer) -> None:
+    app.command("demo")(run_demo_command)
+    app.command("fleet")(run_fleet_command)
+
+
+def run_demo_command(
+    nodes: Annotated[
+        int, typer.Option(help="1: an embedded node. 3: a cluster, whose publisher is killed.")
+    ] = 1,
+    output: Annotated[Path, typer.Option(help="For the plot and the data.")] = Path("fedpace-demo"),
+    keep: Annotated[bool, typer.Option("--keep", help="Keep the installation.")] = False,
+    assignments: _AssignmentsOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Train an anomaly detector on 1,000 simulated meters, through an outage, in a minute."""
+    from fedpace.simulation.demo.run import run_demo
+    from fedpace.simulation.fleet.plot import write_plot
+    from fedpace.simulation.scenario import load_scenario
+
+    scenario = load_scenario("demo", assignments or [])
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    output.mkdir(parents=True, exist_ok=True)
+    display = _Display(scenario.duration_seconds, as_json)
+    prefix = "installation-"
+    with (
+        contextlib.nullcontext(tempfile.mkdtemp(prefix=prefix, dir=output))
+        if keep
+        else tempfile.TemporaryDirectory(prefix=prefix, dir=output)
+    ) as directory:
+        result = run_demo(Path(directory), scenario, nodes, display)
+    plot_path, verification = output / "demo.png", result.verification
+    events = [(event.time_seconds, event.description) for event in result.events]
+    write_plot(plot_path, scenario, result.fleet, events)
+    display.show_result(result.fleet)
+    display.show_message(
+        f"Replay:   {verification.verified_version_count:,} of {verification.version_count:,} "
+        f"versions reproduced bit for bit\nPlot:     {plot_path}"
+    )
+    if keep:
+        display.show_message(f"Next: fedpace cluster up {shlex.quote(directory)}")
+    elif nodes == 1:
+        display.show_message("Next: `fedpace demo --nodes 3`, or `fedpace init` for your own model")
+    _finish_run(
+        result.fleet,
+        as_json,
+        version_count=verification.version_count,
+        verified_version_count=verification.verified_version_count,
+        events=result.events,
+        plot_path=str(plot_path),
+        samples=None,
+    )
+
+
+def run_fleet_command(
+    directory: InstallationArgument,
+    scenario_source: _ScenarioOption = "demo",
+    processes: Annotated[int | None, typer.Option(help="Default: one per two cores.")] = None,
+    devices: Annotated[int | None, typer.Option(help="Default: the scenario's.")] = None,
+    time_scale: Annotated[
+        float | None, typer.Option(help="Fleet seconds per second. Default: the scenario's.")
+    ] = None,
+    assignments: _AssignmentsOption = None,
+    plot: Annotated[Path | None, typer.Option(help="Write a plot to this PNG file.")] = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Run simulated devices that really train against a running installation."""
+    from fedpace.deployment.connection import load_connection
+    from fedpace.simulation.fleet.capacity import get_core_count
+    from fedpace.simulation.fleet.supervisor import run_fleet
+    from fedpace.simulation.scenario import load_scenario
+
+    options = {"device_count": devices, "time_scale": time_scale}
+    shortcuts = [f"{key}={value}" for key, value in options.items() if value is not None]
+    scenario = load_scenario(scenario_source, [*shortcuts, *(assignments or [])])
+    if processes is None:
+        processes = min(max(get_core_count() // 2, 1), scenario.device_count)
+    if plot is not None and (plot.suffix.lower() != ".png" or not plot.parent.is_dir()):
+        raise typer.BadParameter(f"--plot must be a .png file in an existing directory, got {plot}")
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    display = _Display(scenario.duration_seconds, as_json)
+    result = run_fleet(load_connection(directory), scenario, processes, display)
+    display.show_result(result)
+    if plot is not None:
+        from fedpace.simulation.fleet.plot import write_plot
+
+        write_plot(plot, scenario, result)
+    _finish_run(result, as_json)
+
+
+def _finish_run(result: "FleetResult", as_json: bool, **fields: Any) -> None:
+    """Print the JSON line, with `fields` added or, if None, removed. Fail if a receipt is wrong."""
+    import msgspec
+
+    if as_json:
+        content = msgspec.to_builtins(msgspec.structs.asdict(result) | fields)
+        typer.echo(json.dumps({key: value for key, value in content.items() if value is not None}))
+    if result.lost_count or result.altered_count:
+        raise CorruptionError(
+            f"acknowledged updates have no receipt or another one: "
+            f"lost_count={result.lost_count}, altered_count={result.altered_count}"
+        )
+
+
+class _Display:
+    """Prints a row per twentieth of the run. With --json, standard output has only the JSON."""
+
+    def __init__(self, duration_seconds: float, use_stderr: bool) -> None:
+        self._row_seconds, self._use_stderr = duration_seconds / _MAX_ROW_COUNT, use_stderr
+        self._row_index = -1
+        self._max_staleness: int | None = None
+
+    def show_message(self, message: str) -> None:
+        typer.echo(message, err=self._use_stderr)
+
+    def show_sample(self, sample: "Sample") -> None:
+        if sample.max_staleness is not None:
+            self._max_staleness = max(self._max_staleness or 0, sample.max_staleness)
+        if (row_index := int(sample.time_seconds / self._row_seconds + 1e-9)) == self._row_index:
+            return
+        if self._row_index < 0:
+            header = (
+                "  fleet time  version   updates  staleness (median/max)      loss  worst class"
+            )
+            self.show_message(typer.style(header, bold=True))
+        hours, minutes = divmod(int(sample.time_seconds / 60), 60)
+        median = "-" if sample.median_staleness is None else sample.median_staleness
+        staleness = f"{median} / {'-' if self._max_staleness is None else self._max_staleness}"
+        self.show_message(
+            f"{hours:9}:{minutes:02}{sample.version:9,}{sample.acknowledged_count:10,}"
+            f"{staleness:>24}{sample.evaluation.loss:10.4f}"
+            f"{sample.evaluation.worst_class_loss:13.4f}"
+        )
+        self._row_index, self._max_staleness = row_index, None
+
+    def show_result(self, result: "FleetResult") -> None:
+        refusals = [f"{count:,} {reason}" for reason, count in result.refusal_counts.items()]
+        self.show_message(
+            f"\nUpdates:  {result.acknowledged_count:,} acknowledged = {result.applied_count:,} "
+            f"applied + {result.rejected_count:,} rejected + {result.pending_count:,} pending; "
+            f"{result.lost_count:,} lost\n"
+            f"Requests: {result.retry_count:,} retried; refused: {', '.join(refusals) or 'none'}\n"
+            f"Loss:     {result.initial_loss:.4f} to {result.final_loss:.4f} on held-out data\n"
+            f"Fleet:    {result.mean_process_memory_mib:.0f} MiB of private memory per process"
+        )
+        if recalls := result.samples[-1].evaluation.class_recalls:
+            first_recalls = result.samples[0].evaluation.class_recalls
+            self.show_message(
+                f"Recall:   {sum(first_recalls) / len(recalls):.0%} to "
+                f"{sum(recalls) / len(recalls):.0%}, as the mean over {len(recalls)} classes"
+            )
+        if result.max_lag_seconds > _LAG_WARNING_SECONDS:
+            self.show_message(
+                f"Warning:  devices ran up to {result.max_lag_seconds:.0f} s late and skipped "
+                f"check-ins; time_scale={result.time_scale:g} is too high for this machine"
+            )

@@ -1,0 +1,1 @@
+"""The demo: an installation, a fleet, a failure and a replay, in one command."""

@@ -1,0 +1,134 @@
+"""One simulated device: it follows its DeviceModel's schedule through the real client."""
+
+import asyncio
+import math
+import struct
+import time
+from collections import Counter
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
+from dataclasses import dataclass, field
+
+from fedpace.client.device import AsyncDeviceClient
+from fedpace.errors import UnavailableError
+from fedpace.protocol.messages import CheckIn, Receipt
+from fedpace.protocol.reasons import Reason, RefusedError
+from fedpace.simulation.devices import DeviceModel
+from fedpace.simulation.fleet.model_cache import ModelCache
+from fedpace.simulation.fleet.reports import Activity
+from fedpace.simulation.scenario import Scenario
+from fedpace.simulation.tasks.interface import Task, TrainingJob
+
+# Bounds a process's sockets and the weights in its memory during a burst.
+MAX_CONCURRENT_REQUESTS = 128
+# An acknowledgement as base_version, the start of the digest, and the status.
+_ACKNOWLEDGEMENT = struct.Struct("<q8s1s")
+
+
+@dataclass(frozen=True)
+class FleetClock:
+    """Converts the machine's monotonic clock, which all processes share, to fleet seconds."""
+
+    start_seconds: float
+    time_scale: float
+
+    def get_time(self) -> float:
+        return (time.monotonic() - self.start_seconds) * self.time_scale
+
+    async def sleep_until(self, fleet_seconds: float) -> None:
+        await asyncio.sleep((fleet_seconds - self.get_time()) / self.time_scale)
+
+
+@dataclass
+class DeviceHost:
+    """What the devices of one process share."""
+
+    scenario: Scenario
+    task: Task
+    cache: ModelCache
+    activity: Activity = field(default_factory=Activity)
+    request_slots: asyncio.Semaphore = field(
+        default_factory=lambda: asyncio.Semaphore(MAX_CONCURRENT_REQUESTS)
+    )
+
+
+class SimulatedDevice:
+    def __init__(self, host: DeviceHost, model: DeviceModel, client: AsyncDeviceClient) -> None:
+        self._host, self._model, self._client = host, model, client
+        self._acknowledgements = bytearray()
+
+    async def run_schedule(self, clock: FleetClock) -> None:
+        """Run to the end of the scenario. A job that would end later is abandoned."""
+        not_before_seconds = 0.0
+        while math.isfinite(start_seconds := self._model.advance_to_check_in(not_before_seconds)):
+            try:
+                not_before_seconds = await self._run_cycle(clock, start_seconds)
+            except RefusedError as error:
+                if error.reason in (Reason.UNAUTHENTICATED, Reason.FORBIDDEN):
+                    raise
+                self._host.activity.refusal_counts[error.reason.value] += 1
+            except UnavailableError:
+                self._host.activity.refusal_counts[Reason.UNAVAILABLE.value] += 1
+            not_before_seconds = max(not_before_seconds, clock.get_time())
+
+    async def check_receipts(self, outcome_counts: Counter[str]) -> None:
+        """Fetch the receipt of every acknowledged update, and count its outcome."""
+        for base_version, digest, status in _ACKNOWLEDGEMENT.iter_unpack(self._acknowledgements):
+            async with self._host.request_slots:
+                receipt = await self._client.get_receipt(base_version)
+            if receipt is None:
+                outcome_counts["lost"] += 1
+                continue
+            _, current_digest, current_status = _ACKNOWLEDGEMENT.unpack(_pack_receipt(receipt))
+            is_consistent = current_digest == digest and status in (b"p", current_status)
+            outcome_counts[receipt.status if is_consistent else "altered"] += 1
+
+    async def _run_cycle(self, clock: FleetClock, start_seconds: float) -> float:
+        """Check in and run the job, if any. Return the earliest time of the next check-in."""
+        host = self._host
+        async with self._acquire_slot(clock, start_seconds):
+            check_in = await self._client.check_in()
+            host.activity.check_in_count += 1
+            if check_in.action == "wait":
+                return clock.get_time() + check_in.retry_after_seconds * clock.time_scale
+            host.cache.store_model(await self._client.download_model(check_in))
+        plan = self._model.plan_job()
+        if not plan.is_lost and plan.end_seconds <= host.scenario.duration_seconds:
+            async with self._acquire_slot(clock, plan.end_seconds):
+                await self._train_and_upload(check_in, plan.seed, start_seconds)
+        return plan.end_seconds
+
+    async def _train_and_upload(self, check_in: CheckIn, seed: int, start_seconds: float) -> None:
+        host, model = self._host, self._model
+        weights = host.cache.load_weights(check_in)
+        if weights is None:
+            weights = (await self._client.download_model(check_in)).weights
+        drift = host.scenario.get_drift(start_seconds)
+        job = TrainingJob(weights, model.device_index, model.class_index, seed, drift)
+        [update] = host.task.train([job])
+        receipt = await self._client.upload_update(
+            check_in,
+            update.delta,
+            sample_count=update.sample_count,
+            training_loss=update.training_loss,
+        )
+        self._acknowledgements += _pack_receipt(receipt)
+        staleness = receipt.staleness
+        if staleness is None:
+            staleness = receipt.current_version - receipt.base_version
+        host.activity.staleness_counts[staleness] += 1
+
+    @asynccontextmanager
+    async def _acquire_slot(self, clock: FleetClock, fleet_seconds: float) -> AsyncIterator[None]:
+        """Wait until `fleet_seconds` and for a request slot, and record the lag."""
+        await clock.sleep_until(fleet_seconds)
+        async with self._host.request_slots:
+            activity = self._host.activity
+            lag_seconds = (clock.get_time() - fleet_seconds) / clock.time_scale
+            activity.max_lag_seconds = max(activity.max_lag_seconds, lag_seconds)
+            yield
+
+
+def _pack_receipt(receipt: Receipt) -> bytes:
+    digest = bytes.fromhex(receipt.digest)
+    return _ACKNOWLEDGEMENT.pack(receipt.base_version, digest, receipt.status.encode())

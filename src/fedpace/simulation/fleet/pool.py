@@ -1,0 +1,86 @@
+"""Starts the worker processes, and collects their messages."""
+
+import asyncio
+import multiprocessing
+from collections.abc import Callable, Sequence
+from multiprocessing.connection import Connection as Pipe
+from multiprocessing.process import BaseProcess
+
+from fedpace.errors import UnavailableError
+from fedpace.simulation.fleet import worker
+from fedpace.simulation.fleet.device import FleetClock
+from fedpace.simulation.fleet.reports import Activity, WorkerFailure, WorkerResult
+
+
+class WorkerPool:
+    def __init__(self) -> None:
+        self._processes: dict[Pipe, BaseProcess] = {}
+
+    def start_workers(self, configs: Sequence[worker.WorkerConfig]) -> None:
+        """Return when every worker has built its devices."""
+        # Workers are forked from one process that has imported everything, and share its pages.
+        context = multiprocessing.get_context("forkserver")
+        context.set_forkserver_preload([worker.__name__])
+        for index, config in enumerate(configs):
+            pipe, worker_pipe = context.Pipe()
+            process = context.Process(
+                target=worker.run_worker, args=(config, worker_pipe), name=f"worker {index}"
+            )
+            try:
+                with worker_pipe:
+                    process.start()
+            except (OSError, EOFError) as error:
+                raise UnavailableError(
+                    f"this machine started only {index} of {len(configs)} processes: {error!r}"
+                ) from error
+            self._processes[pipe] = process
+        for pipe in self._processes:
+            self._receive_message(pipe)
+
+    async def run_workers(
+        self, clock: FleetClock, on_activity: Callable[[Activity], None]
+    ) -> list[WorkerResult]:
+        """Start the scenario and return the results, or raise the first worker's failure."""
+        loop = asyncio.get_running_loop()
+        readable_pipes: asyncio.Queue[Pipe] = asyncio.Queue()
+
+        def report_readable(pipe: Pipe) -> None:
+            loop.remove_reader(pipe.fileno())
+            readable_pipes.put_nowait(pipe)
+
+        results: list[WorkerResult] = []
+        try:
+            for pipe in self._processes:
+                pipe.send(clock)
+                loop.add_reader(pipe.fileno(), report_readable, pipe)
+            while len(results) < len(self._processes):
+                pipe = await readable_pipes.get()
+                if isinstance(message := self._receive_message(pipe), WorkerResult):
+                    results.append(message)
+                elif message is not None:
+                    on_activity(message)
+                    loop.add_reader(pipe.fileno(), report_readable, pipe)
+        finally:
+            for pipe in self._processes:
+                loop.remove_reader(pipe.fileno())
+        return results
+
+    def close(self) -> None:
+        for process in self._processes.values():
+            process.kill()
+        for pipe, process in self._processes.items():
+            process.join()
+            process.close()
+            pipe.close()
+        self._processes.clear()
+
+    def _receive_message(self, pipe: Pipe) -> Activity | WorkerResult | None:
+        process = self._processes[pipe]
+        try:
+            message: Activity | WorkerResult | WorkerFailure | None = pipe.recv()
+        except (EOFError, ConnectionError):
+            process.join()
+            message = WorkerFailure(f"it exited with status {process.exitcode}")
+        if isinstance(message, WorkerFailure):
+            raise UnavailableError(f"fleet {process.name} failed: {message.message}")
+        return message

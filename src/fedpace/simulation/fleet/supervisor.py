@@ -1,0 +1,197 @@
+"""Runs a scenario against an installation, and samples held-out quality as the model improves."""
+
+import asyncio
+import contextlib
+import statistics
+import tempfile
+import time
+from collections import Counter
+from collections.abc import Awaitable, Callable
+from pathlib import Path
+from typing import Protocol
+
+from fedpace.client.device import AsyncDeviceClient, DeviceClient
+from fedpace.client.retry import RetryPolicy
+from fedpace.deployment.connection import Connection
+from fedpace.errors import InputError, UnavailableError
+from fedpace.simulation.fleet.capacity import check_capacity
+from fedpace.simulation.fleet.device import FleetClock
+from fedpace.simulation.fleet.pool import WorkerPool
+from fedpace.simulation.fleet.reports import (
+    Activity,
+    FleetResult,
+    Sample,
+    WorkerResult,
+    compute_median,
+)
+from fedpace.simulation.fleet.worker import RETRY_POLICY, WorkerConfig
+from fedpace.simulation.scenario import Scenario
+from fedpace.simulation.tasks.interface import Task
+from fedpace.simulation.tasks.registry import create_task
+
+_MONITOR_DEVICE_ID = "fedpace-fleet-monitor"
+_MINIMUM_SAMPLE_INTERVAL_SECONDS = 0.5
+_REPORTS_PER_SECOND = 1000  # Over all workers.
+_MIB = 1 << 20
+
+
+class FleetObserver(Protocol):
+    def show_message(self, message: str) -> None: ...
+
+    def show_sample(self, sample: Sample) -> None: ...
+
+
+def run_fleet(
+    connection: Connection,
+    scenario: Scenario,
+    process_count: int,
+    observer: FleetObserver,
+    on_time: Callable[[float], Awaitable[None]] | None = None,
+) -> FleetResult:
+    """Run to the end, and check every receipt. `on_time` gets the fleet time of each sample."""
+    task = create_task(scenario.task, scenario.seed)
+    check_capacity(process_count, scenario.device_count, 4 * task.schema.size)
+    _check_schema(connection, scenario, task)
+    observer.show_message(
+        f"Starting {scenario.device_count:,} devices in {process_count:,} "
+        f"process{'es' * (process_count > 1)}: {scenario.duration_seconds / 3600:.3g} fleet hours "
+        f"in {scenario.duration_seconds / scenario.time_scale:,.0f} s"
+    )
+    with (
+        tempfile.TemporaryDirectory(prefix="fedpace-fleet-") as cache_directory,
+        contextlib.closing(WorkerPool()) as pool,
+    ):
+        configs = [
+            WorkerConfig(
+                connection.admin_directory,
+                Path(cache_directory),
+                scenario,
+                range(index, scenario.device_count, process_count),
+                max(process_count / _REPORTS_PER_SECOND, 0.1),
+            )
+            for index in range(process_count)
+        ]
+        pool.start_workers(configs)
+        return asyncio.run(_Monitor(connection, scenario, task, observer, on_time).run_pool(pool))
+
+
+def _check_schema(connection: Connection, scenario: Scenario, task: Task) -> None:
+    with DeviceClient(
+        connection.urls,
+        connection.model_name,
+        _MONITOR_DEVICE_ID,
+        connection.gateway_token,
+        ssl_context=connection.ssl_context,
+        retry_policy=RetryPolicy(deadline_seconds=10.0),
+    ) as client:
+        schema = client.get_schema()
+    if schema != task.schema:
+        raise InputError(
+            f"model {connection.model_name!r} ({schema.size:,} values) does not have the tensors "
+            f"of task {scenario.task.name!r} ({task.schema.size:,} values); "
+            "create the installation with `fedpace init --scenario`"
+        )
+
+
+class _Monitor:
+    def __init__(
+        self,
+        connection: Connection,
+        scenario: Scenario,
+        task: Task,
+        observer: FleetObserver,
+        on_time: Callable[[float], Awaitable[None]] | None,
+    ) -> None:
+        self._scenario, self._task = scenario, task
+        self._observer, self._on_time = observer, on_time
+        self._client = AsyncDeviceClient(
+            connection.urls,
+            connection.model_name,
+            _MONITOR_DEVICE_ID,
+            connection.gateway_token,
+            ssl_context=connection.ssl_context,
+            retry_policy=RETRY_POLICY,
+        )
+        self._total, self._recent = Activity(), Activity()
+        self._samples: list[Sample] = []
+        self._sample_seconds = time.monotonic()
+
+    async def run_pool(self, pool: WorkerPool) -> FleetResult:
+        async with self._client:
+            await self._take_sample(0.0)
+            clock = FleetClock(time.monotonic(), self._scenario.time_scale)
+            workers = asyncio.create_task(pool.run_workers(clock, self._record_activity))
+            sampler = asyncio.create_task(self._take_samples(clock))
+            try:
+                _, results = await asyncio.gather(sampler, workers)
+            finally:
+                sampler.cancel()
+                workers.cancel()
+                await asyncio.wait([sampler, workers])
+        return self._create_result(results)
+
+    def _record_activity(self, activity: Activity) -> None:
+        self._total.merge_activity(activity)
+        self._recent.merge_activity(activity)
+
+    async def _take_samples(self, clock: FleetClock) -> None:
+        duration_seconds = self._scenario.duration_seconds
+        interval_seconds = max(
+            self._scenario.evaluation_interval_seconds,
+            _MINIMUM_SAMPLE_INTERVAL_SECONDS * clock.time_scale,
+        )
+        while (due := (clock.get_time() // interval_seconds + 1) * interval_seconds) < (
+            duration_seconds
+        ):
+            await clock.sleep_until(due)
+            with contextlib.suppress(UnavailableError):  # The devices keep trying, too.
+                await self._take_sample(max(due, clock.get_time()))
+            if self._on_time is not None:
+                await self._on_time(clock.get_time())
+        await clock.sleep_until(duration_seconds)
+        await self._take_sample(max(duration_seconds, clock.get_time()))
+        self._observer.show_message("Fetching the receipt of every acknowledged update")
+
+    async def _take_sample(self, time_seconds: float) -> None:
+        check_in = await self._client.check_in()
+        model = await self._client.download_inference_model(check_in)
+        drift = self._scenario.get_drift(time_seconds)
+        evaluation = await asyncio.to_thread(self._task.evaluate, model.weights, drift)
+        recent, self._recent = self._recent, Activity()
+        previous_seconds, self._sample_seconds = self._sample_seconds, time.monotonic()
+        elapsed_seconds = self._sample_seconds - previous_seconds
+        sample = Sample(
+            time_seconds=time_seconds,
+            version=check_in.version,
+            acknowledged_count=self._total.acknowledged_count,
+            uploads_per_second=recent.acknowledged_count / elapsed_seconds,
+            median_staleness=compute_median(recent.staleness_counts),
+            max_staleness=max(recent.staleness_counts, default=None),
+            evaluation=evaluation,
+        )
+        self._samples.append(sample)
+        self._observer.show_sample(sample)
+
+    def _create_result(self, results: list[WorkerResult]) -> FleetResult:
+        outcomes = sum((result.outcome_counts for result in results), Counter[str]())
+        memory_mib = [result.private_memory_bytes / _MIB for result in results]
+        return FleetResult(
+            acknowledged_count=self._total.acknowledged_count,
+            applied_count=outcomes["applied"],
+            rejected_count=outcomes["rejected"],
+            pending_count=outcomes["pending"],
+            lost_count=outcomes["lost"],
+            altered_count=outcomes["altered"],
+            initial_loss=self._samples[0].evaluation.loss,
+            final_loss=self._samples[-1].evaluation.loss,
+            check_in_count=self._total.check_in_count,
+            refusal_counts=dict(self._total.refusal_counts),
+            retry_count=self._total.retry_count,
+            device_count=self._scenario.device_count,
+            process_count=len(results),
+            time_scale=self._scenario.time_scale,
+            max_lag_seconds=self._total.max_lag_seconds,
+            mean_process_memory_mib=statistics.fmean(memory_mib),
+            max_process_memory_mib=max(memory_mib),
+            samples=self._samples,
+        )

@@ -1,0 +1,98 @@
+"""A process that hosts many devices on one event loop.
+
+It sends None when it is ready and receives the FleetClock. It then sends Activity reports, and
+last a WorkerResult or a WorkerFailure. It exits when the supervisor closes the pipe.
+"""
+
+import asyncio
+import contextlib
+import gc
+import signal
+from collections import Counter
+from dataclasses import dataclass
+from multiprocessing.connection import Connection as Pipe
+from pathlib import Path
+
+import psutil
+import uvloop
+
+from fedpace.client.device import AsyncDeviceClient
+from fedpace.client.retry import RetryPolicy, TransientError
+from fedpace.client.transport import create_session
+from fedpace.deployment.connection import load_connection
+from fedpace.errors import FedpaceError
+from fedpace.simulation.devices import create_devices
+from fedpace.simulation.fleet.device import DeviceHost, FleetClock, SimulatedDevice
+from fedpace.simulation.fleet.model_cache import ModelCache
+from fedpace.simulation.fleet.reports import Activity, WorkerFailure, WorkerResult
+from fedpace.simulation.scenario import Scenario
+from fedpace.simulation.tasks.registry import create_task
+
+# Retries run in wall time, where a second can be minutes of the scenario.
+RETRY_POLICY = RetryPolicy(deadline_seconds=120.0, maximum_backoff_seconds=2.0)
+
+
+@dataclass(frozen=True)
+class WorkerConfig:
+    admin_directory: Path
+    cache_directory: Path
+    scenario: Scenario
+    device_indexes: range
+    report_interval_seconds: float
+
+
+def run_worker(config: WorkerConfig, pipe: Pipe) -> None:
+    signal.signal(signal.SIGINT, signal.SIG_IGN)  # The supervisor handles Ctrl-C.
+    # A collection would write to every inherited object, and so copy the shared pages.
+    gc.freeze()
+    with contextlib.suppress(EOFError, ConnectionError):
+        try:
+            pipe.send(uvloop.run(_run_devices(config, pipe)))
+        except* (FedpaceError, OSError) as errors:
+            pipe.send(WorkerFailure(str(errors.exceptions[0])))
+
+
+async def _run_devices(config: WorkerConfig, pipe: Pipe) -> WorkerResult:
+    scenario, connection = config.scenario, load_connection(config.admin_directory)
+    task = create_task(scenario.task, scenario.seed)
+    host = DeviceHost(scenario, task, ModelCache(config.cache_directory, 4 * task.schema.size))
+    uses_tls = any(url.startswith("https:") for url in connection.urls)
+
+    def count_retry(_: TransientError) -> None:
+        host.activity.retry_count += 1
+
+    def send_activity() -> None:
+        pipe.send(host.activity)
+        host.activity = Activity()
+
+    async def send_reports() -> None:
+        while True:
+            await asyncio.sleep(config.report_interval_seconds)
+            send_activity()
+
+    async with create_session() as session:
+        devices = []
+        for model in create_devices(scenario, task, config.device_indexes):
+            client = AsyncDeviceClient(
+                connection.urls,
+                connection.model_name,
+                model.device_id,
+                connection.get_device_token(model.device_id),
+                session=session,
+                ssl_context=connection.ssl_context if uses_tls else None,
+                retry_policy=RETRY_POLICY,
+                on_retry=count_retry,
+            )
+            devices.append(SimulatedDevice(host, model, client))
+        pipe.send(None)
+        clock: FleetClock = pipe.recv()
+        outcome_counts: Counter[str] = Counter()
+        async with asyncio.TaskGroup() as group:
+            reporter = group.create_task(send_reports())
+            await asyncio.wait([group.create_task(item.run_schedule(clock)) for item in devices])
+            await clock.sleep_until(scenario.duration_seconds)
+            send_activity()
+            checks = [group.create_task(item.check_receipts(outcome_counts)) for item in devices]
+            await asyncio.wait(checks)
+            reporter.cancel()
+    return WorkerResult(outcome_counts, psutil.Process().memory_full_info().uss)
