@@ -12,7 +12,7 @@ from fedpace.ledger.records import Member
 from fedpace.storage.etcd import keyspace, membership, wal
 from fedpace.storage.etcd.directory import MemberDirectory
 from fedpace.storage.etcd.gate_messages import StartCommand
-from fedpace.storage.etcd.gateway import Gateway, NoSpaceError, get_peer_url
+from fedpace.storage.etcd.gateway import Gateway, get_peer_url
 from fedpace.storage.etcd.process import EtcdProcess, InitialCluster, build_command
 from fedpace.storage.failpoints import reach_failpoint
 from fedpace.storage.tls import TlsFiles
@@ -101,7 +101,12 @@ class LocalMember:
         them hold every committed entry. A crash at any step leaves them as the quorum.
         """
         await run_to_completion(self.directory.reserve_space)
-        for member in await self._list_own_members(others):
+        own_members = await self._list_own_members(others)
+        # The learner will get the leader's database, and cannot verify it before its promotion.
+        status = await membership.read_member_status(self._gateway, others[0])
+        leader = others[0] if status.leader == status.header.member_id else others[1]
+        await keyspace.verify_records(self._gateway, leader)
+        for member in own_members:
             await membership.remove_member(self._gateway, others[0], member.id)
             reach_failpoint("gate.after_remove")
         await membership.add_learner(self._gateway, others[0], self.voter)
@@ -122,7 +127,7 @@ class LocalMember:
                 await membership.promote_member(self._gateway, others[0], member_id)
 
         # etcd serves clients only after it has applied an entry that it proposed after its start.
-        await retry_until_available(self._verify_copy)
+        await retry_until_available(lambda: keyspace.read_local_root(self._gateway, self.voter))
         await run_to_completion(self.directory.synchronize_entries)
         reach_failpoint("gate.before_promote")
         await retry_until_available(promote_member)
@@ -203,9 +208,7 @@ class LocalMember:
 
     async def _verify_copy(self) -> None:
         try:
-            # Above its quota, etcd 3.4 refuses even read-only transactions.
-            with contextlib.suppress(NoSpaceError):
-                await keyspace.verify_records(self._gateway, self.voter)
+            await keyspace.verify_records(self._gateway, self.voter)
         except CorruptionError:
             self._crash_count = _MAX_CRASH_COUNT
             raise
