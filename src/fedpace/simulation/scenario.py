@@ -8,7 +8,7 @@ import math
 from collections.abc import Sequence
 from pathlib import Path
 from statistics import NormalDist
-from typing import Annotated
+from typing import Annotated, Any
 
 import msgspec
 
@@ -91,7 +91,7 @@ class TaskSpec(_Table, frozen=True):
     """A built-in task's name or a `module:attribute` import path, and its keyword arguments."""
 
     name: str = "autoencoder"
-    options: dict[str, bool | int | float | str | list[int]] = {}
+    options: dict[str, Any] = {}
 
 
 class Scenario(_Table, frozen=True):

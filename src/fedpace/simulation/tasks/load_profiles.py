@@ -10,11 +10,11 @@ import numpy as np
 
 from fedpace.simulation.tasks.interface import MINORITY, DataClass
 from fedpace.simulation.tasks.networks import Array
+from fedpace.simulation.tasks.supervised import RandomStream, create_generator
 
 READINGS_PER_DAY = 96
 NOISE_DEVIATION = 0.05
 _HELD_OUT_ROW_COUNT = 256
-_DEVICE_DATA_STREAM, _HELD_OUT_STREAM = 3, 4
 _HOURS = np.linspace(0, 24, READINGS_PER_DAY, endpoint=False, dtype=np.float32)
 
 
@@ -48,19 +48,13 @@ class SyntheticProfiles:
 
     def __init__(self, seed: int) -> None:
         self._seed = seed
-        self._device_rows: dict[tuple[int, int], Array] = {}
 
-    def get_device_rows(self, device_index: int, class_index: int) -> Array:
-        rows = self._device_rows.get((device_index, class_index))
-        if rows is None:
-            generator = np.random.default_rng([self._seed, _DEVICE_DATA_STREAM, device_index])
-            day_count = min(max(round(generator.lognormal(np.log(45), 0.6)), 16), 200)
-            rows = _generate_profiles(class_index, 1, day_count, generator)
-            self._device_rows[device_index, class_index] = rows
-        return rows
+    def create_device_rows(self, class_index: int, generator: np.random.Generator) -> Array:
+        day_count = min(max(round(generator.lognormal(np.log(45), 0.6)), 16), 200)
+        return _generate_profiles(class_index, 1, day_count, generator)
 
     def get_held_out_rows(self, class_index: int) -> Array:
-        generator = np.random.default_rng([self._seed, _HELD_OUT_STREAM, class_index])
+        generator = create_generator(self._seed, RandomStream.HELD_OUT, class_index)
         return _generate_profiles(class_index, _HELD_OUT_ROW_COUNT, _HELD_OUT_ROW_COUNT, generator)
 
 

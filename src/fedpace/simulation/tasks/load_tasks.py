@@ -12,21 +12,23 @@ import numpy as np
 from fedpace.model.schema import Vector
 from fedpace.simulation.tasks.interface import DataClass
 from fedpace.simulation.tasks.load_profiles import SyntheticProfiles
+from fedpace.simulation.tasks.measured_profiles import MeasuredProfiles
 from fedpace.simulation.tasks.networks import (
     Array,
     DenseNetwork,
     Network,
     differentiate_squared_error,
 )
+from fedpace.simulation.tasks.readings import ReadingsOptions, read_readings
 from fedpace.simulation.tasks.supervised import (
+    RandomStream,
     Scale,
     Size,
     SupervisedTask,
     TaskOptions,
     compute_recall,
+    create_generator,
 )
-
-_ANOMALY_STREAM = 5
 
 
 class ProfileSource(Protocol):
@@ -36,14 +38,18 @@ class ProfileSource(Protocol):
     @property
     def readings_per_day(self) -> int: ...
 
-    def get_device_rows(self, device_index: int, class_index: int) -> Array: ...
+    def create_device_rows(self, class_index: int, generator: np.random.Generator) -> Array: ...
 
     def get_held_out_rows(self, class_index: int) -> Array: ...
 
 
 class _ProfileOptions(TaskOptions, frozen=True):
+    readings: ReadingsOptions | None = None  # None: synthetic profiles.
+
     def create_source(self, seed: int) -> ProfileSource:
-        return SyntheticProfiles(seed)
+        if self.readings is None:
+            return SyntheticProfiles(seed)
+        return MeasuredProfiles(read_readings(self.readings).values(), seed)
 
 
 class AutoencoderOptions(_ProfileOptions, frozen=True):
@@ -85,8 +91,8 @@ class ProfileDataset:
         self._input_columns, self._target_columns = input_columns, target_columns
         self.classes = source.classes
 
-    def get_device_rows(self, device_index: int, class_index: int) -> Array:
-        return self._source.get_device_rows(device_index, class_index)
+    def create_device_rows(self, class_index: int, generator: np.random.Generator) -> Array:
+        return self._source.create_device_rows(class_index, generator)
 
     def create_examples(self, rows: Array, drift: float) -> tuple[Array, Array]:
         if drift:
@@ -107,7 +113,7 @@ class ProfileDataset:
     @cached_property
     def _held_out_rows(self) -> list[Array]:
         """For each class, the normal rows stacked on the same rows with anomalies."""
-        generator = np.random.default_rng([self._seed, _ANOMALY_STREAM])
+        generator = create_generator(self._seed, RandomStream.ANOMALIES)
         stacks = []
         for class_index in range(len(self.classes)):
             rows = self._source.get_held_out_rows(class_index)

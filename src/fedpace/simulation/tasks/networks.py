@@ -85,6 +85,17 @@ def backpropagate_leaky_relu(errors: Array, activations: Array) -> None:
     errors *= np.maximum(slopes, NEGATIVE_SLOPE, out=slopes)
 
 
+def split_layers(stack: Array, shapes: Sequence[tuple[int, int]]) -> list[tuple[Array, Array]]:
+    """Return views of each layer's weight matrices, of the given shapes, and of its biases."""
+    layers, start = [], 0
+    for input_size, output_size in shapes:
+        stop = start + (input_size + 1) * output_size
+        matrix = stack[:, start:stop].reshape(-1, input_size + 1, output_size)
+        layers.append((matrix[:, :-1], matrix[:, -1:]))
+        start = stop
+    return layers
+
+
 class DenseNetwork:
     """Fully connected layers, with a leaky ReLU after each but the last and `linear_layers`."""
 
@@ -100,7 +111,8 @@ class DenseNetwork:
         ]
 
     def predict(self, weights: Array, inputs: Array) -> Array:
-        layers = [(weight[0], bias[0]) for weight, bias in self._split(weights[None])]
+        stacked = split_layers(weights[None], self._shapes)
+        layers = [(weight[0], bias[0]) for weight, bias in stacked]
         return self._compute_activations(layers, inputs)[-1]
 
     def compute_gradients(
@@ -113,7 +125,8 @@ class DenseNetwork:
         input_errors: Array | None = None,
     ) -> Array:
         """Also writes the gradient with respect to `inputs` to `input_errors`, if given."""
-        layers, layer_gradients = self._split(weights), self._split(gradients)
+        layers = split_layers(weights, self._shapes)
+        layer_gradients = split_layers(gradients, self._shapes)
         *activations, errors = self._compute_activations(layers, inputs)
         losses = self._loss_function(errors, targets, scale)
         ones = np.ones((1, inputs.shape[1]), inputs.dtype)
@@ -138,13 +151,3 @@ class DenseNetwork:
                 apply_leaky_relu(outputs)
             activations.append(outputs)
         return activations
-
-    def _split(self, stack: Array) -> list[tuple[Array, Array]]:
-        """Return views of each layer's weight and bias."""
-        layers, start = [], 0
-        for input_size, output_size in self._shapes:
-            stop = start + (input_size + 1) * output_size
-            matrix = stack[:, start:stop].reshape(-1, input_size + 1, output_size)
-            layers.append((matrix[:, :-1], matrix[:, -1:]))
-            start = stop
-        return layers

@@ -5,12 +5,14 @@ import pkgutil
 from fedpace.errors import InputError
 from fedpace.model.text_files import convert_value
 from fedpace.simulation.scenario import TaskSpec
+from fedpace.simulation.tasks.fashion import FashionOptions
 from fedpace.simulation.tasks.interface import Task
 from fedpace.simulation.tasks.load_tasks import AutoencoderOptions, ForecasterOptions
 from fedpace.simulation.tasks.supervised import TaskOptions
 
 BUILT_IN_TASKS: dict[str, type[TaskOptions]] = {
     "autoencoder": AutoencoderOptions,
+    "fashion_mnist": FashionOptions,
     "forecaster": ForecasterOptions,
 }
 

@@ -1,5 +1,6 @@
 """Local minibatch SGD and held-out evaluation, shared by the built-in tasks."""
 
+import enum
 from collections.abc import Sequence
 from typing import Annotated, Protocol
 
@@ -15,10 +16,22 @@ FALSE_ALARM_RATE = 0.05
 MAX_PARAMETER_COUNT = 100_000_000
 # Stacks of this many weights measured fastest; see journal/simulator-speed.md.
 _STACK_VALUE_COUNT = 200_000
-_WEIGHT_STREAM = 2
 
 Size = Annotated[int, msgspec.Meta(ge=1, le=10_000)]
 Scale = Annotated[float, msgspec.Meta(ge=1e-12, le=1e12)]
+
+
+class RandomStream(enum.IntEnum):
+    """Stream 1 is the device model's."""
+
+    WEIGHTS = 2
+    DEVICE_DATA = 3
+    HELD_OUT = 4
+    ANOMALIES = 5
+
+
+def create_generator(seed: int, stream: RandomStream, *indexes: int) -> np.random.Generator:
+    return np.random.default_rng([seed, stream, *indexes])
 
 
 class TaskOptions(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -39,7 +52,7 @@ class Dataset(Protocol):
     @property
     def classes(self) -> Sequence[DataClass]: ...
 
-    def get_device_rows(self, device_index: int, class_index: int) -> Array:
+    def create_device_rows(self, class_index: int, generator: np.random.Generator) -> Array:
         """Return a device's samples, one per row, in random order."""
 
     def create_examples(self, rows: Array, drift: float) -> tuple[Array, Array]:
@@ -66,13 +79,22 @@ class SupervisedTask:
             )
         self._stack_size = max(1, _STACK_VALUE_COUNT // self.schema.size)
         self._row_offsets = np.arange(options.local_steps * options.batch_size)
+        self._device_rows: dict[tuple[int, int], Array] = {}
 
     def create_weights(self) -> Vector:
-        generator = np.random.default_rng([self._seed, _WEIGHT_STREAM])
+        generator = create_generator(self._seed, RandomStream.WEIGHTS)
         tensors = [initialize_tensor(tensor, generator) for tensor in self.schema.tensors]
         if self.options.zero_last_layer:
             tensors[-2][:] = 0
         return join_tensors(tensor * self.options.weight_scale for tensor in tensors)
+
+    def get_device_rows(self, device_index: int, class_index: int) -> Array:
+        rows = self._device_rows.get((device_index, class_index))
+        if rows is None:
+            generator = create_generator(self._seed, RandomStream.DEVICE_DATA, device_index)
+            rows = self.dataset.create_device_rows(class_index, generator)
+            self._device_rows[device_index, class_index] = rows
+        return rows
 
     def train(self, jobs: Sequence[TrainingJob]) -> list[LocalUpdate]:
         updates = []
@@ -113,7 +135,7 @@ class SupervisedTask:
 
     def _draw_examples(self, jobs: Sequence[TrainingJob]) -> tuple[Array, Array, list[int]]:
         """Each job cycles through its device's rows from a random start."""
-        samples = [self.dataset.get_device_rows(job.device_index, job.class_index) for job in jobs]
+        samples = [self.get_device_rows(job.device_index, job.class_index) for job in jobs]
         rows = np.empty((len(jobs), len(self._row_offsets), samples[0].shape[1]), samples[0].dtype)
         for job, device_rows, job_rows in zip(jobs, samples, rows, strict=True):
             indexes = self._row_offsets + job.seed % len(device_rows)

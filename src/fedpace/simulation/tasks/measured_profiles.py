@@ -1,0 +1,57 @@
+"""Turns a user's meter readings into device data, classes and a held-out set."""
+
+from collections.abc import Iterable
+
+import numpy as np
+
+from fedpace.errors import InputError
+from fedpace.simulation.tasks.interface import MINORITY, DataClass
+from fedpace.simulation.tasks.networks import Array
+from fedpace.simulation.tasks.supervised import RandomStream, create_generator
+
+MINIMUM_METER_COUNT = 6
+_HELD_OUT_SHARE = 0.2
+_MAX_HELD_OUT_DAY_COUNT = 768
+_MAX_DEVICE_DAY_COUNT = 28
+
+
+class MeasuredProfiles:
+    """The meters with the highest share of load between 00:00 and 06:00 form the minority class.
+
+    A fifth of each class's meters are held out. A device holds random days of one other meter, so
+    a fleet may be larger than the file.
+    """
+
+    classes = (DataClass("day_load", 0.7), DataClass("night_load", 0.3, MINORITY))
+
+    def __init__(self, meters: Iterable[Array], seed: int) -> None:
+        # Export to the grid counts as no load. A constant day has nothing to learn from.
+        loads = [np.maximum(days, 0) for days in meters]
+        loads = [days[np.ptp(days, axis=1) > 0] for days in loads]
+        loads = [days / days.mean() for days in loads if len(days)]
+        if len(loads) < MINIMUM_METER_COUNT:
+            raise InputError(
+                f"the readings need at least {MINIMUM_METER_COUNT} meters with a varying, positive "
+                f"load, found {len(loads)}"
+            )
+        self.readings_per_day = loads[0].shape[1]
+        loads.sort(key=lambda days: days[:, : days.shape[1] // 4].mean())
+        profiles = [np.log1p(days) - 0.6 for days in loads]
+        boundary = round(self.classes[0].share * len(profiles))
+        generator = create_generator(seed, RandomStream.HELD_OUT)
+        self._training_meters, self._held_out_rows = [], []
+        for members in (profiles[:boundary], profiles[boundary:]):
+            shuffled = [members[index] for index in generator.permutation(len(members))]
+            count = max(1, round(_HELD_OUT_SHARE * len(members)))
+            rows = generator.permutation(np.concatenate(shuffled[:count]))
+            self._held_out_rows.append(rows[:_MAX_HELD_OUT_DAY_COUNT])
+            self._training_meters.append(shuffled[count:])
+
+    def create_device_rows(self, class_index: int, generator: np.random.Generator) -> Array:
+        meters = self._training_meters[class_index]
+        days = meters[generator.integers(len(meters))]
+        rows: Array = days[generator.permutation(len(days))[:_MAX_DEVICE_DAY_COUNT]]
+        return rows
+
+    def get_held_out_rows(self, class_index: int) -> Array:
+        return self._held_out_rows[class_index]
