@@ -6,6 +6,7 @@ import pytest
 
 from fedpace.storage.config import StorageConfig
 from tests.support.extent_cluster import ExtentCluster, StartStores
+from tests.support.maintained_cluster import MaintainedCluster, StartMaintained
 
 
 @pytest.fixture
@@ -21,6 +22,22 @@ async def start_stores(tmp_path: Path) -> AsyncIterator[StartStores]:
         for name in cluster.members:
             await cluster.start_node(name)
         return cluster
+
+    yield start_cluster
+    for cluster in clusters:
+        await cluster.close()
+
+
+@pytest.fixture
+async def start_maintained(start_stores: StartStores) -> AsyncIterator[StartMaintained]:
+    """As `start_stores`, with a ledger and maintenance. Each extent gets its own file."""
+    clusters = []
+
+    async def start_cluster(node_count: int = 3, **config: Any) -> MaintainedCluster:
+        config.setdefault("max_file_bytes", 1)
+        clusters.append(MaintainedCluster(await start_stores(node_count, **config)))
+        await clusters[-1].start()
+        return clusters[-1]
 
     yield start_cluster
     for cluster in clusters:

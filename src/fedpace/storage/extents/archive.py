@@ -62,7 +62,7 @@ class Archive:
             await store.put_async(path, data)
             if isinstance(store, LocalStore):
                 # obstore renames the file into place without an fsync.
-                root = Path(self.url)
+                root = Path(store.prefix or self.url)
                 for synced_path in (root / path, root / file_name, root):
                     await asyncio.to_thread(sync_path, synced_path)
             reach_failpoint("archive.after_upload")

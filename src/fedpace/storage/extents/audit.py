@@ -53,7 +53,8 @@ class Auditor:
         self._scrub_rate = RateLimiter(store.config.scrub_bytes_per_second)
         # The next walk reads these files' extents instead of only checking that they exist.
         self._suspect_files: set[str] = set()
-        self._unrecoverable_extents: set[Extent] = set()
+        # Of the last walk: whether every source answered that it has no good copy.
+        self._failures: dict[Extent, bool] = {}
         self._retry_seconds, self._retry_time = 0.0, math.inf
         # The first walk covers the records that were applied while catching up.
         store.repair_queue.clear()
@@ -119,8 +120,8 @@ class Auditor:
         """Return the number of extents that are still missing."""
         repairer, retained = self._store.repairer, self._retention.capture_retained_set()
         suspect_files = self._suspect_files | {item.file_name for item in retained.live_extents}
-        self._suspect_files, failure_count = set(), 0
-        unrecoverable: set[Extent] = set()
+        self._suspect_files, untracked_count = set(), 0
+        failures: dict[Extent, bool] = {}
         unreadable: list[Extent] = []
         seals = retained.list_seals_after(retained.floor_sequence)[::-1]
         async for _, extents in self._iterate_held_extents(retained, seals, unreadable):
@@ -129,18 +130,17 @@ class Auditor:
             damaged = await repairer.find_damaged(suspects, reads_data=True)
             damaged += await repairer.find_damaged(others, reads_data=False)
             for extent, error in (await self._repair_extents(damaged)).items():
-                failure_count += extent not in unrecoverable
-                is_tracked = len(unrecoverable) < _MAX_TRACKED_FAILURE_COUNT
-                if isinstance(error, CorruptionError) and is_tracked:
-                    unrecoverable.add(extent)
+                if len(failures) < _MAX_TRACKED_FAILURE_COUNT:
+                    failures[extent] = isinstance(error, CorruptionError)
+                else:
+                    untracked_count += 1
         # Pruning may overtake one walk, but the next walk then leaves those extents out.
-        lost_extents = unrecoverable & self._unrecoverable_extents
+        lost_extents = [key for key in failures if failures[key] and self._failures.get(key)]
         if len(lost_extents) > self._store.status.lost_count:
-            example = describe_extent(next(iter(lost_extents)))
+            example = describe_extent(lost_extents[0])
             _logger.error("extents have no good copy", count=len(lost_extents), example=example)
-        self._unrecoverable_extents = unrecoverable
-        self._store.status.lost_count = len(lost_extents)
-        return failure_count + len(set(unreadable) - unrecoverable)
+        self._failures, self._store.status.lost_count = failures, len(lost_extents)
+        return untracked_count + len({*failures, *unreadable})
 
     async def _iterate_held_extents(
         self, retained: RetainedSet, seals: list[Seal], unreadable: list[Extent]
@@ -183,7 +183,9 @@ class Auditor:
             yield batch
 
     async def _repair_or_request_walk(self, extents: list[Extent]) -> None:
-        if await self._repair_extents(extents):
+        # Known failures are retried with a backoff. Otherwise two nodes that lack the same extent
+        # would trigger each other's walks forever, each by asking the other for it.
+        if set(await self._repair_extents(extents)).difference(self._failures):
             self._store.repair_queue.needs_walk = True
 
     async def _repair_extents(self, extents: list[Extent]) -> dict[Extent, FedpaceError]:

@@ -78,6 +78,7 @@ class Repairer:
         self._disk, self._reader, self._status = topology.disk, reader, status
         self._rate_limiter = RateLimiter(bytes_per_second)
         self._semaphore = asyncio.Semaphore(_CONCURRENT_REPAIR_COUNT)
+        self._reported_extents: set[Extent] = set()  # Corrupt, and not repaired yet.
 
     async def verify_copy(self, extent: Extent) -> None:
         """Read the copy back, repairing it first if necessary. It is not rate-limited."""
@@ -104,7 +105,9 @@ class Repairer:
 
         nonempty_extents = [extent for extent in extents if extent.length]
         damaged = await self._disk.run_read(lambda: list(filter(is_damaged, nonempty_extents)))
-        for extent in corrupt:
+        for extent in set(corrupt) - self._reported_extents:
+            if len(self._reported_extents) < MAX_QUEUE_LENGTH:
+                self._reported_extents.add(extent)
             self._status.corrupt_count += 1
             _logger.warning("local copy is corrupt", extent=describe_extent(extent))
         return damaged
@@ -128,3 +131,4 @@ class Repairer:
         self._disk.check_space_for(extent.file_name)
         await self._disk.write_extent(extent, await self._reader.read(extent, includes_local=False))
         self._status.repaired_count += 1
+        self._reported_extents.discard(extent)

@@ -1,0 +1,139 @@
+import os
+from pathlib import Path
+
+import pytest
+
+from fedpace.errors import CorruptionError, InputError, UnavailableError
+from fedpace.ledger.records import ALL_NODES, ArchiveRecord
+from fedpace.ledger.settings import RetentionSettings
+from fedpace.storage.extents.archive import Archive, validate_archive_url
+from tests.support.extent_cluster import VOTERS, wait_until_async
+from tests.support.maintained_cluster import StartMaintained
+
+
+@pytest.fixture
+def archive_directory(tmp_path: Path) -> Path:
+    (tmp_path / "archive").mkdir()
+    return tmp_path / "archive"
+
+
+async def test_archived_data_leaves_the_disks_and_stays_readable(
+    start_maintained: StartMaintained, archive_directory: Path
+) -> None:
+    cluster = await start_maintained(max_file_bytes=20_000)
+    await cluster.check_archive_round_trip(str(archive_directory))
+
+
+async def test_pending_and_current_data_stays_local(
+    start_maintained: StartMaintained, archive_directory: Path
+) -> None:
+    cluster = await start_maintained()
+    applied = await cluster.upload("node2")
+    current = await cluster.publish()
+    pending = await cluster.upload("node2")
+    seal = await cluster.seal()
+    await cluster.set_retention(RetentionSettings(str(archive_directory)))
+    await cluster.wait_for_copies([applied], [])
+    await cluster.collect_garbage()
+    for extent in [pending, *current.get_extents(), *seal.get_extents()]:
+        assert cluster.stores.list_copies(extent) == VOTERS
+
+
+async def test_share_of_a_dead_node_is_taken_over(
+    start_maintained: StartMaintained, archive_directory: Path
+) -> None:
+    cluster = await start_maintained(archive_takeover_seconds=0.2)
+    extent = await cluster.upload("node3")
+    await cluster.stop_node("node3")
+    await cluster.publish()
+    await cluster.wait_for_archive(await cluster.seal(), str(archive_directory))
+    assert await Archive(str(archive_directory)).read_extent(extent) is not None
+
+
+async def test_nothing_is_deleted_or_pruned_until_the_archive_works(
+    start_maintained: StartMaintained, tmp_path: Path
+) -> None:
+    cluster = await start_maintained(1)
+    store, extent = cluster.stores["node1"], await cluster.upload()
+    await cluster.publish()
+    seal = await cluster.seal()
+    await cluster.publish()
+    await cluster.set_retention(RetentionSettings(str(tmp_path / "mount"), prune_after_versions=1))
+    await wait_until_async(lambda: "mount" in store.get_status().errors.get("archive", ""))
+    await cluster.collect_garbage()
+    assert cluster.stores.list_copies(extent) == ["node1"]
+    assert (cluster.metadata.pruned_sequence, store.get_status().unarchived_seal_count) == (0, 1)
+    (tmp_path / "mount").mkdir()
+    await wait_until_async(lambda: cluster.metadata.pruned_sequence == seal.sequence)
+
+
+async def test_directory_that_the_nodes_do_not_share_is_not_trusted(
+    start_maintained: StartMaintained, tmp_path: Path
+) -> None:
+    cluster, url = await start_maintained(), str(tmp_path / "archive")
+    for name in VOTERS:
+        (tmp_path / f"archive-{name}").mkdir()
+        archive = cluster.stores[name].topology.archives[url] = Archive(f"{url}-{name}")
+        await archive.read_extent(await cluster.upload(name))  # Opens the node's own directory.
+        archive.url = url
+    await cluster.publish()
+    await cluster.seal()
+    await cluster.set_retention(RetentionSettings(url))
+    await wait_until_async(
+        lambda: all(
+            "same storage" in cluster.stores[name].get_status().errors.get("archive", "")
+            for name in VOTERS
+        )
+    )
+    assert ALL_NODES not in cluster.metadata.archived_sequences
+
+
+async def test_earlier_archive_is_still_read_after_a_change_of_url(
+    start_maintained: StartMaintained, archive_directory: Path, tmp_path: Path
+) -> None:
+    cluster = await start_maintained(1)
+    extent = await cluster.upload()
+    await cluster.publish()
+    await cluster.wait_for_archive(await cluster.seal(), str(archive_directory))
+    await cluster.wait_for_copies([extent], [])
+    (tmp_path / "second").mkdir()
+    await cluster.wait_for_archive(await cluster.seal(), str(tmp_path / "second"))
+    assert not await cluster.commit(ArchiveRecord(ALL_NODES, 10**6, str(archive_directory)))
+    await cluster.stop_node("node1")
+    await cluster.start_node("node1")
+    assert len(await cluster.stores["node1"].read(extent)) == extent.length
+
+    for path in (archive_directory / extent.file_name).iterdir():
+        path.write_bytes(bytes(path.stat().st_size))
+    with pytest.raises(CorruptionError):
+        await cluster.stores["node1"].read(extent)
+
+
+async def test_upload_that_reads_back_differently_fails(
+    archive_directory: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def corrupt_objects(descriptor: int) -> None:
+        for path in archive_directory.glob("*/*"):
+            path.write_bytes(b"dama")
+
+    monkeypatch.setattr(os, "fsync", corrupt_objects)
+    with pytest.raises(UnavailableError, match="returned other bytes"):
+        await Archive(str(archive_directory)).write_range("file", 0, memoryview(b"data"))
+
+
+async def test_s3_without_credentials_fails_before_any_request(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    monkeypatch.delenv("AWS_ACCESS_KEY_ID", raising=False)
+    # With no client class, a regression cannot reach the instance metadata address either.
+    monkeypatch.setattr("fedpace.storage.extents.archive.S3Store", None)
+    with pytest.raises(UnavailableError, match="AWS_ACCESS_KEY_ID"):
+        await Archive("s3://bucket").write_range("file", 0, memoryview(b"data"))
+
+
+@pytest.mark.parametrize(
+    "url", ["relative/path", "gs://bucket", "s3://", "s3://bucket?secret=1", "s3://key:x@bucket"]
+)
+def test_invalid_url_is_refused(url: str) -> None:
+    with pytest.raises(InputError, match="archive_url"):
+        validate_archive_url(url)

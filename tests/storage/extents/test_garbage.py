@@ -1,0 +1,195 @@
+import pytest
+
+from fedpace.errors import CorruptionError
+from fedpace.ledger import records
+from fedpace.ledger.records import Seal, VersionEntry
+from fedpace.ledger.settings import EvaluationSettings, RetentionSettings
+from fedpace.storage.extents import allocation
+from tests.support.extent_cluster import VOTERS, wait_until_async
+from tests.support.maintained_cluster import MaintainedCluster, StartMaintained
+
+
+async def _prune_at(cluster: MaintainedCluster, seal: Seal) -> None:
+    await cluster.publish()
+    await cluster.set_retention(RetentionSettings(prune_after_versions=1))
+    await wait_until_async(
+        lambda: all(
+            cluster.get_replica(name).state.metadata.pruned_sequence == seal.sequence
+            for name in VOTERS
+        )
+    )
+
+
+def _build_rollback(cluster: MaintainedCluster, entry: VersionEntry) -> records.RollbackRecord:
+    return records.RollbackRecord(
+        node="node1",
+        incarnation=cluster.get_replica().incarnation,
+        time_seconds=0.0,
+        restored_version=entry.version,
+        training=entry.training,
+        inference=entry.inference,
+        control_epoch=cluster.metadata.control_epoch,
+    )
+
+
+async def test_by_default_nothing_referenced_is_deleted(start_maintained: StartMaintained) -> None:
+    cluster = await start_maintained()
+    extents = [cluster.metadata.inference.extent, *cluster.metadata.seals[0].get_extents()]
+    for _ in range(3):
+        extents += [await cluster.upload("node2"), (await cluster.publish()).training.extent]
+        extents += (await cluster.seal()).get_extents()
+    for name in VOTERS:
+        await cluster.stop_node(name)
+        await cluster.start_node(name)
+    await cluster.commit(records.ClaimRecord("node1", None))
+    await cluster.wait_for_copies(extents, VOTERS)
+    await cluster.collect_garbage()
+    assert all(cluster.stores.list_copies(extent) == VOTERS for extent in extents)
+
+
+async def test_uncommitted_data_is_deleted_only_after_the_fence(
+    start_maintained: StartMaintained,
+) -> None:
+    cluster = await start_maintained()
+    await cluster.publish()
+    segment, store = await cluster.write_segment(), cluster.stores["node1"]
+    extents = [segment.extent, *(await cluster.write_publication()).get_extents()]
+    extents += [await store.append("snapshot", [b"a"]), await store.append("ledger", [b"b"])]
+    await cluster.wait_for_copies(extents, VOTERS)
+    await cluster.collect_garbage()
+    assert all(cluster.stores.list_copies(extent) == VOTERS for extent in extents)
+
+    cluster.stop_following("node3")
+    await cluster.get_replica().start_incarnation()
+    await cluster.wait_for_copies(extents, ["node3"])
+    await cluster.collect_garbage()
+    assert all(cluster.stores.list_copies(extent) == ["node3"] for extent in extents)
+    assert not await cluster.commit(segment)
+
+
+async def test_lagging_node_keeps_files_of_an_incarnation_that_it_has_not_seen(
+    start_maintained: StartMaintained,
+) -> None:
+    cluster = await start_maintained()
+    cluster.stop_following("node3")
+    await cluster.get_replica().start_incarnation()
+    extents = [await cluster.upload(), *(await cluster.publish()).get_extents()]
+    await cluster.wait_for_copies(extents, VOTERS)
+    await cluster.collect_garbage()
+    assert all(cluster.stores.list_copies(extent) == VOTERS for extent in extents)
+
+
+async def test_unreadable_seal_stops_all_deletion(start_maintained: StartMaintained) -> None:
+    cluster = await start_maintained(1)
+    extent = await cluster.upload()
+    await cluster.publish()
+    cluster.stores.corrupt_copy("node1", (await cluster.seal()).records)
+    await cluster.stop_node("node1")
+    await cluster.start_node("node1")
+    await wait_until_async(lambda: "garbage" in cluster.stores["node1"].get_status().errors)
+    with pytest.raises(CorruptionError):
+        await cluster.collect_garbage()
+    assert cluster.stores.list_copies(extent) == ["node1"]
+
+
+async def test_unknown_files_are_left_alone(start_maintained: StartMaintained) -> None:
+    cluster = await start_maintained(1)
+    path = cluster.stores.root / "node1" / "state-notes.txt"
+    path.write_text("from an operator")
+    await cluster.collect_garbage()
+    assert path.exists()
+
+
+async def test_only_superseded_policy_states_are_deleted(start_maintained: StartMaintained) -> None:
+    cluster = await start_maintained()
+    entries = [await cluster.publish() for _ in range(3)]
+    await cluster.upload()
+    entries.append((await cluster.write_publication()).entry)
+    states = [entry.policy_state for entry in entries if entry.policy_state]
+    await cluster.wait_for_copies(states[:2], [])
+    await cluster.collect_garbage()
+    assert [cluster.stores.list_copies(extent) for extent in states[2:]] == [VOTERS, VOTERS]
+
+
+async def test_pruning_keeps_what_replay_and_receipts_need(
+    start_maintained: StartMaintained,
+) -> None:
+    cluster = await start_maintained()
+    offered = cluster.metadata.inference.extent
+    await cluster.change_settings(evaluation=EvaluationSettings(hook="module:function"))
+    pruned = [await cluster.upload("node2"), (await cluster.publish()).training.extent]
+    old_seal = await cluster.seal()
+    pruned.append(old_seal.snapshot)
+    pending_at_seal = await cluster.upload("node3")
+    current_at_seal = await cluster.publish(kept_count=1)
+    seal = await cluster.seal()
+    later = [await cluster.upload("node2"), (await cluster.publish()).training.extent]
+    accepted = records.EvaluationRecord(3, cluster.metadata.versions[3].inference, {}, True)
+    assert await cluster.commit(accepted)
+    await _prune_at(cluster, seal)
+
+    await cluster.wait_for_copies(pruned, [])
+    await cluster.collect_garbage()
+    kept = [offered, pending_at_seal, current_at_seal.training.extent, *later]
+    kept += [current_at_seal.inference.extent, *seal.get_extents(), *old_seal.get_ledger_extents()]
+    assert [cluster.stores.list_copies(extent) for extent in kept] == [VOTERS] * len(kept)
+
+    await cluster.stop_node("node3")
+    cluster.stores.erase_disk("node3")
+    await cluster.start_node("node3")
+    await cluster.wait_for_copies(kept, VOTERS)
+    await wait_until_async(lambda: not cluster.stores["node3"].get_status().is_repairing)
+    assert cluster.stores["node3"].get_status().lost_count == 0
+
+
+async def test_model_of_a_rollback_outlives_its_version(start_maintained: StartMaintained) -> None:
+    cluster = await start_maintained()
+    restored, other, _ = [await cluster.publish() for _ in range(3)]
+    seal = await cluster.seal()
+    assert await cluster.commit(_build_rollback(cluster, restored))
+    await _prune_at(cluster, seal)
+    await cluster.wait_for_copies([other.training.extent], [])
+    await cluster.collect_garbage()
+    assert cluster.stores.list_copies(restored.training.extent) == VOTERS
+    assert not await cluster.commit(_build_rollback(cluster, other))
+
+
+async def test_snapshot_that_the_manifest_names_is_not_pruned(
+    start_maintained: StartMaintained,
+) -> None:
+    cluster = await start_maintained()
+    await cluster.publish()
+    manifest_seal = await cluster.seal()
+    await cluster.publish()
+    await _prune_at(cluster, await cluster.seal(trims=False))
+    await cluster.collect_garbage()
+    assert cluster.stores.list_copies(manifest_seal.snapshot) == VOTERS
+
+
+async def test_segment_of_a_paused_writer_is_refused_once_its_file_is_closed(
+    start_maintained: StartMaintained, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(allocation, "COMMIT_TIMEOUT_SECONDS", 3600.0)
+    cluster = await start_maintained()
+    committed = await cluster.upload("node2")
+    late_record = await cluster.write_segment("node2")
+    await cluster.publish()
+    await _prune_at(cluster, await cluster.seal())
+    await cluster.wait_for_copies([committed], [])
+    await cluster.collect_garbage()
+    assert cluster.stores.list_copies(late_record.extent) == VOTERS
+
+    monkeypatch.setattr(allocation, "COMMIT_TIMEOUT_SECONDS", 0.0)
+    await cluster.wait_for_copies([late_record.extent], [])
+    assert not await cluster.commit(late_record)
+
+
+async def test_file_that_is_still_written_is_not_pruned(start_maintained: StartMaintained) -> None:
+    cluster = await start_maintained(max_file_bytes=1 << 20)
+    await cluster.upload("node2")
+    await cluster.publish()
+    await _prune_at(cluster, await cluster.seal())
+    record = await cluster.write_segment("node2")
+    await cluster.collect_garbage()
+    assert await cluster.commit(record)
+    assert len(cluster.stores.list_copies(record.extent)) >= 2

@@ -1,0 +1,133 @@
+import shutil
+
+import pytest
+
+from fedpace.ledger.records import Extent, MemberRecord
+from fedpace.storage.extents import repair
+from tests.support.extent_cluster import VOTERS, wait_until_async
+from tests.support.maintained_cluster import MaintainedCluster, StartMaintained
+
+
+async def _write_history(cluster: MaintainedCluster) -> list[Extent]:
+    """Return sealed and trimmed extents, unsealed ones, and the current policy state."""
+    extents = [cluster.metadata.inference.extent, await cluster.upload("node2")]
+    extents.append((await cluster.publish()).training.extent)
+    extents += (await cluster.seal()).get_extents()
+    extents += (await cluster.publish()).get_extents()
+    return [*extents, await cluster.upload("node2")]
+
+
+async def test_node_repairs_what_was_written_while_it_was_down(
+    start_maintained: StartMaintained,
+) -> None:
+    cluster = await start_maintained()
+    await cluster.stop_node("node3")
+    extents = await _write_history(cluster)
+    await cluster.start_node("node3")
+    await cluster.wait_for_copies(extents, VOTERS)
+    await wait_until_async(lambda: not cluster.stores["node3"].get_status().is_repairing)
+
+
+@pytest.mark.parametrize("has_old_disk", [False, True])
+async def test_empty_or_old_disk_is_refilled_after_a_trim(
+    start_maintained: StartMaintained, has_old_disk: bool
+) -> None:
+    cluster = await start_maintained(max_file_bytes=1 << 20)
+    root = cluster.stores.root
+    await cluster.wait_for_copies([await cluster.upload("node2")], VOTERS)
+    shutil.copytree(root / "node3", root / "backup")
+    extents = await _write_history(cluster)
+    await cluster.stop_node("node3")
+    cluster.stores.erase_disk("node3")
+    if has_old_disk:
+        (root / "backup").rename(root / "node3")
+    await cluster.start_node("node3")
+    await cluster.wait_for_copies(extents, VOTERS)
+
+
+@pytest.mark.parametrize("queue_length", [0, 100])
+async def test_holder_that_lost_its_copy_before_the_commit_repairs_it(
+    start_maintained: StartMaintained, monkeypatch: pytest.MonkeyPatch, queue_length: int
+) -> None:
+    """node2 fsyncs for a paused writer, loses its disk and finishes repair; then the commit."""
+    monkeypatch.setattr(repair, "MAX_QUEUE_LENGTH", queue_length)
+    cluster = await start_maintained()
+    await cluster.stop_node("node3")
+    record = await cluster.write_segment()
+    await cluster.start_node("node3")
+    await cluster.stop_node("node2")
+    cluster.stores.erase_disk("node2")
+    await cluster.start_node("node2")
+    await wait_until_async(
+        lambda: not any(cluster.stores[name].get_status().is_repairing for name in VOTERS)
+    )
+    assert await cluster.commit(record)
+    await cluster.wait_for_copies([record.extent], VOTERS)
+
+
+async def test_copies_of_a_removed_member_are_made_again(start_maintained: StartMaintained) -> None:
+    cluster = await start_maintained(4)
+    sealed = await cluster.upload("node4")
+    await cluster.publish()
+    await cluster.seal()
+    extents = [sealed, await cluster.upload("node3")]
+    await cluster.stop_node("node4")
+    cluster.stores.erase_disk("node4")
+    assert await cluster.commit(MemberRecord(cluster.metadata.control_epoch, "node4", None))
+    await cluster.wait_for_copies(extents, VOTERS)
+
+
+async def test_scrubber_repairs_corruption_that_nobody_reads(
+    start_maintained: StartMaintained,
+) -> None:
+    cluster = await start_maintained(max_scrub_interval_seconds=0.1)
+    extents = await _write_history(cluster)
+    await cluster.wait_for_copies(extents, VOTERS)
+    for extent in extents:
+        cluster.stores.corrupt_copy("node3", extent)
+    await cluster.wait_for_copies(extents, VOTERS)
+    assert cluster.stores["node3"].get_status().corrupt_count >= len(extents)
+
+
+async def test_only_copy_that_is_corrupt_is_reported_and_kept(
+    start_maintained: StartMaintained,
+) -> None:
+    cluster = await start_maintained(1, max_scrub_interval_seconds=0.1)
+    store, extent = cluster.stores["node1"], await cluster.upload()
+    await cluster.publish()
+    cluster.stores.corrupt_copy("node1", extent)
+    await wait_until_async(lambda: store.get_status().lost_count == 1)
+    await cluster.collect_garbage()
+    cluster.stores.corrupt_copy("node1", extent)  # Inverts the byte again.
+    await wait_until_async(lambda: store.get_status().lost_count == 0)
+
+
+async def test_repair_waits_for_the_only_good_copy(start_maintained: StartMaintained) -> None:
+    cluster = await start_maintained()
+    await cluster.stop_node("node3")
+    extent = await cluster.upload()
+    cluster.stores.corrupt_copy("node1", extent)
+    await cluster.stop_node("node2")
+    await cluster.start_node("node3")
+    await wait_until_async(lambda: cluster.stores["node3"].status.missing_count == 1)
+    assert cluster.stores["node3"].get_status().lost_count == 0
+    await cluster.start_node("node2")
+    await cluster.wait_for_copies([extent], VOTERS)
+
+
+async def test_copies_count_for_a_trim_only_after_a_read_back(
+    start_maintained: StartMaintained,
+) -> None:
+    """Otherwise one empty disk and one corrupt file would lose trimmed records."""
+    cluster = await start_maintained()
+    await cluster.stop_node("node3")
+    seal = await cluster.seal(trims=False)
+    cluster.stores.corrupt_copy("node2", seal.records)
+    assert await cluster.stores["node1"].verify_copies(seal.get_extents()) == 2
+    assert cluster.stores.list_copies(seal.records) == ["node1", "node2"]
+    await cluster.stores.start_node("node3")
+    assert await cluster.stores["node1"].verify_copies(seal.get_extents()) == 3
+    assert all(cluster.stores.list_copies(extent) == VOTERS for extent in seal.get_extents())
+    for name in VOTERS:
+        cluster.stores.corrupt_copy(name, seal.receipts)
+    assert await cluster.stores["node1"].verify_copies(seal.get_extents()) == 0
