@@ -128,6 +128,7 @@ def build_command(
     listen_address: str,
     tls: TlsFiles,
     initial_cluster: InitialCluster,
+    **overridden_flags: object,
 ) -> list[str]:
     peer_urls = initial_cluster.peer_urls or {voter.name: str(get_peer_url(voter))}
     listen_url = URL.build(scheme="https", host=listen_address)
@@ -146,7 +147,7 @@ def build_command(
         flags[f"{prefix}trusted-ca-file"] = tls.authority_path
         flags[f"{prefix}cert-file"] = tls.certificate_path
         flags[f"{prefix}key-file"] = tls.key_path
-    arguments = [f"--{name}={value}" for name, value in flags.items()]
+    arguments = [f"--{name}={value}" for name, value in (flags | overridden_flags).items()]
     return [str(find_etcd()), _get_data_flag(directory), *arguments]
 
 
@@ -170,6 +171,9 @@ class EtcdProcess:
     async def wait_for_exit(self) -> None:
         await self._exited.wait()
 
+    def has_exited(self) -> bool:
+        return self._exited.is_set()
+
     def kill(self) -> None:
         self._process.kill()
 
@@ -188,7 +192,7 @@ class EtcdProcess:
 
     def has_data_failure(self) -> bool:
         """Return whether etcd crashed for a reason that is not known to be outside its files."""
-        has_crashed = self._exited.is_set() and bool(self._fatal_line)
+        has_crashed = self.has_exited() and bool(self._fatal_line)
         return has_crashed and not _ENVIRONMENT_FAILURE.search(self._fatal_line)
 
     def _copy_output(
