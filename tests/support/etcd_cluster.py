@@ -116,6 +116,12 @@ class EtcdCluster:
     async def wait_for_exit(self, name: str) -> int:
         return await asyncio.to_thread(self.processes[name].wait, TIMEOUT_SECONDS)
 
+    async def crash_at_failpoint(self, name: str, failpoint: str) -> None:
+        """Start the node, and wait until it has killed itself."""
+        self.start_nodes(name, FEDPACE_FAILPOINT=failpoint)
+        assert await self.wait_for_exit(name) == -signal.SIGKILL
+        self.kill_nodes(name)
+
     def save_disk(self, name: str) -> None:
         """Copy the directory of a stopped or paused node."""
         shutil.copytree(self.directory / name, self.directory / f"{name}.saved")
@@ -125,7 +131,8 @@ class EtcdCluster:
         (self.directory / f"{name}.saved").rename(self.directory / name)
 
     def erase_disk(self, name: str) -> None:
-        shutil.rmtree(self.directory / name)
+        with contextlib.suppress(FileNotFoundError):
+            shutil.rmtree(self.directory / name)
 
     async def read_status(self, name: str) -> SupervisorStatus:
         client = GateClient("client", list(self.voters.values()), self._peer_client, {})
@@ -154,25 +161,28 @@ class EtcdCluster:
         return await poll_until(read_leader)
 
     async def initialize(self, **environment: str) -> None:
-        self.start_nodes(*NAMES, **environment)
+        self.start_nodes(*(name for name in NAMES if name not in self.processes), **environment)
         await self.wait_until_running()
         await self.log.initialize_log(Manifest(0, b"first"))
 
-    async def append_records(self, record_count: int) -> None:
+    async def append_records(self, record_count: int, record_bytes: int = 32) -> None:
         for _ in range(record_count):
-            record = os.urandom(16).hex().encode()
+            record = os.urandom(record_bytes)
             sequence = await poll_until(lambda record=record: self.log.append_record(record))
             assert sequence not in self.acknowledged, f"sequence={sequence} was reused"
             self.acknowledged[sequence] = record
+
+    def verify_records(self, records: list[bytes]) -> None:
+        stored = dict(enumerate(records, 1))
+        assert [
+            index for index, data in self.acknowledged.items() if stored.get(index) != data
+        ] == []
 
     async def verify_recovery(self) -> None:
         """Check that all three vote again, and that no acknowledged record is lost or moved."""
         await self.wait_until_running()
         await self.append_records(1)
-        records = await read_records(self.log, 0, max(self.acknowledged))
-        assert {sequence: records[sequence - 1] for sequence in self.acknowledged} == (
-            self.acknowledged
-        )
+        self.verify_records(await read_records(self.log, 0, max(self.acknowledged)))
         members = await membership.list_members(self.gateway, self.voters[await self.find_leader()])
         assert sorted((member.name, member.is_learner) for member in members) == [
             (name, False) for name in NAMES

@@ -1,0 +1,51 @@
+"""The decisions of a cold start."""
+
+import pytest
+
+from fedpace.storage.etcd.gate_messages import StopReport
+from fedpace.storage.etcd.recovery_plan import (
+    DataLossError,
+    is_new_installation,
+    rank_logs,
+    validate_first_log,
+)
+from fedpace.storage.etcd.wal import WalState
+
+
+def create_report(
+    term: int, index: int, *, cluster_id: int = 1, commit_index: int = 0, **flags: bool
+) -> StopReport:
+    return StopReport("nonce", WalState(cluster_id, 1, (term, index), commit_index), **flags)
+
+
+def test_term_ranks_before_index_and_equal_logs_take_turns():
+    reports = {"a": create_report(2, 90), "b": create_report(3, 50), "c": create_report(3, 50)}
+    assert list(rank_logs(reports, 0)) == ["b", "c", "a"]
+    assert list(rank_logs(reports, 2)) == ["c", "b", "a"]
+
+
+def test_disk_of_another_cluster_is_ignored_only_if_other_two_agree():
+    reports = {"a": create_report(9, 900, cluster_id=2), "b": create_report(2, 9)}
+    assert list(rank_logs(reports | {"c": create_report(2, 8)}, 0)) == ["b", "c"]
+    with pytest.raises(DataLossError, match="different clusters"):
+        rank_logs(reports | {"c": StopReport("nonce", None)}, 0)
+
+
+def test_corrupt_disk_that_knows_later_commit_proves_second_loss():
+    reports = {
+        "a": create_report(2, 90, commit_index=89, is_corrupt=True),
+        "b": create_report(2, 50),
+        "c": create_report(2, 40),
+    }
+    logs = rank_logs(reports, 0)
+    assert list(logs) == ["b", "c"]
+    with pytest.raises(DataLossError, match="node=a has commit_index=89"):
+        validate_first_log("b", logs["b"], reports)
+
+
+def test_bootstrap_needs_three_markers_and_no_election():
+    empty = StopReport("nonce", None, has_marker=True)
+    reports = {"a": empty, "b": empty}
+    assert is_new_installation(reports | {"c": create_report(1, 3, has_marker=True)})
+    assert not is_new_installation(reports | {"c": create_report(2, 4, has_marker=True)})
+    assert not is_new_installation(reports | {"c": StopReport("nonce", None)})

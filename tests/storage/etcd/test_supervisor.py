@@ -1,0 +1,112 @@
+"""Crashes inside the gate, replaced machines, and the life cycle of the etcd process."""
+
+import signal
+import socket
+import subprocess
+import sys
+
+import pytest
+
+from fedpace.errors import InputError
+from fedpace.storage.etcd.process import has_terminated
+from fedpace.storage.etcd.supervisor import find_etcd
+from tests.support.etcd_cluster import NAMES, EtcdCluster, create_voter
+from tests.support.waiting import wait_until
+
+REJOIN_FAILPOINTS = [
+    "gate.after_remove",
+    "gate.after_add",
+    "gate.after_move_aside",
+    "gate.after_learner_start",
+    "gate.before_promote",
+    "gate.after_promote",
+    "gate.after_quorum",
+]
+
+
+async def test_rejoin_survives_crash_at_each_step(cluster: EtcdCluster):
+    cluster.kill_nodes("node2")
+    for failpoint in REJOIN_FAILPOINTS:
+        await cluster.crash_at_failpoint("node2", failpoint)
+        await cluster.append_records(2)
+    cluster.start_nodes("node2")
+    await cluster.verify_recovery()
+    assert len(list(cluster.get_directory("node2").root.glob("replaced-*"))) == 2
+
+
+@pytest.mark.parametrize("failpoint", ["gate.after_move_aside", "gate.before_promote"])
+async def test_interrupted_rejoin_and_empty_disk_recover(cluster: EtcdCluster, failpoint: str):
+    """node1 has removed itself, node2 returns empty, and node3 restarts."""
+    cluster.kill_nodes("node1")
+    await cluster.crash_at_failpoint("node1", failpoint)
+    await cluster.append_records(5)
+    cluster.kill_nodes("node2", "node3")
+    cluster.erase_disk("node2")
+    cluster.start_nodes(*NAMES)
+    await cluster.verify_recovery()
+
+
+async def test_bootstrap_and_cold_start_survive_coordinator_crashes(new_cluster: EtcdCluster):
+    cluster = new_cluster
+    cluster.start_nodes("node2", "node3")
+    await cluster.crash_at_failpoint("node1", "gate.during_bootstrap:2")
+    await cluster.initialize()
+    cluster.kill_nodes("node1")
+    await cluster.append_records(10)
+    cluster.kill_nodes("node2")
+    cluster.start_nodes("node2")
+    for failpoint in ("gate.after_stop", "gate.after_first_start", "gate.after_second_start"):
+        await cluster.crash_at_failpoint("node1", failpoint)
+    cluster.start_nodes("node1")
+    await cluster.verify_recovery()
+
+
+async def test_new_machine_takes_over_name_at_new_address(cluster: EtcdCluster):
+    cluster.kill_nodes("node3")
+    cluster.erase_disk("node3")
+    cluster.voters["node3"] = create_voter("node3")
+    cluster.log.set_voters(list(cluster.voters.values()))
+    cluster.start_nodes("node3")
+    await cluster.verify_recovery()
+    cluster.kill_nodes("node1")
+    await cluster.append_records(1)
+
+
+async def test_etcd_is_restarted_and_ends_with_its_node(cluster: EtcdCluster):
+    (first_etcd,) = cluster.list_children("node1")
+    first_etcd.kill()
+    await cluster.wait_for_status(
+        "node1", lambda status: status.is_running and status.process_id != first_etcd.pid
+    )
+    await cluster.verify_recovery()
+
+    (stopped_etcd,) = cluster.list_children("node2")
+    cluster.processes["node2"].terminate()
+    assert await cluster.wait_for_exit("node2") == 0
+    assert has_terminated(stopped_etcd)
+
+    (paused_etcd,) = cluster.list_children("node1")
+    paused_etcd.send_signal(signal.SIGSTOP)
+    cluster.processes["node1"].kill()
+    wait_until(lambda: has_terminated(paused_etcd))
+
+
+async def test_orphan_is_killed_and_used_port_is_reported(new_cluster: EtcdCluster):
+    flag = f"--data-dir={new_cluster.get_directory('node1').data_directory}"
+    port = new_cluster.voters["node1"].etcd_peer_port
+    command = [sys.executable, "-c", "import sys; sys.stdin.read()", flag]
+    with (
+        socket.create_server(("127.0.0.1", port)),
+        subprocess.Popen(command, stdin=subprocess.PIPE) as orphan,
+    ):
+        new_cluster.start_nodes("node1")
+        assert await new_cluster.wait_for_exit("node1") == 1
+        assert orphan.poll() == -signal.SIGKILL
+    output = (new_cluster.directory / "node1.log").read_text()
+    assert f"etcd cannot listen on host=127.0.0.1 port={port}" in output
+
+
+def test_missing_etcd_says_how_to_install(monkeypatch: pytest.MonkeyPatch):
+    monkeypatch.setenv("FEDPACE_ETCD", "/nonexistent/etcd")
+    with pytest.raises(InputError, match=r"/nonexistent/etcd.*apt-get install etcd-server"):
+        find_etcd()
