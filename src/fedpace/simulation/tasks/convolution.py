@@ -68,7 +68,7 @@ class ConvolutionalNetwork:
             backpropagate_leaky_relu(errors, outputs[index])
             kernel_gradient, bias_gradient = layer_gradients[index]
             np.matmul(patches[index].mT, errors, out=kernel_gradient)
-            np.matmul(np.ones((1, errors.shape[1]), errors.dtype), errors, out=bias_gradient)
+            np.matmul(np.ones_like(errors[:1, :, :1]).mT, errors, out=bias_gradient)
             if index > 0:
                 errors = self._sum_patches(errors @ layers[index][0].mT, index)
         return losses

@@ -1,0 +1,205 @@
+"""`fedpace simulate` and `fedpace compare`."""
+
+import signal
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from fedpace.cli.options import JsonOption, split_list
+from fedpace.errors import InputError
+
+if TYPE_CHECKING:
+    from fedpace.model.schema import Vector
+    from fedpace.simulation.virtual.results import Sample, SimulationResult
+
+_ScenarioArgument = Annotated[
+    str,
+    typer.Argument(
+        metavar="SCENARIO", help="A TOML file, or a shipped scenario such as correlated."
+    ),
+]
+_AssignmentsOption = Annotated[
+    list[str] | None,
+    typer.Option("--set", metavar="KEY=VALUE", help="Change the scenario, such as device_count."),
+]
+_PolicyOption = Annotated[
+    str | None, typer.Option(help="A policy's name or import path. Default: the scenario's.")
+]
+_ROW_COUNT = 14
+# In smaller simulations, messages to workers cost more than the training that they take over.
+_VALUES_PER_WORKER = 150_000_000
+
+
+def register_commands(app: typer.Typer) -> None:
+    app.command("simulate")(run_simulate_command)
+    app.command("compare")(run_compare_command)
+
+
+def run_simulate_command(
+    source: _ScenarioArgument,
+    assignments: _AssignmentsOption = None,
+    policy: _PolicyOption = None,
+    model: Annotated[Path | None, typer.Option(help="Start from this model file.")] = None,
+    output_model: Annotated[
+        Path | None, typer.Option(help="Save the last inference weights to this model file.")
+    ] = None,
+    workers: Annotated[
+        int | None,
+        typer.Option(min=0, max=1024, help="Training processes. Default: by size and cores."),
+    ] = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Run a scenario on a virtual clock, through the coordinator's own ledger and policy."""
+    from fedpace.model.files import load_model, save_model, validate_export_path
+    from fedpace.simulation.fleet.capacity import get_core_count
+    from fedpace.simulation.scenario import load_scenario
+    from fedpace.simulation.tasks.registry import create_task
+    from fedpace.simulation.virtual.engine import run_simulation
+
+    scenario = load_scenario(source, _prepend_policy(policy, assignments))
+    task = create_task(scenario.task, scenario.seed)
+    schema, weights = load_model(model) if model else (task.schema, task.create_weights())
+    if schema.tensors != task.schema.tensors:
+        tensors = {tensor.name: tensor.shape for tensor in task.schema.tensors}
+        raise InputError(f"{model} must have the task's float32 tensors, in this order: {tensors}")
+    if output_model:
+        validate_export_path(output_model)
+        _validate_output_path(output_model)
+    if workers is None:
+        workers = min(
+            scenario.device_count * schema.size // _VALUES_PER_WORKER, get_core_count() - 1
+        )
+    row_seconds, next_row_seconds = scenario.duration_seconds / _ROW_COUNT, 0.0
+
+    def show_sample(sample: "Sample", inference_weights: "Vector") -> None:
+        nonlocal weights, next_row_seconds
+        weights = inference_weights
+        if sample.time_seconds >= min(next_row_seconds, scenario.duration_seconds):
+            typer.echo(_format_sample(sample), err=as_json)
+            next_row_seconds = (sample.time_seconds // row_seconds + 1) * row_seconds
+
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    result = run_simulation(
+        scenario, task=task, initial_weights=weights, worker_count=workers, observer=show_sample
+    )
+    if output_model:
+        save_model(output_model, schema, weights, version=result.samples[-1].version)
+    if as_json:
+        _print_json(result)
+    else:
+        typer.echo(_format_result(result))
+
+
+def run_compare_command(
+    source: _ScenarioArgument,
+    assignments: _AssignmentsOption = None,
+    policy: _PolicyOption = None,
+    baselines: Annotated[str, typer.Option(help="Comma-separated families. Default: all.")] = "",
+    seeds: Annotated[int, typer.Option(min=1, max=100, help="Seeds to report on.")] = 5,
+    trials: Annotated[int, typer.Option(min=1, help="The trial limit of a search.")] = 60,
+    processes: Annotated[int | None, typer.Option(min=1, help="Default: one per core.")] = None,
+    output: Annotated[Path, typer.Option(help="The HTML report.")] = Path("comparison.html"),
+    cache: Annotated[Path, typer.Option(help="Keeps the tuning trials.")] = Path(".fedpace-cache"),
+    as_json: JsonOption = False,
+) -> None:
+    """Tune the published baselines, then compare them with the scenario's policy."""
+    from rich.console import Console
+    from rich.table import Column, Table
+
+    from fedpace.simulation.comparison import report
+    from fedpace.simulation.comparison.families import FAMILIES
+    from fedpace.simulation.comparison.run import compare_policies
+    from fedpace.simulation.fleet.capacity import get_core_count
+    from fedpace.simulation.scenario import load_scenario
+
+    scenario = load_scenario(source, _prepend_policy(policy, assignments))
+    family_names = list(dict.fromkeys(split_list(baselines) or FAMILIES))
+    _validate_output_path(output)
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    with _show_progress() as report_progress:
+        comparison = compare_policies(
+            scenario,
+            family_names,
+            seed_count=seeds,
+            max_trial_count=trials,
+            process_count=processes or min(get_core_count(), (len(family_names) + 1) * seeds),
+            cache_directory=cache,
+            report_progress=report_progress,
+        )
+    report.write_report(output, comparison)
+    if as_json:
+        _print_json(report.summarize_comparison(comparison) | {"report_path": str(output)})
+        return
+    console = Console(markup=False, highlight=False, emoji=False, width=110)
+    for ranking in comparison.rankings:
+        columns = [Column(name, justify="right") for name in report.COLUMNS[1:]]
+        table = Table(report.COLUMNS[0], *columns, box=None)
+        for score in ranking.scores:
+            table.add_row(*report.format_row(score))
+        console.print(report.format_title(ranking), table, "")
+    typer.echo(f"Report: {output}")
+
+
+@contextmanager
+def _show_progress() -> Iterator[Callable[[str, int, int], None]]:
+    from rich.console import Console
+    from rich.progress import BarColumn, MofNCompleteColumn, Progress, TimeElapsedColumn
+
+    columns = ("{task.description}", BarColumn(), MofNCompleteColumn(), TimeElapsedColumn())
+    with Progress(*columns, console=Console(stderr=True), transient=True) as progress:
+        task_id = progress.add_task("Starting", total=None)
+        yield lambda stage, count, total: progress.update(
+            task_id, description=stage, completed=count, total=total
+        )
+
+
+def _prepend_policy(policy: str | None, assignments: list[str] | None) -> list[str]:
+    selection = [f"coordinator.policy.name={policy}", "coordinator.policy.options={}"]
+    return [*(selection if policy else []), *(assignments or [])]
+
+
+def _validate_output_path(path: Path) -> None:
+    if path.is_dir() or not path.parent.is_dir():
+        raise InputError(f"the output must be a file in an existing directory, got {path}")
+
+
+def _print_json(value: object) -> None:
+    import msgspec
+
+    typer.echo(msgspec.json.encode(value).decode())
+
+
+def _format_sample(sample: "Sample") -> str:
+    totals, quality = sample.sum_cohorts(), sample.inference
+    row = (
+        f"{sample.time_seconds / 3600:11.2f}{sample.version:9,}{totals.applied_count:11,}"
+        f"{totals.rejected_count:11,}{quality.loss:11.4g}{quality.worst_class_loss:13.4g}"
+    )
+    header = "fleet hours  version    applied   rejected       loss  worst class\n"
+    return row if sample.time_seconds else header + row
+
+
+def _format_result(result: "SimulationResult") -> str:
+    sample = result.samples[-1]
+    lines = ["", f"{'cohort':20}{'uploads':>11}{'rejected':>11}{'staleness':>11}{'weight':>9}"]
+    for name, share in sample.compute_weight_shares().items():
+        totals = sample.cohorts[name]
+        lines.append(
+            f"{name:20}{totals.upload_count:11,}{totals.rejected_count:11,}"
+            f"{totals.staleness_sum / max(1, totals.applied_count):11.1f}{share:9.1%}"
+        )
+    quality = sample.inference
+    if quality.class_losses:
+        lines += ["", f"{'class':20}{'loss':>11}{'recall':>11}"]
+    for index, loss in enumerate(quality.class_losses):
+        recall = f"{quality.class_recalls[index]:.1%}" if quality.class_recalls else "-"
+        lines.append(f"{result.classes[index].name:20}{loss:11.4g}{recall:>11}")
+    lines += [
+        "",
+        f"Uploaded {sample.uploaded_bytes / 1e9:.3g} GB. {result.failed_step_count} steps failed. "
+        f"SHA-256 of the model: {result.inference_digest[:16]}",
+    ]
+    return "\n".join(lines)
