@@ -5,6 +5,8 @@ from typing import Annotated
 
 import typer
 
+from fedpace.cli.options import InstallationArgument
+
 # A check-in names a device, but stores nothing for it.
 _DEVICE_ID = "fedpace-model-export"
 _DEADLINE_SECONDS = 15.0
@@ -17,7 +19,7 @@ def register_commands(app: typer.Typer) -> None:
 
 
 def export_model(
-    directory: Annotated[Path, typer.Argument(help="The directory that `fedpace init` wrote.")],
+    directory: InstallationArgument,
     output: Annotated[Path, typer.Argument(help="A .safetensors, .npz or C header (.h) file.")],
     version: Annotated[
         int | None, typer.Option(min=0, help="Default: the version that devices are offered.")

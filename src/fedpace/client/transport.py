@@ -217,7 +217,7 @@ class Transport:
         timeout = aiohttp.ClientTimeout(total=self._policy.failover_seconds)
         try:
             async with self._get_session().get(
-                url + "/health", ssl=self._ssl, timeout=timeout, allow_redirects=False
+                url + "/ready", ssl=self._ssl, timeout=timeout, allow_redirects=False
             ) as response:
                 return response.status < 500
         except (aiohttp.ClientError, OSError):

@@ -1,0 +1,228 @@
+openapi: 3.1.0
+info:
+  title: fedpace device API
+  version: "1"
+  description: The semantics are in protocol.md. HEAD works wherever GET does.
+security:
+  - token: []
+paths:
+  /ready:
+    get:
+      operationId: getReadiness
+      summary: Whether this node has caught up and has a quorum.
+      security: []
+      responses:
+        "200":
+          description: The node can serve devices.
+          content:
+            application/json:
+              schema: {type: object, required: [status], properties: {status: {const: ok}}}
+        "503": {$ref: "#/components/responses/Refusal"}
+  /v1/models/{model_name}/schema:
+    parameters:
+      - $ref: "#/components/parameters/ModelName"
+    get:
+      operationId: getSchema
+      summary: The tensors, in the order of the flat vector.
+      responses:
+        "200":
+          description: The schema. It never changes.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/ModelSchema"}
+        4XX: {$ref: "#/components/responses/Refusal"}
+        "503": {$ref: "#/components/responses/Refusal"}
+  /v1/models/{model_name}/check-in/{device_id}:
+    parameters:
+      - $ref: "#/components/parameters/ModelName"
+      - $ref: "#/components/parameters/DeviceId"
+    get:
+      operationId: checkIn
+      summary: The current versions, and whether to train.
+      responses:
+        "200":
+          description: No version is lower than in any earlier answer.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/CheckIn"}
+        4XX: {$ref: "#/components/responses/Refusal"}
+        "503": {$ref: "#/components/responses/Refusal"}
+  /v1/models/{model_name}/versions/{version}/{kind}:
+    parameters:
+      - $ref: "#/components/parameters/ModelName"
+      - {name: version, in: path, required: true, schema: {$ref: "#/components/schemas/Version"}}
+      - {name: kind, in: path, required: true, schema: {enum: [training, inference]}}
+    get:
+      operationId: downloadWeights
+      summary: An immutable version, as little-endian float32.
+      parameters:
+        - {name: Range, in: header, schema: {type: string}, example: bytes=0-2047}
+        - {name: If-Range, in: header, schema: {type: string}}
+        - {name: If-None-Match, in: header, schema: {type: string}}
+      responses:
+        "200":
+          description: All bytes.
+          headers:
+            ETag: {$ref: "#/components/headers/ETag"}
+          content:
+            application/octet-stream: {}
+        "206":
+          description: The requested range.
+          headers:
+            ETag: {$ref: "#/components/headers/ETag"}
+            Content-Range:
+              required: true
+              schema: {type: string, pattern: "^bytes [0-9]+-[0-9]+/[0-9]+$"}
+          content:
+            application/octet-stream: {}
+        "304":
+          description: If-None-Match has the ETag.
+          headers:
+            ETag: {$ref: "#/components/headers/ETag"}
+        4XX: {$ref: "#/components/responses/Refusal"}
+        "503": {$ref: "#/components/responses/Refusal"}
+  /v1/models/{model_name}/updates/{base_version}/{device_id}:
+    parameters:
+      - $ref: "#/components/parameters/ModelName"
+      - {name: base_version, in: path, required: true, schema: {$ref: "#/components/schemas/Version"}}
+      - $ref: "#/components/parameters/DeviceId"
+    put:
+      operationId: uploadUpdate
+      summary: Upload the trained minus the base weights. Idempotent.
+      parameters:
+        - name: Fedpace-Digest
+          in: header
+          required: true
+          description: Of the whole encoded payload, also with Content-Range.
+          schema: {$ref: "#/components/schemas/Digest"}
+        - name: Fedpace-Base-Digest
+          in: header
+          required: true
+          description: Of the base version's training weights.
+          schema: {$ref: "#/components/schemas/Digest"}
+        - name: Fedpace-Sample-Count
+          in: header
+          required: true
+          schema: {type: integer, minimum: 1, maximum: 4294967295}
+        - {name: Fedpace-Training-Loss, in: header, schema: {type: number}}
+        - name: Fedpace-Encoding
+          in: header
+          schema: {enum: [float32, float16, int8], default: float32}
+        - name: Content-Range
+          in: header
+          description: One part of the payload. With * and no body, asks for the offset.
+          schema: {type: string, pattern: "^bytes ([0-9]+-[0-9]+|\\*)/[0-9]+$"}
+      requestBody:
+        content:
+          application/octet-stream: {}
+      responses:
+        "200": {$ref: "#/components/responses/Receipt"}
+        "202":
+          description: Not an acknowledgement. Continue from offset.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/UploadProgress"}
+        4XX: {$ref: "#/components/responses/Refusal"}
+        "503": {$ref: "#/components/responses/Refusal"}
+    get:
+      operationId: getReceipt
+      summary: The outcome of an acknowledged update.
+      responses:
+        "200": {$ref: "#/components/responses/Receipt"}
+        4XX: {$ref: "#/components/responses/Refusal"}
+        "503": {$ref: "#/components/responses/Refusal"}
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer, description: A device or gateway token.}
+  parameters:
+    ModelName: {name: model_name, in: path, required: true, schema: {type: string}}
+    DeviceId:
+      name: device_id
+      in: path
+      required: true
+      description: At most 128 bytes of printable UTF-8, without surrounding space.
+      schema: {type: string, minLength: 1, maxLength: 128}
+  headers:
+    ETag:
+      required: true
+      description: The quoted SHA-256 of all bytes.
+      schema: {type: string, pattern: "^\"[0-9a-f]{64}\"$"}
+  responses:
+    Receipt:
+      description: The update is durable.
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Receipt"}
+    Refusal:
+      description: Not an acknowledgement. After 408, 429 or 503, repeat the request.
+      headers:
+        Retry-After:
+          description: Seconds; sent with 408, 429 and 503.
+          schema: {type: string, pattern: "^[0-9]+$"}
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Refusal"}
+  schemas:
+    Version: {type: integer, format: int64, minimum: 0}
+    Digest: {type: string, pattern: "^[0-9a-f]{64}$", description: SHA-256.}
+    NextAction: {enum: [check_in, retry, fix_request]}
+    Reason:
+      enum: [payload_unavailable, step_failed, rolled_back, too_stale, superseded, conflict,
+        invalid_request, wrong_length, digest_mismatch, non_finite, norm_too_large, zero_samples,
+        unknown_base, invalid_range, headers_too_large, body_too_large, not_found, unknown_path,
+        method_not_allowed, pruned, unauthenticated, forbidden, body_timeout, rate_limited,
+        overloaded, unavailable, disk_full, paused]
+    ModelSchema:
+      type: object
+      required: [tensors]
+      properties:
+        tensors: {type: array, items: {$ref: "#/components/schemas/TensorSpec"}}
+    TensorSpec:
+      type: object
+      required: [name, shape, role, dtype]
+      properties:
+        name: {type: string}
+        shape: {type: array, items: {type: integer, minimum: 1}}
+        role: {enum: [parameter, statistic, variance, constant]}
+        dtype: {type: string, description: In model files. Downloads are always float32.}
+    CheckIn:
+      type: object
+      required: [action, retry_after_seconds, version, digest, length, inference_version,
+        inference_digest]
+      properties:
+        action: {enum: [train, wait]}
+        retry_after_seconds: {type: number, minimum: 0}
+        version: {$ref: "#/components/schemas/Version"}
+        digest: {$ref: "#/components/schemas/Digest"}
+        length: {type: integer, minimum: 4}
+        inference_version: {$ref: "#/components/schemas/Version"}
+        inference_digest: {$ref: "#/components/schemas/Digest"}
+    Receipt:
+      type: object
+      required: [status, base_version, digest, current_version, next_action]
+      properties:
+        status: {enum: [pending, applied, rejected]}
+        base_version: {$ref: "#/components/schemas/Version"}
+        digest: {$ref: "#/components/schemas/Digest"}
+        current_version: {$ref: "#/components/schemas/Version"}
+        next_action: {$ref: "#/components/schemas/NextAction"}
+        version: {$ref: "#/components/schemas/Version"}
+        staleness: {type: integer, minimum: 0}
+        weight: {type: number}
+        reason: {$ref: "#/components/schemas/Reason"}
+    UploadProgress:
+      type: object
+      required: [status, offset]
+      properties:
+        status: {const: incomplete}
+        offset: {type: integer, minimum: 0}
+    Refusal:
+      type: object
+      required: [status, reason, message, next_action]
+      properties:
+        status: {const: refused}
+        reason: {$ref: "#/components/schemas/Reason"}
+        message: {type: string}
+        next_action: {$ref: "#/components/schemas/NextAction"}
+        current_version: {$ref: "#/components/schemas/Version"}
+        retry_after_seconds: {type: number, minimum: 0}

@@ -1,0 +1,294 @@
+"""The C client under sanitizers: scripted responses, a real cluster, and its Cortex-M4 size."""
+
+import json
+import os
+import random
+import re
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+
+from fedpace.model.encoding import Encoding, encode_vector
+from fedpace.model.schema import ModelSchema, TensorSpec
+from tests.support.lossy_proxy import run_proxies
+from tests.support.protocol_vectors import (
+    BASE_VERSION,
+    DIGEST,
+    PAYLOAD,
+    REPOSITORY_DIRECTORY,
+    RESPONSES,
+    VECTORS,
+    format_progress,
+    format_range,
+    format_response,
+    format_vector,
+)
+from tests.support.traffic import open_device, run_json
+from tests.support.waiting import wait_until
+
+pytestmark = pytest.mark.external
+
+DISCONNECT = b"\x1e"
+BIT_COUNTS = {"float32": "32", "float16": "16", "int8": "8"}
+
+
+def run_make(target, build_directory):
+    command = ["make", "--silent", "-j2", target, f"BUILD_DIRECTORY={build_directory}"]
+    return subprocess.check_output(command, cwd=REPOSITORY_DIRECTORY / "clients" / "c")
+
+
+@pytest.fixture(scope="module")
+def program_directory(tmp_path_factory):
+    build_directory = tmp_path_factory.mktemp("build")
+    run_make("sanitized", build_directory)
+    return build_directory / "sanitized"
+
+
+@pytest.fixture
+def run_call(program_directory, tmp_path):
+    def run(
+        call,
+        script,
+        *,
+        device_id="m",
+        piece_bytes=7,
+        attempt_count=1,
+        installed_version=0,
+        stored=b"",
+    ):
+        (tmp_path / "storage.bin").write_bytes(PAYLOAD if call == "upload" else stored)
+        arguments = [call, device_id, piece_bytes, attempt_count, installed_version]
+        arguments += [BASE_VERSION, DIGEST, len(PAYLOAD), len(stored)]
+        command = [program_directory / "driver", *map(str, arguments)]
+        result = json.loads(subprocess.check_output(command, input=script, cwd=tmp_path))
+        return result | {
+            "reason": bytes.fromhex(result["reason"]).decode("latin-1"),
+            "weight": float(result["weight"]),
+            "sleeps": result["sleeps"][:-1],
+            "requests": (tmp_path / "requests.bin").read_bytes(),
+            "storage": (tmp_path / "storage.bin").read_bytes(),
+        }
+
+    return run
+
+
+def encode_values(program_directory, encoding_name, values):
+    command = [program_directory / "driver", "encode", BIT_COUNTS[encoding_name]]
+    return subprocess.check_output(command, input=np.asarray(values, "<f4").tobytes())
+
+
+def convert_to_chunked(response):
+    head, body = response.split(b"\r\n\r\n", 1)
+    head = re.sub(rb"Content-Length: \d+", b"Transfer-Encoding: chunked", head)
+    chunks = [body[index : index + 26] for index in range(0, len(body), 26)] + [b""]
+    return (
+        head + b"\r\n\r\n" + b"".join(b"%X;a=b\r\n%s\r\n" % (len(chunk), chunk) for chunk in chunks)
+    )
+
+
+@pytest.mark.parametrize("name", RESPONSES)
+@pytest.mark.parametrize("piece_bytes", [1, 4096])
+@pytest.mark.parametrize("is_chunked", [False, True])
+def test_response_vector(run_call, name, piece_bytes, is_chunked):
+    vector, response = RESPONSES[name], format_vector(name)
+    script = b"HTTP/1.1 100 Continue\r\n\r\n" + (
+        convert_to_chunked(response) if is_chunked else response
+    )
+    result = run_call(vector["call"], script, piece_bytes=piece_bytes)
+    assert result["result"] == vector["result"]
+    assert {field: result[field] for field in vector["fields"]} == vector["fields"]
+
+
+@pytest.mark.parametrize("vector", VECTORS["device_ids"])
+def test_device_id_vector(run_call, vector):
+    request = run_call("check-in", b"", device_id=vector["device_id"])["requests"].decode()
+    assert request.split()[1] == f"/v1/models/model/check-in/{vector['path_segment']}"
+
+
+@pytest.mark.parametrize("vector", VECTORS["payloads"])
+def test_payload_vector(program_directory, vector):
+    parts = [
+        encode_values(program_directory, vector["encoding"], tensor["values"])
+        for tensor in VECTORS["tensors"]
+    ]
+    assert b"".join(parts).hex() == vector["hex"]
+
+
+@pytest.mark.parametrize("encoding_name", ["float16", "int8"])
+def test_encoding_equals_the_python_client(program_directory, encoding_name):
+    generator = np.random.default_rng(1)
+    values = generator.normal(size=300_000).astype(np.float32)
+    if encoding_name == "float16":  # Every float16, every tie between two, and every exponent.
+        halves = np.arange(0x7C00, dtype=np.uint16).view(np.float16).astype(np.float32)
+        values *= np.exp2(generator.uniform(-40, 20, len(values))).astype(np.float32)
+        values = np.concatenate([values, halves, (halves[1:] + halves[:-1]) / 2], dtype=np.float32)
+    schema = ModelSchema((TensorSpec("values", values.shape),))
+    with np.errstate(over="ignore"):
+        expected = encode_vector(schema, values, Encoding[encoding_name.upper()])
+    assert encode_values(program_directory, encoding_name, values) == expected
+
+
+@pytest.mark.parametrize("device_id", ["", "a\r\nb", "a" * 129])
+def test_invalid_device_id_sends_nothing(run_call, device_id):
+    result = run_call("check-in", b"", device_id=device_id)
+    assert (result["result"], result["requests"]) == ("invalid_argument", b"")
+
+
+def test_retry_after_is_obeyed_and_nodes_alternate(run_call):
+    failures = [format_vector("temporary_refusal"), format_response(502, "", "Retry-After: 2")]
+    result = run_call(
+        "check-in", DISCONNECT.join([*failures, format_vector("train")]), attempt_count=3
+    )
+    assert (result["result"], result["sleeps"]) == ("ok", [1500, 2000])
+    assert re.findall(rb"host: node(.)", result["requests"]) == [b"1", b"2", b"1"]
+
+
+def test_long_retry_after_is_left_to_the_firmware(run_call):
+    script = format_vector("temporary_refusal", retry_after_seconds=3600)
+    result = run_call("check-in", script, attempt_count=3)
+    assert (result["result"], result["sleeps"]) == ("unavailable", [])
+    assert result["retry_after_seconds"] == 3600
+
+
+def test_older_version_is_neither_offered_nor_downloaded(run_call):
+    script = format_vector("train") + DISCONNECT + format_vector("train", version=8)
+    assert run_call("check-in", script, installed_version=8, attempt_count=2)["version"] == 8
+    result = run_call("download", format_range(0), installed_version=8)
+    assert (result["result"], result["storage"]) == ("outdated", b"")
+
+
+@pytest.mark.parametrize(
+    ("script", "stored", "expected_ranges"),
+    [
+        (format_range(0)[:-18] + DISCONNECT + format_range(10), b"", [b"0-27", b"10-27"]),
+        (convert_to_chunked(format_range(1)), PAYLOAD[:1], [b"1-27"]),
+        (format_response(200, PAYLOAD), PAYLOAD[:10], [b"10-27"]),
+        (format_range(10) + DISCONNECT + format_range(0), bytes(10), [b"10-27", b"0-27"]),
+        (format_range(12) + DISCONNECT + format_range(10), PAYLOAD[:10], [b"10-27"] * 2),
+        (format_response(200, PAYLOAD + b"extra"), b"", [b"0-27"]),
+    ],
+    ids=["dropped", "chunked", "range_ignored", "corrupt_flash", "wrong_range", "too_long"],
+)
+def test_download_stores_verified_bytes(run_call, script, stored, expected_ranges):
+    result = run_call("download", script, stored=stored, attempt_count=2)
+    assert (result["result"], result["storage"]) == ("ok", PAYLOAD)
+    assert re.findall(rb"range: bytes=(\S+)", result["requests"]) == expected_ranges
+
+
+def test_upload_resumes_at_the_coordinator_offset(run_call):
+    script = format_progress(0) + DISCONNECT + format_progress(10) + format_vector("pending")
+    result = run_call("upload", script, piece_bytes=1, attempt_count=2)
+    assert (result["result"], result["status"]) == ("ok", "pending")
+    ranges = re.findall(rb"content-range: bytes (\S+)", result["requests"])
+    assert ranges == [b"*/28", b"0-27/28", b"*/28", b"10-27/28"]
+    assert result["requests"].endswith(b"content-length: 18\r\n\r\n" + PAYLOAD[10:])
+    assert float(re.search(rb"training-loss: (\S+)", result["requests"])[1]) == 0.25
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        format_vector("pending", digest="0" * 64),
+        format_vector("pending", base_version=6),
+        format_vector("pending")[:-1],
+        format_response(200, "<html>Sign in</html>"),
+        format_progress(29),
+    ],
+    ids=["other_digest", "other_version", "truncated", "captive_portal", "offset_beyond_payload"],
+)
+def test_unexpected_response_is_not_an_acknowledgement(run_call, script):
+    assert run_call("upload", script)["result"] == "unavailable"
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_mutated_responses_cause_no_sanitizer_report(run_call, seed):
+    generator = random.Random(seed)
+    scripts = [(vector["call"], format_vector(name)) for name, vector in RESPONSES.items()]
+    scripts += [("download", format_range(0)), ("upload", format_progress(3))] * 3
+    fragments = [b"9" * 25, b"1e399", b"-", b"{" * 99, b"\\", b'"', b"\0", b"\xff" * 2000, b"\n"]
+    for _ in range(150):
+        call, response = generator.choice(scripts)
+        script = bytearray(generator.choice([response, convert_to_chunked(response)]))
+        for _ in range(generator.randint(1, 3)):
+            index = generator.randrange(len(script))
+            script[index : index + generator.randrange(3)] = generator.choice(fragments)
+        result = run_call(call, bytes(script), piece_bytes=generator.choice([1, 4096]))
+        assert len(result["storage"]) <= len(PAYLOAD)
+        assert result["result"] != "ok" or call != "download" or result["storage"] == PAYLOAD
+
+
+def test_cortex_m4_build_needs_no_heap_and_under_4_kilobytes(tmp_path):
+    report = json.loads(run_make("size", tmp_path))
+    assert 1024 < report["static_ram_bytes"] + report["stack_bytes"] <= 4096
+    assert report["stack_bytes"] > 0
+    assert set(report["external_symbols"]) <= {"memset", "memcpy"}
+
+
+def run_meter(program_directory, directory, connection, meter_index, update_count):
+    """Run a meter through lossy links, and kill it at every third drop. Return its output."""
+    generator, device_id = random.Random(meter_index), f"feeder 7/meter-{meter_index}"
+    environment = os.environ | {"FEDPACE_TOKEN": connection.get_device_token(device_id)}
+    directory.mkdir()
+    output, reboot_count = "", 0
+    # No connection can carry a whole download, and most cannot carry an int8 upload.
+    with run_proxies(connection.urls, lambda: generator.randint(1, 80_000)) as proxies:
+        command = [program_directory / "meter", connection.model_name, device_id]
+        command += [list(BIT_COUNTS.values())[meter_index], str(update_count)]
+        command += [proxy.url.removeprefix("http://") for proxy in proxies]
+        while True:
+            with subprocess.Popen(
+                command, cwd=directory, env=environment, stdout=subprocess.PIPE, text=True
+            ) as process:
+                for proxy in proxies:
+                    proxy.on_drop = lambda kill=process.kill: generator.randrange(3) or kill()
+                try:
+                    output += process.communicate(timeout=300)[0]
+                finally:
+                    process.kill()
+            if process.returncode != -9:
+                break
+            reboot_count += 1
+    assert process.returncode == 0
+    drop_count = sum(proxy.drop_count for proxy in proxies)
+    print(f"{device_id}: {drop_count=} {reboot_count=} bytes={sum(p.byte_count for p in proxies)}")
+    assert drop_count > reboot_count > 0
+    return device_id, output
+
+
+def test_meters_train_on_a_cluster_through_drops_and_reboots(
+    program_directory, start_cluster, tmp_path
+):
+    settings = ["policy.name=fedbuff", "policy.options.buffer_size=1"]
+    settings += ["minimum_interval_seconds=0", "maximum_interval_seconds=1"]
+    cluster = start_cluster(node_count=3, parameter_count=50_000, settings=settings)
+    connection, update_count = cluster.connection, 5
+
+    with ThreadPoolExecutor() as executor, open_device(connection, "observer") as observer:
+        futures = [
+            executor.submit(
+                run_meter, program_directory, tmp_path / str(index), connection, index, update_count
+            )
+            for index in range(3)
+        ]
+        wait_until(lambda: observer.check_in().version >= 3)
+        cluster.kill_node("node1")
+        wait_until(lambda: observer.check_in().version >= 6)
+        cluster.start_node("node1")
+        for device_id, output in (future.result() for future in futures):
+            base_versions = set(map(int, re.findall(r"acknowledged base_version=(\d+)", output)))
+            assert len(base_versions) == update_count, output
+            with open_device(connection, device_id) as client:
+                for version in base_versions:
+                    wait_until(lambda v=version: client.get_receipt(v).status == "applied")
+        weights = observer.download_model(observer.check_in()).weights
+
+    profile = np.arange(50_000) % 48 / 48
+    initial_loss, final_loss = np.mean(profile**2), np.mean((weights - profile) ** 2)
+    print(f"{initial_loss=} {final_loss=}")
+    assert final_loss < initial_loss / 20
+    cluster.wait_until_ready()
+    report = run_json("verify", cluster.directory)
+    assert report["update_count"] == 3 * update_count
+    assert report["verified_version_count"] == report["version_count"]

@@ -1,0 +1,286 @@
+"""The Python device client against scripted responses."""
+
+import asyncio
+import contextlib
+import re
+from types import SimpleNamespace
+
+import msgspec
+import numpy as np
+import pytest
+
+from fedpace.client.device import AsyncDeviceClient, DeviceClient, OutdatedVersionError
+from fedpace.client.retry import RetryPolicy
+from fedpace.client.transport import ProtocolError
+from fedpace.errors import InputError, UnavailableError
+from fedpace.model.encoding import Encoding
+from fedpace.protocol.messages import CheckIn
+from fedpace.protocol.reasons import RefusedError
+from tests.support.protocol_vectors import (
+    BASE_VERSION,
+    DIGEST,
+    PAYLOAD,
+    RESPONSES,
+    VECTORS,
+    format_progress,
+    format_range,
+    format_response,
+    format_vector,
+)
+
+QUICK_RETRIES = RetryPolicy(deadline_seconds=30, initial_backoff_seconds=0.001)
+OFFER = CheckIn("train", 0, BASE_VERSION, DIGEST, len(PAYLOAD), BASE_VERSION, DIGEST)
+DISCONNECT = b""
+
+
+class ScriptedNodes:
+    """Two nodes that answer from one list, one response per connection. A future delays one."""
+
+    def __init__(self):
+        self.responses, self.requests, self.urls = [], [], []
+        self.health_response, self.health_check_count = format_response(200, "{}"), 0
+
+    async def handle_connection(self, reader, writer):
+        with contextlib.closing(writer), contextlib.suppress(OSError, EOFError):
+            head = (await reader.readuntil(b"\r\n\r\n")).decode()
+            if head.startswith("GET /ready"):
+                self.health_check_count += 1
+                response = self.health_response
+            else:
+                headers = dict(re.findall(r"\n(.*?): (.*)\r", head.lower()))
+                if "expect" in headers:
+                    writer.write(b"HTTP/1.1 100 Continue\r\n\r\n")
+                body = await reader.readexactly(int(headers.get("content-length", 0)))
+                self.requests.append(SimpleNamespace(head=head, headers=headers, body=body))
+                response = self.responses.pop(0)
+            response = response if isinstance(response, bytes) else await response
+            writer.write(response.replace(b"\r\n", b"\r\nConnection: close\r\n", 1))
+
+    def get_headers(self, name):
+        return [request.headers.get(name) for request in self.requests]
+
+
+@pytest.fixture
+async def nodes():
+    nodes = ScriptedNodes()
+    servers = [await asyncio.start_server(nodes.handle_connection, "127.0.0.1") for _ in range(2)]
+    nodes.urls = [f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}" for server in servers]
+    yield nodes
+    for server in servers:
+        server.close()
+
+
+@pytest.fixture
+async def create_client(nodes):
+    async with contextlib.AsyncExitStack() as stack:
+
+        def create(*responses, device_id="meter", **options):
+            nodes.responses.extend(responses)
+            options.setdefault("retry_policy", QUICK_RETRIES)
+            client = AsyncDeviceClient(nodes.urls, "model", device_id, "secret", **options)
+            stack.push_async_exit(client)
+            return client
+
+        yield create
+
+
+async def wait_for_condition(is_met):
+    async with asyncio.timeout(60):
+        while not is_met():
+            await asyncio.sleep(0.005)
+
+
+@pytest.mark.parametrize("name", RESPONSES)
+async def test_response_vector(create_client, name):
+    vector = RESPONSES[name]
+    client = create_client(format_vector(name), retry_policy=RetryPolicy(deadline_seconds=0))
+    try:
+        call = client.check_in() if vector["call"] == "check-in" else client.get_receipt(7)
+        result, value = "ok", await call
+    except RefusedError as error:
+        result, value = "refused", error
+    except UnavailableError as error:
+        result, value = "unavailable", error.__cause__
+    assert result == vector["result"]
+    assert {field: getattr(value, field) for field in vector["fields"]} == vector["fields"]
+
+
+@pytest.mark.parametrize("vector", VECTORS["device_ids"])
+async def test_device_id_vector(nodes, create_client, vector):
+    await create_client(format_vector("train"), device_id=vector["device_id"]).check_in()
+    assert nodes.requests[0].head.split()[1].endswith(f"/check-in/{vector['path_segment']}")
+
+
+@pytest.mark.parametrize("vector", VECTORS["payloads"])
+async def test_payload_vector(nodes, create_client, vector):
+    encoding, tensors = Encoding[vector["encoding"].upper()], VECTORS["tensors"]
+    if encoding == Encoding.INT8:
+        specifications = [{"name": tensor["name"], "shape": tensor["shape"]} for tensor in tensors]
+        nodes.responses.append(
+            format_response(200, msgspec.json.encode({"tensors": specifications}))
+        )
+    client = create_client(format_vector("pending", digest=vector["digest"]))
+    delta = np.concatenate([tensor["values"] for tensor in tensors], dtype=np.float32)
+    await client.upload_update(OFFER, delta, sample_count=1, encoding=encoding)
+    assert nodes.requests[-1].body.hex() == vector["hex"]
+    assert nodes.get_headers("fedpace-digest")[-1] == vector["digest"]
+
+
+async def test_failures_are_retried_on_alternating_nodes(nodes, create_client):
+    refusal, errors = format_vector("temporary_refusal", retry_after_seconds=0.001), []
+    client = create_client(
+        refusal, format_vector("proxy_error"), format_vector("train"), on_retry=errors.append
+    )
+    assert (await client.check_in()).version == 7
+    first, second, third = nodes.get_headers("host")
+    assert first == third != second
+    assert [error.reason for error in errors] == ["unavailable", None]
+
+
+async def test_retry_after_beyond_the_deadline_ends_the_call(nodes, create_client):
+    client = create_client(*[format_response(503, "proxy", "Retry-After: 3600")] * 2)
+    with pytest.raises(UnavailableError, match="deadline_seconds=30"):
+        await client.check_in()
+    assert len(nodes.requests) == 2
+
+
+@pytest.mark.parametrize("is_paused", [True, False], ids=["paused", "without_quorum"])
+async def test_silent_unhealthy_node_is_abandoned(nodes, create_client, is_paused):
+    nodes.health_response = asyncio.Future() if is_paused else format_vector("temporary_refusal")
+    answer = asyncio.Future()
+    policy = RetryPolicy(failover_seconds=0.2, idle_timeout_seconds=3600)
+    client = create_client(answer, *[format_vector("train")] * 10, retry_policy=policy)
+    assert (await client.check_in()).version == 7
+    assert len(set(nodes.get_headers("host"))) == 2
+
+
+async def test_silent_healthy_node_keeps_the_request(nodes, create_client):
+    answer = asyncio.Future()
+    client = create_client(answer, retry_policy=RetryPolicy(failover_seconds=1))
+    task = asyncio.create_task(client.check_in())
+    await wait_for_condition(lambda: nodes.health_check_count == 2)
+    answer.set_result(format_vector("train"))
+    assert (await task).version == 7
+    assert len(nodes.requests) == 1
+
+
+async def test_idle_timeout_ends_a_request_to_a_healthy_node(nodes, create_client):
+    policy = RetryPolicy(failover_seconds=3600, idle_timeout_seconds=0.05, deadline_seconds=0)
+    with pytest.raises(UnavailableError, match="no data for"):
+        await create_client(asyncio.Future(), retry_policy=policy).check_in()
+
+
+@pytest.mark.parametrize("lowered_field", ["version", "inference_version"])
+async def test_delayed_check_in_is_discarded(nodes, create_client, lowered_field):
+    delayed = asyncio.Future()
+    client = create_client(delayed, format_vector("train"), format_vector("train", version=8))
+    first_call = asyncio.create_task(client.check_in())
+    await wait_for_condition(lambda: nodes.requests)
+    assert (await client.check_in()).version == 7
+    delayed.set_result(format_vector("train", **{lowered_field: 5}))
+    assert (await first_call).version == 8
+
+
+@pytest.mark.parametrize("method", ["download_model", "download_inference_model"])
+async def test_delayed_download_of_an_older_version_is_not_returned(nodes, create_client, method):
+    delayed = asyncio.Future()
+    download = getattr(create_client(delayed, format_response(200, PAYLOAD)), method)
+    older_call = asyncio.create_task(download(OFFER))
+    await wait_for_condition(lambda: nodes.requests)
+    await download(msgspec.structs.replace(OFFER, version=8, inference_version=8))
+    delayed.set_result(format_response(200, PAYLOAD))
+    with pytest.raises(OutdatedVersionError, match="version 7 is older than installed version 8"):
+        await older_call
+
+
+async def test_version_installed_before_a_restart_is_a_lower_bound(nodes, create_client):
+    with pytest.raises(OutdatedVersionError):
+        await create_client(training_version=8).download_model(OFFER)
+    assert not nodes.requests
+
+
+@pytest.mark.parametrize(
+    ("responses", "chunk_bytes", "expected_ranges"),
+    [
+        ([format_range(0, 20), format_range(20)], 20, ["bytes=0-19", "bytes=20-27"]),
+        ([format_response(200, bytes(28)), format_response(200, PAYLOAD)], None, [None, None]),
+        ([format_range(0, 20), format_response(200, PAYLOAD)], 20, ["bytes=0-19", "bytes=20-27"]),
+        ([format_range(4), format_range(0)], None, [None, None]),
+    ],
+    ids=["chunks", "wrong_digest", "range_ignored", "wrong_range"],
+)
+async def test_download_returns_verified_bytes(
+    nodes, create_client, responses, chunk_bytes, expected_ranges
+):
+    model = await create_client(*responses, chunk_bytes=chunk_bytes).download_model(OFFER)
+    assert model.weights.tobytes() == PAYLOAD
+    assert not model.weights.flags.writeable
+    assert nodes.get_headers("range") == expected_ranges
+
+
+async def test_interrupted_download_resumes_at_its_offset(nodes, create_client):
+    client = create_client(format_response(200, PAYLOAD)[:-18], format_range(10))
+    assert (await client.download_model(OFFER)).weights.tobytes() == PAYLOAD
+    assert nodes.get_headers("range") == [None, "bytes=10-27"]
+
+
+async def test_interrupted_upload_asks_for_the_offset_and_resumes(nodes, create_client):
+    unavailable = format_vector("temporary_refusal", retry_after_seconds=0.001)
+    client = create_client(unavailable, format_progress(10), format_vector("pending"))
+    assert (await client.upload_payload(OFFER, PAYLOAD, sample_count=1)).status == "pending"
+    assert nodes.get_headers("content-range") == [None, "bytes */28", "bytes 10-27/28"]
+    assert nodes.get_headers("expect") == ["100-continue", None, None]
+    assert nodes.requests[-1].body == PAYLOAD[10:]
+
+
+async def test_lost_response_is_recovered_without_sending_the_body_again(nodes, create_client):
+    client = create_client(DISCONNECT, format_vector("applied"))
+    assert (await client.upload_payload(OFFER, PAYLOAD, sample_count=1)).status == "applied"
+    assert [request.body for request in nodes.requests] == [PAYLOAD, b""]
+
+
+async def test_upload_follows_an_offset_that_goes_back(nodes, create_client):
+    responses = *map(format_progress, [20, 0, 20]), format_vector("pending")
+    await create_client(*responses, chunk_bytes=20).upload_payload(OFFER, PAYLOAD, sample_count=1)
+    assert nodes.get_headers("content-range") == ["bytes 0-19/28", "bytes 20-27/28"] * 2
+
+
+async def test_digest_mismatch_restarts_the_upload_once(nodes, create_client):
+    refusal = format_vector("refusal_with_escapes_in_its_message", reason="digest_mismatch")
+    with pytest.raises(RefusedError, match="digest_mismatch"):
+        await create_client(refusal, refusal).upload_payload(OFFER, PAYLOAD, sample_count=1)
+    assert [request.body for request in nodes.requests] == [PAYLOAD, PAYLOAD]
+
+
+@pytest.mark.parametrize(
+    "response",
+    [
+        format_vector("pending", digest="0" * 64),
+        format_response(200, "<html>Sign in</html>"),
+        format_response(302, "", "Location: /login"),
+        format_progress(29),
+    ],
+    ids=["other_digest", "captive_portal", "redirect", "offset_beyond_payload"],
+)
+async def test_unexpected_response_is_not_an_acknowledgement(create_client, response):
+    with pytest.raises(ProtocolError):
+        await create_client(response).upload_payload(OFFER, PAYLOAD, sample_count=1)
+
+
+async def test_blocking_client_runs_inside_an_event_loop(nodes):
+    nodes.responses.append(format_vector("train"))
+
+    async def check_in():
+        with DeviceClient(nodes.urls, "model", "meter", "secret") as client:
+            return client.check_in()
+
+    assert (await asyncio.to_thread(asyncio.run, check_in())).version == 7
+
+
+@pytest.mark.parametrize(
+    ("urls", "token", "message"),
+    [([], "a", "at least one node"), ("node1:80", "a", "http://"), ("http://a", "a\n", "token")],
+)
+def test_invalid_arguments_are_refused(urls, token, message):
+    with pytest.raises(InputError, match=message):
+        DeviceClient(urls, "model", "meter", token)
