@@ -9,10 +9,11 @@ from pathlib import Path
 from fedpace.deployment.certificates import create_authority
 from fedpace.deployment.ports import find_free_ports
 from fedpace.ledger.records import Extent, Member
+from fedpace.model.encoding import ByteBuffer
 from fedpace.storage.config import StorageConfig
 from fedpace.storage.extents.local import LocalFiles
 from fedpace.storage.extents.store import ExtentStore
-from fedpace.storage.peers import PeerClient, PeerHandler, PeerServer
+from fedpace.storage.peers import BufferHandler, PeerClient, PeerServer
 
 VOTERS = ["node1", "node2", "node3"]
 
@@ -29,14 +30,14 @@ class PausableServer(PeerServer):
     is_running: asyncio.Event
     waiting_count = 0
 
-    def add_handler(self, name: str, handler: PeerHandler) -> None:
-        async def handle_when_running(body: bytes) -> bytes:
+    def add_buffer_handler(self, name: str, handler: BufferHandler) -> None:
+        async def handle_when_running(body: memoryview) -> ByteBuffer:
             self.waiting_count += 1
             await self.is_running.wait()
             self.waiting_count -= 1
             return await handler(body)
 
-        super().add_handler(name, handle_when_running)
+        super().add_buffer_handler(name, handle_when_running)
 
 
 @dataclass

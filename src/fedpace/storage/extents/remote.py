@@ -7,11 +7,12 @@ import msgspec
 
 from fedpace.errors import UnavailableError
 from fedpace.ledger.records import Extent, Member, decode_value, encode_value
-from fedpace.storage.extents.buffers import copy_to_blocks
+from fedpace.model.encoding import ByteBuffer
 from fedpace.storage.extents.disk import LocalDisk
 from fedpace.storage.peers import PeerClient, PeerServer
 
 # A write's body is the blocks, the file name, and then the offset and the length of the blocks.
+# The blocks come first, so that they arrive aligned.
 _TRAILER_FORMAT = struct.Struct("<QQ")
 _BASE_TIMEOUT_SECONDS = 5.0
 _MINIMUM_BYTES_PER_SECOND = 1 << 20
@@ -36,26 +37,30 @@ class RemoteDisks:
     async def write_blocks(
         self, member: Member, file_name: str, offset: int, blocks: memoryview
     ) -> None:
-        body = b"".join([blocks, file_name.encode(), _TRAILER_FORMAT.pack(offset, len(blocks))])
-        await self._call(member, "extent.write", body, len(blocks))
+        trailer = file_name.encode() + _TRAILER_FORMAT.pack(offset, len(blocks))
+        await self._call(member, "extent.write", [blocks, trailer], len(blocks))
 
-    async def read_range(self, member: Member, extent: Extent, start: int, length: int) -> bytes:
+    async def read_range(
+        self, member: Member, extent: Extent, start: int, length: int
+    ) -> memoryview:
         """Return unverified bytes, or none if the member has no good copy."""
         body = encode_value(_ReadRequest(extent, start, length))
-        return await self._call(member, "extent.read", body, length)
+        return await self._call(member, "extent.read", [body], length)
 
     async def verify_copy(self, member: Member, extent: Extent) -> None:
         """Have the member read its copy back, after repairing it if necessary."""
-        await self._call(member, "extent.verify", encode_value(extent), extent.length)
+        await self._call(member, "extent.verify", [encode_value(extent)], extent.length)
 
     async def check_writable(self, member: Member) -> None:
-        await self._call(member, "extent.probe", b"", 0)
+        await self._call(member, "extent.probe", [], 0)
 
-    async def _call(self, member: Member, name: str, body: bytes, byte_count: int) -> bytes:
+    async def _call(
+        self, member: Member, name: str, parts: list[ByteBuffer], byte_count: int
+    ) -> memoryview:
         if self._client is None:
             raise UnavailableError(f"this store has no connection to node={member.name}")
         timeout_seconds = compute_timeout_seconds(byte_count)
-        return await self._client.call(member, name, body, timeout_seconds=timeout_seconds)
+        return await self._client.call_with_buffers(member, name, parts, timeout_seconds)
 
 
 def add_handlers(
@@ -65,14 +70,13 @@ def add_handlers(
     read_local: Callable[[Extent], memoryview | None],
     verify_copy: Callable[[Extent], Awaitable[None]],
 ) -> None:
-    async def handle_write(body: bytes) -> bytes:
-        view = memoryview(body)
-        offset, length = _TRAILER_FORMAT.unpack(view[-_TRAILER_FORMAT.size :])
-        file_name = str(view[length : -_TRAILER_FORMAT.size], "utf-8")
-        await disk.write_blocks(file_name, offset, copy_to_blocks([view[:length]]))
+    async def handle_write(body: memoryview) -> bytes:
+        offset, length = _TRAILER_FORMAT.unpack(body[-_TRAILER_FORMAT.size :])
+        file_name = str(body[length : -_TRAILER_FORMAT.size], "utf-8")
+        await disk.write_blocks(file_name, offset, body[:length])
         return b""
 
-    async def handle_read(body: bytes) -> bytes:
+    async def handle_read(body: memoryview) -> ByteBuffer:
         request = decode_value(body, _ReadRequest)
         extent = request.extent
         if request.length == extent.length:
@@ -82,7 +86,7 @@ def add_handlers(
             data = await disk.run_read(
                 disk.files.read_range, extent.file_name, offset, request.length
             )
-        return b"" if data is None else bytes(data)
+        return b"" if data is None else data
 
     async def handle_verify(body: bytes) -> bytes:
         await verify_copy(decode_value(body, Extent))
@@ -92,7 +96,7 @@ def add_handlers(
         disk.space.check_free_space()
         return b""
 
-    server.add_handler("extent.write", handle_write)
-    server.add_handler("extent.read", handle_read)
+    server.add_buffer_handler("extent.write", handle_write)
+    server.add_buffer_handler("extent.read", handle_read)
     server.add_handler("extent.verify", handle_verify)
     server.add_handler("extent.probe", handle_probe)
