@@ -1,0 +1,34 @@
+"""One check per guarantee. A check without evidence fails."""
+
+from collections.abc import Callable
+
+from tests.faults.checks import availability, outcomes, staleness, versions, weights
+from tests.faults.checks.evidence import Evidence, Verdict
+
+CHECKS: dict[int, Callable[[Evidence], Verdict]] = {
+    1: outcomes.check_acknowledged_updates,
+    2: outcomes.check_unacknowledged_updates,
+    3: outcomes.check_retries,
+    4: outcomes.check_conflicts,
+    5: outcomes.check_resolution_deadline,
+    6: versions.check_version_order,
+    7: versions.check_replay,
+    8: versions.check_provenance,
+    9: weights.check_weights,
+    10: versions.check_monotonic_reads,
+    11: staleness.check_staleness_bound,
+    12: staleness.check_reasons,
+    13: staleness.check_malformed_updates,
+    14: availability.check_partition_acknowledgements,
+    15: availability.check_final_responses,
+    16: availability.check_continued_publication,
+    17: availability.check_flat_memory,
+}
+
+
+def check_guarantees(evidence: Evidence) -> dict[int, Verdict]:
+    verdicts = {number: CHECKS[number](evidence) for number in evidence.run.guarantees}
+    for verdict in verdicts.values():
+        if not verdict.evidence_count:
+            verdict.violations.append("the history has no evidence for this guarantee")
+    return verdicts

@@ -1,0 +1,153 @@
+"""Indexes over a history that several checks share."""
+
+import bisect
+import itertools
+import math
+import re
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass, field
+from functools import cached_property
+
+from tests.faults.history import Event, History, Identity, LedgerUpdate, Request, Response, Update
+
+Interval = tuple[float, float]
+VOTER_COUNT = 3
+# Messages abbreviate digests.
+_DIGEST_PATTERN = re.compile(r"([0-9a-f]{8})[0-9a-f]{56}")
+
+
+@dataclass
+class Verdict:
+    """A check that examined nothing (`evidence_count` 0) has not passed."""
+
+    evidence_count: int = 0
+    violations: list[str] = field(default_factory=list)
+
+    def require(self, condition: object, message: str, *evidence: object) -> None:
+        self.evidence_count += 1
+        if not condition:
+            text = f"{message}: {', '.join(map(repr, evidence))}"
+            self.violations.append(_DIGEST_PATTERN.sub(r"\1", text))
+
+
+def get_outcome(source: Response | LedgerUpdate) -> tuple[object, ...]:
+    """Return the fields of a final receipt or ledger row that must never change."""
+    is_applied = source.status == "applied"
+    detail = (source.staleness, source.weight) if is_applied else source.reason
+    return source.status, source.digest, source.version, detail
+
+
+def subtract_intervals(interval: Interval, excluded: Iterable[Interval]) -> Iterator[Interval]:
+    """Yield the parts of `interval` outside `excluded`, which is sorted by start."""
+    start, end = interval
+    for excluded_start, excluded_end in excluded:
+        if start < excluded_start < end:
+            yield start, excluded_start
+        if excluded_start < end:
+            start = max(start, excluded_end)
+    if start < end:
+        yield start, end
+
+
+class Evidence:
+    def __init__(self, history: History) -> None:
+        self.history, self.run = history, history.run
+        self.requests = sorted(history.requests, key=lambda request: request.end)
+        self.versions = {row.version: row for row in history.versions}
+        self.faults = [event for event in self.run.events if event.node_indexes]
+        self.uploads = [(request, request.update) for request in self.requests if request.update]
+        self.rows: dict[Identity, list[LedgerUpdate]] = {}
+        for row in history.updates:
+            self.rows.setdefault((row.device_id, row.base_version), []).append(row)
+        # The first acknowledgement of each update.
+        self.acknowledgements: dict[tuple[Identity, str], Request] = {}
+        for request, update in self.uploads:
+            if request.http_status == 200:
+                self.acknowledgements.setdefault((request.identity, update.digest), request)
+        self.final_receipts = {
+            request.identity: request
+            for request in self.requests
+            if request.kind == "final_receipt" and request.http_status in (200, 404)
+        }
+        observations = [
+            (request.start, request.end, version)
+            for request in self.requests
+            if (version := request.get_current_version()) is not None
+        ]
+        self._observation_ends = [end for _, end, _ in observations]
+        self._highest_versions = list(itertools.accumulate((o[2] for o in observations), max))
+        observations.sort(reverse=True)
+        self._observation_starts = [start for start, _, _ in reversed(observations)]
+        self._lowest_versions = list(itertools.accumulate((o[2] for o in observations), min))[::-1]
+
+    @cached_property
+    def submissions(self) -> dict[tuple[Identity, str], tuple[float, Update]]:
+        """The time at which each update was first sent, by identity and digest."""
+        submissions: dict[tuple[Identity, str], tuple[float, Update]] = {}
+        for request, update in sorted(self.uploads, key=lambda upload: upload[0].start):
+            submissions.setdefault((request.identity, update.digest), (request.start, update))
+        return submissions
+
+    @cached_property
+    def applied_rows(self) -> dict[int, list[LedgerUpdate]]:
+        """The applied updates of each version."""
+        rows = defaultdict(list)
+        for row in self.history.updates:
+            if row.status == "applied":
+                rows[-1 if row.version is None else row.version].append(row)
+        return dict(rows)
+
+    def get_events(self, *kinds: str) -> list[Event]:
+        return [event for event in self.run.events if event.kind in kinds]
+
+    def get_received_version(self, time: float) -> int:
+        """Return the highest version that any client had received before `time`, or -1."""
+        index = bisect.bisect_left(self._observation_ends, time)
+        return self._highest_versions[index - 1] if index else -1
+
+    def get_version_limit(self, time: float) -> int:
+        """Return an upper bound on the current version at `time`, from later requests."""
+        index = bisect.bisect_right(self._observation_starts, time)
+        if index < len(self._lowest_versions):
+            return self._lowest_versions[index]
+        return max(self.versions, default=-1)
+
+    def get_publication_time(self, version: int) -> float:
+        """Return when a client first received `version` or a later one."""
+        index = bisect.bisect_left(self._highest_versions, version)
+        return self._observation_ends[index] if index < len(self._highest_versions) else math.inf
+
+    @cached_property
+    def _check_in_times(self) -> dict[int, list[float]]:
+        times = defaultdict(list)
+        for request in self.requests:
+            if request.kind == "check_in" and request.http_status == 200:
+                times[request.node_index].append(request.start)
+        return {node_index: sorted(starts) for node_index, starts in times.items()}
+
+    def get_recovery_time(self, fault: Event, node_index: int) -> float:
+        """Return when the node first served a check-in that was sent after `fault` had ended."""
+        times = self._check_in_times.get(node_index, [])
+        index = bisect.bisect_left(times, fault.end)
+        return times[index] if index < len(times) else math.inf
+
+    @cached_property
+    def outages(self) -> list[Interval]:
+        """The intervals in which no service is promised.
+
+        That is while the embedded node or two voters are faulty or recovering.
+        """
+        impairments = [
+            (index, fault.start, self.get_recovery_time(fault, index))
+            for fault in self.faults
+            for index in fault.node_indexes
+            if index < VOTER_COUNT and fault.kind != "clock_jump"
+        ]
+        if self.run.node_count == 1:
+            return sorted((start, end) for _, start, end in impairments)
+        return sorted(
+            (max(first[1], second[1]), max(first[2], second[2]))
+            for first, second in itertools.combinations(impairments, 2)
+            if first[0] != second[0] and max(first[1], second[1]) < min(first[2], second[2])
+        )

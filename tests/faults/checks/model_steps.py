@@ -1,0 +1,36 @@
+"""Recomputes FedBuff's steps from the submitted payloads, without the product's replay code.
+
+An update that the ledger lists once but the model contains twice, or not at all, shows here.
+"""
+
+from collections.abc import Mapping
+
+import numpy as np
+
+from tests.faults.checks.evidence import Evidence
+from tests.faults.recording.payloads import generate_signs
+
+
+def get_linear_versions(evidence: Evidence) -> list[int]:
+    """Return the versions whose model is the parent's plus the weighted sum of their updates."""
+    return [
+        version
+        for version, row in evidence.versions.items()
+        if row.policy.name == "fedbuff" and version in evidence.applied_rows
+    ]
+
+
+def compute_step_error(evidence: Evidence, version: int, models: Mapping[int, bytes]) -> float:
+    """Return the largest difference from the expected model, in units of the rounding error."""
+    parent, model = (np.frombuffer(models[number], "<f4") for number in (version - 1, version))
+    expected, magnitude = parent.astype(np.float64), 0.0
+    for row in evidence.applied_rows[version]:
+        key = (row.device_id, row.base_version), row.digest
+        if key in evidence.submissions:
+            update = evidence.submissions[key][1]
+            scale = (row.weight or 0) * update.magnitude
+            expected += scale * generate_signs(update.seed, len(model))
+            magnitude += scale
+    # A few float32 roundings of the sum, the weights and the result.
+    rounding_error = 2.0**-20 * (magnitude + np.abs(expected)) + 1e-37
+    return float((np.abs(model - expected) / rounding_error).max())

@@ -1,0 +1,156 @@
+"""Guarantees 11 to 13: the staleness bound, true reasons, and malformed updates."""
+
+import bisect
+import itertools
+import math
+from collections import defaultdict
+
+from tests.faults.checks.evidence import Evidence, Verdict
+from tests.faults.history import LedgerUpdate, Request
+
+# A command that timed out may still commit, and a node's view of free space may lag, this long.
+_LAG_SECONDS = 15.0
+_UNCONDITIONAL_REASONS = {"unavailable": 503, "overloaded": 503, "rate_limited": 429}
+
+
+def check_staleness_bound(evidence: Evidence) -> Verdict:
+    """11. No applied update exceeds the bound that the operator had set at application."""
+    verdict = Verdict()
+    rollbacks = [
+        row.version for row in evidence.history.versions if row.restored_version is not None
+    ]
+    for version, rows in evidence.applied_rows.items():
+        bound = evidence.versions[version].max_staleness if version in evidence.versions else -1
+        last_rollback = max((number for number in rollbacks if number <= version), default=0)
+        for row in rows:
+            verdict.require(
+                row.staleness == version - 1 - row.base_version <= bound
+                and row.base_version >= last_rollback,
+                "an applied update exceeds max_staleness or precedes a rollback",
+                row,
+                bound,
+                last_rollback,
+            )
+    # Between a confirmed change and the start of the next one, the logged bound is known.
+    changes = evidence.get_events("set_max_staleness")
+    periods: list[tuple[float, object]] = [(-math.inf, evidence.run.initial_max_staleness)]
+    periods += [(change.end, change.value if change.is_confirmed else None) for change in changes]
+    ends = [change.start for change in changes] + [math.inf]
+    for (start, expected), end in zip(periods, ends, strict=True):
+        first = evidence.get_version_limit(start) + 1
+        for version in range(first, evidence.get_received_version(end) + 1):
+            if expected is not None and (logged := evidence.versions.get(version)):
+                verdict.require(
+                    logged.max_staleness == expected,
+                    "a version was published under another bound than the configured one",
+                    logged,
+                    expected,
+                )
+    return verdict
+
+
+class _ReasonOracle:
+    """Decides from the history alone whether a reason code can be true."""
+
+    def __init__(self, evidence: Evidence) -> None:
+        self._evidence = evidence
+        rows = evidence.history.versions
+        self._versions = [row.version for row in rows]
+        # While a version is current, its own bound or its successor's is in force.
+        minimums = [
+            row.version - min(row.max_staleness, successor.max_staleness)
+            if row.restored_version is None
+            else row.version
+            for row, successor in zip(rows, rows[1:] + rows[-1:], strict=True)
+        ]
+        self._minimum_base_versions = list(itertools.accumulate(minimums, max))
+        # A bound that was replaced before the next publication appears in no version.
+        self._change_minimums = [
+            (
+                change.start,
+                evidence.get_version_limit(change.end + (not change.is_confirmed) * _LAG_SECONDS)
+                - int(change.value or 0),
+            )
+            for change in evidence.get_events("set_max_staleness")
+        ]
+        self._accepted: dict[str, list[tuple[int, float]]] = defaultdict(list)
+        for row in evidence.history.updates:
+            key = (row.device_id, row.base_version), row.digest
+            start, _ = evidence.submissions.get(key, (math.inf, None))
+            self._accepted[row.device_id].append((row.base_version, start))
+
+    def is_too_stale(self, base_version: int, current_version: int, time: float) -> bool:
+        index = bisect.bisect_right(self._versions, current_version)
+        if index and base_version < self._minimum_base_versions[index - 1]:
+            return True
+        return any(start < time and base_version < low for start, low in self._change_minimums)
+
+    def is_true_rejection(self, row: LedgerUpdate) -> bool:
+        evidence = self._evidence
+        if row.version is None or row.version not in evidence.versions:
+            return False
+        if row.reason == "too_stale":
+            time = evidence.get_publication_time(row.version)
+            return self.is_too_stale(row.base_version, row.version - 1, time)
+        if row.reason == "rolled_back":
+            return evidence.versions[row.version].restored_version is not None
+        # No run lasts until payload_deadline_seconds, and no valid payload can fail a step.
+        return False
+
+    def is_true_refusal(self, request: Request) -> bool:
+        evidence, reason, update = self._evidence, request.response.reason, request.update
+        if reason in _UNCONDITIONAL_REASONS:
+            return request.http_status == _UNCONDITIONAL_REASONS[reason]
+        if reason in ("paused", "disk_full"):
+            kinds = ["pause_uploads"] if reason == "paused" else ["disk_full", "disk_watermark"]
+            lag_seconds = _LAG_SECONDS if reason == "disk_full" else 0
+            return any(
+                event.start < request.end and request.start < event.end + lag_seconds
+                for event in evidence.get_events(*kinds)
+            )
+        if not update:
+            # Guarantees 3 and 7 decide whether a receipt or version should have been found.
+            return reason == "not_found" and request.kind != "check_in"
+        if reason == "too_stale":
+            current_version = evidence.get_version_limit(request.end)
+            return self.is_too_stale(update.base_version, current_version, request.end)
+        if reason == "superseded":
+            return any(
+                base_version > update.base_version and start < request.end
+                for base_version, start in self._accepted[update.device_id]
+            )
+        if reason == "conflict":
+            rows = evidence.rows.get(request.identity, [])
+            return any(row.digest != update.digest for row in rows)
+        return reason == update.defect
+
+
+def check_reasons(evidence: Evidence) -> Verdict:
+    """12. Every rejection and refusal has a reason, and the reason is true."""
+    verdict, oracle = Verdict(), _ReasonOracle(evidence)
+    for row in evidence.history.updates:
+        if row.status == "rejected":
+            verdict.require(oracle.is_true_rejection(row), "a rejection's reason is false", row)
+    for request in evidence.requests:
+        if request.http_status >= 400:
+            verdict.require(oracle.is_true_refusal(request), "a refusal's reason is false", request)
+    return verdict
+
+
+def check_malformed_updates(evidence: Evidence) -> Verdict:
+    """13. A malformed update is never accepted, and no published model is non-finite."""
+    verdict = Verdict()
+    for request, update in evidence.uploads:
+        if update.defect:
+            rows = evidence.rows.get(request.identity, [])
+            verdict.require(
+                request.http_status != 200 and all(row.digest != update.digest for row in rows),
+                "a malformed update was accepted",
+                request,
+                rows,
+            )
+    if verdict.evidence_count:
+        for request in evidence.requests:
+            if request.kind == "download" and request.http_status == 200:
+                verdict.require(request.response.is_finite, "a model is not finite", request)
+    return verdict

@@ -1,0 +1,59 @@
+"""Guarantee 9: logged weights follow the logged policy.
+
+`fedpace verify` recomputes weights with the product's own code. The formulas here come from
+docs/policy.md instead.
+"""
+
+import itertools
+import math
+from collections import defaultdict
+from collections.abc import Callable
+
+from tests.faults.checks.evidence import Evidence, Verdict
+from tests.faults.history import LedgerPolicy, LedgerUpdate
+
+# Weights are logged as float32.
+_TOLERANCE = 1e-5
+
+
+def compute_fedbuff_weights(policy: LedgerPolicy, rows: list[LedgerUpdate]) -> list[float]:
+    exponent = float(policy.options.get("exponent", 0.5))
+    return [(1 + (row.staleness or 0)) ** -exponent / len(rows) for row in rows]
+
+
+_FORMULAS: dict[str, Callable[[LedgerPolicy, list[LedgerUpdate]], list[float]]] = {
+    "fedbuff": compute_fedbuff_weights,
+}
+
+
+def check_weights(evidence: Evidence) -> Verdict:
+    """9. Weights match the logged policy and, other inputs equal, never rise with staleness."""
+    verdict = Verdict()
+    first_base_versions: dict[str, int] = {}
+    for device_id, base_version in sorted(evidence.rows):
+        first_base_versions.setdefault(device_id, base_version)
+    for version, rows in evidence.applied_rows.items():
+        policy = evidence.versions[version].policy if version in evidence.versions else None
+        if policy and (formula := _FORMULAS.get(policy.name)):
+            for row, expected in zip(rows, formula(policy, rows), strict=True):
+                verdict.require(
+                    math.isclose(row.weight or 0, expected, rel_tol=_TOLERANCE),
+                    "a weight differs from the policy's formula",
+                    row,
+                    expected,
+                )
+        # A policy may also use a device's earlier updates, so only first updates are comparable.
+        groups = defaultdict(list)
+        for row in rows:
+            if first_base_versions[row.device_id] == row.base_version:
+                groups[row.sample_count, f"{row.norm:.6g}"].append(row)
+        for group in groups.values():
+            group.sort(key=lambda row: (row.staleness, -(row.weight or 0)))
+            for fresher, staler in itertools.pairwise(group):
+                verdict.require(
+                    0 <= (staler.weight or 0) <= (fresher.weight or 0) * (1 + _TOLERANCE),
+                    "a weight increases with staleness",
+                    fresher,
+                    staler,
+                )
+    return verdict

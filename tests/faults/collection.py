@@ -1,0 +1,119 @@
+"""Collects the evidence of a run from any installation: client histories, export and replay."""
+
+import asyncio
+import contextlib
+import json
+import os
+import random
+import subprocess
+import sys
+import threading
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+import msgspec
+
+from tests.faults.checks.evidence import Evidence
+from tests.faults.checks.model_steps import compute_step_error, get_linear_versions
+from tests.faults.history import Replay, Run, load_history, write_run
+from tests.faults.injection.operator import Operator, run_fedpace
+from tests.faults.recording.client import RecordingClient
+from tests.faults.recording.devices import Workload
+from tests.faults.recording.recorder import RecorderConfig
+
+# Replay uses other BLAS kernels, thread counts and NumPy instruction sets than the nodes did.
+REPLAY_ENVIRONMENTS = [
+    {
+        "OPENBLAS_CORETYPE": "Nehalem",
+        "OPENBLAS_NUM_THREADS": "3",
+        "NPY_DISABLE_CPU_FEATURES": "X86_V3 X86_V4 AVX512_ICL AVX512_SPR",
+    },
+    {
+        "OPENBLAS_CORETYPE": "Haswell",
+        "OPENBLAS_NUM_THREADS": "2",
+        "NPY_DISABLE_CPU_FEATURES": "X86_V4 AVX512_ICL AVX512_SPR",
+    },
+]
+_MAX_STEP_COUNT = 500
+
+
+@contextlib.contextmanager
+def record_load(
+    directory: Path, installation: Path, run: Run, workloads: list[Workload], seed: int
+) -> Iterator[None]:
+    """Apply load during the block, one process per workload. Then wait for the final receipts."""
+    processes = []
+    for index, workload in enumerate(workloads):
+        output_path = directory / f"requests-{index}.jsonl"
+        config = RecorderConfig(str(installation), str(output_path), f"d{index}", seed, workload)
+        module, argument = "tests.faults.recording.recorder", msgspec.json.encode(config).decode()
+        command = [sys.executable, "-m", module, argument]
+        processes.append(subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE))
+    try:
+        for process in processes:
+            if process.stdout:
+                # The recorder prints the model's size when it starts its load.
+                run.parameter_count = int(process.stdout.readline())
+        run.load_start, run.clock_offset_seconds = time.monotonic(), time.time() - time.monotonic()
+        yield
+    finally:
+        run.load_end = time.monotonic()
+        for process in processes:
+            if process.stdin:
+                process.stdin.close()
+        for process in processes:
+            with process:
+                if code := process.wait():
+                    run.errors.append(f"a recorder exited with code {code}")
+
+
+@contextlib.contextmanager
+def run_operator(operator: Operator, policies: list[str]) -> Iterator[None]:
+    stop = threading.Event()
+    thread = threading.Thread(target=operator.run_commands, args=(stop, policies))
+    thread.start()
+    try:
+        yield
+    finally:
+        stop.set()
+        thread.join()
+
+
+def replay_export(export_directory: Path, environment: dict[str, str]) -> Replay:
+    output = run_fedpace(
+        "verify", export_directory, "--json", environment=environment, timeout_seconds=3600
+    )
+    return msgspec.convert(json.loads(output.splitlines()[-1]), Replay)
+
+
+def collect_evidence(directory: Path, installation: Path, run: Run, replay_count: int) -> Evidence:
+    """Export the ledger from the running nodes, replay it, and recompute a sample of steps."""
+    try:
+        run_fedpace("export", installation, directory / "export", timeout_seconds=3600)
+        for environment in REPLAY_ENVIRONMENTS[:replay_count]:
+            run.replays.append(replay_export(directory / "export", environment))
+    except RuntimeError as error:
+        run.errors.append(str(error))
+    write_run(directory, run)
+    evidence = Evidence(msgspec.structs.replace(load_history(directory), run=run))
+    asyncio.run(_measure_step_errors(installation, evidence))
+    return evidence
+
+
+async def _measure_step_errors(installation: Path, evidence: Evidence) -> None:
+    generator, versions = random.Random(0), get_linear_versions(evidence)
+    with open(os.devnull, "wb") as output:
+        client = RecordingClient(installation, output, generator, timeout_seconds=30)
+        for version in generator.sample(versions, min(len(versions), _MAX_STEP_COUNT)):
+            await client.load_schema()
+            models = {
+                number: model
+                for number in (version - 1, version)
+                if (model := await client.download_model("observer", number))
+            }
+            if len(models) < 2:
+                evidence.run.errors.append(f"version {version} or its parent is not downloadable")
+                break
+            evidence.run.step_errors[version] = compute_step_error(evidence, version, models)
+        client.close()

@@ -1,0 +1,179 @@
+"""The recorded history of one run, and its files. Times are the recorder's monotonic seconds."""
+
+from pathlib import Path
+from typing import Literal, TypeVar
+
+import msgspec
+
+Identity = tuple[str, int]
+RequestKind = Literal["check_in", "download", "upload", "receipt", "final_receipt"]
+_Row = TypeVar("_Row")
+
+# The status of a request without a response. The request may still have taken effect.
+INDETERMINATE = 0
+
+
+class Update(msgspec.Struct, frozen=True, repr_omit_defaults=True, array_like=True, gc=False):
+    """What a device submits. The payload is a function of `seed`, `magnitude` and `encoding`."""
+
+    device_id: str
+    base_version: int
+    digest: str
+    sample_count: int
+    seed: int = 0
+    magnitude: float = 1.0
+    encoding: str = "float32"
+    # The reason code with which the coordinator must refuse this update; empty if it is valid.
+    defect: str = ""
+
+
+class Response(msgspec.Struct, omit_defaults=True, repr_omit_defaults=True, gc=False):
+    """The fields of any JSON response. For a download: the digest and finiteness of the bytes."""
+
+    status: str = ""
+    reason: str | None = None
+    version: int | None = None
+    current_version: int | None = None
+    digest: str | None = None
+    inference_version: int | None = None
+    inference_digest: str | None = None
+    staleness: int | None = None
+    weight: float | None = None
+    offset: int | None = None
+    is_finite: bool = True
+
+
+class Request(msgspec.Struct, array_like=True, gc=False):
+    """`version` is the base version of an upload or receipt, or the version of a download."""
+
+    kind: RequestKind
+    node_index: int
+    start: float
+    end: float
+    device_id: str
+    version: int
+    http_status: int
+    response: Response
+    update: Update | None = None
+    # The device repeats this upload until it has a final response.
+    is_retried: bool = False
+
+    @property
+    def identity(self) -> Identity:
+        return self.device_id, self.version
+
+    def get_current_version(self) -> int | None:
+        if self.kind == "check_in" and self.http_status == 200:
+            return self.response.version
+        return self.response.current_version
+
+
+class Event(msgspec.Struct, omit_defaults=True):
+    """A fault on `node_indexes` from `start` until `end`, or an operator command (no nodes)."""
+
+    kind: str
+    start: float
+    end: float
+    node_indexes: list[int] = []
+    value: int | str | None = None
+    # False for a command that failed or timed out, and may or may not have taken effect.
+    is_confirmed: bool = True
+
+
+class LedgerUpdate(msgspec.Struct, gc=False):
+    """A line of an export's updates.jsonl."""
+
+    device_id: str
+    base_version: int
+    digest: str
+    sample_count: int
+    norm: float
+    status: str
+    version: int | None = None
+    staleness: int | None = None
+    weight: float | None = None
+    reason: str | None = None
+
+
+class LedgerPolicy(msgspec.Struct):
+    name: str
+    options: dict[str, bool | int | float | str] = {}
+
+
+class LedgerVersion(msgspec.Struct):
+    """A line of an export's versions.jsonl."""
+
+    version: int
+    digest: str
+    max_staleness: int
+    policy: LedgerPolicy
+    applied_count: int = 0
+    rejected_count: int = 0
+    inference_digest: str | None = None
+    restored_version: int | None = None
+
+
+class Replay(msgspec.Struct):
+    """The last line of `fedpace verify --json`."""
+
+    version_count: int
+    verified_version_count: int
+    update_count: int
+
+
+class ResourceSample(msgspec.Struct):
+    node_index: int
+    version: int
+    resident_bytes: int
+    etcd_resident_bytes: int = 0
+    etcd_database_bytes: int = 0
+
+
+class Run(msgspec.Struct, kw_only=True):
+    """Everything in a history except the requests and the exported ledger."""
+
+    node_count: int
+    initial_max_staleness: int
+    # The longest time that an acknowledged update may stay pending while there is a quorum.
+    resolution_deadline_seconds: float
+    # The guarantees for which this run must produce evidence.
+    guarantees: list[int]
+    parameter_count: int = 0
+    load_start: float = 0.0
+    load_end: float = 0.0
+    events: list[Event] = []
+    replays: list[Replay] = []
+    # By version: how far the change of the downloaded model is from the weighted sum of the
+    # submitted payloads, as a multiple of the rounding error. See `checks.model_steps`.
+    step_errors: dict[int, float] = {}
+    samples: list[ResourceSample] = []
+    # Tracebacks, unexpected exits and failed commands.
+    errors: list[str] = []
+    # Unix time minus monotonic time, to align the log of an external fault injector.
+    clock_offset_seconds: float = 0.0
+
+
+class History(msgspec.Struct):
+    run: Run
+    requests: list[Request]
+    updates: list[LedgerUpdate]
+    versions: list[LedgerVersion]
+
+
+def read_lines(path: Path, row_type: type[_Row]) -> list[_Row]:
+    """Return the rows of a JSON Lines file. A missing file has none, which fails the checks."""
+    return msgspec.json.Decoder(row_type).decode_lines(path.read_bytes()) if path.exists() else []
+
+
+def write_run(directory: Path, run: Run) -> None:
+    (directory / "run.json").write_bytes(msgspec.json.encode(run))
+
+
+def load_history(directory: Path) -> History:
+    paths = sorted(directory.glob("requests-*.jsonl"))
+    return History(
+        run=msgspec.json.decode((directory / "run.json").read_bytes(), type=Run),
+        requests=[request for path in paths for request in read_lines(path, Request)],
+        updates=read_lines(directory / "export" / "updates.jsonl", LedgerUpdate),
+        versions=read_lines(directory / "export" / "versions.jsonl", LedgerVersion),
+    )

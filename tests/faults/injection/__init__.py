@@ -1,0 +1,1 @@
+"""Node processes, and the faults that the harness injects into them."""

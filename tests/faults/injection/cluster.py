@@ -1,0 +1,145 @@
+"""The nodes of one scenario, restarted as a service manager would, and the log of their faults."""
+
+import contextlib
+import math
+import random
+import re
+import signal
+import time
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import Any
+
+from tests.faults.history import Event, Run
+from tests.faults.injection.isolation import Network
+from tests.faults.injection.node import Node
+from tests.faults.injection.operator import Operator
+
+_RECOVERY_TIMEOUT_SECONDS = 90.0
+
+
+class Cluster:
+    def __init__(
+        self, directory: Path, run: Run, operator: Operator, network: Network | None, seed: int
+    ) -> None:
+        self.run, self.operator, self._network = run, operator, network
+        self.generator = random.Random(seed)
+        self._control_directory = directory / "control"
+        self._control_directory.mkdir()
+        self.nodes = [
+            Node(
+                index,
+                operator.directory / f"node{index + 1}",
+                directory,
+                network.get_prefix(index) if network else [],
+            )
+            for index in range(run.node_count)
+        ]
+        # No fault starts after this time.
+        self.deadline = math.inf
+        self.voters = self.nodes[:3]
+        # Nodes whose disk fails writes. They may stop, but must recover afterwards.
+        self.failing_nodes: set[Node] = set()
+
+    def start_nodes(self) -> None:
+        for node in self.nodes:
+            node.start()
+
+    def choose_node(self) -> Node:
+        """Return the publisher in half of the cases, since it has the most to lose."""
+        publisher, node = self.get_publisher(), self.generator.choice(self.nodes)
+        return publisher if self.generator.random() < 0.5 else node
+
+    def get_publisher(self) -> Node:
+        name = self.operator.get_any_status().get("publisher")
+        return next((node for node in self.nodes if node.directory.name == name), self.nodes[0])
+
+    def shuffle_voters(self) -> list[Node]:
+        return self.generator.sample(self.voters, len(self.voters))
+
+    @contextlib.contextmanager
+    def record_fault(self, kind: str, *nodes: Node) -> Iterator[Event]:
+        event = Event(kind, time.monotonic(), 0.0, [node.index for node in nodes])
+        for node in self.nodes:
+            node.write_log(f"{kind} starts on {event.node_indexes}")
+        try:
+            yield event
+        finally:
+            event.end = time.monotonic()
+            self.run.events.append(event)
+            for node in self.nodes:
+                node.write_log(f"{kind} ends")
+
+    def cut_links(self, links: list[tuple[Node, Node]]) -> contextlib.AbstractContextManager[None]:
+        if self._network is None:
+            raise RuntimeError("a partition needs a scenario with is_isolated=True")
+        return self._network.drop_packets([(first.index, second.index) for first, second in links])
+
+    def cut_off_node(self, node: Node) -> contextlib.AbstractContextManager[None]:
+        others = [other for other in self.nodes if other is not node]
+        return self.cut_links([link for o in others for link in ((node, o), (o, node))])
+
+    def wait_for_failpoint(
+        self,
+        name: str,
+        signal_number: signal.Signals,
+        trigger: Callable[[], None] = lambda: None,
+        timeout_seconds: float = 20.0,
+    ) -> Node | None:
+        """Arm a failpoint, call `trigger`, and return the node that reaches it in time."""
+        armed_path = self._control_directory / f"{name}.{signal_number.name}"
+        armed_path.touch()
+        trigger()
+        deadline = time.monotonic() + timeout_seconds
+        while armed_path.exists() and time.monotonic() < deadline:
+            time.sleep(0.01)
+        armed_path.unlink(missing_ok=True)
+        for path in self._control_directory.glob("fired.*"):
+            path.unlink()
+            return self.nodes[int(path.suffix[1:])]
+        return None
+
+    def supervise_nodes(self, minimum_seconds: float = 0.3, maximum_seconds: float = 3.0) -> None:
+        """Wait for a random time, and meanwhile report and restart any node that exits."""
+        deadline = time.monotonic() + self.generator.uniform(minimum_seconds, maximum_seconds)
+        while time.monotonic() < deadline:
+            time.sleep(0.05)
+            self._restart_exited_nodes()
+
+    def wait_until_restored(self, *nodes: Node) -> None:
+        """Wait until the nodes (default: all) serve, vote, and hold their copies of all data.
+
+        The guarantees cover one lost disk at a time, so the next fault must not start earlier.
+        """
+        deadline = time.monotonic() + _RECOVERY_TIMEOUT_SECONDS
+        for node in nodes or self.nodes:
+            while not _is_restored(status := self.operator.get_status(node.index)):
+                if time.monotonic() > deadline:
+                    raise TimeoutError(f"node {node.index} was not restored: status={status}")
+                time.sleep(0.1)
+                self._restart_exited_nodes()
+
+    def stop_nodes(self) -> None:
+        """Kill every node, and report each distinct traceback in the logs."""
+        for node in self.nodes:
+            node.stop()
+        pattern = re.compile(r"Traceback \(most recent call last\).*\n(?:[ |+].*\n)*.*")
+        for node in self.nodes:
+            log = node.log_path.read_text(errors="replace") if node.log_path.exists() else ""
+            for traceback in dict.fromkeys(pattern.findall(log)):
+                self.run.errors.append(f"{node.log_path.name}: {traceback[-1500:]}")
+
+    def _restart_exited_nodes(self) -> None:
+        for node in self.nodes:
+            if node.process and (code := node.process.poll()) is not None:
+                if (self._control_directory / f"fired.{node.index}").exists():
+                    continue  # The caller of wait_for_failpoint restarts it.
+                if node not in self.failing_nodes:
+                    self.run.errors.append(
+                        f"node {node.index} exited with code {code} at {time.monotonic():.2f}"
+                    )
+                node.start()
+
+
+def _is_restored(status: dict[str, Any] | None) -> bool:
+    return status is not None

@@ -1,0 +1,141 @@
+"""Faults of a node's disk."""
+
+import contextlib
+import functools
+import os
+import signal
+from collections.abc import Iterator
+from pathlib import Path
+
+from tests.faults.injection.cluster import Cluster
+from tests.faults.injection.faults import Fault, restart_nodes
+from tests.faults.injection.isolation import Disk
+from tests.faults.injection.node import Node
+
+
+def erase_disk(cluster: Cluster) -> None:
+    restart_nodes(cluster, "empty_disk", [cluster.choose_node()], Node.erase_disk)
+
+
+def copy_live_disk(cluster: Cluster, node: Node) -> None:
+    with cluster.record_fault("pause_all", node):
+        node.send_signal(signal.SIGSTOP)
+        node.copy_disk()
+        node.send_signal(signal.SIGCONT)
+    cluster.wait_until_restored()
+
+
+def restore_old_disk(cluster: Cluster) -> None:
+    """Reuse an earlier copy if there is one: it may predate many seals and etcd memberships."""
+    node = cluster.choose_node()
+    if not node.has_old_disk():
+        copy_live_disk(cluster, node)
+        cluster.supervise_nodes(1, 3)
+    restart_nodes(cluster, "old_disk", [node], Node.restore_old_disk)
+
+
+def damage_file(cluster: Cluster, directory: Path, pattern: str = "*") -> str | None:
+    """Overwrite, truncate or delete a part of one file, and return what was done."""
+    generator = cluster.generator
+    with contextlib.suppress(FileNotFoundError):  # The node may delete a file meanwhile.
+        paths = [p for p in sorted(directory.rglob(pattern)) if p.is_file() and p.stat().st_size]
+        if not paths:
+            return None
+        path = generator.choice(paths)
+        # A preallocated file has data only up to its first hole.
+        with path.open("r+b") as file:
+            length = os.lseek(file.fileno(), 0, os.SEEK_HOLE) or 1
+            [action] = generator.choices(["overwrite", "truncate", "delete"], [4, 1, 1])
+            if action == "overwrite":
+                for _ in range(generator.choice([1, 20])):
+                    offset = generator.randrange(length)
+                    os.pwrite(file.fileno(), generator.randbytes(min(16, length - offset)), offset)
+            elif action == "truncate":
+                file.truncate(generator.randrange(length))
+            else:
+                path.unlink()
+        return f"{action} {path.relative_to(directory)}"
+    return None
+
+
+# Corruption always hits the first node. Undetected damage to the same bytes on several nodes would
+# be more than the one corrupted copy that the guarantees cover.
+def corrupt_live_file(cluster: Cluster) -> None:
+    node = cluster.nodes[0]
+    with cluster.record_fault("corrupt_file", node) as event:
+        event.value = damage_file(cluster, node.data_directory / "files")
+
+
+def corrupt_stopped_node(cluster: Cluster, subdirectory: str) -> None:
+    def damage_node(node: Node) -> None:
+        node.write_log(f"{damage_file(cluster, node.data_directory / subdirectory)}")
+
+    restart_nodes(cluster, f"corrupt_{subdirectory}", cluster.nodes[:1], damage_node)
+
+
+def _get_disk(node: Node) -> Disk:
+    if node.disk is None:
+        raise RuntimeError("this fault needs a scenario with is_isolated=True")
+    return node.disk
+
+
+def cut_power(cluster: Cluster, *, is_total: bool) -> None:
+    nodes = cluster.shuffle_voters() + cluster.nodes[3:] if is_total else [cluster.choose_node()]
+
+    def remount_disks(_: Node) -> None:
+        for node in nodes:
+            _get_disk(node).cut_power()
+            _get_disk(node).unmount()
+            _get_disk(node).mount()
+
+    restart_nodes(cluster, "power_loss_all" if is_total else "power_loss", nodes, remount_disks)
+
+
+@contextlib.contextmanager
+def _tolerate_exits(cluster: Cluster, node: Node) -> Iterator[None]:
+    cluster.failing_nodes.add(node)
+    yield
+    cluster.wait_until_restored()
+    cluster.failing_nodes.remove(node)
+
+
+def reach_disk_watermark(cluster: Cluster) -> None:
+    node = cluster.choose_node()
+    with cluster.record_fault("disk_watermark", node), _get_disk(node).limit_free_space(500 << 20):
+        cluster.supervise_nodes(2, 6)
+
+
+def fill_disk(cluster: Cluster) -> None:
+    node = cluster.choose_node()
+    with (
+        _tolerate_exits(cluster, node),
+        cluster.record_fault("disk_full", node),
+        _get_disk(node).limit_free_space(0),
+    ):
+        cluster.supervise_nodes(2, 6)
+
+
+def slow_down_disk(cluster: Cluster) -> None:
+    """Every write and fsync takes up to 2 seconds."""
+    node = cluster.choose_node()
+    with cluster.record_fault("slow_disk", node):
+        for _ in range(4):
+            with _get_disk(node).block_writes():
+                cluster.supervise_nodes(0.2, 2)
+
+
+# These need other copies of the data, and so a cluster.
+DATA_LOSS_FAULTS: list[Fault] = [
+    erase_disk,
+    restore_old_disk,
+    corrupt_live_file,
+    functools.partial(corrupt_stopped_node, subdirectory="files"),
+    functools.partial(corrupt_stopped_node, subdirectory="etcd"),
+]
+DEVICE_FAULTS: list[Fault] = [
+    functools.partial(cut_power, is_total=False),
+    functools.partial(cut_power, is_total=True),
+    reach_disk_watermark,
+    fill_disk,
+    slow_down_disk,
+]

@@ -1,0 +1,162 @@
+"""Single faults. Each function injects one, keeps it for a while, and ends it."""
+
+import functools
+import re
+import signal
+from collections.abc import Callable
+from pathlib import Path
+
+import fedpace
+from tests.faults.injection.cluster import Cluster
+from tests.faults.injection.node import Node, Part
+
+Fault = Callable[[Cluster], None]
+_CLOCK_OFFSETS_SECONDS = (-86_400 * 400, -3600, -5, 5, 7200, 86_400 * 400)
+
+
+def restart_nodes(
+    cluster: Cluster, kind: str, nodes: list[Node], change: Callable[[Node], None] | None = None
+) -> None:
+    """Kill `nodes` at once, apply `change` to the first, and start them at random intervals."""
+    with cluster.record_fault(kind, *nodes):
+        for node in nodes:
+            node.send_signal(signal.SIGKILL)
+        for node in nodes:
+            node.stop()
+        if change:
+            change(nodes[0])
+        for node in nodes:
+            cluster.supervise_nodes(0, 2 / len(nodes))
+            node.start()
+
+
+def kill_node(cluster: Cluster) -> None:
+    restart_nodes(cluster, "kill_node", [cluster.choose_node()])
+
+
+def kill_two_nodes(cluster: Cluster) -> None:
+    restart_nodes(cluster, "kill_two_nodes", cluster.shuffle_voters()[:2])
+
+
+def kill_all_nodes(cluster: Cluster) -> None:
+    restart_nodes(cluster, "kill_all_nodes", cluster.shuffle_voters() + cluster.nodes[3:])
+
+
+def stop_server(cluster: Cluster, signal_number: signal.Signals) -> None:
+    """Signal only the server, which must not leave its etcd member running."""
+    node = cluster.choose_node()
+    with cluster.record_fault(f"server_{signal_number.name.lower()}", node):
+        node.stop(signal_number, "server")
+        node.start()
+
+
+def kill_etcd(cluster: Cluster) -> None:
+    node = cluster.generator.choice(cluster.voters)
+    with cluster.record_fault("kill_etcd", node):
+        node.send_signal(signal.SIGKILL, "etcd")
+        cluster.supervise_nodes(1, 2)
+
+
+def keep_node_down(cluster: Cluster) -> None:
+    """Outlast the resolution deadline, so that a stall during the fault is a violation."""
+    node, seconds = cluster.choose_node(), cluster.run.resolution_deadline_seconds + 2
+    with cluster.record_fault("keep_node_down", node):
+        node.stop()
+        cluster.supervise_nodes(seconds, seconds)
+        node.start()
+
+
+def pause_node(cluster: Cluster, part: Part) -> None:
+    node = cluster.generator.choice(cluster.voters) if part == "etcd" else cluster.choose_node()
+    with cluster.record_fault(f"pause_{part}", node):
+        node.send_signal(signal.SIGSTOP, part)
+        cluster.supervise_nodes(0.3, 6)
+        node.send_signal(signal.SIGCONT, part)
+
+
+def jump_clock(cluster: Cluster) -> None:
+    """In half of the cases, the node also starts with the wrong clock."""
+    node = cluster.choose_node()
+    with cluster.record_fault("clock_jump", node) as event:
+        event.value = cluster.generator.choice(_CLOCK_OFFSETS_SECONDS)
+        node.set_clock_offset(event.value)
+        if cluster.generator.random() < 0.5:
+            restart_nodes(cluster, "kill_node", [node])
+            cluster.wait_until_restored()
+        cluster.supervise_nodes(1, 3)
+        node.set_clock_offset(0)
+
+
+def partition_network(cluster: Cluster, shape: str) -> None:
+    """Devices still reach every node, so a node without a quorum has to refuse them."""
+    node = cluster.choose_node()
+    others = [other for other in cluster.shuffle_voters() if other is not node]
+    outbound, inbound = [(node, o) for o in others], [(o, node) for o in others]
+    links, nodes = {
+        "node": (outbound + inbound, [node]),
+        "outbound": (outbound, [node]),
+        "inbound": (inbound, [node]),
+        "link": ([outbound[0], inbound[0]], [node]),
+        "all": ([(a, b) for a in cluster.nodes for b in cluster.nodes if a != b], cluster.nodes),
+    }[shape]
+    with cluster.record_fault(f"partition_{shape}", *nodes), cluster.cut_links(links):
+        cluster.supervise_nodes(0.5, 6)
+
+
+def find_failpoints() -> list[str]:
+    """Return every failpoint in the product, so that a new one is covered without a change."""
+    sources = (path.read_text() for path in Path(fedpace.__file__).parent.rglob("*.py"))
+    pattern = re.compile(r'reach_failpoint\("([\w.]+)"\)')
+    return sorted({name for source in sources for name in pattern.findall(source)})
+
+
+def crash_at_failpoint(
+    cluster: Cluster,
+    name: str,
+    trigger: Callable[[], None] = lambda: None,
+    timeout_seconds: float = 20.0,
+) -> bool:
+    if node := cluster.wait_for_failpoint(name, signal.SIGKILL, trigger, timeout_seconds):
+        restart_nodes(cluster, f"crash_at:{name}", [node])
+    return node is not None
+
+
+def crash_during_cleanup(cluster: Cluster, name: str) -> None:
+    """Archiving and deletion start when a file is closed, which a restart of its writer causes."""
+    crash_at_failpoint(cluster, name, lambda: kill_node(cluster))
+
+
+def pause_at_failpoint(cluster: Cluster, name: str) -> None:
+    """A paused publisher or writer resumes after another node has taken over."""
+    if node := cluster.wait_for_failpoint(name, signal.SIGSTOP):
+        with cluster.record_fault(f"pause_at:{name}", node):
+            cluster.supervise_nodes(2, 6)
+            node.send_signal(signal.SIGCONT)
+
+
+def get_failpoint_faults(action: Callable[[Cluster, str], object], *prefixes: str) -> list[Fault]:
+    def inject_fault(cluster: Cluster, name: str) -> None:
+        action(cluster, name)
+
+    names = [name for name in find_failpoints() if name.startswith(prefixes)]
+    return [functools.partial(inject_fault, name=name) for name in names]
+
+
+PROCESS_FAULTS: list[Fault] = [
+    kill_node,
+    functools.partial(stop_server, signal_number=signal.SIGKILL),
+    functools.partial(stop_server, signal_number=signal.SIGTERM),
+    functools.partial(pause_node, part="all"),
+    jump_clock,
+]
+CLUSTER_PROCESS_FAULTS: list[Fault] = [
+    kill_two_nodes,
+    kill_all_nodes,
+    kill_etcd,
+    functools.partial(pause_node, part="server"),
+    functools.partial(pause_node, part="etcd"),
+]
+PARTITIONS: list[Fault] = [
+    functools.partial(partition_network, shape=shape)
+    for shape in ("node", "outbound", "inbound", "link", "all")
+]

@@ -1,0 +1,106 @@
+"""One node's processes: the server and the etcd member that it supervises."""
+
+import contextlib
+import shutil
+import signal
+import struct
+import subprocess
+import sys
+import time
+from pathlib import Path
+from typing import Literal
+
+import psutil
+
+from tests.faults.injection.isolation import Disk
+
+Part = Literal["server", "etcd", "all"]
+
+
+class Node:
+    def __init__(self, index: int, directory: Path, run_directory: Path, prefix: list[str]) -> None:
+        self.index, self.directory = index, directory
+        self.data_directory = directory / "data"
+        self.log_path = run_directory / f"node{index + 1}.log"
+        self.disk: Disk | None = None
+        self.process: subprocess.Popen[bytes] | None = None
+        control_directory = run_directory / "control"
+        self._clock_path = control_directory / f"clock.{index}"
+        self._clock_path.write_bytes(bytes(8))
+        self._backup_directory = directory / "old-data"
+        module = "tests.faults.injection.instrumented_node"
+        arguments = map(str, (control_directory, index, directory))
+        self._command = [*prefix, sys.executable, "-m", module, *arguments]
+
+    def start(self) -> None:
+        self.write_log("start")
+        with self.log_path.open("ab") as log:
+            self.process = subprocess.Popen(
+                self._command, stdin=subprocess.DEVNULL, stdout=log, stderr=log
+            )
+
+    def write_log(self, message: str) -> None:
+        with self.log_path.open("a") as log:
+            log.write(f"--- {time.strftime('%T')} {time.monotonic():.2f} harness: {message}\n")
+
+    def get_processes(self, part: Part = "all") -> list[psutil.Process]:
+        if self.process is None or self.process.poll() is not None:
+            return []
+        try:
+            server = psutil.Process(self.process.pid)
+            children = server.children(recursive=True)
+        except psutil.NoSuchProcess:
+            return []
+        return {"server": [server], "etcd": children, "all": [server, *children]}[part]
+
+    def send_signal(self, signal_number: signal.Signals, part: Part = "all") -> None:
+        for process in self.get_processes(part):
+            with contextlib.suppress(psutil.NoSuchProcess):
+                process.send_signal(signal_number)
+
+    def stop(self, signal_number: signal.Signals = signal.SIGKILL, part: Part = "all") -> None:
+        """Signal `part`, and wait until all the node's processes have exited."""
+        processes = self.get_processes()
+        self.send_signal(signal_number, part)
+        if self.process:
+            self.process.wait(timeout=60)
+        self.process = None
+        deadline = time.monotonic() + 10
+        while any(map(_is_running, processes)):
+            if time.monotonic() > deadline:
+                raise TimeoutError(f"node {self.index} left processes running: {processes}")
+            time.sleep(0.02)
+
+    def set_clock_offset(self, offset_seconds: float) -> None:
+        with self._clock_path.open("r+b") as file:
+            file.write(struct.pack("d", offset_seconds))
+
+    def erase_disk(self) -> None:
+        for path in self.data_directory.iterdir():
+            if path.is_dir():
+                shutil.rmtree(path)
+            else:
+                path.unlink()
+
+    def has_old_disk(self) -> bool:
+        return self._backup_directory.exists()
+
+    def copy_disk(self) -> None:
+        """Copy the data directory of a stopped or paused node, for `restore_old_disk`."""
+        shutil.rmtree(self._backup_directory, ignore_errors=True)
+        _copy_directory(self.data_directory, self._backup_directory)
+
+    def restore_old_disk(self) -> None:
+        self.erase_disk()
+        _copy_directory(self._backup_directory, self.data_directory)
+
+
+def _is_running(process: psutil.Process) -> bool:
+    try:
+        return process.status() != psutil.STATUS_ZOMBIE or process.num_threads() > 1
+    except psutil.NoSuchProcess:
+        return False
+
+
+def _copy_directory(source: Path, destination: Path) -> None:
+    subprocess.run(["cp", "-a", "--sparse=always", f"{source}/.", destination], check=True)

@@ -1,0 +1,119 @@
+"""The operator: `fedpace` commands and the status endpoint, recorded in the history."""
+
+import contextlib
+import json
+import os
+import random
+import subprocess
+import sys
+import threading
+import time
+import urllib.request
+from collections.abc import Mapping
+from pathlib import Path
+from typing import Any
+
+from fedpace.deployment.connection import load_connection
+from tests.faults.history import Event, Run
+
+
+def run_fedpace(
+    *arguments: object, environment: Mapping[str, str] | None = None, timeout_seconds: float = 600
+) -> str:
+    """Return the standard output. Raise RuntimeError if the command fails or times out."""
+    command = [sys.executable, "-m", "fedpace", *map(str, arguments)]
+    try:
+        result = subprocess.run(
+            command,
+            capture_output=True,
+            text=True,
+            env={**os.environ, **(environment or {})},
+            timeout=timeout_seconds,
+        )
+    except subprocess.TimeoutExpired as error:
+        raise RuntimeError(str(error)) from None
+    if result.returncode:
+        raise RuntimeError(f"{command[2:]} failed: {(result.stdout + result.stderr)[-3000:]}")
+    return result.stdout
+
+
+class Operator:
+    def __init__(self, directory: Path, run: Run, seed: int) -> None:
+        self.directory, self._run = directory, run
+        self._connection = load_connection(directory)
+        self._generator = random.Random(seed)
+        # Commands are serialized, so that the order of settings in the ledger is known.
+        self._lock = threading.Lock()
+
+    def get_status(self, node_index: int) -> dict[str, Any] | None:
+        """Return the status of a healthy node, or None."""
+        url, connection = self._connection.urls[node_index], self._connection
+        request = urllib.request.Request(
+            f"{url}/v1/models/{connection.model_name}/admin/status",
+            headers={"Authorization": f"Bearer {connection.admin_token}"},
+        )
+        opener = urllib.request.build_opener(
+            urllib.request.ProxyHandler({}),
+            urllib.request.HTTPSHandler(context=connection.ssl_context),
+        )
+        with contextlib.suppress(OSError):
+            opener.open(f"{url}/health", timeout=2).close()
+            with opener.open(request, timeout=2) as response:
+                return dict(json.load(response))
+        return None
+
+    def get_any_status(self) -> dict[str, Any]:
+        statuses = map(self.get_status, range(self._run.node_count))
+        return next(filter(None, statuses), {})
+
+    def set_max_staleness(self, value: int) -> None:
+        self._record_command("set_max_staleness", value, "config", "set", f"max_staleness={value}")
+
+    def set_policy(self, name: str) -> None:
+        self._record_command("set_policy", name, "config", "set", f"policy.name={name}")
+
+    def roll_back(self) -> None:
+        if version := self.get_any_status().get("version"):
+            target = self._generator.randrange(version)
+            self._record_command("rollback", target, "rollback", str(target))
+
+    def pause_uploads(self) -> None:
+        start = time.monotonic()
+        self._try_command(["pause"], ["--yes"])
+        time.sleep(self._generator.uniform(0, 2))
+        while not self._try_command(["resume"], []) and time.monotonic() < start + 180:
+            time.sleep(0.5)
+        self._run.events.append(Event("pause_uploads", start, time.monotonic()))
+
+    def run_commands(self, stop: threading.Event, policies: list[str]) -> None:
+        """Change the running system until `stop`, at times independent of the faults."""
+        generator = self._generator
+        commands = [
+            lambda: self.set_max_staleness(generator.choice([1, 5, 15])),
+            lambda: self.set_max_staleness(generator.choice([25, 1000])),
+            self.roll_back,
+            self.pause_uploads,
+        ]
+        if policies:
+            commands.append(lambda: self.set_policy(generator.choice(policies)))
+        while True:
+            for command in generator.sample(commands, len(commands)):
+                if stop.wait(generator.uniform(2, 10)):
+                    return
+                command()
+
+    def _record_command(self, kind: str, value: int | str, *words: str) -> None:
+        with self._lock:
+            start = time.monotonic()
+            is_confirmed = self._try_command(list(words[:-1]), [words[-1], "--yes"])
+            self._run.events.append(Event(kind, start, time.monotonic(), [], value, is_confirmed))
+
+    def _try_command(self, command: list[str], arguments: list[str]) -> bool:
+        """A command may fail during a fault, but not with a traceback or a usage error."""
+        try:
+            run_fedpace(*command, self.directory, *arguments, timeout_seconds=90)
+        except RuntimeError as error:
+            if "Traceback" in str(error) or "Usage:" in str(error):
+                self._run.errors.append(str(error))
+            return False
+        return True

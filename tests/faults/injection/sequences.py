@@ -1,0 +1,129 @@
+"""Sequences of faults that break a simpler design. Each docstring says what would go wrong."""
+
+import functools
+import signal
+
+from tests.faults.injection.cluster import Cluster
+from tests.faults.injection.disk_faults import copy_live_disk, damage_file
+from tests.faults.injection.faults import Fault, crash_at_failpoint, restart_nodes
+from tests.faults.injection.node import Node
+
+
+def run_old_disk_hard_case(cluster: Cluster) -> None:
+    """Only one node still has the latest writes, and the other two could form a quorum.
+
+    1. `lagging` stops. `rolled_back` and `current` acknowledge updates, then crash.
+    2. `rolled_back` returns with an old disk, together with `lagging`.
+    3. If those two elected a leader before `current` returns, the updates would be lost.
+    """
+    lagging, rolled_back, current = cluster.shuffle_voters()
+    copy_live_disk(cluster, rolled_back)
+    with cluster.record_fault("kill_node", lagging):
+        lagging.stop()
+        cluster.supervise_nodes(3, 4)
+        with cluster.record_fault("old_disk_hard_case", rolled_back, current):
+            rolled_back.stop()
+            current.stop()
+            rolled_back.restore_old_disk()
+            rolled_back.start()
+            lagging.start()
+            cluster.supervise_nodes(4, 5)
+            current.start()
+
+
+def run_lagging_survivor(cluster: Cluster) -> None:
+    """As the hard case, but the lagging member keeps running, and could win the election."""
+    lagging, rolled_back, current = cluster.shuffle_voters()
+    copy_live_disk(cluster, rolled_back)
+    with cluster.record_fault("partition_node", lagging), cluster.cut_off_node(lagging):
+        cluster.supervise_nodes(3, 4)
+        with cluster.record_fault("lagging_survivor", rolled_back, current):
+            rolled_back.stop()
+            current.stop()
+            rolled_back.restore_old_disk()
+            rolled_back.start()
+            current.start()
+
+
+def crash_in_start_gate(cluster: Cluster, name: str) -> None:
+    """Crash at a step of a rejoin or, if a rejoin has no such step, of a full restart."""
+    voters = cluster.shuffle_voters()
+    for nodes in (voters[:1], voters):
+        kind = "kill_all_nodes" if nodes == voters else "kill_node"
+        trigger = functools.partial(restart_nodes, cluster, kind, nodes)
+        if crash_at_failpoint(cluster, name, trigger, timeout_seconds=6):
+            return
+
+
+def interrupt_rejoin(cluster: Cluster, name: str) -> None:
+    """A node crashes while it changes the membership, a second returns empty, the third restarts.
+
+    The members then disagree about the member list, and a start with the wrong list never ends.
+    """
+    first, second, third = cluster.shuffle_voters()
+    node = cluster.wait_for_failpoint(
+        name, signal.SIGKILL, lambda: restart_nodes(cluster, "kill_node", [first]), 8
+    )
+    if node:
+        restart_nodes(cluster, f"interrupt_rejoin:{name}", [second, third, first], Node.erase_disk)
+
+
+def change_settings_during_publication(cluster: Cluster) -> None:
+    """A publication that was prepared under an older bound, or before a rollback, must fail."""
+    if node := cluster.wait_for_failpoint("publication.after_checkpoint", signal.SIGSTOP):
+        with cluster.record_fault("pause_at:publication.after_checkpoint", node):
+            if cluster.generator.random() < 0.5:
+                cluster.operator.set_max_staleness(0)
+            else:
+                cluster.operator.roll_back()
+            node.send_signal(signal.SIGCONT)
+        cluster.supervise_nodes(1, 2)
+        cluster.operator.set_max_staleness(1000)
+
+
+def lose_sealed_copies(cluster: Cluster) -> None:
+    """After a trim, one node returns empty and another's sealed file is corrupt.
+
+    With only two copies of the sealed records, the ledger would be gone.
+    """
+    corrupted, emptied = cluster.voters[0], cluster.generator.choice(cluster.voters[1:])
+    if node := cluster.wait_for_failpoint("seal.after_trim", signal.SIGSTOP):
+        node.send_signal(signal.SIGCONT)
+        with cluster.record_fault("corrupt_file", corrupted) as event:
+            event.value = damage_file(cluster, corrupted.data_directory / "files", "*ledger*")
+        restart_nodes(cluster, "empty_disk", [emptied], Node.erase_disk)
+
+
+def lose_copy_of_paused_writer(cluster: Cluster) -> None:
+    """A writer counts a copy that its peer loses before the commit, then loses its own disk.
+
+    Unless holders verify possession when they apply the record, no copy would be left.
+    """
+    if writer := cluster.wait_for_failpoint("upload.after_segment", signal.SIGSTOP):
+        peers = [node for node in cluster.shuffle_voters() if node is not writer]
+        with cluster.record_fault("pause_at:upload.after_segment", writer):
+            restart_nodes(cluster, "empty_disk", peers[:1], Node.erase_disk)
+            cluster.supervise_nodes(4, 6)
+            writer.send_signal(signal.SIGCONT)
+        cluster.supervise_nodes(1, 2)
+        cluster.wait_until_restored()
+        restart_nodes(cluster, "empty_disk", [writer], Node.erase_disk)
+
+
+def kill_two_payload_nodes(cluster: Cluster) -> None:
+    """With checkpoints on any two nodes, losing those two would stop a large cluster."""
+    nodes, seconds = cluster.nodes[3:5], cluster.run.resolution_deadline_seconds + 2
+    with cluster.record_fault("kill_two_payload_nodes", *nodes):
+        for node in nodes:
+            node.stop()
+        cluster.supervise_nodes(seconds, seconds)
+        for node in nodes:
+            node.start()
+
+
+SEQUENCES: list[Fault] = [
+    run_old_disk_hard_case,
+    change_settings_during_publication,
+    lose_sealed_copies,
+    lose_copy_of_paused_writer,
+]

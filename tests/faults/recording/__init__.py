@@ -1,0 +1,1 @@
+"""Simulated devices that record every request and response."""

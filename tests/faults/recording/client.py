@@ -1,0 +1,185 @@
+"""The device API, with one history line per request."""
+
+import asyncio
+import hashlib
+import math
+import random
+import ssl
+import time
+from pathlib import Path
+from typing import BinaryIO
+from urllib.parse import quote
+
+import msgspec
+import numpy as np
+
+from fedpace.deployment.connection import load_connection
+from tests.faults.history import INDETERMINATE, Request, RequestKind, Response, Update
+from tests.faults.recording.payloads import encode_payload
+from tests.faults.recording.transport import Delivery, Endpoint
+
+_decode_response = msgspec.json.Decoder(Response).decode
+# Most requests avoid a node for this long after it failed, as a load balancer would.
+_AVOIDANCE_SECONDS = 1.0
+
+
+class RecordingClient:
+    def __init__(
+        self, directory: Path, output: BinaryIO, generator: random.Random, timeout_seconds: float
+    ) -> None:
+        self._connection = load_connection(directory)
+        ssl_context = ssl.create_default_context(cafile=self._connection.authority_path)
+        self._endpoints = [Endpoint(url, ssl_context) for url in self._connection.urls]
+        self._failure_times = [-math.inf] * len(self._endpoints)
+        self._prefix = f"/v1/models/{self._connection.model_name}"
+        self._output, self._generator, self._timeout_seconds = output, generator, timeout_seconds
+        self.node_count = len(self._endpoints)
+        self.tensor_sizes: list[int] = []
+        # The digest of every version that a check-in has returned.
+        self.digests: dict[int, str] = {}
+
+    async def load_schema(self) -> None:
+        while not self.tensor_sizes:
+            status, body = await self._send(self.choose_node(), "GET", "/schema", "observer", {})
+            if status == 200:
+                tensors = msgspec.json.decode(body)["tensors"]
+                self.tensor_sizes = [math.prod(tensor["shape"]) for tensor in tensors]
+            else:
+                await asyncio.sleep(0.2)
+
+    def choose_node(self) -> int:
+        threshold = time.monotonic() - _AVOIDANCE_SECONDS
+        indexes = [index for index, end in enumerate(self._failure_times) if end < threshold]
+        if indexes and self._generator.random() < 0.9:
+            return self._generator.choice(indexes)
+        return self._generator.randrange(self.node_count)
+
+    async def check_in(self, device_id: str, node_index: int) -> Request:
+        path = f"/check-in/{quote(device_id, safe='')}"
+        request = await self._get_json("check_in", node_index, path, device_id, 0)
+        response = request.response
+        if request.http_status == 200 and response.version is not None and response.digest:
+            self.digests[response.version] = response.digest
+        return request
+
+    async def get_receipt(self, device_id: str, base_version: int, kind: RequestKind) -> Request:
+        path = f"/updates/{base_version}/{quote(device_id, safe='')}"
+        return await self._get_json(kind, self.choose_node(), path, device_id, base_version)
+
+    async def download_model(self, device_id: str, version: int) -> bytes | None:
+        """Download the training weights, in half of the cases as two ranges from any two nodes."""
+        start, path, model = time.monotonic(), f"/versions/{version}/training", b""
+        middle = self._generator.randrange(1, 4 * sum(self.tensor_sizes))
+        ranges = [{"range": f"bytes=0-{middle - 1}"}, {"range": f"bytes={middle}-"}]
+        for headers in ranges if self._generator.random() < 0.5 else [{}]:
+            node_index = self.choose_node()
+            status, body = await self._send(node_index, "GET", path, device_id, headers)
+            if status != (206 if headers else 200):
+                response = _parse_response(body)
+                self._record("download", node_index, start, device_id, version, status, response)
+                return None
+            model += body
+        is_finite = len(model) % 4 == 0 and bool(np.isfinite(np.frombuffer(model, "<f4")).all())
+        response = Response(digest=hashlib.sha256(model).hexdigest(), is_finite=is_finite)
+        self._record("download", node_index, start, device_id, version, 200, response)
+        return model
+
+    async def upload_update(
+        self,
+        update: Update,
+        node_index: int,
+        *,
+        is_retried: bool = False,
+        delivery: Delivery = "normal",
+        byte_range: range | None = None,
+    ) -> Request:
+        """Send the payload, or `byte_range` of it. An empty range asks for the stored offset."""
+        body = encode_payload(update, self.tensor_sizes)
+        is_known_base = update.defect != "unknown_base"
+        headers = {
+            "fedpace-digest": update.digest,
+            "fedpace-base-digest": self.digests[update.base_version] if is_known_base else "0" * 64,
+            "fedpace-sample-count": str(update.sample_count),
+            "fedpace-encoding": update.encoding,
+        }
+        if byte_range is not None:
+            span = f"{byte_range.start}-{byte_range.stop - 1}" if byte_range else "*"
+            headers["content-range"] = f"bytes {span}/{len(body)}"
+            body = body[byte_range.start : byte_range.stop]
+        if update.defect == "unauthenticated":
+            headers["authorization"] = "Bearer invalid"
+        elif update.defect == "forbidden":
+            headers["authorization"] = f"Bearer {self._connection.get_device_token('other')}"
+        elif update.seed % 10 == 0:
+            headers["authorization"] = f"Bearer {self._connection.gateway_token}"
+        device_id, version, start = update.device_id, update.base_version, time.monotonic()
+        path = f"/updates/{version}/{quote(device_id, safe='')}"
+        status, content = await self._send(
+            node_index, "PUT", path, device_id, headers, body, delivery
+        )
+        response = _parse_response(content)
+        return self._record(
+            "upload", node_index, start, device_id, version, status, response, update, is_retried
+        )
+
+    def close(self) -> None:
+        for endpoint in self._endpoints:
+            endpoint.close()
+
+    async def _get_json(
+        self, kind: RequestKind, node_index: int, path: str, device_id: str, version: int
+    ) -> Request:
+        start = time.monotonic()
+        status, body = await self._send(node_index, "GET", path, device_id, {})
+        response = _parse_response(body)
+        return self._record(kind, node_index, start, device_id, version, status, response)
+
+    async def _send(
+        self,
+        node_index: int,
+        method: str,
+        path: str,
+        device_id: str,
+        headers: dict[str, str],
+        body: bytes = b"",
+        delivery: Delivery = "normal",
+    ) -> tuple[int, bytes]:
+        credential = {"authorization": f"Bearer {self._connection.get_device_token(device_id)}"}
+        status, content = await self._endpoints[node_index].send_request(
+            method,
+            self._prefix + path,
+            credential | headers,
+            body,
+            timeout_seconds=self._timeout_seconds,
+            delivery=delivery,
+        )
+        if status in (INDETERMINATE, 503) and delivery == "normal":
+            self._failure_times[node_index] = time.monotonic()
+        return status, content
+
+    def _record(
+        self,
+        kind: RequestKind,
+        node_index: int,
+        start: float,
+        device_id: str,
+        version: int,
+        status: int,
+        response: Response,
+        update: Update | None = None,
+        is_retried: bool = False,
+    ) -> Request:
+        end = time.monotonic()
+        request = Request(
+            kind, node_index, start, end, device_id, version, status, response, update, is_retried
+        )
+        self._output.write(msgspec.json.encode(request) + b"\n")
+        return request
+
+
+def _parse_response(body: bytes) -> Response:
+    """A body that is not JSON gives a response without a reason, which the checks report."""
+    try:
+        return _decode_response(body)
+    except msgspec.DecodeError:
+        return Response()

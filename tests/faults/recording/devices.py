@@ -1,0 +1,196 @@
+"""What devices do: ordinary uploads, and every misbehaviour that the guarantees must survive."""
+
+import asyncio
+import hashlib
+import random
+
+import msgspec
+
+from tests.faults.history import INDETERMINATE, Identity, Request, Update
+from tests.faults.recording.client import RecordingClient
+from tests.faults.recording.payloads import DEFAULT_MAGNITUDE, encode_payload
+
+TEMPORARY_STATUSES = frozenset({INDETERMINATE, 202, 408, 429, 503})
+DEFECTS = (
+    "wrong_length",
+    "digest_mismatch",
+    "non_finite",
+    "norm_too_large",
+    "zero_samples",
+    "unknown_base",
+    "unauthenticated",
+    "forbidden",
+)
+# Valid extremes: the first underflows a float32 norm, the second is an outlier below the bound.
+_EXTREME_MAGNITUDES = (2.0**-83, 2.0**9)
+_RETRY_SAMPLE_SIZE = 5000
+
+
+class Workload(msgspec.Struct, frozen=True, kw_only=True):
+    """The load of one recorder process."""
+
+    sessions_per_second: float = 200.0
+    device_count: int = 2000
+    # Sessions of a device that has never uploaded. Its participation history is then known.
+    new_device_fraction: float = 0.1
+    # Stale updates are based on one of this many latest versions that the recorder has seen.
+    stale_version_count: int = 30
+    timeout_seconds: float = 3.0
+
+
+class Fleet:
+    def __init__(
+        self, client: RecordingClient, workload: Workload, name: str, generator: random.Random
+    ) -> None:
+        self._client, self._workload, self._name = client, workload, name
+        self._generator = generator
+        self._versions: list[int] = []
+        self._last_base_versions: dict[str, int] = {}
+        self._earlier_updates: list[Update] = []
+        self.identities: set[Identity] = set()
+        self._behaviours = {
+            self.upload_until_final: 80,
+            self._send_concurrent_duplicates: 4,
+            self._send_conflicting_payloads: 2,
+            self._lose_response: 2,
+            self._upload_in_ranges: 2,
+            self._resume_interrupted_upload: 1,
+            self._abandon_upload: 1,
+            self._lose_device_state: 2,
+            self._send_malformed_upload: 2,
+            self._poll_receipt: 4,
+        }
+
+    async def run_session(self) -> None:
+        """Check in as one device, and upload one update with a random behaviour."""
+        generator, workload = self._generator, self._workload
+        if self._earlier_updates and generator.random() < 0.04:
+            await self.upload_until_final(generator.choice(self._earlier_updates))
+        if generator.random() < workload.new_device_fraction:
+            device_id = f"{self._name}/new é {generator.getrandbits(48):x}"
+        else:
+            device_id = f"{self._name}-{generator.randrange(workload.device_count)}"
+        check_in = await self._client.check_in(device_id, self._client.choose_node())
+        if check_in.http_status != 200 or (base_version := check_in.response.version) is None:
+            return
+        if not self._versions or base_version > self._versions[-1]:
+            self._versions.append(base_version)
+            await self._client.download_model(device_id, base_version)
+        last_base_version = self._last_base_versions.get(device_id, -1)
+        if generator.random() < 0.3:
+            stale_version = generator.choice(self._versions[-workload.stale_version_count :])
+            if stale_version > last_base_version or generator.random() < 0.1:
+                base_version = stale_version
+        if base_version == last_base_version:
+            return
+        self._last_base_versions[device_id] = max(base_version, last_base_version)
+        update = self._create_update(device_id, base_version)
+        [behaviour] = generator.choices(list(self._behaviours), list(self._behaviours.values()))
+        await behaviour(update)
+        self._sample_update(update)
+
+    def get_earlier_updates(self) -> list[Update]:
+        return self._earlier_updates
+
+    async def upload_until_final(self, update: Update, node_index: int | None = None) -> None:
+        delay_seconds = 0.05
+        while True:
+            request = await self._client.upload_update(
+                update,
+                self._client.choose_node() if node_index is None else node_index,
+                is_retried=True,
+                delivery="expect_continue" if self._generator.random() < 0.03 else "normal",
+            )
+            if request.http_status not in TEMPORARY_STATUSES:
+                return
+            await asyncio.sleep(self._generator.uniform(0, delay_seconds))
+            node_index, delay_seconds = None, min(2 * delay_seconds, 2.0)
+
+    def _create_update(self, device_id: str, base_version: int, defect: str = "") -> Update:
+        generator = self._generator
+        magnitude = DEFAULT_MAGNITUDE
+        [encoding] = generator.choices(["float32", "float16", "int8"], [8, 1, 1])
+        if defect:
+            magnitude, encoding = 1e18 if defect == "norm_too_large" else magnitude, "float32"
+        elif generator.random() < 0.001:
+            magnitude, encoding = generator.choice(_EXTREME_MAGNITUDES), "float32"
+        sample_count = 0 if defect == "zero_samples" else generator.choice([96, 96, 672])
+        seed = generator.getrandbits(63)
+        update = Update(
+            device_id, base_version, "", sample_count, seed, magnitude, encoding, defect
+        )
+        payload = encode_payload(update, self._client.tensor_sizes)
+        digest = hashlib.sha256(payload[1:] if defect == "digest_mismatch" else payload)
+        self.identities.add((device_id, base_version))
+        return msgspec.structs.replace(update, digest=digest.hexdigest())
+
+    def _sample_update(self, update: Update) -> None:
+        """Keep a uniform sample of all updates so far, so that some retries are very late."""
+        if len(self._earlier_updates) < _RETRY_SAMPLE_SIZE:
+            self._earlier_updates.append(update)
+        elif (index := self._generator.randrange(len(self.identities))) < _RETRY_SAMPLE_SIZE:
+            self._earlier_updates[index] = update
+
+    async def _send_concurrently(self, updates: list[Update]) -> None:
+        first_index = self._client.choose_node()
+        await asyncio.gather(
+            *(
+                self.upload_until_final(update, (first_index + offset) % self._client.node_count)
+                for offset, update in enumerate(updates)
+            )
+        )
+
+    async def _send_concurrent_duplicates(self, update: Update) -> None:
+        await self._send_concurrently([update] * 3)
+
+    async def _send_conflicting_payloads(self, update: Update) -> None:
+        other = self._create_update(update.device_id, update.base_version)
+        await self._send_concurrently([update, other])
+
+    async def _abandon_upload(self, update: Update) -> None:
+        node_index = self._client.choose_node()
+        await self._client.upload_update(update, node_index, delivery="lose_response")
+
+    async def _lose_response(self, update: Update) -> None:
+        await self._abandon_upload(update)
+        await self.upload_until_final(update)
+
+    async def _lose_device_state(self, update: Update) -> None:
+        """Reboot during an upload, check in again, and train another payload."""
+        await self._abandon_upload(update)
+        check_in = await self._client.check_in(update.device_id, self._client.choose_node())
+        if check_in.http_status == 200 and (version := check_in.response.version) is not None:
+            await self.upload_until_final(self._create_update(update.device_id, version))
+
+    async def _send_malformed_upload(self, update: Update) -> None:
+        """A malformed upload must not consume the identity of the valid one that follows."""
+        defect = self._generator.choice(DEFECTS)
+        malformed = self._create_update(update.device_id, update.base_version, defect)
+        await self._client.upload_update(malformed, self._client.choose_node())
+        if self._generator.random() < 0.7:
+            await self.upload_until_final(update)
+
+    async def _poll_receipt(self, update: Update) -> None:
+        await self.upload_until_final(update)
+        for _ in range(3):
+            await self._client.get_receipt(update.device_id, update.base_version, "receipt")
+            await asyncio.sleep(self._generator.expovariate(3))
+
+    async def _resume_interrupted_upload(self, update: Update) -> None:
+        node_index = self._client.choose_node()
+        await self._client.upload_update(update, node_index, delivery="truncate_body")
+        await self._upload_in_ranges(update)
+
+    async def _upload_in_ranges(self, update: Update) -> None:
+        """Ask for the offset, then send each third of the payload to any node."""
+        length = len(encode_payload(update, self._client.tensor_sizes))
+        byte_range = range(0)
+        for _ in range(8):
+            request: Request = await self._client.upload_update(
+                update, self._client.choose_node(), byte_range=byte_range, is_retried=True
+            )
+            if request.http_status not in TEMPORARY_STATUSES:
+                return
+            if (offset := request.response.offset) is not None:
+                byte_range = range(offset, min(offset + length // 3 + 1, length))
+        await self.upload_until_final(update)

@@ -1,0 +1,112 @@
+"""One recorder process: apply load until stdin closes, drain, then query every final receipt."""
+
+import asyncio
+import contextlib
+import gc
+import random
+import sys
+import time
+from collections.abc import Awaitable, Callable, Iterable
+from pathlib import Path
+from typing import TypeVar
+
+import msgspec
+import uvloop
+
+from tests.faults.history import Identity
+from tests.faults.recording.client import RecordingClient
+from tests.faults.recording.devices import TEMPORARY_STATUSES, Fleet, Workload
+
+# After the last fault has healed, devices get this long for a final response or receipt.
+DRAIN_TIMEOUT_SECONDS = 90.0
+_Item = TypeVar("_Item")
+
+
+class RecorderConfig(msgspec.Struct, frozen=True):
+    deployment_directory: str
+    output_path: str
+    name: str
+    seed: int
+    workload: Workload
+
+
+async def record_history(config: RecorderConfig) -> None:
+    generator = random.Random(f"{config.seed} {config.name}")
+    with open(config.output_path, "wb", buffering=1 << 20) as output:
+        directory, workload = Path(config.deployment_directory), config.workload
+        client = RecordingClient(directory, output, generator, workload.timeout_seconds)
+        await client.load_schema()
+        fleet = Fleet(client, workload, config.name, generator)
+        print(sum(client.tensor_sizes), flush=True)
+        async with asyncio.TaskGroup() as group:
+            observers = [
+                group.create_task(_observe_node(client, index))
+                for index in range(client.node_count)
+            ]
+            await _apply_load(fleet, workload, group)
+            late_retries = fleet.get_earlier_updates()[:500]
+            await _run_concurrently(fleet.upload_until_final, late_retries)
+            await _query_final_receipts(client, fleet.identities)
+            await asyncio.sleep(0.5)  # The observers see the last version.
+            for observer in observers:
+                observer.cancel()
+        client.close()
+
+
+async def _observe_node(client: RecordingClient, node_index: int) -> None:
+    """Show when each version appears and when the node serves, even while no device uploads."""
+    while True:
+        await client.check_in("observer", node_index)
+        await asyncio.sleep(0.1)
+
+
+async def _apply_load(fleet: Fleet, workload: Workload, group: asyncio.TaskGroup) -> None:
+    """Start sessions at a fixed rate, whatever the latency, up to a bound on open sessions."""
+    input_closed = asyncio.ensure_future(asyncio.to_thread(sys.stdin.read))
+    sessions: set[asyncio.Task[None]] = set()
+    max_session_count = max(50, 2 * workload.sessions_per_second)
+    next_start = time.monotonic()
+    while not input_closed.done():
+        await asyncio.sleep(0.01)
+        while next_start < time.monotonic():
+            next_start += 1 / workload.sessions_per_second
+            if len(sessions) < max_session_count:
+                session = group.create_task(fleet.run_session())
+                sessions.add(session)
+                session.add_done_callback(sessions.discard)
+    if sessions:
+        await asyncio.wait(sessions, timeout=DRAIN_TIMEOUT_SECONDS)
+    for session in list(sessions):
+        session.cancel()
+
+
+async def _query_final_receipts(client: RecordingClient, identities: set[Identity]) -> None:
+    async def query_receipt(identity: Identity) -> None:
+        while True:
+            request = await client.get_receipt(*identity, "final_receipt")
+            is_answered = request.http_status not in TEMPORARY_STATUSES
+            if is_answered and request.response.status != "pending":
+                return
+            await asyncio.sleep(0.2)
+
+    await _run_concurrently(query_receipt, identities)
+
+
+async def _run_concurrently(
+    function: Callable[[_Item], Awaitable[None]], items: Iterable[_Item]
+) -> None:
+    """Stop at the first call that times out. The checks report what is then missing."""
+    iterator = iter(items)
+
+    async def consume_items() -> None:
+        with contextlib.suppress(TimeoutError):
+            for item in iterator:
+                async with asyncio.timeout(DRAIN_TIMEOUT_SECONDS):
+                    await function(item)
+
+    await asyncio.gather(*(consume_items() for _ in range(64)))
+
+
+if __name__ == "__main__":
+    gc.set_threshold(50_000, 20, 100)  # A full collection would look like a stall of the cluster.
+    uvloop.run(record_history(msgspec.json.decode(sys.argv[1], type=RecorderConfig)))

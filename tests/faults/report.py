@@ -1,0 +1,119 @@
+"""The result of checking one run: violations, counts, and recovery times at the clients."""
+
+import bisect
+import itertools
+import statistics
+from collections import Counter, defaultdict
+
+import msgspec
+
+from tests.faults.checks import check_guarantees
+from tests.faults.checks.availability import compute_memory_growth
+from tests.faults.checks.evidence import Evidence
+from tests.faults.history import Event
+
+_EXAMPLE_COUNT = 3
+# A stall can also begin when the node returns.
+_WINDOW_AFTER_SECONDS = 10.0
+
+
+class Stalls(msgspec.Struct):
+    """For each fault of one kind, the longest time without progress."""
+
+    acknowledgement_seconds: list[float] = []
+    publication_seconds: list[float] = []
+    # From the end of the fault until the node served a check-in.
+    recovery_seconds: list[float] = []
+
+
+class Report(msgspec.Struct, kw_only=True):
+    name: str
+    fault_count: int
+    acknowledged_count: int
+    violation_count: int
+    version_count: int
+    acknowledgements_per_second: float
+    # The first few violations of each guarantee, and the errors of the run.
+    violations: list[str]
+    evidence_counts: dict[int, int]
+    event_counts: dict[str, int]
+    response_counts: dict[str, int]
+    stalls: dict[str, Stalls]
+    memory_growth: dict[int, float]
+
+
+def get_longest_gap(times: list[float], start: float, end: float) -> float:
+    """Return the longest part of the interval from `start` to `end` that has none of `times`."""
+    window = [start, *times[bisect.bisect(times, start) : bisect.bisect(times, end)], end]
+    return max(later - earlier for earlier, later in itertools.pairwise(window))
+
+
+def measure_stalls(evidence: Evidence) -> dict[str, Stalls]:
+    """The acknowledgement stall is that of the slowest node which the fault left alone."""
+    node_times = defaultdict(list)
+    for request in evidence.acknowledgements.values():
+        node_times[request.node_index].append(request.end)
+    all_times = [request.end for request in evidence.acknowledgements.values()]
+    publication_times = sorted(map(evidence.get_publication_time, evidence.versions))
+
+    def measure_acknowledgement_stall(fault: Event, start: float, end: float) -> float:
+        healthy = [times for index, times in node_times.items() if index not in fault.node_indexes]
+        return max(get_longest_gap(times, start, end) for times in healthy or [all_times])
+
+    stalls: dict[str, Stalls] = defaultdict(Stalls)
+    for fault in evidence.faults:
+        later_starts = [other.start for other in evidence.faults if other.start > fault.start]
+        start = fault.start
+        end = min(fault.end + _WINDOW_AFTER_SECONDS, evidence.run.load_end, *later_starts)
+        recovery_time = max(evidence.get_recovery_time(fault, i) for i in fault.node_indexes)
+        entry = stalls[fault.kind]
+        entry.acknowledgement_seconds.append(
+            round(measure_acknowledgement_stall(fault, start, end), 2)
+        )
+        entry.publication_seconds.append(round(get_longest_gap(publication_times, start, end), 2))
+        entry.recovery_seconds.append(round(min(recovery_time - fault.end, 9999), 2))
+    return dict(stalls)
+
+
+def create_report(name: str, evidence: Evidence) -> Report:
+    run, verdicts = evidence.run, check_guarantees(evidence)
+    violations = [
+        f"guarantee {number} ({len(verdict.violations)} violations): {violation}"
+        for number, verdict in verdicts.items()
+        for violation in verdict.violations[:_EXAMPLE_COUNT]
+    ]
+    responses = Counter(
+        f"{request.kind} {request.http_status} {request.response.reason or request.response.status}"
+        for request in evidence.requests
+    )
+    acknowledged_count = len(evidence.acknowledgements)
+    return Report(
+        name=name,
+        fault_count=len(evidence.faults),
+        acknowledged_count=acknowledged_count,
+        violation_count=len(run.errors) + sum(len(v.violations) for v in verdicts.values()),
+        version_count=len(evidence.versions),
+        acknowledgements_per_second=round(
+            acknowledged_count / (run.load_end - run.load_start or 1)
+        ),
+        violations=violations + run.errors[: 3 * _EXAMPLE_COUNT],
+        evidence_counts={number: verdict.evidence_count for number, verdict in verdicts.items()},
+        event_counts=Counter(event.kind for event in run.events),
+        response_counts=dict(sorted(responses.items())),
+        stalls=measure_stalls(evidence),
+        memory_growth=compute_memory_growth(evidence),
+    )
+
+
+def format_report(report: Report) -> str:
+    lines = [
+        f"{report.name}: {report.fault_count} faults, {report.acknowledged_count} acknowledged, "
+        f"{report.version_count} versions, {report.violation_count} violations"
+    ]
+    for kind, stalls in sorted(report.stalls.items()):
+        columns = [
+            f"{label.removesuffix('_seconds')} {statistics.median(values):.1f}/{max(values):.1f}"
+            for label, values in msgspec.structs.asdict(stalls).items()
+        ]
+        lines.append(f"  {kind} x{report.event_counts[kind]}, median/max s: {', '.join(columns)}")
+    return "\n".join(lines + [f"  VIOLATION {violation}" for violation in report.violations])

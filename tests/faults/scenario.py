@@ -1,0 +1,133 @@
+"""One run on this machine: create an installation, load it, inject faults, and check it."""
+
+import contextlib
+import itertools
+import shutil
+import time
+import traceback
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from tests.faults.collection import collect_evidence, record_load, run_operator
+from tests.faults.history import Run, write_run
+from tests.faults.injection.cluster import Cluster
+from tests.faults.injection.faults import Fault, crash_at_failpoint
+from tests.faults.injection.isolation import Disk, Network
+from tests.faults.injection.operator import Operator, run_fedpace
+from tests.faults.recording.devices import Workload
+from tests.faults.report import Report, create_report
+
+# 14 needs a partition, and 17 a long run without restarts.
+COMMON_GUARANTEES = (*range(1, 14), 15, 16)
+INITIAL_MAX_STALENESS = 20
+# The resolution deadline is maximum_interval_seconds plus this.
+DEADLINE_MARGIN_SECONDS = 15.0
+_DISK_BYTES = 8 << 30
+
+
+@dataclass(frozen=True, kw_only=True)
+class Scenario:
+    """`faults` repeat in shuffled order, `round_count` times or until the run's time is over."""
+
+    faults: list[Fault]
+    round_count: int | None = None
+    # A node crashes here during the first start.
+    first_failpoint: str = ""
+    node_count: int = 3
+    # Arguments of `fedpace init`.
+    model_arguments: tuple[str, ...] = ("--parameter-count", "256")
+    settings: tuple[str, ...] = ()
+    maximum_interval_seconds: float = 1.0
+    has_archive: bool = False
+    # Each node gets its own network namespace and file system.
+    is_isolated: bool = False
+    workloads: tuple[Workload, ...] = field(default_factory=lambda: (Workload(),))
+    # Rollbacks, pauses and changes of settings, including to each of `policies`.
+    has_operator: bool = True
+    policies: tuple[str, ...] = ()
+    guarantees: tuple[int, ...] = COMMON_GUARANTEES
+    deadline_margin_seconds: float = DEADLINE_MARGIN_SECONDS
+    replay_count: int = 1
+    # Returns further violations, such as a missed failover time.
+    check_report: Callable[[Report], list[str]] = lambda report: []
+
+
+def run_scenario(
+    name: str, scenario: Scenario, directory: Path, *, seed: int, seconds: float
+) -> Report:
+    """Leave the history and the node logs in `directory`, and after a violation the data too."""
+    cluster = _create_cluster(scenario, directory, seed)
+    run, installation = cluster.run, cluster.operator.directory
+    try:
+        if scenario.first_failpoint:
+            crash_at_failpoint(cluster, scenario.first_failpoint, cluster.start_nodes)
+        else:
+            cluster.start_nodes()
+        cluster.wait_until_restored()
+        with contextlib.ExitStack() as stack:
+            workloads = list(scenario.workloads)
+            stack.enter_context(record_load(directory, installation, run, workloads, seed))
+            if scenario.has_operator:
+                stack.enter_context(run_operator(cluster.operator, list(scenario.policies)))
+            try:
+                _inject_faults(cluster, scenario, seconds)
+            except Exception:  # The history so far is still evidence.
+                run.errors.append(traceback.format_exc(limit=-3))
+        evidence = collect_evidence(directory, installation, run, scenario.replay_count)
+    finally:
+        cluster.stop_nodes()
+        write_run(directory, run)
+        for node in cluster.nodes:
+            if node.disk:
+                node.disk.unmount()
+    report = create_report(name, evidence)
+    report.violations += (violations := scenario.check_report(report))
+    report.violation_count += len(violations)
+    if not report.violation_count:
+        shutil.rmtree(installation)
+        shutil.rmtree(directory / "archive", ignore_errors=True)
+    return report
+
+
+def _create_cluster(scenario: Scenario, directory: Path, seed: int) -> Cluster:
+    installation = directory / "installation"
+    network = Network(directory, scenario.node_count) if scenario.is_isolated else None
+    settings = [
+        f"max_staleness={INITIAL_MAX_STALENESS}",
+        f"maximum_interval_seconds={scenario.maximum_interval_seconds}",
+        *scenario.settings,
+    ]
+    if scenario.has_archive:
+        (directory / "archive").mkdir()
+        settings.append(f"retention.archive_url={directory / 'archive'}")
+    run_fedpace(
+        *("init", installation, "--nodes", scenario.node_count, *scenario.model_arguments),
+        *(("--hosts", ",".join(network.hosts)) if network else ("--base-port", 0)),
+        *(f"--set={setting}" for setting in settings),
+    )
+    run = Run(
+        node_count=scenario.node_count,
+        initial_max_staleness=INITIAL_MAX_STALENESS,
+        resolution_deadline_seconds=scenario.maximum_interval_seconds
+        + scenario.deadline_margin_seconds,
+        guarantees=list(scenario.guarantees),
+    )
+    cluster = Cluster(directory, run, Operator(installation, run, seed), network, seed)
+    if scenario.is_isolated:
+        for node in cluster.nodes:
+            node.data_directory.mkdir(exist_ok=True)
+            node.disk = Disk(node.data_directory, _DISK_BYTES)
+    return cluster
+
+
+def _inject_faults(cluster: Cluster, scenario: Scenario, seconds: float) -> None:
+    cluster.deadline = time.monotonic() + seconds
+    cluster.supervise_nodes(2, 2)
+    for _ in itertools.islice(itertools.count(), scenario.round_count):
+        for fault in cluster.generator.sample(scenario.faults, len(scenario.faults)):
+            if time.monotonic() > cluster.deadline:
+                return
+            fault(cluster)
+            cluster.wait_until_restored()
+            cluster.supervise_nodes(0.5, 1.5)

@@ -1,0 +1,155 @@
+"""The scenarios of `make fault-test`, and the longer ones that run only when they are named."""
+
+import functools
+import signal
+from dataclasses import replace
+
+from tests.faults.injection import disk_faults, faults, sequences
+from tests.faults.injection.cluster import Cluster
+from tests.faults.injection.faults import get_failpoint_faults
+from tests.faults.injection.resources import accumulate_versions
+from tests.faults.recording.devices import Workload
+from tests.faults.report import Report
+from tests.faults.scenario import COMMON_GUARANTEES, Scenario
+
+_FAILOVER_SECONDS, _PUBLICATION_MARGIN_SECONDS, _RESTART_SECONDS = 2.0, 5.0, 10.0
+_FAILOVER_FAULT_SECONDS = 8.0
+_INTERVAL_SECONDS = 1.0
+_WITH_PARTITIONS = (*COMMON_GUARANTEES, 14)
+# Several versions per second, and a seal every few seconds.
+FAST_SETTINGS = ("minimum_interval_seconds=0.2", "seal_bytes=65536")
+_POLICIES = ("fedbuff",)
+_FULL_SIZE_MODEL = ("--task", "autoencoder")
+
+
+def fail_one_node(cluster: Cluster, kind: str) -> None:
+    """Kill, pause or cut off a node for longer than the failover may take."""
+    node = cluster.choose_node()
+    with cluster.record_fault(kind, node):
+        if kind == "partition_node":
+            with cluster.cut_off_node(node):
+                cluster.supervise_nodes(_FAILOVER_FAULT_SECONDS, _FAILOVER_FAULT_SECONDS)
+            return
+        node.stop() if kind == "kill_node" else node.send_signal(signal.SIGSTOP)
+        cluster.supervise_nodes(_FAILOVER_FAULT_SECONDS, _FAILOVER_FAULT_SECONDS)
+        node.start() if kind == "kill_node" else node.send_signal(signal.SIGCONT)
+
+
+def check_failover_times(report: Report) -> list[str]:
+    return [
+        f"{kind}: {label} stalled for {max(values)} s, limit {limit} s"
+        for kind, stalls in report.stalls.items()
+        for label, values, limit in (
+            ("acknowledgements", stalls.acknowledgement_seconds, _FAILOVER_SECONDS),
+            (
+                "publication",
+                stalls.publication_seconds,
+                _INTERVAL_SECONDS + _PUBLICATION_MARGIN_SECONDS,
+            ),
+        )
+        if max(values) > limit
+    ]
+
+
+def check_restart_times(report: Report) -> list[str]:
+    return [
+        f"{kind}: the restart took {max(stalls.recovery_seconds)} s, limit {_RESTART_SECONDS} s"
+        for kind, stalls in report.stalls.items()
+        if max(stalls.recovery_seconds) > _RESTART_SECONDS
+    ]
+
+
+_WRITE_FAILPOINTS = (
+    "upload.",
+    "publication.",
+    "seal.",
+    "extent.after_write",
+    "extent.after_quorum",
+)
+_CRASHES = get_failpoint_faults(faults.crash_at_failpoint, *_WRITE_FAILPOINTS) + (
+    get_failpoint_faults(faults.crash_during_cleanup, "archive.", "extent.after_delete")
+)
+_BASE = Scenario(
+    faults=[],
+    settings=FAST_SETTINGS,
+    policies=_POLICIES,
+    has_archive=True,
+    maximum_interval_seconds=_INTERVAL_SECONDS,
+    workloads=(Workload(sessions_per_second=300),),
+)
+_FAILOVER = Scenario(
+    faults=[
+        functools.partial(fail_one_node, kind=kind)
+        for kind in ("kill_node", "pause_all", "partition_node")
+    ],
+    is_isolated=True,
+    has_operator=False,
+    maximum_interval_seconds=_INTERVAL_SECONDS,
+    # About 90% of the sessions end in an acknowledged update.
+    workloads=(Workload(sessions_per_second=230, device_count=60_000, timeout_seconds=1),) * 2,
+    guarantees=_WITH_PARTITIONS,
+    check_report=check_failover_times,
+)
+_MEMORY = Scenario(
+    faults=[functools.partial(accumulate_versions, version_count=100_000)],
+    round_count=1,
+    settings=("minimum_interval_seconds=0", "seal_bytes=262144"),
+    maximum_interval_seconds=0.001,
+    has_operator=False,
+    # Memory may grow with the number of devices, so this fleet is fixed.
+    workloads=(Workload(sessions_per_second=150, device_count=500, new_device_fraction=0),),
+    guarantees=(*COMMON_GUARANTEES, 17),
+    check_report=check_restart_times,
+)
+
+DEFAULT_SCENARIOS = {
+    "embedded": replace(_BASE, node_count=1, faults=faults.PROCESS_FAULTS + _CRASHES),
+    "embedded_disk": replace(
+        _BASE, node_count=1, is_isolated=True, faults=disk_faults.DEVICE_FAULTS
+    ),
+    "processes": replace(
+        _BASE,
+        faults=[*faults.PROCESS_FAULTS, *faults.CLUSTER_PROCESS_FAULTS, faults.keep_node_down],
+    ),
+    "failpoints": replace(
+        _BASE, faults=_CRASHES + get_failpoint_faults(faults.pause_at_failpoint, *_WRITE_FAILPOINTS)
+    ),
+    "start_gate": replace(
+        _BASE,
+        first_failpoint="gate.during_bootstrap",
+        faults=get_failpoint_faults(sequences.crash_in_start_gate, "gate.after", "gate.before")
+        + get_failpoint_faults(
+            sequences.interrupt_rejoin, "gate.after_remove", "gate.after_add", "gate.before_promote"
+        ),
+    ),
+    "lost_disks": replace(_BASE, faults=disk_faults.DATA_LOSS_FAULTS + sequences.SEQUENCES),
+    "network_and_power": replace(
+        _BASE,
+        is_isolated=True,
+        faults=[*faults.PARTITIONS, *disk_faults.DEVICE_FAULTS, sequences.run_lagging_survivor],
+        guarantees=_WITH_PARTITIONS,
+    ),
+    "full_size": replace(
+        _BASE,
+        model_arguments=_FULL_SIZE_MODEL,
+        workloads=(Workload(sessions_per_second=20, device_count=200),),
+        faults=faults.PROCESS_FAULTS + faults.CLUSTER_PROCESS_FAULTS + disk_faults.DATA_LOSS_FAULTS,
+    ),
+    "five_nodes": replace(
+        _BASE,
+        node_count=5,
+        faults=[*faults.PROCESS_FAULTS, disk_faults.erase_disk, sequences.kill_two_payload_nodes],
+    ),
+    # Every device soon has contributed to the current version, or had its update rejected.
+    "small_fleet": replace(
+        _BASE,
+        workloads=(Workload(sessions_per_second=100, device_count=3, new_device_fraction=0),),
+        faults=[faults.kill_node, sequences.change_settings_during_publication],
+    ),
+    "failover": _FAILOVER,
+    "memory": _MEMORY,
+}
+SCENARIOS = DEFAULT_SCENARIOS | {
+    "old_disk_hard_case": replace(_BASE, faults=[sequences.run_old_disk_hard_case], round_count=20),
+    "long_history": replace(_MEMORY, settings=("minimum_interval_seconds=0",)),
+}
