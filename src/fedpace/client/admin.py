@@ -1,23 +1,43 @@
 """The administrator's client. Every request may go to any node."""
 
+import asyncio
 import ssl
+import time
 from collections.abc import Callable, Sequence
 from types import TracebackType
 from typing import Any, Self, TypeVar
+from urllib.parse import quote
 
 import msgspec
 
+from fedpace.client.admin_messages import (
+    ClusterStatus,
+    DeviceReport,
+    RollbackRequest,
+    RollbackResult,
+    VersionReport,
+)
 from fedpace.client.retry import RetryPolicy
 from fedpace.client.transport import Exchange, Transport
 from fedpace.errors import UnavailableError
-from fedpace.ledger.records import Extent, Record, decode_value, encode_value
+from fedpace.ledger.records import (
+    Extent,
+    PauseRecord,
+    Record,
+    SettingsRecord,
+    decode_value,
+    encode_value,
+)
+from fedpace.ledger.settings import Settings
 from fedpace.ledger.state import Metadata
+from fedpace.protocol.messages import validate_device_id
 from fedpace.storage.history import History, HistorySource
 
 _Result = TypeVar("_Result")
 
 _DEADLINE_SECONDS = 20.0
 _MAX_CONTROL_ATTEMPTS = 10
+_POLL_SECONDS = 0.1
 
 
 class _CommitResult(msgspec.Struct):
@@ -77,6 +97,56 @@ class AdminClient:
             f"the change did not take effect in {_MAX_CONTROL_ATTEMPTS} attempts; "
             "another administrator may be making changes"
         )
+
+    async def get_status(self) -> ClusterStatus:
+        return await self.request_json("GET", "status", ClusterStatus)
+
+    async def list_versions(self, count: int, last_version: int | None) -> list[VersionReport]:
+        query = f"count={count}" + ("" if last_version is None else f"&last={last_version}")
+        return await self.request_json("GET", f"versions?{query}", list[VersionReport])
+
+    async def get_device_report(self, device_id: str, count: int) -> DeviceReport:
+        validate_device_id(device_id)
+        endpoint = f"devices/{quote(device_id, safe='')}?count={count}"
+        return await self.request_json("GET", endpoint, DeviceReport)
+
+    async def set_paused(self, is_paused: bool) -> None:
+        await self.change_metadata(
+            lambda metadata: (
+                None
+                if metadata.is_paused == is_paused
+                else PauseRecord(metadata.control_epoch, is_paused)
+            )
+        )
+
+    async def wait_until_drained(self) -> ClusterStatus:
+        """Return the status once no update is pending, or at the deadline."""
+        deadline = time.monotonic() + _DEADLINE_SECONDS
+        while (status := await self.get_status()).pending_count and time.monotonic() < deadline:
+            await asyncio.sleep(_POLL_SECONDS)
+        return status
+
+    async def change_settings(self, change: Callable[[Settings], Settings]) -> Settings:
+        """`change` must be idempotent: it is applied again to see whether it took effect."""
+
+        def build_record(metadata: Metadata) -> Record | None:
+            if (settings := change(metadata.settings)) == metadata.settings:
+                return None
+            return SettingsRecord(metadata.control_epoch, settings)
+
+        return (await self.change_metadata(build_record)).settings
+
+    async def roll_back(self, version: int) -> int:
+        """Publish the weights of `version` as a new version, and return its number."""
+        metadata = await self.get_metadata()
+        request = RollbackRequest(version, metadata.control_epoch, metadata.version)
+        result = await self.request_json("POST", "rollback", RollbackResult, request)
+        if result.version is None:
+            raise UnavailableError(
+                f"another change overtook the rollback to version={version}; check "
+                "`fedpace versions` before repeating it"
+            )
+        return result.version
 
     async def open_history(self) -> HistorySource:
         history = decode_value(await self._request_bytes("GET", "history"), History)

@@ -113,24 +113,17 @@ class LocalCluster:
                 self.kill_node(name)
 
     def restart_node(self, name: str) -> None:
+        """Drain and start the node, and wait until it is healthy."""
         self.stop_nodes([name])
         self.start_node(name)
         self.wait_until_ready()
-
-    def is_node_ready(self, name: str) -> bool:
-        opener = self.connection.create_url_opener()
-        try:
-            opener.open(f"{self.connection.node_urls[name]}/health", timeout=5).close()
-        except OSError:
-            return False
-        return True
 
     def wait_until_ready(self, timeout_seconds: float = 120.0) -> None:
         """Wait until every started node is healthy; raise UnavailableError if one has exited."""
         deadline = time.monotonic() + timeout_seconds
         for name in self.processes:
             while True:
-                is_ready = self.is_node_ready(name)
+                is_ready = self.connection.is_node_healthy(name)
                 self.check_processes()
                 if is_ready:
                     break

@@ -1,22 +1,36 @@
-"""Opens the history behind a directory: an export, or a running installation."""
+"""Reaches what a directory stands for: a running installation, or an export."""
 
-from collections.abc import AsyncIterator
+import asyncio
+from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import asynccontextmanager
 from pathlib import Path
+from typing import TypeVar
 
 from fedpace.client.admin import AdminClient
 from fedpace.deployment.connection import Connection, load_connection
 from fedpace.storage.export import is_export, open_export
 from fedpace.storage.history import HistorySource
 
+_Result = TypeVar("_Result")
 
-def create_admin_client(connection: Connection) -> AdminClient:
+
+def create_admin_client(connection: Connection, *, read_only: bool = False) -> AdminClient:
+    token = connection.monitor_token if read_only else connection.admin_token
     return AdminClient(
-        connection.urls,
-        connection.model_name,
-        connection.admin_token,
-        ssl_context=connection.ssl_context,
+        connection.urls, connection.model_name, token, ssl_context=connection.ssl_context
     )
+
+
+def call_admin_api(
+    directory: Path, call: Callable[[AdminClient], Awaitable[_Result]], *, read_only: bool = False
+) -> _Result:
+    """Block on `call`. With `read_only`, the directory needs only the monitor token."""
+
+    async def run_call() -> _Result:
+        async with create_admin_client(load_connection(directory), read_only=read_only) as client:
+            return await call(client)
+
+    return asyncio.run(run_call())
 
 
 @asynccontextmanager

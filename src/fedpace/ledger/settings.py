@@ -1,5 +1,6 @@
 """Settings that the ledger logs, so that every node and every replay uses the same values."""
 
+import math
 import sys
 from typing import Annotated
 
@@ -52,6 +53,23 @@ class Settings(_Section, frozen=True):
                 f"minimum_interval_seconds={self.minimum_interval_seconds} exceeds "
                 f"maximum_interval_seconds={self.maximum_interval_seconds}"
             )
+
+    def list_irreversible_effects(self, changed: "Settings") -> list[str]:
+        """Describe what replacing these settings with `changed` destroys."""
+        effects, prune_count = [], changed.retention.prune_after_versions
+        if 0 < prune_count < (self.retention.prune_after_versions or math.inf):
+            effects.append(
+                f"Payloads and models more than {prune_count} versions old will be deleted; "
+                "those versions can no longer be verified, downloaded or restored."
+            )
+        if changed.max_staleness < self.max_staleness:
+            effects.append(
+                f"Updates more than {changed.max_staleness} versions stale will be rejected, "
+                "including acknowledged ones."
+            )
+        if changed.policy != self.policy:
+            effects.append("The policy's state will be discarded; the model is kept.")
+        return effects
 
     def limit_pace(self, pace: Pace) -> Pace:
         """Return `pace` with its intervals inside the configured bounds."""

@@ -31,6 +31,10 @@ def get_payload_length(schema: ModelSchema, encoding: int) -> int:
     return schema.size * (4 if encoding == Encoding.FLOAT32 else 2)
 
 
+def get_max_payload_length(schema: ModelSchema) -> int:
+    return max(get_payload_length(schema, encoding) for encoding in Encoding)
+
+
 def encode_vector(schema: ModelSchema, vector: Vector, encoding: int = Encoding.FLOAT32) -> bytes:
     if encoding != Encoding.INT8:
         return vector.astype("<f4" if encoding == Encoding.FLOAT32 else "<f2", copy=False).tobytes()

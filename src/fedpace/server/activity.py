@@ -1,23 +1,65 @@
-"""What this node has answered since it started. Best effort: none of it is in the ledger."""
+"""Recent activity, for status, metrics and the dashboard. Bounded, and lost at a restart."""
 
+from bisect import bisect_right
 from collections import Counter, deque
 from typing import NamedTuple
 
-from fedpace.protocol.reasons import Reason
+import numpy as np
+from prometheus_client import Histogram
+
+from fedpace.client.admin_messages import DELAY_BUCKETS, RecentRefusal
+from fedpace.ledger.records import VersionEntry
+from fedpace.ledger.rows import Rows
+from fedpace.ledger.updates import Outcome
+from fedpace.protocol.reasons import HTTP_STATUS, RETRYABLE_STATUSES, Reason
 
 # Holds a whole reconnect burst of 15,000 refusals.
 _RECENT_REFUSAL_COUNT = 20_000
+_RECENT_UPDATE_COUNT = 50_000
+_RECENT_VERSION_COUNT = 2000
+_DELAY_BOUNDS = list(DELAY_BUCKETS.values())
+_UPDATE_DTYPE = np.dtype(
+    [("staleness", "<i8"), ("delay_bucket", "u1"), ("weight", "<f4"), ("is_applied", "?")]
+)
 
 
-class RecentRefusal(NamedTuple):
-    time_seconds: float
-    device_id: str
-    base_version: int
-    reason: Reason
+class ReportedLoss(NamedTuple):
+    version: int
+    mean_loss: float
 
 
 class Activity:
     def __init__(self) -> None:
-        self.response_counts: Counter[tuple[str, int]] = Counter()  # By endpoint and status.
+        self.response_counts: Counter[tuple[str, int]] = Counter()  # By route and status.
         self.refusal_counts: Counter[Reason] = Counter()
+        self.delay_refusal_counts = [0] * len(_DELAY_BOUNDS)
         self.recent_refusals: deque[RecentRefusal] = deque(maxlen=_RECENT_REFUSAL_COUNT)
+        self.reported_losses: deque[ReportedLoss] = deque(maxlen=_RECENT_VERSION_COUNT)
+        self.commit_seconds = Histogram(
+            "fedpace_segment_commit_seconds",
+            "Time to store a batch of uploads and apply its record.",
+            registry=None,
+        )
+        self._updates = np.zeros(_RECENT_UPDATE_COUNT, _UPDATE_DTYPE)  # A ring buffer.
+        self._update_count = 0
+
+    def get_recent_updates(self) -> Rows:
+        return self._updates[: self._update_count]
+
+    def record_refusal(self, refusal: RecentRefusal, delay_seconds: float) -> None:
+        self.recent_refusals.append(refusal)
+        if HTTP_STATUS[refusal.reason] not in RETRYABLE_STATUSES:
+            self.delay_refusal_counts[bisect_right(_DELAY_BOUNDS, delay_seconds)] += 1
+
+    def record_publication(self, entry: VersionEntry, rows: Rows) -> None:
+        """`rows` are the updates that `entry` resolved."""
+        rows = rows[-_RECENT_UPDATE_COUNT:]
+        indexes = (self._update_count + np.arange(len(rows))) % _RECENT_UPDATE_COUNT
+        updates = self._updates
+        updates["staleness"][indexes] = entry.version - 1 - rows["base_version"]
+        updates["delay_bucket"][indexes] = np.digitize(rows["delay_seconds"], _DELAY_BOUNDS)
+        updates["weight"][indexes] = rows["weight"]
+        updates["is_applied"][indexes] = rows["outcome"] == Outcome.APPLIED.value
+        self._update_count += len(rows)
+        if len(losses := rows["training_loss"][np.isfinite(rows["training_loss"])]):
+            self.reported_losses.append(ReportedLoss(entry.version, float(losses.mean())))

@@ -1,6 +1,7 @@
 """The administrator's access to the ledger: its metadata, control records and raw history."""
 
 import asyncio
+from typing import Any
 
 import msgspec
 
@@ -14,7 +15,7 @@ from fedpace.server.settings_check import validate_settings
 from fedpace.storage.history import MAX_GROUP_SIZE, capture_history
 from fedpace.storage.ledger_log import MAX_RECORD_BYTES
 
-_ControlRecord = (
+_CONTROL_RECORD_TYPE: Any = (
     records.SettingsRecord | records.PauseRecord | records.MemberRecord | records.CredentialsRecord
 )
 _BINARY_TYPE = "application/octet-stream"
@@ -57,12 +58,7 @@ class AdminApi:
 
     async def _commit_record(self, request: Request) -> Response:
         await authorize_administrator(self._services, request)
-        try:
-            record = msgspec.json.decode(
-                await request.read_body(MAX_RECORD_BYTES), type=_ControlRecord
-            )
-        except msgspec.DecodeError as error:
-            raise InputError(f"the body is not a control record: {error}") from error
+        record = await request.read_json(_CONTROL_RECORD_TYPE, MAX_RECORD_BYTES)
         if isinstance(record, records.SettingsRecord):
             validate_settings(record.settings)
         return build_json_response({"is_valid": await self._replica.commit(record)})

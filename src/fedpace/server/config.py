@@ -86,6 +86,11 @@ def is_loopback(host: str) -> bool:
     return host == "localhost" if address is None else address.is_loopback
 
 
+def is_valid_host(host: str) -> bool:
+    address = _parse_address(host)
+    return not address.is_unspecified if address else bool(_HOST_NAME_PATTERN.fullmatch(host))
+
+
 def validate_member(member: Member) -> None:
     """Raise ValueError unless the name is safe in a path and the host and ports are usable."""
     if not _NODE_NAME_PATTERN.fullmatch(member.name):
@@ -93,8 +98,7 @@ def validate_member(member: Member) -> None:
             "a node name must be 1 to 32 lowercase letters, digits and hyphens, "
             f"got {member.name!r}"
         )
-    address = _parse_address(member.host)
-    if address.is_unspecified if address else not _HOST_NAME_PATTERN.fullmatch(member.host):
+    if not is_valid_host(member.host):
         raise ValueError(
             f"the host of {member.name} must be a host name or an IP address that other nodes can "
             f"reach, without a port, got {member.host!r}"

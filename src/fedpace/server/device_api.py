@@ -4,9 +4,9 @@ A read barrier, started after the request arrived, precedes every answer that na
 version or says that something does not exist.
 """
 
+from fedpace.client.admin_messages import RecentRefusal
 from fedpace.protocol.messages import CheckIn, UploadProgress, validate_device_id
 from fedpace.protocol.reasons import Reason, RefusedError
-from fedpace.server.activity import RecentRefusal
 from fedpace.server.downloads import build_download_response
 from fedpace.server.http import Request, Response, build_json_response, parse_integer
 from fedpace.server.rate_limit import RateLimiter
@@ -78,9 +78,7 @@ class DeviceApi:
             upload = parse_upload_request(schema, device_id, base_version, request.headers)
             result = await self._services.ingest.accept_upload(upload, request.body)
         except Exception as error:
-            reason, now = convert_to_refusal(error).reason, self._replica.clock.get_time()
-            refusal = RecentRefusal(now, device_id, base_version, reason)
-            self._services.activity.recent_refusals.append(refusal)
+            self._record_refusal(device_id, base_version, convert_to_refusal(error).reason)
             raise
         return build_json_response(result, 202 if isinstance(result, UploadProgress) else 200)
 
@@ -102,6 +100,15 @@ class DeviceApi:
     async def _get_schema(self, request: Request) -> Response:
         self._admit_request(request, None)
         return build_json_response(self._replica.state.metadata.schema)
+
+    def _record_refusal(self, device_id: str, base_version: int, reason: Reason) -> None:
+        replica, versions = self._replica, self._replica.state.metadata.versions
+        # For a base version that is no longer in memory, the oldest one gives a lower bound.
+        known_version = max(base_version, next(iter(versions)))
+        entry = versions.get(known_version) or replica.state.get_current_entry()
+        now = replica.clock.get_time()
+        refusal = RecentRefusal(now, replica.node_name, device_id, base_version, reason)
+        self._services.activity.record_refusal(refusal, now - entry.time_seconds)
 
     def _admit_request(self, request: Request, device_id: str | None) -> None:
         """Check the identifier, the credential and the rate limit."""

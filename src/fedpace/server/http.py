@@ -4,13 +4,15 @@ import random
 import re
 from collections.abc import Awaitable, Callable, Mapping
 from dataclasses import dataclass
-from typing import NamedTuple, Protocol
+from typing import NamedTuple, Protocol, TypeVar
 
 import msgspec
 
 from fedpace.protocol.messages import NextAction, Refusal
 from fedpace.protocol.reasons import HTTP_STATUS, RETRYABLE_STATUSES, Reason, RefusedError
 from fedpace.server.authentication import AUTHENTICATION_CHALLENGE
+
+_Value = TypeVar("_Value")
 
 _JSON_ENCODER = msgspec.json.Encoder()
 _MAX_INTEGER = 2**63 - 1
@@ -52,6 +54,12 @@ class Request:
             if len(content) > max_bytes:
                 raise RefusedError(Reason.BODY_TOO_LARGE, f"the body exceeds {max_bytes} bytes")
         return bytes(content)
+
+    async def read_json(self, body_type: type[_Value], max_bytes: int = 4096) -> _Value:
+        try:
+            return msgspec.json.decode(await self.read_body(max_bytes), type=body_type)
+        except (msgspec.DecodeError, UnicodeDecodeError) as error:
+            raise RefusedError(Reason.INVALID_REQUEST, f"the body is invalid: {error}") from error
 
 
 class Response(NamedTuple):

@@ -4,8 +4,7 @@ import asyncio
 
 from fedpace.errors import UnavailableError
 from fedpace.ledger.state import LedgerState
-from fedpace.model.encoding import Encoding, get_payload_length
-from fedpace.model.schema import ModelSchema
+from fedpace.model.encoding import get_max_payload_length
 from fedpace.protocol.messages import Receipt, UploadProgress
 from fedpace.protocol.reasons import Reason, RefusedError
 from fedpace.server.config import Limits
@@ -21,10 +20,8 @@ from fedpace.storage.sealing import SealReader
 
 # Validating a larger payload on the event loop would delay other requests by over a millisecond.
 _INLINE_VALIDATION_BYTES = 1 << 20
-
-
-def get_max_payload_length(schema: ModelSchema) -> int:
-    return max(get_payload_length(schema, encoding) for encoding in Encoding)
+# Twice the largest seal_bytes. A full etcd would refuse even the seal record that could free it.
+_MAX_UNSEALED_BYTES = 512 << 20
 
 
 class Ingest:
@@ -34,13 +31,13 @@ class Ingest:
         store: ExtentStore,
         seal_reader: SealReader,
         spool: Spool,
+        segment_writer: SegmentWriter,
         limits: Limits,
     ) -> None:
         self._replica, self._store, self._seal_reader = replica, store, seal_reader
-        self._spool, self._limits = spool, limits
+        self._spool, self._segment_writer, self._limits = spool, segment_writer, limits
         max_payload_length = get_max_payload_length(replica.state.metadata.schema)
         self._receiver = Receiver(limits, spool, max_payload_length)
-        self.segment_writer = SegmentWriter(replica, store, max_payload_length)
 
     async def accept_upload(self, upload: UploadRequest, body: Body) -> Receipt | UploadProgress:
         """Return a receipt only for a durable update. UnavailableError leaves the outcome open."""
@@ -73,7 +70,7 @@ class Ingest:
         except RefusedError:
             self._discard_partial(upload)
             raise
-        await self.segment_writer.write_upload(upload, payload, norm)
+        await self._segment_writer.write_upload(upload, payload, norm)
         self._discard_partial(upload)
 
     async def _answer_from_ledger(self, upload: UploadRequest) -> Receipt | None:
@@ -104,6 +101,8 @@ class Ingest:
     def _check_capacity(self) -> None:
         if not self._store.has_free_space():
             raise RefusedError(Reason.DISK_FULL, "free disk space is below reserved_disk_bytes")
+        if self._replica.unsealed_bytes >= _MAX_UNSEALED_BYTES:
+            raise RefusedError(Reason.OVERLOADED, "the ledger's records are not being sealed")
         if self._replica.state.updates.pending_count >= self._limits.max_pending_updates:
             raise RefusedError(
                 Reason.OVERLOADED,
@@ -114,9 +113,7 @@ class Ingest:
         """Return how many of the payload's bytes this node holds, after asking peers if need be."""
         key = upload.compute_spool_key()
         if self._spool.get_length(key) < upload.start:
-            members = self._replica.state.metadata.members.values()
-            peers = [member for member in members if member.name != self._replica.node_name]
-            await self._spool.fetch_from_peers(key, upload.payload_length, peers)
+            await self._spool.fetch_from_peers(key)
         return self._spool.get_length(key)
 
     def _discard_partial(self, upload: UploadRequest) -> None:

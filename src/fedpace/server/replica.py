@@ -9,9 +9,10 @@ import structlog
 
 from fedpace.errors import CorruptionError, FedpaceError, UnavailableError
 from fedpace.ledger import records
-from fedpace.ledger.machine import apply_record
+from fedpace.ledger.machine import apply_record, decode_resolutions
 from fedpace.ledger.records import Record, decode_record, decode_value, encode_value
 from fedpace.ledger.state import LedgerState
+from fedpace.server.activity import Activity
 from fedpace.server.batching import Batcher
 from fedpace.server.clock import LedgerClock
 from fedpace.storage.extents.store import ExtentStore
@@ -33,7 +34,13 @@ class Replica:
     state: LedgerState
 
     def __init__(
-        self, node_name: str, log: LedgerLog, store: ExtentStore, *, is_embedded: bool
+        self,
+        node_name: str,
+        log: LedgerLog,
+        store: ExtentStore,
+        activity: Activity,
+        *,
+        is_embedded: bool,
     ) -> None:
         self.node_name, self.log, self.is_embedded = node_name, log, is_embedded
         self.clock = LedgerClock()
@@ -41,7 +48,7 @@ class Replica:
         # Whether the last append or barrier succeeded.
         self.has_quorum = False
         self.unsealed_bytes = 0
-        self._store = store
+        self._store, self._activity = store, activity
         self._unsealed_records: EncodedRecords = []
         # For each record being committed, the validity of every copy applied so far.
         self._commit_results: dict[bytes, list[bool]] = {}
@@ -181,6 +188,9 @@ class Replica:
         self._unsealed_records.append((sequence, data))
         self.unsealed_bytes += len(data)
         match record:
+            case records.PublicationRecord(entry=entry):
+                rows = self.state.updates.copy_rows(decode_resolutions(record)[0])
+                self._activity.record_publication(entry, rows)
             case records.SealRecord(seal=seal):
                 self._unsealed_records = [
                     item for item in self._unsealed_records if item[0] > seal.sequence

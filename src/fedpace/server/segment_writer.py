@@ -5,10 +5,13 @@ which of several concurrent duplicates counts, so callers read the outcome from 
 """
 
 import asyncio
+import time
 from typing import NamedTuple
 
 from fedpace.errors import UnavailableError
 from fedpace.ledger.records import SegmentRecord, UpdateHeader
+from fedpace.model.encoding import get_max_payload_length
+from fedpace.server.activity import Activity
 from fedpace.server.batching import Batcher
 from fedpace.server.replica import Replica
 from fedpace.server.upload_request import UploadRequest
@@ -30,8 +33,9 @@ class _ValidUpload(NamedTuple):
 
 
 class SegmentWriter:
-    def __init__(self, replica: Replica, store: ExtentStore, max_payload_length: int) -> None:
-        self._replica, self._store = replica, store
+    def __init__(self, replica: Replica, store: ExtentStore, activity: Activity) -> None:
+        self._replica, self._store, self._activity = replica, store, activity
+        max_payload_length = get_max_payload_length(replica.state.metadata.schema)
         self._batcher = Batcher(
             self._write_segment,
             max_batch_size=min(max(_SEGMENT_BYTES // max_payload_length, 1), _MAX_HEADER_COUNT),
@@ -71,7 +75,7 @@ class SegmentWriter:
             )
             offset += len(payload)
         # Read before the write: a fence in between must invalidate the record.
-        incarnation = replica.incarnation
+        incarnation, start_time = replica.incarnation, time.monotonic()
         reach_failpoint("upload.before_segment")
         extent = await self._store.append("payload", [upload.payload for upload in uploads])
         reach_failpoint("upload.after_segment")
@@ -81,3 +85,4 @@ class SegmentWriter:
         ):
             raise UnavailableError(f"this node's incarnation={incarnation} was fenced")
         reach_failpoint("upload.after_append")
+        self._activity.commit_seconds.observe(time.monotonic() - start_time)

@@ -4,23 +4,19 @@ Nothing here is acknowledged, so nothing is fsynced and a restart discards it al
 the payload's digest, so concurrent writers of one key write the same bytes.
 """
 
-import asyncio
 import os
 import shutil
 import time
 from collections import OrderedDict
-from collections.abc import Iterable
 from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
 from fedpace.errors import UnavailableError
-from fedpace.ledger.records import Member, decode_value, encode_value
 from fedpace.protocol.reasons import Reason, RefusedError
+from fedpace.server.broadcast import Broadcast
 from fedpace.server.config import Limits
-from fedpace.storage.peers import PeerClient, PeerServer
 
-_HANDLER_NAME = "partial"
 _PEER_TIMEOUT_SECONDS = 1.0
 _MINIMUM_PEER_BYTES_PER_SECOND = 10e6
 # Charged for each entry on top of its bytes, which bounds the number of entries.
@@ -33,18 +29,21 @@ class _Entry(NamedTuple):
 
 
 class Spool:
-    def __init__(self, directory: Path, limits: Limits, peer_client: PeerClient | None) -> None:
+    def __init__(
+        self, directory: Path, limits: Limits, broadcast: Broadcast, max_payload_length: int
+    ) -> None:
         shutil.rmtree(directory, ignore_errors=True)
-        self._directory, self._limits, self._peer_client = directory, limits, peer_client
+        self._directory, self._limits = directory, limits
+        transfer_seconds = max_payload_length / _MINIMUM_PEER_BYTES_PER_SECOND
+        self._query_members = broadcast.register_query(
+            "partial",
+            self._answer_query,
+            tuple[str, int],
+            bytes,
+            timeout_seconds=_PEER_TIMEOUT_SECONDS + transfer_seconds,
+        )
         self._entries: OrderedDict[str, _Entry] = OrderedDict()  # Least recently written first.
         self.used_bytes = 0
-
-    def register_handler(self, peer_server: PeerServer) -> None:
-        async def answer_request(body: bytes) -> bytes:
-            key, offset = decode_value(body, tuple[str, int])
-            return self.read_bytes(key)[offset:]
-
-        peer_server.add_handler(_HANDLER_NAME, answer_request)
 
     def get_length(self, key: str) -> int:
         entry = self._entries.get(key)
@@ -90,28 +89,15 @@ class Spool:
             with suppress(OSError):
                 (self._directory / key).unlink()
 
-    async def fetch_from_peers(
-        self, key: str, payload_length: int, peers: Iterable[Member]
-    ) -> None:
+    async def fetch_from_peers(self, key: str) -> None:
         """Extend the entry with whatever more another node holds of the same upload."""
         offset = self.get_length(key)
-        timeout_seconds = _PEER_TIMEOUT_SECONDS + payload_length / _MINIMUM_PEER_BYTES_PER_SECOND
+        parts = filter(None, (await self._query_members((key, offset))).values())
+        self.write_bytes(key, offset, max(parts, key=len, default=b""))
 
-        async def fetch_from_peer(peer_client: PeerClient, peer: Member) -> bytes:
-            with suppress(UnavailableError):
-                return await peer_client.call(
-                    peer,
-                    _HANDLER_NAME,
-                    encode_value((key, offset)),
-                    timeout_seconds=timeout_seconds,
-                )
-            return b""
-
-        if self._peer_client is not None:
-            parts = await asyncio.gather(
-                *(fetch_from_peer(self._peer_client, peer) for peer in peers)
-            )
-            self.write_bytes(key, offset, max(parts, key=len, default=b""))
+    async def _answer_query(self, query: tuple[str, int]) -> bytes:
+        key, offset = query
+        return self.read_bytes(key)[offset:] if self.get_length(key) > offset else b""
 
     def _evict_entries(self, required_bytes: int) -> None:
         limits, now = self._limits, time.monotonic()

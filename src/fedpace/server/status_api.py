@@ -1,39 +1,72 @@
-"""Health and status."""
+"""Readiness, health, status, metrics and the dashboard. All but readiness need no quorum."""
 
-from fedpace.server.admin_api import authorize_administrator
-from fedpace.server.http import Request, Response, build_json_response
+from prometheus_client import CONTENT_TYPE_LATEST
+
+from fedpace.errors import UnavailableError
+from fedpace.server.dashboard import CONTENT_SECURITY_POLICY, render_dashboard
+from fedpace.server.http import Request, Response, build_json_response, build_response
+from fedpace.server.metrics import render_metrics
+from fedpace.server.problems import BLOCKING_CODES
 from fedpace.server.routing import Route, get_model_prefix
 from fedpace.server.services import Services
+from fedpace.server.status import StatusCollector
 
 
 class StatusApi:
     def __init__(self, services: Services) -> None:
         self._services, self._replica = services, services.replica
+        self._collector = StatusCollector(services)
 
     def get_routes(self) -> list[Route]:
         prefix = get_model_prefix(self._replica.state.metadata.model_name)
         return [
+            Route("ready", "/ready", {"GET": self._get_readiness}),
             Route("health", "/health", {"GET": self._get_health}),
+            Route("metrics", "/metrics", {"GET": self._get_metrics}),
+            Route("dashboard", "/(?:dashboard)?", {"GET": self._get_dashboard}),
             Route("status", f"{prefix}/admin/status", {"GET": self._get_status}),
         ]
 
-    async def _get_health(self, request: Request) -> Response:
+    async def _get_readiness(self, request: Request) -> Response:
+        """200 if this node can answer devices: for load balancers, and for clients that wait."""
+        supervisor = self._services.supervisor
+        if supervisor is not None and not supervisor.get_status().is_running:
+            # The node can already serve through the other voters, but they must not stop yet.
+            raise UnavailableError("this voter's etcd member has not rejoined yet")
         await self._replica.synchronize()
         return build_json_response({"status": "ok"})
 
+    async def _get_health(self, request: Request) -> Response:
+        """200 if uploads can also become versions. It needs no token, so it names only codes."""
+        collector = self._collector
+        node = collector.build_node_status(has_quorum=await collector.check_quorum())
+        problems = [*node.problems, *collector.find_ledger_problems()]
+        if codes := sorted({problem.code for problem in problems} & BLOCKING_CODES):
+            return build_json_response({"status": "unhealthy", "problems": codes}, 503)
+        return build_json_response({"status": "ok"})
+
     async def _get_status(self, request: Request) -> Response:
-        await authorize_administrator(self._services, request, read_only=True)
-        state = self._replica.state
-        metadata = state.metadata
-        status = {
-            "node": self._replica.node_name,
-            "version": metadata.version,
-            "publisher": metadata.publisher,
-            "is_paused": metadata.is_paused,
-            "device_count": len(state.devices),
-            "pending_count": state.updates.pending_count,
-            "outcome_counts": metadata.outcome_counts,
-            "refusal_counts": dict(self._services.activity.refusal_counts),
-            "storage": self._services.store.get_status(),
-        }
-        return build_json_response(status)
+        self._authorize_request(request)
+        return build_json_response(await self._collector.collect_cluster_status())
+
+    async def _get_metrics(self, request: Request) -> Response:
+        self._authorize_request(request)
+        collector = self._collector
+        node = collector.build_node_status(has_quorum=await collector.check_quorum())
+        problems = [*node.problems, *collector.find_ledger_problems()]
+        content = render_metrics(self._services, node, problems, collector.summarize_staleness())
+        return build_response(CONTENT_TYPE_LATEST, content)
+
+    async def _get_dashboard(self, request: Request) -> Response:
+        self._authorize_request(request)
+        status = await self._collector.collect_cluster_status()
+        evaluations = self._replica.state.metadata.evaluations
+        page = render_dashboard(status, self._services.activity, evaluations)
+        response = build_response("text/html; charset=utf-8", page.encode())
+        response.headers.append(("content-security-policy", CONTENT_SECURITY_POLICY))
+        return response
+
+    def _authorize_request(self, request: Request) -> None:
+        self._services.authenticator.authorize_administrator(
+            self._replica.state.metadata, request.headers.get("authorization"), read_only=True
+        )

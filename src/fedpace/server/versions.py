@@ -30,13 +30,18 @@ class VersionCatalog:
         """Return a version's entry. NOT_FOUND is raised only after a read barrier."""
         if version > self._replica.state.metadata.version:
             await self._replica.synchronize()
-        metadata = self._replica.state.metadata
-        entry = metadata.versions.get(version)
-        if entry is None:
-            entry = await self._seal_reader.find_version(list(metadata.seals), version)
-        if entry is None:
+        if version < 0 or (entry := await self.find_entry_at_or_before(version)).version != version:
             raise RefusedError(Reason.NOT_FOUND, f"version={version} was not published")
         return entry
+
+    async def find_entry_at_or_before(self, version: int) -> VersionEntry:
+        """Version 0 always exists, but an import can skip later numbers."""
+        metadata = self._replica.state.metadata
+        if (entry := metadata.versions.get(version)) is not None:
+            return entry
+        if earlier_versions := [number for number in metadata.versions if number < version]:
+            return metadata.versions[earlier_versions[-1]]
+        return await self._seal_reader.find_version_at_or_before(list(metadata.seals), version)
 
     async def read_weights(self, version: int, weights: StoredWeights) -> bytes:
         try:

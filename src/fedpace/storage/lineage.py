@@ -1,11 +1,13 @@
 """Derives, from the records alone, which update went into which version."""
 
-from collections.abc import AsyncIterator
+from collections.abc import AsyncGenerator
+from contextlib import aclosing
 from typing import NamedTuple
 
 import msgspec
 import numpy as np
 
+from fedpace.errors import InputError
 from fedpace.ledger import records
 from fedpace.ledger.machine import decode_resolutions
 from fedpace.ledger.records import Record, Seal, VersionEntry
@@ -63,7 +65,9 @@ class LineageStep(NamedTuple):
 _DeviceIds = dict[int, dict[int, str]]
 
 
-async def trace_lineage(source: HistorySource, start_seal: Seal) -> AsyncIterator[LineageStep]:
+async def trace_lineage(
+    source: HistorySource, start_seal: Seal
+) -> AsyncGenerator[LineageStep, None]:
     state = await read_sealed_state(source.read_extent, start_seal)
     device_ids = await _read_pending_device_ids(source, state)
     yield LineageStep(start_seal.sequence, None, _summarize_version(state), [])
@@ -85,6 +89,20 @@ async def trace_lineage(source: HistorySource, start_seal: Seal) -> AsyncIterato
         device_ids = {sequence: device_ids[sequence] for sequence in state.metadata.segments}
     pending = _summarize_updates(state, state.updates.get_pending_numbers(), device_ids)
     yield LineageStep(state.metadata.sequence, None, None, pending)
+
+
+async def find_lineage(source: HistorySource, version: int) -> LineageStep:
+    """Return the step that published `version`."""
+    start_seal = source.history.find_start_seal(version - 1 if version else 0)
+    if version <= source.history.version and (version == 0 or version > start_seal.version):
+        async with aclosing(trace_lineage(source, start_seal)) as steps:
+            async for step in steps:
+                if step.version is not None and step.version.version == version:
+                    return step
+    raise InputError(
+        f"version={version} was not published, or its history was pruned; "
+        f"the current version is {source.history.version}"
+    )
 
 
 async def _read_pending_device_ids(source: HistorySource, state: LedgerState) -> _DeviceIds:

@@ -5,7 +5,7 @@ verifies about 64 KiB, from whichever node or archive has it.
 """
 
 import asyncio
-from bisect import bisect_left
+from bisect import bisect_left, bisect_right
 from collections.abc import Sequence
 from dataclasses import dataclass
 from itertools import pairwise
@@ -152,15 +152,16 @@ class SealReader:
                 return receipt
         return None
 
-    async def find_version(self, seals: Sequence[Seal], version: int) -> VersionEntry | None:
-        position = bisect_left(seals, version, key=lambda seal: seal.version)
-        if position == len(seals):
-            return None
-        return (await self._get_versions(seals[position].versions)).get(version)
+    async def find_version_at_or_before(self, seals: Sequence[Seal], version: int) -> VersionEntry:
+        """`version` must be from 0 to that of the last seal."""
+        seal_index = bisect_left(seals, version, key=lambda seal: seal.version)
+        entries = await self._get_versions(seals[seal_index].versions)
+        if entry_count := bisect_right(entries, version, key=lambda entry: entry.version):
+            return entries[entry_count - 1]
+        return await self.find_version_at_or_before(seals, seals[seal_index - 1].version)
 
     async def _read_index(self, extent: Extent) -> _BucketIndex:
         return decode_value(await self._read_extent(extent), _BucketIndex)
 
-    async def _read_versions(self, extent: Extent) -> dict[int, VersionEntry]:
-        entries = decode_value(await self._read_extent(extent), list[VersionEntry])
-        return {entry.version: entry for entry in entries}
+    async def _read_versions(self, extent: Extent) -> list[VersionEntry]:
+        return decode_value(await self._read_extent(extent), list[VersionEntry])

@@ -1,0 +1,41 @@
+# Example Prometheus rules. Scrape /metrics on every node with the job name "fedpace".
+groups:
+  - name: fedpace
+    rules:
+      - alert: FedpaceNotProgressing
+        expr: fedpace_problem{code=~"no_quorum|publication_stalled|disk_full|data_lost"} == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }}: {{ $labels.code }}; see docs/runbooks.md"
+      - alert: FedpaceNodeDown
+        expr: up{job="fedpace"} == 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} is down; a second voter's failure stops the service"
+      - alert: FedpaceNeedsAttention
+        expr: fedpace_problem{code!~"no_quorum|publication_stalled|disk_full|data_lost"} == 1
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }}: {{ $labels.code }}; see docs/runbooks.md"
+      - alert: FedpaceUpdatesRejected
+        expr: >
+          sum by (instance) (rate(fedpace_updates_total{outcome!="applied"}[30m]))
+          > 0.05 * sum by (instance) (rate(fedpace_updates_total[30m]))
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Over 5% of acknowledged updates are rejected; `fedpace status` has the reasons"
+      - alert: FedpaceNoNewVersion
+        expr: min(fedpace_version_age_seconds) > 7200
+        labels: {severity: ticket}
+        annotations:
+          summary: "No version for two hours; check that the fleet reaches the nodes"
+      - alert: FedpaceSlowCommits
+        expr: histogram_quantile(0.99, rate(fedpace_segment_commit_seconds_bucket[5m])) > 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} takes over 1 s to acknowledge; check disks and network"

@@ -1,0 +1,88 @@
+"""`fedpace pause`, `resume`, `rollback` and `config`."""
+
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from fedpace.cli.options import InstallationArgument, JsonOption, YesOption, confirm_action
+from fedpace.cli.tables import print_json
+
+if TYPE_CHECKING:
+    from fedpace.ledger.settings import Settings
+
+
+def register_commands(app: typer.Typer) -> None:
+    app.command("pause")(pause_uploads)
+    app.command("resume")(resume_uploads)
+    app.command("rollback")(roll_back_model)
+    config_app = typer.Typer(help="Show or change the logged settings.", no_args_is_help=True)
+    config_app.command("show")(show_settings)
+    config_app.command("set")(set_settings)
+    app.add_typer(config_app, name="config")
+
+
+def pause_uploads(directory: InstallationArgument, is_confirmed: YesOption = False) -> None:
+    """Refuse new uploads, and wait until the buffer is published."""
+    from fedpace.deployment.sources import call_admin_api
+
+    confirm_action("Refuse every upload until `fedpace resume`?", is_confirmed)
+    call_admin_api(directory, lambda client: client.set_paused(True))
+    status = call_admin_api(directory, lambda client: client.wait_until_drained())
+    typer.echo(f"Paused at version {status.version}, with {status.pending_count} updates pending.")
+
+
+def resume_uploads(directory: InstallationArgument) -> None:
+    """Accept uploads again."""
+    from fedpace.deployment.sources import call_admin_api
+
+    call_admin_api(directory, lambda client: client.set_paused(False))
+    typer.echo("Uploads are accepted.")
+
+
+def roll_back_model(
+    directory: InstallationArgument,
+    version: Annotated[int, typer.Argument(min=0, help="The version whose weights to restore.")],
+    is_confirmed: YesOption = False,
+) -> None:
+    """Publish an earlier version's weights under a new, higher number."""
+    from fedpace.deployment.sources import call_admin_api
+
+    confirm_action(
+        f"Restore version {version}? Pending updates are rejected, training in progress is "
+        "refused as too stale, and the policy starts afresh.",
+        is_confirmed,
+    )
+    new_version = call_admin_api(directory, lambda client: client.roll_back(version))
+    typer.echo(f"Version {new_version} has the weights of version {version}.")
+
+
+def show_settings(directory: InstallationArgument, as_json: JsonOption = False) -> None:
+    """Print the settings in force."""
+    import msgspec
+
+    from fedpace.deployment.sources import call_admin_api
+
+    metadata = call_admin_api(directory, lambda client: client.get_metadata(), read_only=True)
+    if as_json:
+        print_json(metadata.settings)
+    else:
+        typer.echo(msgspec.toml.encode(metadata.settings).decode(), nl=False)
+
+
+def set_settings(
+    directory: InstallationArgument,
+    assignments: Annotated[list[str], typer.Argument(metavar="KEY=VALUE...")],
+    is_confirmed: YesOption = False,
+) -> None:
+    """Change settings on every node at once. The ledger records the change."""
+    from fedpace.deployment.overrides import override_settings
+    from fedpace.deployment.sources import call_admin_api
+
+    def apply_change(settings: "Settings") -> "Settings":
+        return override_settings(settings, assignments)
+
+    current = call_admin_api(directory, lambda client: client.get_metadata()).settings
+    for consequence in current.list_irreversible_effects(apply_change(current)):
+        confirm_action(f"{consequence} Continue?", is_confirmed)
+    call_admin_api(directory, lambda client: client.change_settings(apply_change))
+    typer.echo(f"In force: {' '.join(assignments)}")

@@ -1,0 +1,182 @@
+"""`fedpace status`, `versions`, `receipt` and `lineage`."""
+
+import asyncio
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from fedpace.cli.options import InstallationArgument, JsonOption
+from fedpace.cli.tables import format_time, print_json, print_table
+
+if TYPE_CHECKING:
+    from fedpace.client.admin_messages import ClusterStatus
+    from fedpace.storage.lineage import LineageStep
+
+_CountOption = Annotated[int, typer.Option(min=1, max=1000, help="The most rows to show.")]
+_DIGEST_DIGITS = 12
+
+
+def register_commands(app: typer.Typer) -> None:
+    app.command("status")(show_status)
+    app.command("versions")(list_versions)
+    app.command("receipt")(show_receipts)
+    app.command("lineage")(show_lineage)
+
+
+def show_status(directory: InstallationArgument, as_json: JsonOption = False) -> None:
+    """Show quorum, publication, the buffer, refusals, every node, and any problem."""
+    from fedpace.deployment.sources import call_admin_api
+
+    status = call_admin_api(directory, lambda client: client.get_status(), read_only=True)
+    if as_json:
+        print_json(status)
+    else:
+        _print_status(status)
+
+
+def list_versions(
+    directory: InstallationArgument,
+    count: _CountOption = 20,
+    last: Annotated[int | None, typer.Option(min=0, help="The newest version to show.")] = None,
+    as_json: JsonOption = False,
+) -> None:
+    """List published versions, newest first."""
+    from fedpace.deployment.sources import call_admin_api
+
+    versions = call_admin_api(
+        directory, lambda client: client.list_versions(count, last), read_only=True
+    )
+    if as_json:
+        print_json(versions)
+        return
+    print_table(
+        {
+            "version": item.version,
+            "published (UTC)": format_time(item.time_seconds),
+            "applied": item.applied_count,
+            "rejected": item.rejected_count,
+            "digest": item.digest[:_DIGEST_DIGITS],
+            "loss": (item.scores or {}).get("loss"),
+            "offered": item.is_accepted,
+            "restores": item.restored_version,
+        }
+        for item in versions
+    )
+
+
+def show_receipts(
+    directory: InstallationArgument,
+    device_id: Annotated[str, typer.Argument(metavar="DEVICE")],
+    count: _CountOption = 20,
+    as_json: JsonOption = False,
+) -> None:
+    """Show what happened to one device's uploads: its receipts and recent refusals."""
+    from fedpace.deployment.sources import call_admin_api
+
+    report = call_admin_api(
+        directory, lambda client: client.get_device_report(device_id, count), read_only=True
+    )
+    if as_json:
+        print_json(report)
+        return
+    typer.echo("Acknowledged updates:" if report.receipts else "No acknowledged update.")
+    print_table(
+        {
+            "base version": item.base_version,
+            "status": item.status,
+            "in version": item.version,
+            "staleness": item.staleness,
+            "weight": item.weight,
+            "reason": item.reason,
+            "digest": item.digest[:_DIGEST_DIGITS],
+        }
+        for item in report.receipts
+    )
+    typer.echo("Recent refusals:" if report.refusals else "No recent refusal on any running node.")
+    print_table(
+        {
+            "time (UTC)": format_time(item.time_seconds),
+            "node": item.node,
+            "base version": item.base_version,
+            "reason": item.reason,
+        }
+        for item in report.refusals
+    )
+
+
+def show_lineage(
+    directory: InstallationArgument,
+    version: Annotated[int, typer.Argument(min=0)],
+    count: _CountOption = 20,
+    as_json: JsonOption = False,
+) -> None:
+    """Show the updates that a version applied or rejected, heaviest first. JSON has all of them."""
+    from fedpace.deployment.sources import open_history
+    from fedpace.storage.lineage import find_lineage
+
+    async def read_lineage() -> "LineageStep":
+        async with open_history(directory) as source:
+            return await find_lineage(source, version)
+
+    step = asyncio.run(read_lineage())
+    if as_json:
+        print_json({"version": step.version, "updates": step.updates})
+        return
+    if (summary := step.version) is not None:
+        origin = f"policy {summary.policy.name}"
+        if summary.restored_version is not None:
+            origin = f"restores version {summary.restored_version}"
+        typer.echo(
+            f"Version {version} ({origin}), published {format_time(summary.time_seconds)} UTC: "
+            f"{summary.applied_count:,} applied, {summary.rejected_count:,} rejected"
+        )
+    print_table(
+        {
+            "device": item.device_id,
+            "base version": item.base_version,
+            "staleness": item.staleness,
+            "weight": item.weight,
+            "norm": item.norm,
+            "samples": item.sample_count,
+            "reason": item.reason,
+        }
+        for item in sorted(step.updates, key=lambda item: -(item.weight or 0))[:count]
+    )
+
+
+def _print_status(status: "ClusterStatus") -> None:
+    def format_counts(counts: "dict[str, int]") -> str:
+        return ", ".join(f"{name} {count:,}" for name, count in counts.items()) or "none"
+
+    staleness = "no recent update"
+    if (summary := status.staleness) is not None:
+        staleness = f"median {summary.median}, p99 {summary.percentile_99}, max {summary.maximum}"
+    lines = {
+        "model": f"{status.model_name}, policy {status.policy}, {status.device_count:,} devices",
+        "quorum": "yes" if status.has_quorum else f"NO; this is what {status.node} last knew",
+        "publisher": status.publisher or "none",
+        "version": f"{status.version}, {status.version_age_seconds:,.1f} s old; "
+        f"inference version {status.inference_version}",
+        "buffer": f"{status.pending_count:,} of {status.buffer_size:,}",
+        "staleness": f"{staleness}; bound {status.max_staleness}",
+        "updates": format_counts(status.outcome_counts),
+        "refusals": format_counts(
+            {str(key): value for key, value in status.refusal_counts.items()}
+        ),
+    }
+    for label, text in lines.items():
+        typer.echo(f"{label:<10} {text}")
+    print_table(
+        {
+            "node": name,
+            "state": ("up" if node.has_quorum else "no quorum") if node else "down",
+            "version": node and node.version,
+            "free GB": node and round(node.storage.free_bytes / 1e9, 1),
+            "days until full": node and node.storage.days_until_full,
+            "extents to repair": node and node.storage.missing_count,
+        }
+        for name, node in status.nodes.items()
+    )
+    for problem in status.problems:
+        typer.secho(f"{problem.code}: {problem.message}", fg="red")
+    typer.echo("docs/runbooks.md has a section for each." if status.problems else "No problems.")

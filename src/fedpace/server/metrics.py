@@ -1,0 +1,116 @@
+"""This node's Prometheus metrics. Labels hold fixed names only, never a device identifier."""
+
+from collections.abc import Iterable, Iterator, Mapping
+from dataclasses import dataclass
+
+import psutil
+from prometheus_client import generate_latest
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
+
+from fedpace.client.admin_messages import NodeStatus, Problem, StalenessSummary
+from fedpace.ledger.updates import Outcome
+from fedpace.protocol.reasons import Reason
+from fedpace.server.problems import compute_overdue_seconds
+from fedpace.server.services import Services
+
+_PREFIX = "fedpace_"
+
+
+@dataclass(frozen=True)
+class _Collector:
+    metrics: list[Metric]
+
+    def collect(self) -> Iterable[Metric]:
+        return self.metrics
+
+
+def render_metrics(
+    services: Services,
+    node: NodeStatus,
+    problems: list[Problem],
+    staleness: StalenessSummary | None,
+) -> bytes:
+    metrics = [
+        *_build_gauges(services, node),
+        *_build_labelled_metrics(services, problems, staleness),
+        *services.activity.commit_seconds.collect(),
+    ]
+    return generate_latest(_Collector(metrics))
+
+
+def _build_gauges(services: Services, node: NodeStatus) -> Iterator[Metric]:
+    state, now, storage = services.replica.state, services.replica.clock.get_time(), node.storage
+    metadata, age_seconds = state.metadata, now - state.get_current_entry().time_seconds
+    gauges = [
+        ("has_quorum", "1 if the ledger answers this node.", node.has_quorum),
+        ("is_publisher", "1 on the node that publishes.", services.leadership.is_publisher()),
+        ("version", "The current version.", metadata.version),
+        ("inference_version", "The version offered for inference.", metadata.inference_version),
+        ("version_age_seconds", "Time since the current version.", age_seconds),
+        (
+            "publication_overdue_seconds",
+            "Time since the next version became due.",
+            compute_overdue_seconds(state, now),
+        ),
+        ("pending_updates", "Acknowledged, unresolved updates.", state.updates.pending_count),
+        ("buffer_size", "Updates that make a version due.", state.get_pace().buffer_size),
+        ("devices", "Devices with an accepted update.", len(state.devices)),
+        ("disk_free_bytes", "Free space for this node's files.", storage.free_bytes),
+        ("disk_days_until_full", "Forecast; absent without growth.", storage.days_until_full),
+        ("missing_extents", "Copies that this node has yet to repair.", storage.missing_count),
+        ("lost_extents", "Extents with no intact copy.", storage.lost_count),
+        ("unarchived_seals", "Seals not yet in the archive.", storage.unarchived_seal_count),
+        ("spool_bytes", "Partial uploads on disk.", node.spool_bytes),
+        ("etcd_database_bytes", "Size of this voter's etcd database.", node.etcd_database_bytes),
+        ("resident_memory_bytes", "Of the node's process.", psutil.Process().memory_info().rss),
+    ]
+    for name, description, value in gauges:
+        if value is not None:
+            yield GaugeMetricFamily(_PREFIX + name, description, value=value)
+
+
+def _build_labelled_metrics(
+    services: Services, problems: list[Problem], staleness: StalenessSummary | None
+) -> Iterator[Metric]:
+    metadata, activity = services.replica.state.metadata, services.activity
+    outcomes = [outcome.name.lower() for outcome in Outcome if outcome is not Outcome.PENDING]
+    yield _fill_metric(
+        CounterMetricFamily(_PREFIX + "updates", "Resolved, cluster-wide.", labels=["outcome"]),
+        {(name,): metadata.outcome_counts.get(name, 0) for name in outcomes},
+    )
+    yield _fill_metric(
+        CounterMetricFamily(_PREFIX + "refusals", "Refused by this node.", labels=["reason"]),
+        {(reason.value,): activity.refusal_counts[reason] for reason in Reason},
+    )
+    yield _fill_metric(
+        CounterMetricFamily(_PREFIX + "responses", "By this node.", labels=["route", "status"]),
+        {
+            (route, str(status)): count
+            for (route, status), count in activity.response_counts.items()
+        },
+    )
+    yield _fill_metric(
+        GaugeMetricFamily(_PREFIX + "problem", "1 while a runbook applies.", labels=["code"]),
+        {(problem.code,): 1 for problem in problems},
+    )
+    yield _fill_metric(
+        GaugeMetricFamily(_PREFIX + "inference_score", "Of the offered version.", labels=["name"]),
+        {(name,): score for name, score in metadata.inference_scores.items()},
+    )
+    if staleness is not None:
+        yield _fill_metric(
+            GaugeMetricFamily(_PREFIX + "staleness", "Of recent updates.", labels=["percentile"]),
+            {
+                ("50",): staleness.median,
+                ("99",): staleness.percentile_99,
+                ("100",): staleness.maximum,
+            },
+        )
+
+
+def _fill_metric(
+    metric: CounterMetricFamily | GaugeMetricFamily, values: Mapping[tuple[str, ...], float]
+) -> Metric:
+    for labels, value in values.items():
+        metric.add_metric(labels, value)
+    return metric

@@ -1,0 +1,74 @@
+"""What an operator must know about, each with a code that names its runbook."""
+
+import math
+from collections.abc import Iterator
+
+from fedpace.client.admin_messages import Problem
+from fedpace.ledger.state import LedgerState
+from fedpace.storage.extents.status import StorageStatus
+
+# While one of these holds, the node makes no progress, and /health answers 503.
+BLOCKING_CODES = frozenset({"no_quorum", "etcd_waiting", "publication_stalled", "disk_full"})
+_STALL_SECONDS = 60.0
+_MINIMUM_DISK_DAYS = 1.0
+
+
+def compute_overdue_seconds(state: LedgerState, now_seconds: float) -> float:
+    """Return how long ago the buffer first met the trigger, or 0."""
+    numbers, pace = state.updates.get_pending_numbers(), state.get_pace()
+    version_time, due_time = state.get_current_entry().time_seconds, math.inf
+    for count, interval_seconds in [
+        (1, 0.0 if state.metadata.is_paused else pace.maximum_interval_seconds),
+        (max(1, pace.buffer_size), pace.minimum_interval_seconds),
+    ]:
+        if len(numbers) >= count:
+            row = state.updates.copy_rows(numbers[count - 1 : count])[0]
+            due_time = min(
+                due_time, max(version_time + interval_seconds, row["arrival_time_seconds"])
+            )
+    return max(0.0, now_seconds - float(due_time))
+
+
+def find_ledger_problems(state: LedgerState, now_seconds: float) -> Iterator[Problem]:
+    metadata = state.metadata
+    if (overdue_seconds := compute_overdue_seconds(state, now_seconds)) > _STALL_SECONDS:
+        yield Problem(
+            "publication_stalled",
+            f"version {metadata.version + 1} has been due for {overdue_seconds:.0f} s",
+        )
+    if metadata.is_paused:
+        yield Problem("paused", "uploads are refused until `fedpace resume`")
+    if is_inference_held_back(state):
+        evaluation = metadata.evaluations[-1]
+        cause = f"scored {evaluation.scores}" if evaluation.scores else "could not be evaluated"
+        yield Problem(
+            "model_regressed",
+            f"version {evaluation.version} {cause}; "
+            f"devices keep inference version {metadata.inference_version}",
+        )
+
+
+def is_inference_held_back(state: LedgerState) -> bool:
+    metadata = state.metadata
+    return bool(metadata.evaluations) and (
+        metadata.evaluations[-1].version > metadata.inference_version
+    )
+
+
+def find_storage_problems(storage: StorageStatus, *, has_free_space: bool) -> Iterator[Problem]:
+    if not has_free_space:
+        yield Problem("disk_full", f"uploads are refused: free_bytes={storage.free_bytes}")
+    elif storage.days_until_full is not None and storage.days_until_full < _MINIMUM_DISK_DAYS:
+        yield Problem("disk_filling", f"the disk is full in {24 * storage.days_until_full:.1f} h")
+    if storage.lost_count:
+        yield Problem("data_lost", f"{storage.lost_count} extents have no intact copy")
+    if storage.missing_count:
+        yield Problem("under_replicated", f"{storage.missing_count} extents await repair")
+    if storage.corrupt_count or storage.write_error_count:
+        yield Problem(
+            "disk_errors",
+            f"{storage.corrupt_count} corrupt extents and {storage.write_error_count} failed "
+            "writes since the node started",
+        )
+    for job, error in storage.errors.items():
+        yield Problem("maintenance_failing", f"{job}: {error}")

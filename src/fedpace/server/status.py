@@ -1,0 +1,104 @@
+"""Collects the status of this node and of the cluster. It works without a quorum."""
+
+import asyncio
+from collections import Counter
+from contextlib import suppress
+
+import numpy as np
+
+from fedpace.client.admin_messages import ClusterStatus, NodeStatus, Problem, StalenessSummary
+from fedpace.errors import UnavailableError
+from fedpace.server.problems import find_ledger_problems, find_storage_problems
+from fedpace.server.services import Services
+
+_QUORUM_TIMEOUT_SECONDS = 1.5
+
+
+class StatusCollector:
+    def __init__(self, services: Services) -> None:
+        self._services, self._replica = services, services.replica
+        self._query_nodes = services.broadcast.register_query(
+            "status", self._answer_query, type(None), NodeStatus
+        )
+
+    async def check_quorum(self) -> bool:
+        with suppress(UnavailableError, TimeoutError):
+            await asyncio.wait_for(self._replica.synchronize(), _QUORUM_TIMEOUT_SECONDS)
+            return True
+        return False
+
+    def build_node_status(self, *, has_quorum: bool) -> NodeStatus:
+        services, metadata = self._services, self._replica.state.metadata
+        storage = services.store.get_status()
+        problems = list(
+            find_storage_problems(storage, has_free_space=services.store.has_free_space())
+        )
+        etcd = services.supervisor.get_status() if services.supervisor else None
+        if not has_quorum:
+            problems.append(Problem("no_quorum", "the ledger does not answer"))
+        if etcd is not None and not etcd.is_running:
+            problems.append(Problem("etcd_waiting", f"{etcd.phase}: {etcd.reason}"))
+        if any(metadata.members.get(voter.name) != voter for voter in services.config.get_voters()):
+            message = "node.toml lists an old address of a voter; update it before the next start"
+            problems.append(Problem("config_outdated", message))
+        if (failure := services.leadership.get_failure()) is not None:
+            problems.append(Problem("publication_failing", failure))
+        return NodeStatus(
+            version=metadata.version,
+            sequence=metadata.sequence,
+            has_quorum=has_quorum,
+            problems=problems,
+            refusal_counts=dict(services.activity.refusal_counts),
+            delay_refusal_counts=list(services.activity.delay_refusal_counts),
+            spool_bytes=services.spool.used_bytes,
+            etcd_database_bytes=etcd.database_bytes if etcd else None,
+            storage=storage,
+        )
+
+    def find_ledger_problems(self) -> list[Problem]:
+        return list(find_ledger_problems(self._replica.state, self._replica.clock.get_time()))
+
+    async def collect_cluster_status(self) -> ClusterStatus:
+        nodes = await self._query_nodes(None)
+        state, own_status = self._replica.state, nodes.get(self._replica.node_name)
+        metadata, problems = state.metadata, self.find_ledger_problems()
+        refusal_counts = sum(
+            (Counter(node.refusal_counts) for node in nodes.values() if node), Counter()
+        )
+        for name, node in nodes.items():
+            if node is None:
+                problems.append(Problem("node_down", f"{name} is down, cut off or catching up"))
+            else:
+                problems += [
+                    Problem(item.code, f"{name}: {item.message}") for item in node.problems
+                ]
+        age_seconds = self._replica.clock.get_time() - state.get_current_entry().time_seconds
+        return ClusterStatus(
+            node=self._replica.node_name,
+            model_name=metadata.model_name,
+            has_quorum=own_status is not None and own_status.has_quorum,
+            problems=problems,
+            publisher=metadata.publisher,
+            is_paused=metadata.is_paused,
+            version=metadata.version,
+            version_age_seconds=round(age_seconds, 3),
+            inference_version=metadata.inference_version,
+            policy=metadata.settings.policy.name,
+            device_count=len(state.devices),
+            pending_count=state.updates.pending_count,
+            buffer_size=state.get_pace().buffer_size,
+            max_staleness=metadata.settings.max_staleness,
+            staleness=self.summarize_staleness(),
+            outcome_counts=dict(metadata.outcome_counts),
+            refusal_counts=dict(refusal_counts),
+            nodes=nodes,
+        )
+
+    def summarize_staleness(self) -> StalenessSummary | None:
+        updates = self._services.activity.get_recent_updates()
+        if len(staleness := updates["staleness"][updates["is_applied"]]) == 0:
+            return None
+        return StalenessSummary(*map(int, np.percentile(staleness, [50, 99, 100])))
+
+    async def _answer_query(self, _: None) -> NodeStatus:
+        return self.build_node_status(has_quorum=await self.check_quorum())

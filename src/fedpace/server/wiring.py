@@ -1,0 +1,142 @@
+"""Constructs the parts of a node, and starts their background tasks."""
+
+import asyncio
+from collections.abc import Iterable
+from contextlib import AsyncExitStack
+from dataclasses import dataclass
+
+from fedpace.ledger.records import Member
+from fedpace.model.encoding import get_max_payload_length
+from fedpace.server.activity import Activity
+from fedpace.server.authentication import Authenticator
+from fedpace.server.broadcast import Broadcast
+from fedpace.server.config import NodeConfig, NodeDirectory
+from fedpace.server.evaluation import Evaluator
+from fedpace.server.heartbeats import HeartbeatMonitor
+from fedpace.server.http_server import check_port_is_free
+from fedpace.server.ingest import Ingest
+from fedpace.server.leadership import Leadership
+from fedpace.server.publisher import Publisher
+from fedpace.server.replica import Replica
+from fedpace.server.sealer import Sealer
+from fedpace.server.segment_writer import SegmentWriter
+from fedpace.server.services import Services
+from fedpace.server.spool import Spool
+from fedpace.server.summation import Summation
+from fedpace.server.versions import VersionCatalog
+from fedpace.storage.etcd.log import EtcdLog
+from fedpace.storage.etcd.supervisor import EtcdSupervisor
+from fedpace.storage.extents.maintenance import run_maintenance
+from fedpace.storage.extents.store import ExtentStore
+from fedpace.storage.ledger_log import LedgerLog
+from fedpace.storage.peers import PeerClient, PeerServer
+from fedpace.storage.sealing import SealReader
+from fedpace.storage.sqlite_log import SqliteLog
+from fedpace.storage.tls import TlsFiles
+
+_DUTY_RETRY_SECONDS = 2.0
+
+
+@dataclass(frozen=True)
+class Storage:
+    """The peer transport is None on an embedded node."""
+
+    log: LedgerLog
+    store: ExtentStore
+    peer_server: PeerServer | None
+    peer_client: PeerClient | None
+    supervisor: EtcdSupervisor | None
+
+    def set_members(self, members: Iterable[Member]) -> None:
+        """Follow a voter that was replaced at another address."""
+        voters = [member for member in members if member.is_voter]
+        if isinstance(self.log, EtcdLog):
+            self.log.set_voters(voters)
+        if self.supervisor is not None:
+            self.supervisor.set_voters(voters)
+
+
+async def open_storage(
+    directory: NodeDirectory, config: NodeConfig, stack: AsyncExitStack, group: asyncio.TaskGroup
+) -> Storage:
+    member, voters = config.get_own_member(), config.get_voters()
+    tls, host = TlsFiles(directory.credentials_directory), config.get_bind_host()
+    peer_server = peer_client = supervisor = None
+    if voters:
+        check_port_is_free(host, member.peer_port)
+        peer_server, peer_client = PeerServer(host, member.peer_port, tls), PeerClient(tls)
+        stack.push_async_callback(peer_client.close)
+        stack.push_async_callback(peer_server.close)
+    store = ExtentStore(
+        directory.files_directory,
+        node_name=config.name,
+        members={member.name: member for member in config.members},
+        config=config.storage,
+        peer_server=peer_server,
+        peer_client=peer_client,
+    )
+    stack.push_async_callback(store.close)
+    log = EtcdLog(voters, config.name, tls) if voters else SqliteLog(directory.sqlite_path)
+    stack.push_async_callback(log.close)
+    if peer_server is not None and peer_client is not None:
+        await peer_server.start()
+        if member.is_voter:
+            supervisor = EtcdSupervisor(
+                directory.etcd_directory,
+                node_name=config.name,
+                voters=voters,
+                bind_host=host,
+                tls=tls,
+                peer_server=peer_server,
+                peer_client=peer_client,
+            )
+            group.create_task(supervisor.run())
+    return Storage(log, store, peer_server, peer_client, supervisor)
+
+
+def start_services(
+    directory: NodeDirectory,
+    config: NodeConfig,
+    authenticator: Authenticator,
+    activity: Activity,
+    replica: Replica,
+    storage: Storage,
+    stack: AsyncExitStack,
+    group: asyncio.TaskGroup,
+) -> Services:
+    store, seal_reader = storage.store, SealReader(storage.store.read)
+    broadcast = Broadcast(replica, storage.peer_server, storage.peer_client)
+    max_payload_length = get_max_payload_length(replica.state.metadata.schema)
+    spool = Spool(directory.spool_directory, config.limits, broadcast, max_payload_length)
+    segment_writer = SegmentWriter(replica, store, activity)
+    versions = VersionCatalog(replica, store, seal_reader)
+    monitor = HeartbeatMonitor(replica, storage.peer_client)
+    summation = Summation(replica, store, monitor, storage.peer_client)
+    leadership = Leadership(replica, monitor, Publisher(replica, store, summation))
+    if storage.peer_server is not None:
+        summation.register_handler(storage.peer_server)
+        monitor.register_handler(storage.peer_server, leadership.can_publish)
+    group.create_task(segment_writer.run())
+    group.create_task(run_maintenance(store, replica))
+    if replica.is_embedded or config.get_own_member().is_voter:
+        sealer, evaluator = Sealer(replica, store, monitor), Evaluator(replica, versions)
+        stack.callback(evaluator.stop_worker)
+        group.create_task(monitor.run())
+        group.create_task(leadership.run())
+        for duty in (sealer.seal_if_due, sealer.trim_if_due, evaluator.evaluate_if_due):
+            group.create_task(leadership.repeat_duty(duty, retry_seconds=_DUTY_RETRY_SECONDS))
+    return Services(
+        config=config,
+        authenticator=authenticator,
+        replica=replica,
+        store=store,
+        seal_reader=seal_reader,
+        versions=versions,
+        ingest=Ingest(replica, store, seal_reader, spool, segment_writer, config.limits),
+        monitor=monitor,
+        leadership=leadership,
+        activity=activity,
+        spool=spool,
+        broadcast=broadcast,
+        supervisor=storage.supervisor,
+    )

@@ -1,0 +1,13 @@
+"""Evaluation hooks for tests."""
+
+import os
+
+
+def measure_distance(tensors):
+    """The loss is 1 plus the first weight's distance from 1. Above 50 it fails; above 500, hard."""
+    value = float(tensors["weights"][0])
+    if value > 500:
+        os._exit(1)
+    if value > 50:
+        raise ValueError(f"value={value} is too large")
+    return {"loss": 1 + abs(value - 1), "value": value}
