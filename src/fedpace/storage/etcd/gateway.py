@@ -31,6 +31,10 @@ class NoSpaceError(UnavailableError):
     """The database has reached its quota, or the NOSPACE alarm is still raised."""
 
 
+class ResponseSizeError(UnavailableError):
+    """The response exceeds the gateway's limit, which is 4 MiB in etcd 3.4.16."""
+
+
 class Header(msgspec.Struct):
     member_id: int = 0
     revision: int = 0
@@ -133,6 +137,8 @@ class Gateway:
             raise CompactedError(message)
         if b"database space exceeded" in data:
             raise NoSpaceError(message)
+        if b"message larger than max" in data:
+            raise ResponseSizeError(message)
         raise UnavailableError(message)
 
     async def watch_key(self, voter: Member, key: bytes) -> AsyncGenerator[WatchResponse, None]:

@@ -17,6 +17,7 @@ from fedpace.storage.etcd.gateway import (
     NoSpaceError,
     RangeResponse,
     Request,
+    ResponseSizeError,
     TransactionResponse,
 )
 from fedpace.storage.ledger_log import Manifest
@@ -143,7 +144,14 @@ async def read_records(
             raise CorruptionError(f"etcd on node={voter.name} lacks head version={head.version}")
         revisions = range(revision + 1, min(revision + revision_count, head.revision) + 1)
         reads = [{"request_range": _create_read(revision)} for revision in revisions]
-        for value in await _run_transaction(gateway, voter, {"success": reads}):
+        try:
+            values = await _run_transaction(gateway, voter, {"success": reads})
+        except ResponseSizeError:
+            if revision_count == 1:
+                raise
+            revision_count = max(1, revision_count // 4)
+            continue
+        for value in values:
             if value.version == after.version + 1:
                 records.append(decode_record(value, voter))
                 after = get_position(value)
