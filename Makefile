@@ -66,10 +66,12 @@ $(BIN)/pip:
 
 .venv/runtime.stamp: pyproject.toml requirements.lock | $(BIN)/pip
 	$(INSTALL) --editable .
+	@$(BIN)/python -m compileall -q src
 	@touch $@
 
 .venv/dev.stamp: pyproject.toml requirements.lock | $(BIN)/pip
 	$(INSTALL) --editable '.[dev]'
+	@$(BIN)/python -m compileall -q src
 	@touch .venv/runtime.stamp $@
 
 .venv/external.stamp: .venv/dev.stamp

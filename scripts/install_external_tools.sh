@@ -22,3 +22,5 @@ else
             apt-get -qq install --no-install-recommends $missing_packages >/dev/null
     fi
 fi
+
+"$(dirname "$0")/install_conda_package.sh" garage garage

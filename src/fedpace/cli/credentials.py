@@ -20,7 +20,7 @@ _ColumnOption = Annotated[
 _RefreshOption = Annotated[
     bool,
     typer.Option(
-        "--refresh", help="First fetch revocations and rotations made from another admin directory."
+        "--refresh", help="First synchronize revocations and rotations with the running cluster."
     ),
 ]
 
@@ -119,7 +119,7 @@ def _load_issuer(directory: Path, refresh: bool) -> "TokenIssuer":
 
     connection = load_connection(directory)
     if refresh:
-        from fedpace.deployment.revocation import refresh_token_state
+        from fedpace.deployment.revocation import synchronize_token_state
 
-        asyncio.run(refresh_token_state(connection))
+        asyncio.run(synchronize_token_state(connection))
     return connection.issuer

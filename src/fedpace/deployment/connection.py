@@ -1,5 +1,6 @@
 """An installation's `admin/` directory: where its nodes are, and how to authenticate to them."""
 
+import http.client
 import ssl
 import urllib.request
 from dataclasses import dataclass
@@ -41,6 +42,10 @@ class Connection:
         return list(self.node_urls.values())
 
     @property
+    def installation_directory(self) -> Path:
+        return self.admin_directory.resolve().parent
+
+    @property
     def authority_path(self) -> Path:
         return TlsFiles(self.admin_directory).authority_path
 
@@ -73,6 +78,13 @@ class Connection:
         return urllib.request.build_opener(
             urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=self.ssl_context)
         )
+
+    def is_node_ready(self, name: str) -> bool:
+        try:
+            self.create_url_opener().open(f"{self.node_urls[name]}/ready", timeout=5).close()
+        except (OSError, http.client.HTTPException):
+            return False
+        return True
 
     def save_file(self) -> None:
         content = {"model_name": self.model_name, "nodes": self.node_urls}

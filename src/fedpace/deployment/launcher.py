@@ -16,6 +16,7 @@ import psutil
 from fedpace.deployment.connection import Connection, load_connection
 from fedpace.deployment.node_files import list_node_directories, load_node_config
 from fedpace.errors import InputError, UnavailableError
+from fedpace.server.http_server import check_port_is_free
 from fedpace.storage.etcd.supervisor import find_etcd
 
 _POLL_INTERVAL_SECONDS = 0.1
@@ -56,8 +57,11 @@ class LocalCluster:
         ]
         if not directories:
             raise InputError(f"{self.directory} holds no node directory")
-        if any(load_node_config(directory).get_voters() for directory in directories):
-            find_etcd()
+        for config in map(load_node_config, directories):
+            # Another installation on these ports would pass for this one in `wait_until_ready`.
+            check_port_is_free(config.get_bind_host(), config.get_own_member().port)
+            if config.get_voters():
+                find_etcd()
         for directory in directories:
             self.start_node(directory.root.name)
 
@@ -94,9 +98,8 @@ class LocalCluster:
                 child.kill()
         process.communicate()
         for child in children:
-            with contextlib.suppress(psutil.NoSuchProcess):
-                while child.is_running() and child.status() != psutil.STATUS_ZOMBIE:
-                    time.sleep(0.01)
+            while is_running(child):
+                time.sleep(0.01)
 
     def stop_nodes(self, names: Iterable[str] | None = None, timeout_seconds: float = 30.0) -> None:
         """Let the nodes (default: all) drain after SIGTERM, and kill them at the timeout."""
@@ -113,17 +116,17 @@ class LocalCluster:
                 self.kill_node(name)
 
     def restart_node(self, name: str) -> None:
-        """Drain and start the node, and wait until it is healthy."""
+        """Drain and start the node, and wait until it is ready."""
         self.stop_nodes([name])
         self.start_node(name)
         self.wait_until_ready()
 
     def wait_until_ready(self, timeout_seconds: float = 120.0) -> None:
-        """Wait until every started node is healthy; raise UnavailableError if one has exited."""
+        """Wait until every started node is ready; raise UnavailableError if one has exited."""
         deadline = time.monotonic() + timeout_seconds
         for name in self.processes:
             while True:
-                is_ready = self.connection.is_node_healthy(name)
+                is_ready = self.connection.is_node_ready(name)
                 self.check_processes()
                 if is_ready:
                     break
@@ -151,6 +154,14 @@ class LocalCluster:
         log_path = self.get_log_path(name)
         lines = log_path.read_text(errors="replace").splitlines()[-_LOG_TAIL_LINE_COUNT:]
         return UnavailableError("\n  ".join([f"{name} {problem}. The end of {log_path}:", *lines]))
+
+
+def is_running(process: psutil.Process) -> bool:
+    """An orphan stays a zombie in a container whose first process reaps none."""
+    try:
+        return process.is_running() and process.status() != psutil.STATUS_ZOMBIE
+    except psutil.NoSuchProcess:
+        return False
 
 
 def stop_with_parent() -> None:

@@ -1,5 +1,6 @@
 """Writes, finds and reads the directory that defines one node."""
 
+from collections.abc import Sequence
 from pathlib import Path
 
 import msgspec
@@ -11,17 +12,26 @@ from fedpace.deployment.private_files import write_private_file
 from fedpace.errors import InputError
 from fedpace.model.text_files import read_toml
 from fedpace.server.authentication import read_root_secret
-from fedpace.server.config import NodeConfig, NodeDirectory
+from fedpace.server.config import NodeConfig, NodeDirectory, is_valid_host
 
 
 def write_node_files(directory: NodeDirectory, config: NodeConfig, admin_directory: Path) -> None:
     """Write `node.toml` and the credentials. A node without `data/` catches up from its peers."""
     directory.root.mkdir(mode=0o700, exist_ok=True)
-    load_authority(admin_directory).issue_node_files(
-        directory.credentials_directory, config.name, [config.get_own_member().host]
-    )
+    write_certificate(directory, config, admin_directory)
     write_root_secret(directory.credentials_directory, read_root_secret(admin_directory))
     save_node_config(directory, config)
+
+
+def write_certificate(
+    directory: NodeDirectory, config: NodeConfig, admin_directory: Path, aliases: Sequence[str] = ()
+) -> None:
+    for alias in aliases:
+        if not is_valid_host(alias):
+            raise InputError(f"an alias must be a host name or an IP address, got {alias!r}")
+    load_authority(admin_directory).issue_node_files(
+        directory.credentials_directory, config.name, [config.get_own_member().host, *aliases]
+    )
 
 
 def save_node_config(directory: NodeDirectory, config: NodeConfig) -> None:

@@ -6,7 +6,7 @@ import msgspec
 
 from fedpace.ledger.settings import Settings
 from fedpace.model.text_files import apply_assignments
-from fedpace.policy.registry import create_policy
+from fedpace.server.settings_check import validate_settings
 
 
 def override_settings(settings: Settings, assignments: Sequence[str]) -> Settings:
@@ -15,5 +15,5 @@ def override_settings(settings: Settings, assignments: Sequence[str]) -> Setting
     if changed.policy.name != settings.policy.name:
         policy = msgspec.structs.replace(settings.policy, options={})
         changed = apply_assignments(msgspec.structs.replace(settings, policy=policy), assignments)
-    create_policy(changed.policy)
+    validate_settings(changed)
     return changed

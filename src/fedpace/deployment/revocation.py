@@ -1,11 +1,10 @@
 """Revokes tokens and rotates the fleet key through the ledger, and mirrors both in `admin/`."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 
 from fedpace.deployment.connection import Connection
 from fedpace.deployment.credentials import DEFAULT_NAME, validate_name
 from fedpace.deployment.sources import create_admin_client
-from fedpace.errors import UnavailableError
 from fedpace.ledger.records import CredentialsRecord
 from fedpace.protocol.tokens import Role, format_subject
 
@@ -13,13 +12,30 @@ from fedpace.protocol.tokens import Role, format_subject
 _SUBJECTS_PER_RECORD = 2000
 
 
-async def refresh_token_state(connection: Connection) -> CredentialsRecord:
-    """Fetch the ledger's key identifiers and generations, and reissue the token files."""
+async def synchronize_token_state(
+    connection: Connection, change: CredentialsRecord | None = None
+) -> CredentialsRecord:
+    """Raise the ledger and `admin/` to the maximum of both and of `change`, and return it.
+
+    `admin/` is ahead of the ledger after the import of an export that predates a revocation.
+    Records only raise counters, so retries and concurrent administrators are harmless.
+    """
     async with create_admin_client(connection) as client:
         metadata = await client.get_metadata()
-    state = CredentialsRecord(
-        metadata.current_key_id, metadata.minimum_key_id, metadata.minimum_generations
-    )
+        logged = CredentialsRecord(
+            metadata.current_key_id, metadata.minimum_key_id, metadata.minimum_generations
+        )
+        state = _merge_states([logged, connection.issuer.state, change or logged])
+        raised = [
+            item
+            for item in state.minimum_generations.items()
+            if item[1] != logged.minimum_generations.get(item[0])
+        ]
+        for start in range(0, max(len(raised), state != logged), _SUBJECTS_PER_RECORD):
+            generations = dict(raised[start : start + _SUBJECTS_PER_RECORD])
+            await client.commit_record(
+                CredentialsRecord(state.current_key_id, state.minimum_key_id, generations)
+            )
     if state != connection.issuer.state:
         connection.issuer.save_state(state)
     return state
@@ -29,50 +45,37 @@ async def revoke_tokens(connection: Connection, role: Role, names: Sequence[str]
     """Invalidate every token issued so far for `names`. Tokens issued afterwards are valid."""
     for name in names:
         validate_name(name)
-    await refresh_token_state(connection)
+    await synchronize_token_state(connection)
     issuer = connection.issuer
-    generations = [
-        (format_subject(role, name), issuer.get_generation(role, name) + 1) for name in names
-    ]
+    generations = {
+        format_subject(role, name): issuer.get_generation(role, name) + 1 for name in names
+    }
     if role is Role.ADMINISTRATOR and DEFAULT_NAME in names:
         # A later generation is valid before the revocation too, so replacing this directory's own
         # token first leaves no step at which a crash locks the operator out.
         issuer.save_token_file(role, issuer.get_generation(role, DEFAULT_NAME) + 1)
-    records = [
-        CredentialsRecord(
-            minimum_generations=dict(generations[start : start + _SUBJECTS_PER_RECORD])
-        )
-        for start in range(0, len(generations), _SUBJECTS_PER_RECORD)
-    ]
-    await _commit_records(connection, records)
+    await synchronize_token_state(connection, CredentialsRecord(minimum_generations=generations))
 
 
 async def rotate_key(connection: Connection) -> CredentialsRecord:
     """Issue device and gateway tokens under a new key. Earlier keys stay valid."""
-    return await _change_keys(
-        connection, lambda state: CredentialsRecord(current_key_id=state.current_key_id + 1)
-    )
+    key_id = (await synchronize_token_state(connection)).current_key_id
+    return await synchronize_token_state(connection, CredentialsRecord(current_key_id=key_id + 1))
 
 
 async def retire_keys(connection: Connection) -> CredentialsRecord:
     """Invalidate every key but the current one."""
-    return await _change_keys(
-        connection, lambda state: CredentialsRecord(minimum_key_id=state.current_key_id)
+    key_id = (await synchronize_token_state(connection)).current_key_id
+    return await synchronize_token_state(connection, CredentialsRecord(minimum_key_id=key_id))
+
+
+def _merge_states(states: Sequence[CredentialsRecord]) -> CredentialsRecord:
+    generations: dict[str, int] = {}
+    for state in states:
+        for subject, generation in state.minimum_generations.items():
+            generations[subject] = max(generations.get(subject, 0), generation)
+    return CredentialsRecord(
+        max(state.current_key_id for state in states),
+        max(state.minimum_key_id for state in states),
+        generations,
     )
-
-
-async def _change_keys(
-    connection: Connection, build_record: Callable[[CredentialsRecord], CredentialsRecord]
-) -> CredentialsRecord:
-    return await _commit_records(connection, [build_record(await refresh_token_state(connection))])
-
-
-async def _commit_records(
-    connection: Connection, records: Sequence[CredentialsRecord]
-) -> CredentialsRecord:
-    """The records only raise counters, so the client's retries are harmless."""
-    async with create_admin_client(connection) as client:
-        for record in records:
-            if not await client.commit_record(record):
-                raise UnavailableError("the ledger ignored a credentials record")
-    return await refresh_token_state(connection)

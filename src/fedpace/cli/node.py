@@ -1,0 +1,119 @@
+"""`fedpace node add`, `remove`, `replace`, `wait` and `certify`."""
+
+import asyncio
+from typing import Annotated
+
+import typer
+
+from fedpace.cli.installation import BasePortOption, NodeAssignmentsOption, TlsOption
+from fedpace.cli.options import InstallationArgument, YesOption, confirm_action, split_list
+
+_NameArgument = Annotated[str, typer.Argument(help="The node's name, such as node4.")]
+
+
+def register_commands(app: typer.Typer) -> None:
+    node_app = typer.Typer(help="Change and maintain a cluster's nodes.", no_args_is_help=True)
+    node_app.command("add")(add_member)
+    node_app.command("remove")(remove_member)
+    node_app.command("replace")(replace_member)
+    node_app.command("wait")(wait_for_members)
+    node_app.command("certify")(certify_member)
+    app.add_typer(node_app, name="node")
+
+
+def add_member(
+    directory: InstallationArgument,
+    name: _NameArgument,
+    host: Annotated[str, typer.Option(help="Its host name or address.")] = "127.0.0.1",
+    failure_domain: Annotated[str, typer.Option(help="Its rack or zone.")] = "",
+    base_port: BasePortOption = 8700,
+    tls: TlsOption = "auto",
+    node_assignments: NodeAssignmentsOption = None,
+) -> None:
+    """Add a node that ingests and stores updates. The number of voters stays three."""
+    from fedpace.deployment.connection import load_connection
+    from fedpace.deployment.layout import Layout
+    from fedpace.deployment.membership import add_node
+
+    layout = Layout(base_port=base_port, tls=tls, node_assignments=node_assignments or [])
+    connection = load_connection(directory)
+    node = asyncio.run(
+        add_node(connection, name, host, failure_domain=failure_domain, layout=layout)
+    )
+    typer.echo(f"Added {name}. Next: copy {node.root} to {host}, and run `fedpace serve` on it.")
+
+
+def remove_member(
+    directory: InstallationArgument,
+    name: _NameArgument,
+    force: Annotated[
+        bool, typer.Option("--force", help="Even if other nodes are down or lack copies.")
+    ] = False,
+    yes: YesOption = False,
+) -> None:
+    """Remove a node that is not a voter. The others restore its copies."""
+    from fedpace.deployment.connection import load_connection
+    from fedpace.deployment.membership import remove_node
+
+    connection = load_connection(directory)
+    confirm_action(f"Remove {name} from the cluster?", yes)
+    asyncio.run(remove_node(connection, name, force=force))
+    typer.echo(f"Removed {name}. Stop it, and keep its disk until `fedpace node wait` succeeds.")
+
+
+def replace_member(
+    directory: InstallationArgument,
+    name: _NameArgument,
+    host: Annotated[str | None, typer.Option(help="Its new host. Default: the old one.")] = None,
+    tls: TlsOption = "auto",
+    yes: YesOption = False,
+) -> None:
+    """Give a stopped node an empty directory, from which it catches up under the same name.
+
+    It keeps the settings in DIRECTORY/NAME/node.toml; --tls applies only if that file is absent.
+    """
+    from fedpace.deployment.connection import load_connection
+    from fedpace.deployment.layout import Layout
+    from fedpace.deployment.membership import replace_node
+
+    connection = load_connection(directory)
+    confirm_action(f"Replace {name}? Its old machine must never start it again.", yes)
+    node, changed_nodes = asyncio.run(
+        replace_node(connection, name, host=host, layout=Layout(tls=tls))
+    )
+    typer.echo(f"Replaced {name}. Next: copy {node.root} to its host, and run `fedpace serve`.")
+    for changed_node in changed_nodes:
+        typer.echo(f"Also copy {changed_node.config_path} to its host; it needs no restart.")
+
+
+def wait_for_members(
+    directory: InstallationArgument,
+    timeout: Annotated[float, typer.Option(min=0, help="Fail after this many seconds.")] = 3600,
+) -> None:
+    """Wait until any one node may stop: all serve, vote and hold their copies."""
+    from fedpace.deployment.connection import load_connection
+    from fedpace.deployment.readiness import wait_for_redundancy
+
+    def show_problems(problems: list[str]) -> None:
+        typer.echo(f"Waiting: {'; '.join(problems)}", err=True)
+
+    asyncio.run(wait_for_redundancy(load_connection(directory), timeout, show_problems))
+    typer.echo("Every node is ready.")
+
+
+def certify_member(
+    directory: InstallationArgument,
+    name: _NameArgument,
+    aliases: Annotated[
+        str, typer.Option(help="Further host names, such as a load balancer's, comma-separated.")
+    ] = "",
+) -> None:
+    """Write a new certificate and key for a node. It uses them from its next start."""
+    from fedpace.deployment.connection import load_connection
+    from fedpace.deployment.node_files import load_node_config, write_certificate
+    from fedpace.server.config import NodeDirectory
+
+    connection = load_connection(directory)
+    node = NodeDirectory(connection.installation_directory / name)
+    write_certificate(node, load_node_config(node), connection.admin_directory, split_list(aliases))
+    typer.echo(f"Next: copy {node.credentials_directory} to the node's host, and restart it.")

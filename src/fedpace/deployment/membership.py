@@ -1,0 +1,144 @@
+"""Adds, removes and replaces the nodes of a running cluster.
+
+The three voters keep their names for good; further nodes only store and ingest. Each operation
+can be repeated after a failure at any step.
+"""
+
+import dataclasses
+import datetime
+from pathlib import Path
+
+import msgspec
+
+from fedpace.deployment.connection import Connection
+from fedpace.deployment.layout import MAX_NODE_COUNT, Layout, plan_member
+from fedpace.deployment.node_files import (
+    list_node_directories,
+    load_node_config,
+    save_node_config,
+    write_node_files,
+)
+from fedpace.deployment.readiness import find_problems
+from fedpace.deployment.sources import create_admin_client
+from fedpace.errors import InputError, UnavailableError
+from fedpace.ledger.records import Member, MemberRecord
+from fedpace.ledger.state import Metadata
+from fedpace.server.config import NodeConfig, NodeDirectory
+from fedpace.server.node import lock_directory
+
+RETIRED_DIRECTORY_NAME = "retired"
+_RESERVED_NAMES = ("admin", "logs", RETIRED_DIRECTORY_NAME)
+
+
+async def add_node(
+    connection: Connection, name: str, host: str, *, failure_domain: str, layout: Layout
+) -> NodeDirectory:
+    """Write a directory for a new node, and make the node a member. It is not started."""
+    members = await _get_members(connection)
+    if name in _RESERVED_NAMES or (name in members and name in connection.node_urls):
+        raise InputError(f"the name {name!r} is taken; `fedpace node replace` replaces a member")
+    if len(members) >= MAX_NODE_COUNT:
+        raise InputError(f"a cluster may have {MAX_NODE_COUNT} nodes at most")
+    member = members.get(name) or plan_member(
+        name,
+        host,
+        list(members.values()),
+        base_port=layout.base_port,
+        is_voter=False,
+        failure_domain=failure_domain,
+    )
+    return await _install_node(
+        connection, layout.create_config(member, [*(members | {name: member}).values()])
+    )
+
+
+async def remove_node(connection: Connection, name: str, *, force: bool = False) -> None:
+    """Fence a node that is no voter. The others then restore its copies."""
+    members = await _get_members(connection)
+    if name not in connection.node_urls or name in members:
+        if _get_member(members, name).is_voter:
+            raise InputError(f"{name} is a voter, and can only be replaced: `fedpace node replace`")
+        if not force and (problems := await find_problems(connection, name)):
+            raise UnavailableError(
+                f"{name} may hold data that has too few other copies: {'; '.join(problems)}. "
+                "Run `fedpace node wait` first, or pass --force if its disk is lost anyway"
+            )
+        await _commit_member(connection, name, None)
+    node_urls = {other: url for other, url in connection.node_urls.items() if other != name}
+    dataclasses.replace(connection, node_urls=node_urls).save_file()
+
+
+async def replace_node(
+    connection: Connection, name: str, *, host: str | None, layout: Layout
+) -> tuple[NodeDirectory, list[NodeDirectory]]:
+    """Write an empty directory for a stopped member, which catches up when it starts.
+
+    Returns it, and the other nodes' directories whose `node.toml` changed because a voter moved.
+    """
+    members = await _get_members(connection)
+    member = _get_member(members, name)
+    if name in connection.node_urls and connection.is_node_ready(name):
+        raise InputError(f"{name} is still serving; stop it first")
+    member = msgspec.structs.replace(member, host=host or member.host)
+    config = layout.create_config(member, [*(members | {name: member}).values()])
+    if (old_directory := _get_directory(connection, name)).config_path.is_file():
+        config = msgspec.structs.replace(load_node_config(old_directory), members=config.members)
+    directory = await _install_node(connection, config)
+    changed_directories = []
+    for other in list_node_directories(connection.installation_directory):
+        other_config = load_node_config(other)
+        updated = [member if item.name == name else item for item in other_config.members]
+        if updated != other_config.members:
+            save_node_config(other, msgspec.structs.replace(other_config, members=updated))
+            changed_directories.append(other)
+    return directory, changed_directories
+
+
+async def _install_node(connection: Connection, config: NodeConfig) -> NodeDirectory:
+    directory = _get_directory(connection, config.name)
+    if directory.data_directory.exists():
+        _retire_data(directory, connection.installation_directory / RETIRED_DIRECTORY_NAME)
+    write_node_files(directory, config, connection.admin_directory)
+    await _commit_member(connection, config.name, config.get_own_member())
+    node_urls = connection.node_urls | {config.name: config.get_url()}
+    dataclasses.replace(connection, node_urls=node_urls).save_file()
+    return directory
+
+
+def _retire_data(directory: NodeDirectory, retired_directory: Path) -> None:
+    """Move the data aside. It may be the last copy of something, so only an operator deletes it."""
+    timestamp = datetime.datetime.now(datetime.UTC).strftime("%Y%m%dT%H%M%S%f")
+    retired_directory.mkdir(mode=0o700, exist_ok=True)
+    with lock_directory(directory):
+        directory.data_directory.rename(retired_directory / f"{directory.root.name}-{timestamp}")
+
+
+async def _commit_member(connection: Connection, name: str, member: Member | None) -> None:
+    def build_record(metadata: Metadata) -> MemberRecord | None:
+        if metadata.members.get(name) == member:
+            return None
+        return MemberRecord(metadata.control_epoch, name, member)
+
+    async with create_admin_client(connection) as client:
+        await client.change_metadata(build_record)
+
+
+async def _get_members(connection: Connection) -> dict[str, Member]:
+    async with create_admin_client(connection) as client:
+        members = (await client.get_metadata()).members
+    if not any(member.is_voter for member in members.values()):
+        raise InputError(
+            "an embedded node has no membership to change; move it to a cluster with "
+            "`fedpace export` and `fedpace import --nodes 3`"
+        )
+    return members
+
+
+def _get_member(members: dict[str, Member], name: str) -> Member:
+    if name not in members:
+        raise InputError(f"the node must be one of {sorted(members)}, got {name!r}")
+    return members[name]
+
+
+def _get_directory(connection: Connection, name: str) -> NodeDirectory:
+    return NodeDirectory(connection.installation_directory / name)

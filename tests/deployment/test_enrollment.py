@@ -1,0 +1,92 @@
+"""Bulk enrollment from CSV files as people save them."""
+
+import contextlib
+import csv
+import json
+import stat
+
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from fedpace.deployment.connection import load_connection
+from fedpace.deployment.enrollment import read_device_ids, write_tokens
+from fedpace.errors import InputError
+from fedpace.protocol.messages import validate_device_id
+from tests.support.installations import create_test_installation, run_fedpace
+
+
+@pytest.fixture(scope="module")
+def directory(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("installation")
+    create_test_installation(directory)
+    return directory
+
+
+def read_content(directory, content, column=None):
+    (path := directory / "devices.csv").write_bytes(content)
+    return read_device_ids(path, column)
+
+
+@pytest.mark.parametrize(
+    "content",
+    [
+        "device_id\n007\nZähler 2\n",
+        "\ufeffdevice_id,site\r\n007,a\r\nZähler 2,b\r\n",
+        "Site;Device ID\n\n1,5;007\n;\n2,5; Zähler 2 \n\n",
+        'Meter export, January\n\n"METER_ID"\t"site"\n"007"\t"a"\n"Zähler 2"\t"b"',
+        "id,device_id\n1,007\n2,Zähler 2\n3,007\n",
+    ],
+)
+def test_saved_variants_give_the_same_identifiers(tmp_path, content):
+    assert read_content(tmp_path, content.encode()) == ["007", "Zähler 2"]
+
+
+def test_column_option_selects_another_column(tmp_path):
+    assert read_content(tmp_path, b"id,Asset Tag\n1,x\n", "asset tag") == ["x"]
+
+
+@pytest.mark.parametrize(
+    ("content", "expected"),
+    [
+        (b"meter-1\nmeter-2\n", "no header row has a column named device_id"),
+        (b"device_id\n", "no rows"),
+        (b"device_id,site\na,1\n,2\n", "line 3: device_id must have 1 to 128 bytes, got 0"),
+        (b"device_id\n" + b"x" * 129, "line 2: .* got 129"),
+        (b"device_id\n1.23457E+15\n", "line 2: .* spreadsheet has rounded"),
+        ("device_id\nä\n".encode("cp1252"), "not UTF-8"),
+    ],
+)
+def test_invalid_file_names_the_cause(tmp_path, content, expected):
+    with pytest.raises(InputError, match=expected):
+        read_content(tmp_path, content)
+
+
+def test_enroll_writes_private_tokens_and_no_formula(directory, tmp_path):
+    device_ids = ["=1+1", "@a", "'b", 'c,"d"', "007"]
+    with (source := tmp_path / "in.csv").open("w", newline="") as file:
+        csv.writer(file).writerows([["device_id"], *([name] for name in device_ids)])
+    run_fedpace("enroll", directory, source, output := tmp_path / "out.csv")
+    with output.open(newline="") as file:
+        rows = list(csv.DictReader(file))
+    assert [row["device_id"] for row in rows] == ["'=1+1", "'@a", "''b", 'c,"d"', "007"]
+    connection = load_connection(directory)
+    assert [row["token"] for row in rows] == list(map(connection.get_device_token, device_ids))
+    assert stat.S_IMODE(output.stat().st_mode) == 0o600
+    assert "exists" in run_fedpace("enroll", directory, source, source, expected_status=1).stderr
+
+
+def test_json_lines_hold_exact_identifiers(directory, tmp_path):
+    write_tokens(path := tmp_path / "out.jsonl", load_connection(directory).issuer, ["=ä"])
+    assert json.loads(path.read_text())["device_id"] == "=ä"
+
+
+@settings(derandomize=True, deadline=None, max_examples=300)
+@given(
+    st.sampled_from([b"", b"device_id", b"device_id\n", b'"id";x\n', b"a,meter\r\n"]),
+    st.binary() | st.text(alphabet='a1 ,;|\t"\r\n\0.=é').map(str.encode),
+)
+def test_arbitrary_file_gives_valid_identifiers_or_input_error(directory, header, body):
+    with contextlib.suppress(InputError):
+        for device_id in read_content(directory, header + body):
+            validate_device_id(device_id)

@@ -1,0 +1,120 @@
+"""Membership changes and a rolling restart, on a cluster under load."""
+
+import asyncio
+import contextlib
+import itertools
+import shutil
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+
+from fedpace.deployment.connection import load_connection
+from fedpace.deployment.readiness import wait_for_redundancy
+from tests.support.installations import run_fedpace
+from tests.support.traffic import FAST_SETTINGS, open_device, run_json, upload_and_resolve
+
+SETTINGS = [*FAST_SETTINGS, "minimum_interval_seconds=0.2", "seal_bytes=8192"]
+
+
+@contextlib.contextmanager
+def upload_continuously(connection):
+    """Upload in the background. Fails if an upload does, or if a receipt is missing afterwards."""
+    is_stopped = threading.Event()
+
+    def upload_until_stopped():
+        receipts = {}
+        for index in itertools.count():
+            with open_device(connection, f"load-{index}") as device:
+                check_in = device.check_in()
+                delta = np.full(check_in.length // 4, 0.01, np.float32)
+                receipts[device.device_id] = device.upload_update(check_in, delta, sample_count=1)
+            if is_stopped.wait(0.1):
+                return receipts
+
+    with ThreadPoolExecutor(1) as executor:
+        future = executor.submit(upload_until_stopped)
+        try:
+            yield
+        finally:
+            is_stopped.set()
+    for device_id, receipt in future.result().items():
+        with open_device(connection, device_id) as device:
+            assert device.get_receipt(receipt.base_version).digest == receipt.digest
+
+
+def wait_for_nodes(cluster):
+    cluster.wait_until_ready()
+    asyncio.run(wait_for_redundancy(load_connection(cluster.directory), 200))
+
+
+def get_error(*arguments):
+    return run_fedpace("node", *arguments, expected_status=1).stderr
+
+
+def assert_history_replays(cluster):
+    report = run_json("verify", cluster.directory)
+    assert report["verified_version_count"] == report["version_count"] > 1
+
+
+def test_rolling_restart_fails_no_upload(start_cluster):
+    cluster = start_cluster(node_count=3, settings=SETTINGS)
+    with upload_continuously(cluster.connection):
+        for name in cluster.connection.node_urls:
+            process = cluster.processes[name]
+            cluster.restart_node(name)
+            assert process.returncode == 0
+            run_fedpace("node", "wait", cluster.directory)
+    assert_history_replays(cluster)
+
+
+def test_added_node_serves_and_its_removal_loses_nothing(start_cluster):
+    cluster = start_cluster(node_count=3, settings=SETTINGS)
+    directory = cluster.directory
+    assert "is taken" in get_error("add", directory, "node1")
+    assert "node name" in get_error("add", directory, "../node4")
+    assert "is a voter" in get_error("remove", directory, "node1", "--yes")
+    assert "must be one of" in get_error("remove", directory, "node4", "--yes")
+    run_fedpace("node", "add", directory, "node4", "--base-port", 0)
+    assert "node4 is not serving" in get_error("wait", directory, "--timeout", 0)
+    cluster.start_node("node4")
+    wait_for_nodes(cluster)
+    connection = load_connection(directory)
+    with open_device(connection, "a", [connection.node_urls["node4"]]) as device:
+        check_in = device.check_in()
+        device.upload_update(check_in, np.ones(64, np.float32), sample_count=1)
+
+    cluster.kill_node("node3")
+    assert "node3 is not serving" in get_error("remove", directory, "node4", "--yes")
+    cluster.start_node("node3")
+    wait_for_nodes(cluster)
+    run_fedpace("node", "remove", directory, "node4", "--yes")
+    cluster.kill_node("node4")
+    shutil.rmtree(directory / "node4")
+    wait_for_nodes(cluster)
+    assert len(load_connection(directory).urls) == 3
+    assert upload_and_resolve(load_connection(directory), "b").status == "applied"
+    assert_history_replays(cluster)
+
+
+@pytest.mark.parametrize("host", ["127.0.0.1", "127.0.0.2"])
+def test_replaced_voter_catches_up_and_votes(start_cluster, host):
+    cluster = start_cluster(node_count=3, settings=SETTINGS)
+    directory = cluster.directory
+    upload_and_resolve(cluster.connection, "a")
+    assert "still serving" in get_error("replace", directory, "node2", "--yes")
+    cluster.kill_node("node2")
+    run_fedpace("node", "replace", directory, "node2", "--host", host, "--yes")
+    assert not (directory / "node2" / "data").exists()
+    assert len(list((directory / "retired").iterdir())) == 1
+    cluster.start_node("node2")
+    wait_for_nodes(cluster)
+    cluster.kill_node("node1")  # The quorum now needs the replacement.
+    assert upload_and_resolve(load_connection(directory), "b").status == "applied"
+    assert_history_replays(cluster)
+    shutil.rmtree(directory / "retired")
+
+
+def test_embedded_node_has_no_membership(start_cluster):
+    assert "fedpace import --nodes 3" in get_error("add", start_cluster().directory, "node2")

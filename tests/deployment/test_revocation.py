@@ -1,0 +1,72 @@
+"""Revocation and key rotation on a running node, over TLS."""
+
+import asyncio
+
+from fedpace.deployment.connection import load_connection
+from fedpace.deployment.revocation import revoke_tokens
+from fedpace.ledger.records import CredentialsRecord
+from fedpace.protocol.tokens import Role
+from tests.support.installations import run_fedpace, send_request
+from tests.support.traffic import call_admin
+
+
+def get_status(cluster, token, path="check-in/a"):
+    return send_request(cluster.connection, path, token=token).status
+
+
+def issue_token(cluster, *arguments):
+    return run_fedpace("token", cluster.directory, *arguments).stdout.strip()
+
+
+def test_revoked_token_stays_refused_after_a_crash_and_a_new_one_works(start_cluster):
+    cluster = start_cluster(tls="on")
+    old_token, other_token = issue_token(cluster, "a"), cluster.connection.get_device_token("b")
+    run_fedpace("revoke", cluster.directory, "a", input_text="n\n", expected_status=1)
+    assert get_status(cluster, old_token) == 200
+    run_fedpace("revoke", cluster.directory, "a", input_text="y\n")
+    cluster.kill_node("node1")
+    cluster.start_node("node1")
+    cluster.wait_until_ready()
+    assert get_status(cluster, old_token) == 401
+    assert get_status(cluster, other_token, "check-in/b") == 200
+    assert get_status(cluster, issue_token(cluster, "a")) == 200
+    log = cluster.get_log_path("node1").read_text()
+    assert not any(token[-32:] in log for token in (old_token, cluster.connection.admin_token))
+
+
+def test_both_keys_work_until_the_old_one_is_retired(start_cluster):
+    cluster = start_cluster()
+    old_tokens = [cluster.connection.get_device_token("a"), cluster.connection.gateway_token]
+    run_fedpace("rotate-key", cluster.directory)
+    new_tokens = [issue_token(cluster, "a"), cluster.connection.gateway_token]
+    assert [get_status(cluster, token) for token in old_tokens + new_tokens] == [200] * 4
+    run_fedpace("rotate-key", cluster.directory, "--retire", "--yes")
+    assert [get_status(cluster, token) for token in old_tokens + new_tokens] == [401, 401, 200, 200]
+
+
+def test_administrator_can_revoke_its_own_token(start_cluster):
+    cluster = start_cluster()
+    old_token = cluster.connection.admin_token
+    asyncio.run(revoke_tokens(cluster.connection, Role.ADMINISTRATOR, ["default"]))
+    assert get_status(cluster, old_token, "admin/status") == 401
+    assert get_status(cluster, cluster.connection.admin_token, "admin/status") == 200
+
+
+def test_bulk_revocation_of_long_names_spans_records(start_cluster):
+    connection = start_cluster().connection
+    names = [f"{index:0128}" for index in range(12_000)]  # More than one record may hold.
+    asyncio.run(revoke_tokens(connection, Role.DEVICE, names))
+    metadata = call_admin(connection, lambda client: client.get_metadata())
+    assert metadata.minimum_generations == {f"device:{name}": 1 for name in names}
+
+
+def test_refresh_merges_the_ledger_and_the_admin_directory(start_cluster):
+    cluster = start_cluster()
+    connection = cluster.connection
+    token_of_b = connection.get_device_token("b")
+    logged = CredentialsRecord(minimum_generations={"device:a": 1})
+    call_admin(connection, lambda client: client.commit_record(logged))
+    connection.issuer.save_state(CredentialsRecord(minimum_generations={"device:b": 1}))
+    assert get_status(cluster, issue_token(cluster, "a", "--refresh")) == 200
+    assert get_status(cluster, token_of_b, "check-in/b") == 401
+    assert len(load_connection(cluster.directory).issuer.state.minimum_generations) == 2

@@ -1,0 +1,153 @@
+"""The process fleet against real nodes, and its checks against doctored receipts."""
+
+import json
+import signal
+import subprocess
+import sys
+from collections import Counter
+
+import msgspec
+import numpy as np
+import psutil
+import pytest
+
+from fedpace.client.device import Model
+from fedpace.deployment.launcher import is_running
+from fedpace.errors import InputError
+from fedpace.protocol.messages import CheckIn, Receipt
+from fedpace.simulation.devices import create_devices
+from fedpace.simulation.fleet.capacity import check_capacity
+from fedpace.simulation.fleet.device import DeviceHost, FleetClock, SimulatedDevice
+from fedpace.simulation.fleet.model_cache import ModelCache
+from fedpace.simulation.fleet.reports import compute_median
+from fedpace.simulation.scenario import Cohort, Scenario, TaskSpec
+from fedpace.simulation.tasks.registry import create_task
+from tests.support.installations import run_fedpace
+from tests.support.traffic import call_admin, run_json
+from tests.support.waiting import wait_until
+
+TASK = create_task(TaskSpec("forecaster", {"hidden_size": 8}))
+SMALL_FLEET = ["--devices", 100, "--processes", 3, "--set", "task.name=forecaster"]
+SMALL_FLEET += ["--set", "task.options.hidden_size=8"]
+DIGEST = "ab" * 32
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    settings = ["minimum_interval_seconds=0.05", "maximum_interval_seconds=0.2"]
+    return start_cluster(model=(TASK.schema, TASK.create_weights()), settings=settings)
+
+
+def test_receipts_agree_with_the_ledger(cluster, tmp_path):
+    plot_path = tmp_path / "fleet.png"
+    result = run_json(
+        "fleet", cluster.directory, *SMALL_FLEET, "--time-scale", 3000, "--plot", plot_path
+    )
+    outcomes = [result[f"{name}_count"] for name in ("applied", "rejected", "pending")]
+    assert sum(outcomes) == result["acknowledged_count"] > 0
+
+    def count_resolved_updates():
+        metadata = call_admin(cluster.connection, lambda client: client.get_metadata())
+        return sum(metadata.outcome_counts.values())
+
+    wait_until(lambda: count_resolved_updates() >= result["acknowledged_count"])
+    assert count_resolved_updates() == result["acknowledged_count"]
+    assert plot_path.read_bytes().startswith(b"\x89PNG")
+
+
+def test_model_of_another_task_is_refused(cluster):
+    assert "init --scenario" in run_fedpace("fleet", cluster.directory, expected_status=1).stderr
+
+
+def test_revoked_device_stops_the_fleet_with_the_reason(cluster):
+    run_fedpace("rotate-key", cluster.directory)
+    run_fedpace("rotate-key", cluster.directory, "--retire", "--yes")
+    (cluster.connection.admin_directory / "token_state.json").unlink()
+    result = run_fedpace("fleet", cluster.directory, *SMALL_FLEET, expected_status=1)
+    assert "key_id=0 is retired" in result.stderr
+
+
+@pytest.mark.parametrize("stop_signal", [signal.SIGINT, signal.SIGKILL])
+def test_workers_end_with_the_supervisor(cluster, stop_signal, tmp_path, monkeypatch):
+    monkeypatch.setenv("TMPDIR", str(tmp_path.parent))
+    arguments = ["fleet", cluster.directory, *SMALL_FLEET, "--time-scale", 1]
+    command = [sys.executable, "-m", "fedpace", *map(str, arguments)]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
+        try:
+            assert any("0:00" in line for line in process.stdout)
+            children = psutil.Process(process.pid).children(recursive=True)
+            process.send_signal(stop_signal)
+            process.wait()
+        finally:
+            process.kill()
+    assert len(children) >= 3
+    wait_until(lambda: not any(map(is_running, children)))
+
+
+def test_fleet_too_large_for_the_machine_is_refused():
+    with pytest.raises(InputError, match=r"1,000,000 processes .* need about .* GiB of memory"):
+        check_capacity(1_000_000, 10_000_000, 200_000)
+    with pytest.raises(InputError, match="between 1 and device_count=5"):
+        check_capacity(6, 5, 200_000)
+
+
+@pytest.mark.parametrize(
+    ("first_status", "changes", "expected"),
+    [
+        ("pending", {"status": "applied"}, "applied"),
+        ("pending", None, "lost"),
+        ("pending", {"digest": "cd" * 32}, "altered"),
+        ("applied", {"status": "rejected"}, "altered"),
+    ],
+)
+async def test_receipt_check_detects_a_doctored_receipt(tmp_path, first_status, changes, expected):
+    receipt = Receipt(first_status, 0, DIGEST, 0, "check_in")
+
+    class Client:
+        async def check_in(self):
+            return CheckIn("train", 0, 0, DIGEST, 4 * TASK.schema.size, 0, DIGEST)
+
+        async def download_model(self, check_in):
+            return Model(0, DIGEST, TASK.create_weights())
+
+        async def upload_update(self, *arguments, **keywords):
+            return receipt
+
+        async def get_receipt(self, base_version):
+            return changes and msgspec.structs.replace(receipt, **changes)
+
+    cohort = Cohort("all", 1, 100.0, 1.0, 1.0, 1e7, offline_share=0, dropout_probability=0)
+    scenario = Scenario(device_count=1, duration_seconds=250, cohorts=(cohort,))
+    host = DeviceHost(scenario, TASK, ModelCache(tmp_path, 4 * TASK.schema.size))
+    device = SimulatedDevice(host, create_devices(scenario, TASK)[0], Client())
+    await device.run_schedule(FleetClock(0.0, 1e6))  # Every slot is due: one cycle, then the end.
+    await device.check_receipts(outcome_counts := Counter())
+    assert outcome_counts == {expected: 1}
+
+
+def test_model_cache_reports_a_replaced_version_as_absent(tmp_path):
+    cache = ModelCache(tmp_path, 4096, cache_bytes=2 * 4096)
+    models = [Model(index, f"{index:064}", np.full(4, index, np.float32)) for index in range(3)]
+    for model in models:
+        cache.store_model(model)
+    loaded = [cache.load_weights(model) for model in models]
+    assert loaded[0] is None
+    assert [weights[0] for weights in loaded[1:]] == [1, 2]
+
+
+def test_median_of_a_histogram():
+    assert [compute_median(counts) for counts in ({}, {5: 1}, {9: 1, 1: 1, 4: 3})] == [None, 5, 4]
+
+
+def test_three_node_demo_survives_its_publisher_and_replays(tmp_path):
+    result = run_fedpace(
+        *("demo", "--nodes", 3, "--json", "--output", tmp_path),
+        *("--set", "device_count=100", "--set", "time_scale=700"),
+    )
+    report = json.loads(result.stdout)
+    assert report["events"][0]["description"].startswith("Killed node")
+    outcomes = [report[f"{name}_count"] for name in ("applied", "rejected", "pending")]
+    assert sum(outcomes) == report["acknowledged_count"]
+    assert report["verified_version_count"] == report["version_count"] > 1
+    assert report["final_loss"] < report["initial_loss"]
+    assert [path.name for path in tmp_path.iterdir()] == ["demo.png"]
