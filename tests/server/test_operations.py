@@ -97,6 +97,20 @@ def test_pause_drains_the_buffer_and_resume_accepts_again(start_cluster):
     assert upload_update(connection, "b").status == "pending"
 
 
+def test_smaller_buffer_takes_effect_before_the_next_version(start_cluster):
+    settings = [
+        "policy.name=fedbuff",
+        "policy.options.buffer_size=100",
+        "minimum_interval_seconds=0",
+    ]
+    cluster = start_cluster(settings=settings)
+    upload_update(cluster.connection, "a")
+    run_fedpace("config", "set", cluster.directory, "policy.options.buffer_size=1", "--yes")
+    assert get_status(cluster.connection).buffer_size == 1
+    wait_until(lambda: get_status(cluster.connection).version == 1)
+    assert run_json("verify", cluster.directory)["update_count"] == 1
+
+
 def test_invalid_setting_is_refused_and_destructive_one_is_confirmed(start_cluster):
     directory = start_cluster().directory
     before = run_json("config", "show", directory)

@@ -178,6 +178,10 @@ def _apply_control_record(
             )
             _restart_from_version(state, entry)
         case records.SettingsRecord():
+            if record.initial_pace and record.settings.policy != metadata.settings.policy:
+                metadata.versions[metadata.version] = msgspec.structs.replace(
+                    state.get_current_entry(), pace=record.initial_pace
+                )
             metadata.settings = record.settings
             _raise_minimum_base_version(metadata)
         case records.PauseRecord():

@@ -197,10 +197,14 @@ class RollbackRecord(WriterRecord, frozen=True, tag="rollback"):
 
 
 class SettingsRecord(_Record, frozen=True, tag="settings"):
-    """Replaces the settings, unless another control record came after `control_epoch`."""
+    """Replaces the settings, unless another control record came after `control_epoch`.
+
+    If the policy changes, `initial_pace` replaces the pace that the old policy had set.
+    """
 
     control_epoch: int
     settings: Settings
+    initial_pace: Pace | None = None
 
 
 class PauseRecord(_Record, frozen=True, tag="pause"):

@@ -82,6 +82,9 @@ class Refusal(msgspec.Struct, frozen=True, omit_defaults=True):
 
 def validate_device_id(device_id: str) -> None:
     """Raise RefusedError unless `device_id` is printable text that a URL path can carry."""
+    # Percent-decoding replaces invalid UTF-8 with U+FFFD, which would merge different devices.
+    if "\ufffd" in device_id:
+        raise RefusedError(Reason.INVALID_REQUEST, "device_id must be valid UTF-8, without U+FFFD")
     if not device_id.isprintable() or device_id != device_id.strip() or device_id in (".", ".."):
         raise RefusedError(
             Reason.INVALID_REQUEST,

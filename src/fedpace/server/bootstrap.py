@@ -13,7 +13,6 @@ from fedpace.ledger.records import Member, VersionEntry, decode_value, encode_va
 from fedpace.ledger.settings import Settings
 from fedpace.ledger.state import LedgerState, create_state
 from fedpace.model.schema import ModelSchema, Vector
-from fedpace.policy.registry import create_policy
 from fedpace.server.config import NodeDirectory
 from fedpace.server.replica import RETRY_SECONDS
 from fedpace.server.settings_check import validate_settings
@@ -36,8 +35,7 @@ def write_initial_state(
     members: list[Member],
 ) -> None:
     """Give the voters, or the embedded node, a ledger whose version 0 is `weights`."""
-    validate_settings(settings)
-    pace = create_policy(settings.policy).get_initial_pace()
+    pace = validate_settings(settings).get_initial_pace()
 
     async def write_state() -> None:
         async with open_offline_store(directories[0], members[0]) as store:

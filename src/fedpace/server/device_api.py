@@ -68,7 +68,7 @@ class DeviceApi:
             entry = await self._services.versions.get_entry(version)
             weights = entry.training if kind == "training" else entry.inference
         content = await self._services.versions.read_weights(version, weights)
-        return build_download_response(request.headers, weights.digest, content)
+        return build_download_response(request, weights.digest, content)
 
     async def _upload_update(self, request: Request, version_text: str, device_id: str) -> Response:
         self._admit_request(request, device_id)

@@ -1,17 +1,15 @@
 """Conditional and ranged responses for immutable weights, following RFC 9110 sections 13 and 14."""
 
 import re
-from collections.abc import Mapping
 
 from fedpace.protocol.reasons import Reason, RefusedError
-from fedpace.server.http import Response, build_refusal_response, shorten_text
+from fedpace.server.http import Request, Response, build_refusal_response, shorten_text
 
 _RANGE_PATTERN = re.compile(r"bytes=([0-9]{0,30})-([0-9]{0,30})", re.I)
 
 
-def build_download_response(
-    request_headers: Mapping[str, str], digest: bytes, weights: bytes
-) -> Response:
+def build_download_response(request: Request, digest: bytes, weights: bytes) -> Response:
+    request_headers = request.headers
     entity_tag = f'"{digest.hex()}"'
     headers = [("etag", entity_tag), ("cache-control", "private, max-age=31536000, immutable")]
     cached_tags = request_headers.get("if-none-match", "")
@@ -20,7 +18,8 @@ def build_download_response(
     headers += [("content-type", "application/octet-stream"), ("accept-ranges", "bytes")]
     range_text, length = request_headers.get("range"), len(weights)
     byte_range = None
-    if range_text is not None and request_headers.get("if-range", entity_tag) == entity_tag:
+    is_current = request_headers.get("if-range", entity_tag) == entity_tag
+    if range_text is not None and is_current and request.method == "GET":
         byte_range = _parse_range(range_text, length)
     if byte_range is None:
         return Response(200, headers, weights)

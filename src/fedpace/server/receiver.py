@@ -90,7 +90,8 @@ class Receiver:
                     idle_seconds = 0.0
                 if idle_seconds >= self._limits.body_idle_timeout_seconds:
                     raise BodyInterruptedError
-                if self._slots.locked():
+                # A lost radio link closes nothing, and the device may soon resume elsewhere.
+                if self._slots.locked() or (length and idle_seconds):
                     self._spool.write_bytes(upload.compute_spool_key(), 0, b"".join(chunks))
                     return None, length
         except BodyInterruptedError:

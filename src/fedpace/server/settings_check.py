@@ -4,13 +4,13 @@ import importlib.util
 
 from fedpace.errors import InputError
 from fedpace.ledger.settings import Settings
+from fedpace.policy.interface import Policy
 from fedpace.policy.registry import create_policy
 from fedpace.storage.extents.archive import validate_archive_url
 
 
-def validate_settings(settings: Settings) -> None:
-    """Raise InputError for a policy, hook or archive that this node cannot use."""
-    create_policy(settings.policy)
+def validate_settings(settings: Settings) -> Policy:
+    """Return the policy. Raise InputError for a policy, hook or archive that is unusable here."""
     if hook := settings.evaluation.hook:
         # Only the hook's own process imports it; a framework could take a gigabyte here.
         module_name, _, function_name = hook.partition(":")
@@ -22,3 +22,4 @@ def validate_settings(settings: Settings) -> None:
             )
     if settings.retention.archive_url:
         validate_archive_url(settings.retention.archive_url)
+    return create_policy(settings.policy)
