@@ -12,8 +12,6 @@ from fedpace.protocol.reasons import Reason, RefusedError
 from fedpace.protocol.tokens import ROOT_SECRET_BYTES, Claims, Role, format_subject, verify_token
 
 ROOT_SECRET_NAME = "root.key"
-# The WWW-Authenticate value of a 401 response. It makes a browser ask for a password: the token.
-AUTHENTICATION_CHALLENGE = 'Basic realm="fedpace", Bearer'
 
 
 def read_root_secret(credentials_directory: Path) -> bytes:

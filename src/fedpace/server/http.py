@@ -10,7 +10,6 @@ import msgspec
 
 from fedpace.protocol.messages import NextAction, Refusal
 from fedpace.protocol.reasons import HTTP_STATUS, RETRYABLE_STATUSES, Reason, RefusedError
-from fedpace.server.authentication import AUTHENTICATION_CHALLENGE
 
 _Value = TypeVar("_Value")
 
@@ -95,7 +94,9 @@ def build_refusal_response(error: RefusedError) -> Response:
     if retry_seconds is not None:
         response.headers.append(("retry-after", str(max(1, round(retry_seconds)))))
     if status == 401:
-        response.headers.append(("www-authenticate", AUTHENTICATION_CHALLENGE))
+        # Browsers read one challenge per header. For Basic they ask for a password: the token.
+        response.headers.append(("www-authenticate", 'Basic realm="fedpace"'))
+        response.headers.append(("www-authenticate", "Bearer"))
     return response
 
 
