@@ -95,8 +95,8 @@ def build_refusal_response(error: RefusedError) -> Response:
         response.headers.append(("retry-after", str(max(1, round(retry_seconds)))))
     if status == 401:
         # Browsers read one challenge per header. For Basic they ask for a password: the token.
-        response.headers.append(("www-authenticate", 'Basic realm="fedpace"'))
         response.headers.append(("www-authenticate", "Bearer"))
+        response.headers.append(("www-authenticate", 'Basic realm="fedpace"'))
     return response
 
 
