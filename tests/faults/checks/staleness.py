@@ -56,15 +56,11 @@ class _ReasonOracle:
         self._evidence = evidence
         rows = evidence.history.versions
         self._versions = [row.version for row in rows]
-        # While a version is current, its own bound or its successor's is in force.
         minimums = [
-            row.version - min(row.max_staleness, successor.max_staleness)
-            if row.restored_version is None
-            else row.version
-            for row, successor in zip(rows, rows[1:] + rows[-1:], strict=True)
+            row.version - (row.max_staleness if row.restored_version is None else 0) for row in rows
         ]
         self._minimum_base_versions = list(itertools.accumulate(minimums, max))
-        # A bound that was replaced before the next publication appears in no version.
+        # A new bound also applies to the version that is current when it is set.
         self._change_minimums = [
             (
                 change.start,

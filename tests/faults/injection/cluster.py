@@ -16,6 +16,8 @@ from tests.faults.injection.node import Node
 from tests.faults.injection.operator import Operator
 
 _RECOVERY_TIMEOUT_SECONDS = 90.0
+# A traceback on its own lines, or inside one JSON log line, or a panic of the HTTP server.
+_TRACEBACK_PATTERN = re.compile(r"Traceback .*:\n(?:[ |+].*\n)*.*|Traceback .*|panicked at.*\n.*")
 
 
 class Cluster:
@@ -123,11 +125,12 @@ class Cluster:
         """Kill every node, and report each distinct traceback in the logs."""
         for node in self.nodes:
             node.stop()
-        pattern = re.compile(r"Traceback \(most recent call last\).*\n(?:[ |+].*\n)*.*")
+        tracebacks = {}
         for node in self.nodes:
             log = node.log_path.read_text(errors="replace") if node.log_path.exists() else ""
-            for traceback in dict.fromkeys(pattern.findall(log)):
-                self.run.errors.append(f"{node.log_path.name}: {traceback[-1500:]}")
+            for text in _TRACEBACK_PATTERN.findall(log):
+                tracebacks[re.sub(r"0x\w+|\d+", "", text)] = f"{node.log_path.name}: {text[-900:]}"
+        self.run.errors += tracebacks.values()
 
     def _restart_exited_nodes(self) -> None:
         for node in self.nodes:
@@ -142,4 +145,7 @@ class Cluster:
 
 
 def _is_restored(status: dict[str, Any] | None) -> bool:
-    return status is not None
+    if status is None:
+        return False
+    storage = status["nodes"][status["node"]]["storage"]
+    return not (storage["missing_count"] or storage["lost_count"] or storage["is_repairing"])

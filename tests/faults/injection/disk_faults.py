@@ -34,11 +34,11 @@ def restore_old_disk(cluster: Cluster) -> None:
     restart_nodes(cluster, "old_disk", [node], Node.restore_old_disk)
 
 
-def damage_file(cluster: Cluster, directory: Path, pattern: str = "*") -> str | None:
+def damage_file(cluster: Cluster, directory: Path, pattern: str) -> str | None:
     """Overwrite, truncate or delete a part of one file, and return what was done."""
     generator = cluster.generator
     with contextlib.suppress(FileNotFoundError):  # The node may delete a file meanwhile.
-        paths = [p for p in sorted(directory.rglob(pattern)) if p.is_file() and p.stat().st_size]
+        paths = [p for p in sorted(directory.glob(pattern)) if p.is_file() and p.stat().st_size]
         if not paths:
             return None
         path = generator.choice(paths)
@@ -63,14 +63,14 @@ def damage_file(cluster: Cluster, directory: Path, pattern: str = "*") -> str | 
 def corrupt_live_file(cluster: Cluster) -> None:
     node = cluster.nodes[0]
     with cluster.record_fault("corrupt_file", node) as event:
-        event.value = damage_file(cluster, node.data_directory / "files")
+        event.value = damage_file(cluster, node.data_directory, "files/*")
 
 
-def corrupt_stopped_node(cluster: Cluster, subdirectory: str) -> None:
+def corrupt_stopped_node(cluster: Cluster, kind: str, pattern: str) -> None:
     def damage_node(node: Node) -> None:
-        node.write_log(f"{damage_file(cluster, node.data_directory / subdirectory)}")
+        node.write_log(f"{damage_file(cluster, node.data_directory, pattern)}")
 
-    restart_nodes(cluster, f"corrupt_{subdirectory}", cluster.nodes[:1], damage_node)
+    restart_nodes(cluster, kind, cluster.nodes[:1], damage_node)
 
 
 def _get_disk(node: Node) -> Disk:
@@ -129,8 +129,8 @@ DATA_LOSS_FAULTS: list[Fault] = [
     erase_disk,
     restore_old_disk,
     corrupt_live_file,
-    functools.partial(corrupt_stopped_node, subdirectory="files"),
-    functools.partial(corrupt_stopped_node, subdirectory="etcd"),
+    functools.partial(corrupt_stopped_node, kind="corrupt_file_at_restart", pattern="files/*"),
+    functools.partial(corrupt_stopped_node, kind="corrupt_etcd", pattern="etcd/current/member/*/*"),
 ]
 DEVICE_FAULTS: list[Fault] = [
     functools.partial(cut_power, is_total=False),

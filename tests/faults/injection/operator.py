@@ -46,7 +46,7 @@ class Operator:
         self._lock = threading.Lock()
 
     def get_status(self, node_index: int) -> dict[str, Any] | None:
-        """Return the status of a healthy node, or None."""
+        """Return the status of a node that is ready, or None."""
         url, connection = self._connection.urls[node_index], self._connection
         request = urllib.request.Request(
             f"{url}/v1/models/{connection.model_name}/admin/status",
@@ -57,7 +57,7 @@ class Operator:
             urllib.request.HTTPSHandler(context=connection.ssl_context),
         )
         with contextlib.suppress(OSError):
-            opener.open(f"{url}/health", timeout=2).close()
+            opener.open(f"{url}/ready", timeout=2).close()
             with opener.open(request, timeout=2) as response:
                 return dict(json.load(response))
         return None

@@ -90,7 +90,7 @@ def lose_sealed_copies(cluster: Cluster) -> None:
     if node := cluster.wait_for_failpoint("seal.after_trim", signal.SIGSTOP):
         node.send_signal(signal.SIGCONT)
         with cluster.record_fault("corrupt_file", corrupted) as event:
-            event.value = damage_file(cluster, corrupted.data_directory / "files", "*ledger*")
+            event.value = damage_file(cluster, corrupted.data_directory, "files/ledger-*")
         restart_nodes(cluster, "empty_disk", [emptied], Node.erase_disk)
 
 

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import gc
+import logging
 import random
 import sys
 import time
@@ -109,4 +110,6 @@ async def _run_concurrently(
 
 if __name__ == "__main__":
     gc.set_threshold(50_000, 20, 100)  # A full collection would look like a stall of the cluster.
+    # uvloop logs an error whenever a killed node resets a TLS connection.
+    logging.getLogger("asyncio").addFilter(lambda record: "SSL protocol" not in str(record.msg))
     uvloop.run(record_history(msgspec.json.decode(sys.argv[1], type=RecorderConfig)))

@@ -1,0 +1,127 @@
+"""A small, correct history with evidence for every guarantee, for the tests of the checks.
+
+Version v is published at time 10 v. Version 1 applies a and b. Version 2 applies c, which is
+fresh, and d, which is one version stale. The bound is lowered from 1 to 0 at time 24, so that
+version 3 rejects e. Version 4 is a rollback to version 1.
+"""
+
+import math
+
+from tests.faults.checks import CHECKS
+from tests.faults.history import (
+    Event,
+    History,
+    LedgerPolicy,
+    LedgerUpdate,
+    LedgerVersion,
+    Replay,
+    Request,
+    RequestKind,
+    ResourceSample,
+    Response,
+    Run,
+    Update,
+)
+
+_MODEL_DIGESTS = ["model0", "model1", "model2", "model3", "model1"]
+
+
+def create_request(
+    kind: RequestKind, time: float, update: Update, http_status: int, response: Response
+) -> Request:
+    request = Request(
+        kind, 0, time, time + 0.1, update.device_id, update.base_version, http_status, response
+    )
+    if kind == "upload":
+        request.update, request.is_retried = update, not update.defect
+    return request
+
+
+def _create_versions() -> list[LedgerVersion]:
+    policy = LedgerPolicy("fedbuff")
+    versions = [
+        LedgerVersion(number, digest, 1 if number < 3 else 0, policy, 2 * (number in (1, 2)))
+        for number, digest in enumerate(_MODEL_DIGESTS)
+    ]
+    versions[3].rejected_count, versions[4].restored_version = 1, 1
+    return versions
+
+
+def _create_observations() -> list[Request]:
+    requests = []
+    for time in range(50):
+        version = time // 10
+        digest = _MODEL_DIGESTS[version]
+        for node_index in range(3):
+            response = Response(
+                version=version, digest=digest, inference_version=version, inference_digest=digest
+            )
+            requests.append(
+                Request("check_in", node_index, time, time + 0.1, "o", 0, 200, response)
+            )
+        model = Response(digest=digest)
+        requests.append(Request("download", 0, time, time + 0.1, "o", version, 200, model))
+    return requests
+
+
+def create_history() -> History:
+    requests, rows = _create_observations(), []
+    # FedBuff's weight is (1 + staleness) ** -0.5 divided by the number of updates.
+    for device_id, base_version, time, version, weight in [
+        ("a", 0, 1, 1, 0.5),
+        ("b", 0, 2, 1, 0.5),
+        ("c", 1, 11, 2, 0.5),
+        ("d", 0, 12, 2, 0.5 / math.sqrt(2)),
+        ("e", 1, 21, 3, None),
+    ]:
+        update = Update(device_id, base_version, f"payload-{device_id}", sample_count=96)
+        status, reason = ("applied", None) if weight else ("rejected", "too_stale")
+        staleness = version - 1 - base_version
+        rows.append(
+            LedgerUpdate(
+                device_id,
+                base_version,
+                update.digest,
+                96,
+                2.0,
+                status,
+                version,
+                staleness,
+                weight,
+                reason,
+            )
+        )
+        pending = Response("pending", digest=update.digest)
+        requests.append(create_request("upload", time, update, 200, pending))
+        for kind, later_time in (("upload", 45), ("final_receipt", 48)):
+            outcome = Response(
+                status, reason, version, digest=update.digest, staleness=staleness, weight=weight
+            )
+            requests.append(create_request(kind, later_time, update, 200, outcome))  # type: ignore[arg-type]
+    for time, update, http_status, reason in [
+        (3, Update("a", 0, "other", 96), 409, "conflict"),
+        (13, Update("c", 0, "reordered", 96), 410, "superseded"),
+        (22, Update("f", 0, "late", 96), 410, "too_stale"),
+        (23, Update("g", 2, "nan", 96, defect="non_finite"), 422, "non_finite"),
+    ]:
+        requests.append(
+            create_request("upload", time, update, http_status, Response("refused", reason))
+        )
+        if http_status != 409:
+            missing = Response("refused", "not_found")
+            requests.append(create_request("final_receipt", 48, update, 404, missing))
+    run = Run(
+        node_count=3,
+        parameter_count=4,
+        initial_max_staleness=1,
+        resolution_deadline_seconds=11,
+        guarantees=list(CHECKS),
+        load_end=45,
+        events=[Event("partition_node", 10.5, 14, [2]), Event("set_max_staleness", 24, 25, [], 0)],
+        replays=[Replay(version_count=4, verified_version_count=4, update_count=5)],
+        step_errors={1: 0.1, 2: 0.1},
+        samples=[
+            ResourceSample(index, version, 1000) for index in range(3) for version in range(5)
+        ],
+    )
+    return History(run, requests, rows, _create_versions())

@@ -1,0 +1,104 @@
+"""Record and check a history of an installation on other machines, whose faults you inject.
+
+    python -m tests.faults.external record INSTALLATION OUTPUT --seconds 300
+    python -m tests.faults.external check OUTPUT faults.csv
+
+The installation must be new. Each line of faults.csv is `kind,node indexes,start,end`, with
+indexes from 0 and separated by spaces, and times in seconds after --origin, a Unix time. A
+partition's kind contains "partition"; a full disk's is "disk_full".
+"""
+
+import argparse
+import contextlib
+import csv
+import json
+import sys
+import time
+from pathlib import Path
+
+import msgspec
+
+from fedpace.deployment.connection import load_connection
+from tests.faults.checks.evidence import Evidence
+from tests.faults.collection import collect_evidence, record_load, run_operator
+from tests.faults.history import Event, Run, load_history, write_run
+from tests.faults.injection.operator import Operator, run_fedpace
+from tests.faults.recording.devices import Workload
+from tests.faults.report import create_report, format_report
+from tests.faults.scenario import COMMON_GUARANTEES, DEADLINE_MARGIN_SECONDS
+
+
+def record_run(arguments: argparse.Namespace) -> int:
+    installation, directory = arguments.installation, arguments.directory
+    directory.mkdir(parents=True)
+    settings = json.loads(run_fedpace("config", "show", installation, "--json"))
+    run = Run(
+        node_count=len(load_connection(installation).urls),
+        initial_max_staleness=settings["max_staleness"],
+        resolution_deadline_seconds=settings["maximum_interval_seconds"] + DEADLINE_MARGIN_SECONDS,
+        guarantees=list(COMMON_GUARANTEES),
+    )
+    workload = Workload(
+        sessions_per_second=arguments.sessions_per_second / arguments.processes,
+        device_count=arguments.device_count // arguments.processes,
+        timeout_seconds=arguments.timeout_seconds,
+    )
+    workloads, seed = [workload] * arguments.processes, arguments.seed
+    with contextlib.ExitStack() as stack:
+        stack.enter_context(record_load(directory, installation, run, workloads, seed))
+        if arguments.operator:
+            stack.enter_context(run_operator(Operator(installation, run, seed), []))
+        time.sleep(arguments.seconds)
+    collect_evidence(directory, installation, run, replay_count=1)
+    write_run(directory, run)
+    return 0
+
+
+def check_run(arguments: argparse.Namespace) -> int:
+    history = load_history(arguments.directory)
+    run = history.run
+    origin = arguments.origin - run.clock_offset_seconds
+    with arguments.fault_log.open(newline="") as file:
+        for kind, nodes, start, end in csv.reader(file):
+            indexes = [int(index) for index in nodes.split()]
+            event = Event(kind, origin + float(start), origin + float(end), indexes)
+            if not run.load_start < event.start < event.end < run.load_end:
+                run.errors.append(f"a fault lies outside the recorded load: {event}")
+            run.events.append(event)
+    if any("partition" in event.kind for event in run.events):
+        run.guarantees.append(14)
+    report = create_report(arguments.directory.name, Evidence(history))
+    (arguments.directory / "report.json").write_bytes(msgspec.json.encode(report))
+    print(format_report(report))
+    keys = ("fault_count", "acknowledged_count", "violation_count")
+    print(json.dumps({key: getattr(report, key) for key in keys}))
+    return int(report.violation_count > 0)
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    commands = parser.add_subparsers(required=True)
+    record = commands.add_parser("record")
+    record.set_defaults(function=record_run)
+    record.add_argument("installation", type=Path)
+    record.add_argument("directory", type=Path)
+    record.add_argument("--seconds", type=float, required=True)
+    record.add_argument("--sessions-per-second", type=float, default=460)
+    record.add_argument("--device-count", type=int, default=120_000)
+    record.add_argument("--timeout-seconds", type=float, default=3)
+    record.add_argument("--processes", type=int, default=2)
+    record.add_argument("--seed", type=int, default=1)
+    record.add_argument("--operator", action=argparse.BooleanOptionalAction, default=True)
+    check = commands.add_parser("check")
+    check.set_defaults(function=check_run)
+    check.add_argument("directory", type=Path)
+    check.add_argument("fault_log", type=Path)
+    check.add_argument("--origin", type=float, default=0.0)
+    arguments = parser.parse_args()
+    return int(arguments.function(arguments))
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,202 @@
+"""Every check passes on a correct history, and fails on each doctored one and on an empty one."""
+
+import copy
+from collections.abc import Callable
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from tests.faults.checks import CHECKS, check_guarantees
+from tests.faults.checks.evidence import Evidence, subtract_intervals
+from tests.faults.checks.model_steps import compute_step_error
+from tests.faults.example_history import create_history, create_request
+from tests.faults.history import Event, History, LedgerUpdate, Request, Response, Update
+from tests.faults.recording.payloads import generate_signs
+from tests.faults.report import create_report, measure_stalls
+
+Change = Callable[[History], object]
+
+
+def get_row(history: History, device_id: str) -> LedgerUpdate:
+    return next(row for row in history.updates if row.device_id == device_id)
+
+
+def get_request(history: History, kind: str, time: float, device_id: str = "o") -> Request:
+    key = kind, time, device_id
+    return next(r for r in history.requests if (r.kind, r.start, r.device_id) == key)
+
+
+def set_fields(target: object, **fields: object) -> None:
+    for name, value in fields.items():
+        setattr(target, name, value)
+
+
+def change_row(device_id: str, **fields: object) -> Change:
+    return lambda history: set_fields(get_row(history, device_id), **fields)
+
+
+def change_version(number: int, **fields: object) -> Change:
+    return lambda history: set_fields(history.versions[number], **fields)
+
+
+def change_response(
+    kind: str, time: float, device_id: str = "o", http_status: int | None = None, **fields: object
+) -> Change:
+    def change(history: History) -> None:
+        request = get_request(history, kind, time, device_id)
+        set_fields(request.response, **fields)
+        request.http_status = request.http_status if http_status is None else http_status
+
+    return change
+
+
+def change_run(**fields: object) -> Change:
+    return lambda history: set_fields(history.run, **fields)
+
+
+def remove_requests(predicate: Callable[[Request], bool]) -> Change:
+    return lambda history: set_fields(
+        history, requests=[request for request in history.requests if not predicate(request)]
+    )
+
+
+def remove_row(device_id: str) -> Change:
+    return lambda history: history.updates.remove(get_row(history, device_id))
+
+
+def add_row(template: str, **fields: object) -> Change:
+    return lambda history: history.updates.append(replace(get_row(history, template), **fields))
+
+
+def add_refusal(time: float, base_version: int, http_status: int, reason: str | None) -> Change:
+    update, response = Update("h", base_version, "h", 96), Response("refused", reason)
+    request = create_request("upload", time, update, http_status, response)
+    return lambda history: history.requests.append(request)
+
+
+def use_policy_without_formula(history: History) -> None:
+    history.versions[2].policy = replace(history.versions[2].policy, name="custom")
+    get_row(history, "d").weight = 0.6
+
+
+def apply_across_rollback(history: History) -> None:
+    history.versions.append(replace(history.versions[2], version=5))
+    set_fields(get_row(history, "d"), base_version=3, version=5, staleness=1)
+
+
+DOCTORED_HISTORIES: list[tuple[int, str, Change]] = [
+    (1, "lost update", remove_row("a")),
+    (1, "applied and rejected", add_row("a", status="rejected", reason="too_stale")),
+    (1, "pending forever", change_row("a", status="pending", version=None)),
+    (1, "no final receipt", remove_requests(lambda r: r.kind == "final_receipt")),
+    (1, "wrong count", change_version(1, applied_count=3)),
+    (2, "applied twice", add_row("a", version=2)),
+    (2, "too stale but applied", add_row("d", device_id="f", digest="late")),
+    (2, "superseded but applied", add_row("d", device_id="c", digest="reordered")),
+    (3, "other version", change_response("upload", 45, "a", version=2)),
+    (3, "other weight", change_response("upload", 45, "a", weight=1.0)),
+    (3, "pending again", change_response("final_receipt", 48, "a", status="pending")),
+    (3, "forgotten", change_response("final_receipt", 48, "a", 404)),
+    (3, "late retry refused", change_response("upload", 45, "a", 410, reason="too_stale")),
+    (3, "accepted after refusal", change_response("final_receipt", 48, "f", 200, digest="late")),
+    (4, "original's receipt", change_response("upload", 3, "a", 200, digest="payload-a")),
+    (4, "both acknowledged", change_response("upload", 3, "a", 200, digest="other")),
+    (5, "late", change_row("a", version=2)),
+    (5, "never resolved", change_row("a", version=None)),
+    (6, "reused number", change_version(3, version=2)),
+    (6, "two digests", change_response("check_in", 15, digest="other")),
+    (6, "two inference digests", change_response("check_in", 15, inference_digest="other")),
+    (6, "lost version", lambda history: history.versions.pop()),
+    (6, "rollback to another model", change_version(4, restored_version=2)),
+    (7, "no replay", change_run(replays=[])),
+    (7, "partial replay", lambda h: set_fields(h.run.replays[0], verified_version_count=3)),
+    (7, "other bytes", change_response("download", 15, digest="other")),
+    (7, "deleted version", change_response("download", 15, "o", 410, reason="pruned")),
+    (8, "never submitted", change_row("a", digest="unsent")),
+    (8, "other norm", change_row("a", norm=2.1)),
+    (8, "other sample count", change_row("a", sample_count=97)),
+    (8, "base from the future", change_row("c", version=1)),
+    (8, "wrong model", change_run(step_errors={1: 2.0})),
+    (9, "wrong formula", change_row("d", weight=0.25)),
+    (9, "weight rises with staleness", use_policy_without_formula),
+    (10, "older check-in", change_response("check_in", 25, version=1)),
+    (10, "older receipt", change_response("upload", 45, "a", current_version=3)),
+    (11, "above the bound", change_version(2, max_staleness=0)),
+    (11, "understated staleness", change_row("d", staleness=0)),
+    (11, "ignored change", change_version(3, max_staleness=1)),
+    (11, "base before a rollback", apply_across_rollback),
+    (12, "no reason", change_row("e", reason=None)),
+    (12, "rejected within the bound", change_row("e", base_version=2)),
+    (12, "no rollback", change_row("e", reason="rolled_back")),
+    (12, "refused within the bound", add_refusal(22, 1, 410, "too_stale")),
+    (12, "nothing supersedes", add_refusal(22, 1, 410, "superseded")),
+    (12, "nothing conflicts", add_refusal(22, 1, 409, "conflict")),
+    (12, "known base", add_refusal(22, 2, 422, "unknown_base")),
+    (12, "not paused", add_refusal(22, 2, 503, "paused")),
+    (12, "disk not full", add_refusal(22, 2, 503, "disk_full")),
+    (12, "internal error", add_refusal(22, 2, 500, None)),
+    (13, "acknowledged", change_response("upload", 23, "g", 200)),
+    (13, "applied", add_row("a", device_id="g", base_version=2, digest="nan")),
+    (13, "non-finite model", change_response("download", 15, is_finite=False)),
+    (14, "lost after healing", remove_row("c")),
+    (15, "only timeouts", change_response("upload", 22, "f", 0)),
+    (15, "only temporary refusals", change_response("upload", 22, "f", 503)),
+    (16, "stall", remove_requests(lambda r: r.kind == "check_in" and 20 <= r.start < 25)),
+    (16, "no recovery", remove_requests(lambda r: r.node_index == 2 and r.start > 10)),
+    (17, "growth", lambda history: set_fields(history.run.samples[-1], resident_bytes=1101)),
+    (17, "no samples", change_run(samples=[])),
+]
+
+
+def test_correct_history_passes_every_check() -> None:
+    report = create_report("example", Evidence(create_history()))
+    assert report.violations == []
+    assert (report.fault_count, report.acknowledged_count) == (1, 5)
+    assert list(report.evidence_counts) == list(range(1, 18))
+
+
+def test_every_guarantee_has_a_doctored_history() -> None:
+    assert {number for number, _, _ in DOCTORED_HISTORIES} == set(CHECKS)
+
+
+@pytest.mark.parametrize(
+    ("number", "change"),
+    [pytest.param(n, change, id=f"{n}-{name}") for n, name, change in DOCTORED_HISTORIES],
+)
+def test_doctored_history_fails_its_check(number: int, change: Change) -> None:
+    history = copy.deepcopy(create_history())
+    change(history)
+    assert CHECKS[number](Evidence(history)).violations
+
+
+def test_empty_history_fails_every_check() -> None:
+    run = replace(create_history().run, events=[], replays=[], samples=[], step_errors={})
+    verdicts = check_guarantees(Evidence(History(run, [], [], [])))
+    assert [number for number, verdict in verdicts.items() if not verdict.violations] == []
+
+
+@pytest.mark.parametrize(("node_indexes", "is_excused"), [([0], False), ([0, 1], True)])
+def test_only_a_lost_quorum_extends_the_deadline(node_indexes: list[int], is_excused: bool) -> None:
+    history = create_history()
+    get_row(history, "a").version = 2
+    history.run.events = [Event("kill_node", 5, 15, node_indexes)]
+    assert (not CHECKS[5](Evidence(history)).violations) == is_excused
+
+
+def test_subtract_intervals_handles_nested_exclusions() -> None:
+    assert list(subtract_intervals((0, 10), [(1, 5), (2, 3), (7, 12)])) == [(0, 1), (5, 7)]
+
+
+def test_stall_lasts_from_the_fault_to_the_next_progress() -> None:
+    # The partition starts at 10.5; acknowledgements at 11.1, 12.1 and 21.1; version 2 at 20.1.
+    stalls = measure_stalls(Evidence(create_history()))["partition_node"]
+    assert (stalls.acknowledgement_seconds, stalls.publication_seconds) == ([9.0], [9.6])
+
+
+@pytest.mark.parametrize(("factor", "is_correct"), [(1.0, True), (0.5, False), (1.5, False)])
+def test_step_error_detects_a_missing_or_repeated_update(factor: float, is_correct: bool) -> None:
+    # Updates a and b have the same payload, and the weight 0.5 each.
+    model = (factor * generate_signs(0, 4)).astype("<f4")
+    models = {0: np.zeros(4, "<f4").tobytes(), 1: model.tobytes()}
+    assert (compute_step_error(Evidence(create_history()), 1, models) <= 1) == is_correct
