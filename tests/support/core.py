@@ -116,7 +116,7 @@ class MemoryCoordinator:
 
     def prepare_publication(self, node="first", unreadable_sequences=()):
         selection = select_updates(self.state, float(len(self.log)))
-        selection = exclude_segments(selection, unreadable_sequences)
+        selection = exclude_segments(selection, unreadable_sequences, unreadable_sequences)
         if len(selection.numbers) == 0:
             return None
         parent = self.read_checkpoint()

@@ -55,13 +55,16 @@ def select_updates(
     )
 
 
-def exclude_segments(selection: Selection, sequences: Collection[int]) -> Selection:
-    """Leave the updates of unreadable segments pending, or reject them at their deadline."""
+def exclude_segments(
+    selection: Selection, sequences: Collection[int], lost_sequences: Collection[int]
+) -> Selection:
+    """Leave the updates of unreadable segments pending; reject lost ones at their deadline."""
     rows, outcomes = selection.rows, selection.outcomes.copy()
     is_unreadable = np.isin(rows["segment"], list(sequences)) & (outcomes == Outcome.APPLIED)
     age_seconds = selection.time_seconds - rows["arrival_time_seconds"]
     outcomes[is_unreadable] = Outcome.PAYLOAD_UNAVAILABLE
-    is_kept = ~is_unreadable | (age_seconds >= selection.settings.payload_deadline_seconds)
+    is_overdue = age_seconds >= selection.settings.payload_deadline_seconds
+    is_kept = ~is_unreadable | (is_overdue & np.isin(rows["segment"], list(lost_sequences)))
     return replace(
         selection,
         numbers=selection.numbers[is_kept],

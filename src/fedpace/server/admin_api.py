@@ -18,6 +18,8 @@ from fedpace.storage.ledger_log import MAX_RECORD_BYTES
 _CONTROL_RECORD_TYPE: Any = (
     records.SettingsRecord | records.PauseRecord | records.MemberRecord | records.CredentialsRecord
 )
+# An export or a verification must leave threads and disk time for the devices.
+_MAX_CONCURRENT_READS = 3
 _BINARY_TYPE = "application/octet-stream"
 
 
@@ -35,6 +37,7 @@ async def authorize_administrator(
 class AdminApi:
     def __init__(self, services: Services) -> None:
         self._services, self._replica = services, services.replica
+        self._read_slots = asyncio.Semaphore(_MAX_CONCURRENT_READS)
 
     def get_routes(self) -> list[Route]:
         prefix = get_model_prefix(self._replica.state.metadata.model_name) + "/admin"
@@ -78,10 +81,15 @@ class AdminApi:
             raise InputError(f"the body is not a list of extents: {error}") from error
         if len(extents) > MAX_GROUP_SIZE:
             raise InputError(f"at most {MAX_GROUP_SIZE} extents are allowed, got {len(extents)}")
-        contents = await asyncio.gather(*map(self._read_extent, extents))
+        read_local = self._services.store.read_local
+        async with self._read_slots:
+            contents = await asyncio.to_thread(lambda: list(map(read_local, extents)))
+            for index, extent in enumerate(extents):
+                if contents[index] is None:
+                    contents[index] = await self._read_remote_extent(extent)
         return build_response(_BINARY_TYPE, encode_value(contents))
 
-    async def _read_extent(self, extent: Extent) -> bytes | memoryview | None:
+    async def _read_remote_extent(self, extent: Extent) -> memoryview | None:
         try:
             return await self._services.store.read(extent)
         except CorruptionError:

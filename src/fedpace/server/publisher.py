@@ -17,6 +17,7 @@ from fedpace.aggregation.step import Publication, StepFailedError, finish_step, 
 from fedpace.errors import CorruptionError, UnavailableError
 from fedpace.ledger.records import Extent, VersionEntry
 from fedpace.ledger.updates import Outcome
+from fedpace.server.missing_segments import MissingSegments
 from fedpace.server.replica import Replica
 from fedpace.server.summation import Summation
 from fedpace.storage.checkpoints import read_checkpoint, write_weights
@@ -27,10 +28,12 @@ _logger = structlog.get_logger()
 
 
 class Publisher:
-    def __init__(self, replica: Replica, store: ExtentStore, summation: Summation) -> None:
+    def __init__(
+        self, replica: Replica, store: ExtentStore, summation: Summation, missing: MissingSegments
+    ) -> None:
         self._replica, self._store, self._summation = replica, store, summation
         self._last_published: tuple[VersionEntry, Checkpoint] | None = None
-        self._unreadable_sequences: set[int] = set()
+        self._missing = missing
 
     async def publish_version(self) -> None:
         """Resolve the pending updates in a new version, unless the ledger moves on first."""
@@ -91,13 +94,12 @@ class Publisher:
 
     async def _compute_publication(self, selection: Selection, parent: Checkpoint) -> Publication:
         """Weights depend on the whole buffer, so an unreadable segment restarts the step."""
-        await self._recheck_unreadable_segments(selection)
+        unreadable_sequences = self._missing.get_missing_sequences()
         while True:
-            selection = exclude_segments(selection, self._unreadable_sequences)
+            lost_sequences = self._missing.get_lost_sequences()
+            selection = exclude_segments(selection, unreadable_sequences, lost_sequences)
             if len(selection.numbers) == 0:
-                raise UnavailableError(
-                    f"none of the {len(self._unreadable_sequences)} pending segments is readable"
-                )
+                raise UnavailableError("no pending segment is readable")
             if not np.any(selection.outcomes == Outcome.APPLIED):
                 return skip_step(selection, parent)
             try:
@@ -108,16 +110,8 @@ class Publisher:
             except StepFailedError as error:
                 _logger.error("step failed", version=selection.parent.version, cause=str(error))
                 return skip_step(selection, parent)
-            _logger.error("segments are unreadable", sequences=unreadable_sequences[:20])
-            self._unreadable_sequences.update(unreadable_sequences)
-
-    async def _recheck_unreadable_segments(self, selection: Selection) -> None:
-        async def recheck_segment(sequence: int) -> None:
-            if await self._summation.read_segment(selection.segments[sequence]) is not None:
-                self._unreadable_sequences.discard(sequence)
-
-        self._unreadable_sequences.intersection_update(selection.segments)
-        await asyncio.gather(*map(recheck_segment, list(self._unreadable_sequences)))
+            _logger.error("segments are unreadable", count=len(unreadable_sequences))
+            self._missing.add_sequences(unreadable_sequences)
 
     async def _write_policy(self, policy: SavedPolicy | None) -> Extent | None:
         if policy is None:

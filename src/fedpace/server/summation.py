@@ -10,9 +10,10 @@ import numpy as np
 from fedpace.aggregation.segments import SegmentTask, build_segment_tasks, sum_segments
 from fedpace.aggregation.step import StepPlan
 from fedpace.aggregation.sums import IntegerArray
-from fedpace.errors import CorruptionError, UnavailableError
-from fedpace.ledger.records import Extent, decode_value, encode_value
+from fedpace.errors import UnavailableError
+from fedpace.ledger.records import decode_value, encode_value
 from fedpace.server import heartbeats
+from fedpace.server.missing_segments import MissingSegments
 from fedpace.server.replica import Replica
 from fedpace.storage.extents.store import ExtentStore
 from fedpace.storage.peers import PeerClient, PeerServer
@@ -34,9 +35,10 @@ class Summation:
         replica: Replica,
         store: ExtentStore,
         monitor: heartbeats.HeartbeatMonitor,
+        missing: MissingSegments,
         peer_client: PeerClient | None,
     ) -> None:
-        self._replica, self._store = replica, store
+        self._replica, self._store, self._missing = replica, store, missing
         self._monitor, self._peer_client = monitor, peer_client
 
     def register_handler(self, peer_server: PeerServer) -> None:
@@ -46,7 +48,7 @@ class Summation:
 
         peer_server.add_handler(_HANDLER_NAME, answer_request)
 
-    async def compute_totals(self, plan: StepPlan) -> tuple[IntegerArray, list[int]]:
+    async def compute_totals(self, plan: StepPlan) -> tuple[IntegerArray, set[int]]:
         """Return the totals, and the sequences of the segments that no node could read."""
         schema = plan.selection.schema
         totals = np.zeros((len(plan.fixed_point.integers), schema.size), np.int64)
@@ -58,20 +60,14 @@ class Summation:
                 for sequence in summed_sequences:
                     del tasks[sequence]
         # What no reachable holder has may still be on another node or in the archive.
-        unreadable_sequences = []
+        unreadable_sequences = set()
         for task in tasks.values():
-            if (segment := await self.read_segment(task.extent)) is None:
-                unreadable_sequences.append(task.sequence)
+            if (segment := await self._missing.fetch_segment(task.sequence, task.extent)) is None:
+                unreadable_sequences.add(task.sequence)
             else:
                 read_segment = {task.extent: segment}.get
                 totals += (await asyncio.to_thread(sum_segments, schema, [task], read_segment))[0]
         return totals, unreadable_sequences
-
-    async def read_segment(self, extent: Extent) -> bytes | memoryview | None:
-        try:
-            return await self._store.read(extent)
-        except (UnavailableError, CorruptionError):
-            return None
 
     def _assign_tasks(
         self, tasks: Iterable[SegmentTask], tried_holders: dict[int, set[str]]

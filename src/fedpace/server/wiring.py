@@ -16,6 +16,7 @@ from fedpace.server.heartbeats import HeartbeatMonitor
 from fedpace.server.http_server import check_port_is_free
 from fedpace.server.ingest import Ingest
 from fedpace.server.leadership import Leadership
+from fedpace.server.missing_segments import MissingSegments
 from fedpace.server.publisher import Publisher
 from fedpace.server.replica import Replica
 from fedpace.server.sealer import Sealer
@@ -111,8 +112,9 @@ def start_services(
     segment_writer = SegmentWriter(replica, store, activity)
     versions = VersionCatalog(replica, store, seal_reader)
     monitor = HeartbeatMonitor(replica, storage.peer_client)
-    summation = Summation(replica, store, monitor, storage.peer_client)
-    leadership = Leadership(replica, monitor, Publisher(replica, store, summation))
+    missing = MissingSegments(replica, store)
+    summation = Summation(replica, store, monitor, missing, storage.peer_client)
+    leadership = Leadership(replica, monitor, Publisher(replica, store, summation, missing))
     if storage.peer_server is not None:
         summation.register_handler(storage.peer_server)
         monitor.register_handler(storage.peer_server, leadership.can_publish)
@@ -123,7 +125,12 @@ def start_services(
         stack.callback(evaluator.stop_worker)
         group.create_task(monitor.run())
         group.create_task(leadership.run())
-        for duty in (sealer.seal_if_due, sealer.trim_if_due, evaluator.evaluate_if_due):
+        for duty in (
+            sealer.seal_if_due,
+            sealer.trim_if_due,
+            evaluator.evaluate_if_due,
+            missing.search_segments,
+        ):
             group.create_task(leadership.repeat_duty(duty, retry_seconds=_DUTY_RETRY_SECONDS))
     return Services(
         config=config,

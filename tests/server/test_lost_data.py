@@ -1,0 +1,39 @@
+"""An embedded node has one copy of each file. It reports a loss, and keeps publishing."""
+
+import numpy as np
+
+from tests.support.installations import run_fedpace
+from tests.support.traffic import FAST_SETTINGS, open_device, run_json, upload_and_resolve
+from tests.support.waiting import wait_until
+
+
+def damage_files(cluster, pattern):
+    paths = list((cluster.directory / "node1/data/files").glob(pattern))
+    assert paths
+    for path in paths:
+        with path.open("r+b") as file:
+            file.write(b"\xff" * 16)
+
+
+def test_corrupt_payload_is_rejected_at_its_deadline_while_others_are_applied(start_cluster):
+    held = ["minimum_interval_seconds=300", "maximum_interval_seconds=300"]
+    cluster = start_cluster(settings=[*FAST_SETTINGS, *held, "payload_deadline_seconds=3"])
+    with open_device(cluster.connection, "damaged") as device:
+        device.upload_update(device.check_in(), np.ones(64, np.float32), sample_count=1)
+        damage_files(cluster, "payload-*")
+        run_fedpace("config", "set", cluster.directory, *FAST_SETTINGS, "--yes")
+        assert upload_and_resolve(cluster.connection, "intact").status == "applied"
+        wait_until(lambda: device.get_receipt(0).status != "pending")
+        assert device.get_receipt(0).reason == "payload_unavailable"
+    assert run_json("verify", cluster.directory)["update_count"] == 1
+
+
+def test_lost_policy_state_is_reset_and_the_history_still_replays(start_cluster):
+    cluster = start_cluster(settings=[*FAST_SETTINGS, "policy.options.momentum=0.5"])
+    upload_and_resolve(cluster.connection, "a", 1.0)
+    cluster.kill_node("node1")
+    damage_files(cluster, "state-*")
+    cluster.start_nodes()
+    cluster.wait_until_ready()
+    assert upload_and_resolve(cluster.connection, "a", 5.0).status == "applied"
+    assert run_json("verify", cluster.directory)["verified_version_count"] == 3
