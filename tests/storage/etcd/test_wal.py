@@ -1,14 +1,8 @@
 """The WAL reader against what etcd itself reports, and the one case in which the gate writes."""
 
-import msgspec
 
-from fedpace.storage.etcd import keyspace, wal
+from fedpace.storage.etcd import keyspace, membership, wal
 from tests.support.etcd_cluster import NAMES, EtcdCluster
-
-
-class RaftStatus(msgspec.Struct, rename="camel"):
-    raft_term: int
-    raft_index: int
 
 
 async def test_position_spans_files_and_excludes_torn_entry(cluster: EtcdCluster):
@@ -16,7 +10,7 @@ async def test_position_spans_files_and_excludes_torn_entry(cluster: EtcdCluster
     await cluster.append_records(1)
     voter = cluster.voters["node1"]
     await keyspace.commit_barrier(cluster.gateway, voter)
-    status = await cluster.gateway.call(voter, "maintenance/status", {}, RaftStatus)
+    status = await membership.read_member_status(cluster.gateway, voter)
     cluster.kill_nodes(*NAMES)
     directory = cluster.get_directory("node1").wal_directory
     assert len(list(directory.glob("*.wal"))) == 2

@@ -7,6 +7,7 @@ repeated only when a probe has committed and the request is still unanswered.
 """
 
 import asyncio
+import contextlib
 import zlib
 from collections.abc import Awaitable, Callable, Sequence
 from typing import Any, TypeVar
@@ -41,6 +42,7 @@ class Failover:
         default = self.voters[zlib.crc32(node_name.encode()) % len(self.voters)]
         self.preferred = next((voter for voter in voters if voter.name == node_name), default)
         self._probe: asyncio.Future[None] | None = None
+        self._barriers: set[asyncio.Future[None]] = set()
 
     async def run_request(self, request: Callable[[Member], Awaitable[_Result]]) -> _Result:
         """Return the first result of `request`, which may run more than once."""
@@ -77,6 +79,8 @@ class Failover:
     def close(self) -> None:
         if self._probe is not None:
             self._probe.cancel()
+        for barrier in self._barriers:
+            barrier.cancel()
 
     async def _wait_for_answer(self, task: asyncio.Future[Any], grace_seconds: float) -> bool:
         await asyncio.wait([task], timeout=_PROBE_DELAY_SECONDS)
@@ -101,16 +105,16 @@ class Failover:
                 self.preferred = voter
                 has_succeeded.set()
 
-        tasks: list[asyncio.Future[Any]] = [start_task(has_succeeded.wait())]
         loop = asyncio.get_running_loop()
         start_time = loop.time()
-        try:
-            while not has_succeeded.is_set() and loop.time() - start_time < TIMEOUT_SECONDS:
-                tasks += [start_task(probe_member(voter)) for voter in self.voters]
-                # An election takes under a second. A longer outage is probed less often.
-                is_recent = loop.time() - start_time < 1.5
-                interval_seconds = _PROBE_INTERVAL_SECONDS * (1 if is_recent else 4)
-                await asyncio.wait(tasks[:1], timeout=interval_seconds)
-        finally:
-            for task in tasks:
-                task.cancel()
+        while not has_succeeded.is_set() and loop.time() - start_time < TIMEOUT_SECONDS:
+            # The losers run to their end. Cancelling them would discard their TLS connections.
+            for voter in self.voters:
+                barrier = start_task(probe_member(voter))
+                self._barriers.add(barrier)
+                barrier.add_done_callback(self._barriers.discard)
+            # An election takes under a second. A longer outage is probed less often.
+            is_recent = loop.time() - start_time < 1.5
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(_PROBE_INTERVAL_SECONDS * (1 if is_recent else 4)):
+                    await has_succeeded.wait()

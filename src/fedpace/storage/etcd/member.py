@@ -1,13 +1,10 @@
-"""The steps that take this node's etcd member through the gate and keep it healthy."""
+"""The steps that take this node's etcd member through the gate."""
 
 import asyncio
-import contextlib
 from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
-import structlog
-
-from fedpace.errors import CorruptionError, UnavailableError
+from fedpace.errors import CorruptionError, InvariantError, UnavailableError
 from fedpace.ledger.records import Member
 from fedpace.storage.etcd import keyspace, membership, wal
 from fedpace.storage.etcd.directory import MemberDirectory
@@ -17,13 +14,11 @@ from fedpace.storage.etcd.process import EtcdProcess, InitialCluster, build_comm
 from fedpace.storage.failpoints import reach_failpoint
 from fedpace.storage.tls import TlsFiles
 
-_logger = structlog.get_logger()
 _Result = TypeVar("_Result")
 
 _RETRY_SECONDS = 0.05
-_CHECK_INTERVAL_SECONDS = 2.0
-_MAX_FAILED_CHECK_COUNT = 5
-_CHECKS_PER_VERIFICATION = 30
+# How long a learner that has caught up may take to serve clients before it is restarted.
+_ANNOUNCEMENT_SECONDS = 0.5
 # One crash may have any cause. The second from the same files marks them as corrupt.
 _MAX_CRASH_COUNT = 2
 
@@ -53,7 +48,7 @@ class LocalMember:
         self.voter = voter
         self.listen_address = ""
         self.process: EtcdProcess | None = None
-        self.database_bytes = 0
+        self.has_replayed_log = False
         self._tls = tls
         self._gateway = gateway
         self._crash_count = 0
@@ -62,44 +57,91 @@ class LocalMember:
     def is_corrupt(self) -> bool:
         return self._crash_count >= _MAX_CRASH_COUNT
 
+    async def rejoin_cluster(self, others: list[Member]) -> None:
+        """Replace the member by an empty learner, and promote that once it has caught up.
+
+        The caller has seen `others` commit a barrier while this member was stopped, so both of
+        them hold every committed entry. A crash at any step leaves them as the quorum.
+        """
+        member_id, initial_cluster = await self._replace_membership(others)
+        status = await membership.read_member_status(self._gateway, others[0])
+        await self._start_empty(initial_cluster)
+        reach_failpoint("gate.after_learner_start")
+        await self.run_until_exit(self._wait_for_index(status.raft_index))
+        try:
+            async with asyncio.timeout(_ANNOUNCEMENT_SECONDS):
+                await self.run_until_exit(self._wait_until_serving())
+        except TimeoutError:
+            # etcd serves clients once it has applied its own announcement. If it misses that
+            # entry, it proposes it again only after 5.8 s, or after a restart.
+            await self.stop()
+            self._start_process(InitialCluster({}))
+            await self.run_until_exit(self._wait_until_serving())
+        await run_to_completion(self.directory.synchronize_entries)
+        reach_failpoint("gate.before_promote")
+        await self.run_until_exit(
+            retry_until_available(lambda: self._promote_learner(member_id, others))
+        )
+        reach_failpoint("gate.after_promote")
+        await self._wait_for_quorum()
+
+    async def start_cold(self, command: StartCommand) -> None:
+        """Start as the coordinator of a cold start commands, and wait for a quorum."""
+        if command.initial_cluster is not None:
+            await self._start_empty(command.initial_cluster)
+        elif command.is_first:
+            replay_index = await run_to_completion(self._prepare_first_log)
+            self._start_process(InitialCluster({}))
+            await self.run_until_exit(self._wait_for_index(replay_index))
+            self.has_replayed_log = True
+        else:
+            self._start_process(InitialCluster({}))
+        await self._wait_for_quorum()
+        await self.run_until_exit(retry_until_available(self.verify_copy))
+
     async def stop(self) -> None:
+        self.has_replayed_log = False
         if self.process is not None:
             self.process.kill()
             await self.process.wait_for_exit()
             self._crash_count += self.process.has_data_failure()
             self.process = None
 
-    async def start_empty(self, initial_cluster: InitialCluster) -> EtcdProcess:
-        await run_to_completion(self.directory.reserve_space)
-        await run_to_completion(self.directory.move_data_aside)
+    async def run_until_exit(self, step: Awaitable[object]) -> None:
+        """Wait for `step`. Cancel it and raise if etcd exits first."""
+        process = self._get_process()
+        step_task = asyncio.ensure_future(step)
+        exit_task = asyncio.ensure_future(process.wait_for_exit())
+        try:
+            await asyncio.wait([step_task, exit_task], return_when=asyncio.FIRST_COMPLETED)
+            if not step_task.done():
+                raise UnavailableError(process.describe_exit())
+            step_task.result()
+        finally:
+            step_task.cancel()
+            exit_task.cancel()
+            await asyncio.gather(step_task, exit_task, return_exceptions=True)
+
+    async def verify_copy(self) -> None:
+        try:
+            await keyspace.verify_records(self._gateway, self.voter)
+        except CorruptionError:
+            self._crash_count = _MAX_CRASH_COUNT
+            raise
         self._crash_count = 0
-        reach_failpoint("gate.after_move_aside")
-        return self._start_process(initial_cluster)
 
-    async def start_for_cold_start(self, command: StartCommand) -> tuple[EtcdProcess, int]:
-        """Return the process, and the index that a first member has to apply (otherwise 0)."""
-        if command.initial_cluster is not None:
-            return await self.start_empty(command.initial_cluster), 0
-        replay_index = await run_to_completion(self._prepare_first_log) if command.is_first else 0
-        return self._start_process(InitialCluster({})), replay_index
+    async def transfer_leadership(self) -> None:
+        """Spare the other members an election timeout, if this one leads them."""
+        status = await membership.read_member_status(self._gateway, self.voter)
+        if status.leader != status.header.member_id:
+            return
+        for member in await membership.list_members(self._gateway, self.voter):
+            if member.id != status.leader and not member.is_learner:
+                await membership.transfer_leadership(self._gateway, self.voter, member.id)
+                return
 
-    async def wait_for_replay(self, process: EtcdProcess, replay_index: int) -> None:
-        async def check_replay() -> None:
-            url = await asyncio.to_thread(process.find_metrics_url, self.voter)
-            if (
-                url is None
-                or await membership.read_applied_index(self._gateway, url) < replay_index
-            ):
-                raise UnavailableError(f"etcd has not applied index={replay_index}")
-
-        await retry_until_available(check_replay)
-
-    async def replace_membership(self, others: list[Member]) -> tuple[int, InitialCluster]:
-        """Replace this node's member by a new learner. Return its ID and the new member list.
-
-        The caller has seen `others` commit a barrier while this member was stopped, so both of
-        them hold every committed entry. A crash at any step leaves them as the quorum.
-        """
+    async def _replace_membership(self, others: list[Member]) -> tuple[int, InitialCluster]:
+        """Return the new learner's ID and the member list that includes it."""
         await run_to_completion(self.directory.reserve_space)
         own_members = await self._list_own_members(others)
         # The learner will get the leader's database, and cannot verify it before its promotion.
@@ -120,62 +162,47 @@ class LocalMember:
         peer_urls = membership.map_peer_urls(members, [self.voter, *others])
         return learners[0].id, InitialCluster(peer_urls)
 
-    async def promote_learner(self, member_id: int, others: list[Member]) -> None:
-        async def promote_member() -> None:
-            members = await membership.list_members(self._gateway, others[0])
-            if not any(member.id == member_id and not member.is_learner for member in members):
-                await membership.promote_member(self._gateway, others[0], member_id)
+    async def _promote_learner(self, member_id: int, others: list[Member]) -> None:
+        members = await membership.list_members(self._gateway, others[0])
+        if not any(member.id == member_id and not member.is_learner for member in members):
+            await membership.promote_member(self._gateway, others[0], member_id)
 
-        # etcd serves clients only after it has applied an entry that it proposed after its start.
+    async def _wait_for_index(self, raft_index: int) -> None:
+        process = self._get_process()
+
+        async def check_index() -> None:
+            url = await asyncio.to_thread(process.find_metrics_url, self.voter)
+            if url is None or await membership.read_applied_index(self._gateway, url) < raft_index:
+                raise UnavailableError(f"etcd has not applied raft_index={raft_index}")
+
+        await retry_until_available(check_index)
+
+    async def _wait_until_serving(self) -> None:
         await retry_until_available(lambda: keyspace.read_local_root(self._gateway, self.voter))
-        await run_to_completion(self.directory.synchronize_entries)
-        reach_failpoint("gate.before_promote")
-        await retry_until_available(promote_member)
-        reach_failpoint("gate.after_promote")
 
-    async def wait_for_quorum(self, *, verifies_copy: bool) -> None:
-        await retry_until_available(lambda: keyspace.commit_barrier(self._gateway, self.voter))
-        if verifies_copy:
-            await retry_until_available(self._verify_copy)
+    async def _wait_for_quorum(self) -> None:
+        await self.run_until_exit(
+            retry_until_available(lambda: keyspace.commit_barrier(self._gateway, self.voter))
+        )
         reach_failpoint("gate.after_quorum")
         await run_to_completion(self.directory.delete_marker)
+
+    async def _start_empty(self, initial_cluster: InitialCluster) -> None:
+        await run_to_completion(self.directory.reserve_space)
+        await run_to_completion(self.directory.move_data_aside)
         self._crash_count = 0
+        reach_failpoint("gate.after_move_aside")
+        self._start_process(initial_cluster)
 
-    async def monitor_health(self, get_others: Callable[[], list[Member]]) -> None:
-        """Raise when the member is hung or corrupt. Clear NOSPACE alarms meanwhile.
-
-        It counts checks and not time, so that a pause of the whole node is not a failure.
-        """
-        check_count = failed_count = 0
-        while failed_count < _MAX_FAILED_CHECK_COUNT:
-            check_count += 1
-            try:
-                await self._reclaim_space()
-            except UnavailableError:
-                failed_count = failed_count + 1 if await self._is_hung(get_others()) else 0
-            else:
-                failed_count = 0
-                if check_count % _CHECKS_PER_VERIFICATION == 0:
-                    with contextlib.suppress(UnavailableError):
-                        await self._verify_copy()
-            await asyncio.sleep(_CHECK_INTERVAL_SECONDS)
-        raise UnavailableError(f"etcd failed {failed_count} health checks in a row")
-
-    async def transfer_leadership(self) -> None:
-        """Spare the other members an election timeout, if this one leads them."""
-        status = await membership.read_member_status(self._gateway, self.voter)
-        if status.leader != status.header.member_id:
-            return
-        for member in await membership.list_members(self._gateway, self.voter):
-            if member.id != status.leader and not member.is_learner:
-                await membership.transfer_leadership(self._gateway, self.voter, member.id)
-                return
-
-    def _start_process(self, initial_cluster: InitialCluster) -> EtcdProcess:
+    def _start_process(self, initial_cluster: InitialCluster) -> None:
         command = build_command(
             self.directory, self.voter, self.listen_address, self._tls, initial_cluster
         )
         self.process = EtcdProcess(command, self.directory.log_path)
+
+    def _get_process(self) -> EtcdProcess:
+        if self.process is None:
+            raise InvariantError(f"etcd on node={self.voter.name} was not started")
         return self.process
 
     def _prepare_first_log(self) -> int:
@@ -205,45 +232,3 @@ class LocalMember:
             if is_elsewhere and await membership.is_peer_url_responsive(self._gateway, url):
                 raise UnavailableError(f"another node={self.voter.name} is running at {url}")
         return own_members
-
-    async def _verify_copy(self) -> None:
-        try:
-            await keyspace.verify_records(self._gateway, self.voter)
-        except CorruptionError:
-            self._crash_count = _MAX_CRASH_COUNT
-            raise
-
-    async def _reclaim_space(self) -> None:
-        """Read the alarms, which is a barrier too. After NOSPACE, shrink the database."""
-        alarms = await membership.list_alarms(self._gateway, self.voter)
-        status = await membership.read_member_status(self._gateway, self.voter)
-        self.database_bytes = status.db_size
-        alarms = [alarm for alarm in alarms if alarm.alarm == "NOSPACE"]
-        if not alarms:
-            return
-        _logger.warning("etcd has reached its quota", database_bytes=status.db_size)
-        if root := await keyspace.read_local_root(self._gateway, self.voter):
-            await keyspace.compact_records(self._gateway, self.voter, root)
-        # A member raises the alarm again if it is still too large, and then shrinks in its turn.
-        for alarm in alarms:
-            if alarm.member_id == status.header.member_id:
-                await membership.defragment_member(self._gateway, self.voter)
-            elif await self._is_member_up(alarm.member_id):
-                continue
-            await membership.disarm_alarm(self._gateway, self.voter, alarm)
-
-    async def _is_member_up(self, member_id: int) -> bool:
-        members = await membership.list_members(self._gateway, self.voter)
-        urls = [url for member in members if member.id == member_id for url in member.peer_urls]
-        return bool(urls) and await membership.is_peer_url_responsive(self._gateway, urls[0])
-
-    async def _is_hung(self, others: list[Member]) -> bool:
-        """Return whether a failed check is this member's fault, and not a lost quorum."""
-        own_url = str(get_peer_url(self.voter))
-        if not await membership.is_peer_url_responsive(self._gateway, own_url):
-            return True
-        try:
-            await keyspace.commit_barrier(self._gateway, others[0])
-        except UnavailableError:
-            return False
-        return True

@@ -31,6 +31,8 @@ class MemberStatus(msgspec.Struct, rename="camel"):
     header: Header
     leader: int = 0
     db_size: int = 0
+    raft_term: int = 0
+    raft_index: int = 0
 
 
 class _EmptyResponse(msgspec.Struct):

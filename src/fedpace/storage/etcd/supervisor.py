@@ -13,7 +13,8 @@ At most one activity owns the member at a time. It ends with etcd stopped and th
 import asyncio
 import contextlib
 import secrets
-from collections.abc import Awaitable, Callable, Coroutine, Sequence
+from collections.abc import Awaitable, Callable, Sequence
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -35,15 +36,14 @@ from fedpace.storage.etcd.gate_messages import (
     SupervisorStatus,
 )
 from fedpace.storage.etcd.gateway import Gateway
+from fedpace.storage.etcd.health import HealthMonitor
 from fedpace.storage.etcd.member import LocalMember, run_to_completion
 from fedpace.storage.etcd.process import (
-    EtcdProcess,
     find_etcd,
     kill_orphans,
     resolve_listen_address,
 )
 from fedpace.storage.etcd.wal import read_wal_state
-from fedpace.storage.failpoints import reach_failpoint
 from fedpace.storage.peers import PeerClient, PeerHandler, PeerServer
 from fedpace.storage.tls import TlsFiles
 
@@ -91,12 +91,12 @@ class EtcdSupervisor:
         self._member = LocalMember(
             MemberDirectory(directory), self._client.voters[node_name], tls, self._gateway
         )
+        self._health = HealthMonitor(self._member, self._gateway, self._client.get_other_voters)
         self._coordinator = ColdStartCoordinator(self._client, self._gateway)
         self._is_coordinator = node_name == names[0]
         self._phase: Phase = "waiting"
         self._reason = "the node is starting"
         self._nonce = secrets.token_hex(16)
-        self._has_replayed_log = False
         self._failure_count = 0
         self._start_timeout_seconds = _START_TIMEOUT_SECONDS
         self._activity: asyncio.Task[None] | None = None
@@ -117,9 +117,9 @@ class EtcdSupervisor:
             phase=self._phase,
             reason="" if self._phase == "running" else self._coordinator.failure or self._reason,
             nonce=self._nonce,
-            has_replayed_log=self._has_replayed_log,
+            has_replayed_log=self._member.has_replayed_log,
             process_id=process.pid if process else None,
-            database_bytes=self._member.database_bytes,
+            database_bytes=self._health.database_bytes,
         )
 
     async def run(self) -> None:
@@ -155,7 +155,10 @@ class EtcdSupervisor:
             if self._phase == "waiting" and await self._have_others_quorum():
                 async with self._lock:
                     if nonce == self._nonce:
-                        self._start_activity("joining", self._rejoin_cluster)
+                        others = self._client.get_other_voters()
+                        self._start_activity(
+                            "joining", partial(self._member.rejoin_cluster, others)
+                        )
             if self._activity is not None:
                 await asyncio.wait([self._activity])
             await asyncio.sleep(
@@ -177,75 +180,31 @@ class EtcdSupervisor:
                 _logger.info("etcd is waiting", reason=reason)
         return False
 
-    async def _rejoin_cluster(self) -> None:
-        others = self._client.get_other_voters()
-        member_id, initial_cluster = await self._member.replace_membership(others)
-        process = await self._member.start_empty(initial_cluster)
-        reach_failpoint("gate.after_learner_start")
+    def _start_activity(self, phase: Phase, pass_gate: Callable[[], Awaitable[None]]) -> None:
+        task_group = self._get_task_group()
+        self._set_phase(phase, "etcd is catching up")
+        self._activity = task_group.create_task(self._run_member(pass_gate))
 
-        async def pass_gate() -> None:
-            await self._member.promote_learner(member_id, others)
-            await self._member.wait_for_quorum(verifies_copy=False)
-
-        await self._supervise_process(process, pass_gate)
-
-    async def _start_cold(self, command: StartCommand) -> None:
-        process, replay_index = await self._member.start_for_cold_start(command)
-
-        async def pass_gate() -> None:
-            if command.is_first:
-                await self._member.wait_for_replay(process, replay_index)
-                self._has_replayed_log = True
-            await self._member.wait_for_quorum(verifies_copy=True)
-
-        await self._supervise_process(process, pass_gate)
-
-    async def _supervise_process(
-        self, process: EtcdProcess, pass_gate: Callable[[], Awaitable[None]]
-    ) -> None:
-        """Pass the gate and monitor the member. Raise when it exits or fails."""
-
-        async def run_member() -> None:
+    async def _run_member(self, pass_gate: Callable[[], Awaitable[None]]) -> None:
+        try:
             try:
-                await asyncio.wait_for(pass_gate(), self._start_timeout_seconds)
+                async with asyncio.timeout(self._start_timeout_seconds):
+                    await pass_gate()
             except TimeoutError:
                 self._start_timeout_seconds *= 2
                 raise UnavailableError("etcd did not reach a quorum in time") from None
             self._phase, self._failure_count = "running", 0
             self._start_timeout_seconds = _START_TIMEOUT_SECONDS
             _logger.info("etcd is running")
-            await self._member.monitor_health(self._client.get_other_voters)
-
-        tasks = [asyncio.create_task(run_member()), asyncio.create_task(process.wait_for_exit())]
-        try:
-            await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
-            if tasks[0].done():
-                tasks[0].result()
-            raise UnavailableError(process.describe_exit())
-        finally:
-            for task in tasks:
-                task.cancel()
-            await asyncio.gather(*tasks, return_exceptions=True)
-
-    def _start_activity(
-        self, phase: Phase, activity: Callable[[], Coroutine[None, None, None]]
-    ) -> None:
-        async def run_activity() -> None:
-            try:
-                await activity()
-            except (FedpaceError, OSError) as error:
-                self._failure_count += 1
-                _logger.warning("etcd has stopped", phase=self._phase, reason=str(error))
-                await self._member.stop()
-                self._set_phase("waiting", str(error))
-
-        task_group = self._get_task_group()
-        self._set_phase(phase, "etcd is catching up")
-        self._activity = task_group.create_task(run_activity())
+            await self._member.run_until_exit(self._health.monitor_member())
+        except (FedpaceError, OSError) as error:
+            self._failure_count += 1
+            _logger.warning("etcd has stopped", phase=self._phase, reason=str(error))
+            await self._member.stop()
+            self._set_phase("waiting", str(error))
 
     def _set_phase(self, phase: Phase, reason: str) -> None:
         self._phase, self._reason, self._nonce = phase, reason, secrets.token_hex(16)
-        self._has_replayed_log = False
 
     def _get_task_group(self) -> asyncio.TaskGroup:
         if self._task_group is None:
@@ -272,7 +231,7 @@ class EtcdSupervisor:
         async with self._lock:
             if command.nonce != self._nonce or self._phase != "waiting":
                 raise UnavailableError(f"node={self._client.node_name} did not stay stopped")
-            self._start_activity("starting", lambda: self._start_cold(command))
+            self._start_activity("starting", partial(self._member.start_cold, command))
         return msgspec.msgpack.encode(self.get_status())
 
     def _read_report(self) -> StopReport:
