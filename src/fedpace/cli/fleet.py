@@ -44,7 +44,6 @@ def run_demo_command(
 ) -> None:
     """Train an anomaly detector on 1,000 simulated meters, through an outage, in a minute."""
     from fedpace.simulation.demo.run import run_demo
-    from fedpace.simulation.fleet.plot import write_plot
     from fedpace.simulation.scenario import load_scenario
 
     scenario = load_scenario("demo", assignments or [])
@@ -58,6 +57,8 @@ def run_demo_command(
         else tempfile.TemporaryDirectory(prefix=prefix, dir=output)
     ) as directory:
         result = run_demo(Path(directory), scenario, nodes, display)
+    from fedpace.simulation.fleet.plot import write_plot  # Late, or the workers would load it too.
+
     plot_path, verification = output / "demo.png", result.verification
     events = [(event.time_seconds, event.description) for event in result.events]
     write_plot(plot_path, scenario, result.fleet, events)

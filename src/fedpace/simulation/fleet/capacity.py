@@ -12,7 +12,7 @@ from fedpace.errors import InputError
 from fedpace.simulation.fleet.device import MAX_CONCURRENT_REQUESTS
 
 # Measured with the built-in tasks; see journal/process-fleet.md. A device holds its own data.
-_PROCESS_BYTES = 12 << 20
+_PROCESS_BYTES = 14 << 20
 _DEVICE_BYTES = 32 << 10
 # A request in progress holds the base weights, the update and its encoding.
 _MODEL_COPIES_PER_REQUEST = 3

@@ -5,6 +5,7 @@ from pathlib import Path
 
 from matplotlib.axes import Axes
 from matplotlib.figure import Figure
+from matplotlib.ticker import LogLocator
 
 from fedpace.simulation.fleet.reports import FleetResult
 from fedpace.simulation.scenario import Scenario
@@ -30,6 +31,9 @@ def write_plot(
         hours, [sample.evaluation.worst_class_loss for sample in samples], label="Worst class"
     )
     loss_axes.set(yscale="log", ylabel="Held-out loss")
+    loss_axes.yaxis.set_major_locator(LogLocator(subs=(1, 2, 5)))
+    loss_axes.yaxis.set_major_formatter("{x:g}")
+    loss_axes.yaxis.set_minor_formatter("")
     rates = [sample.uploads_per_second for sample in samples]
     rate_axes.stairs(rates[1:], hours, fill=True)
     rate_axes.set(ylabel="Uploads per wall second")

@@ -2,6 +2,7 @@
 
 import asyncio
 import multiprocessing
+import sys
 from collections.abc import Callable, Sequence
 from multiprocessing.connection import Connection as Pipe
 from multiprocessing.process import BaseProcess
@@ -20,7 +21,10 @@ class WorkerPool:
         """Return when every worker has built its devices."""
         # Workers are forked from one process that has imported everything, and share its pages.
         context = multiprocessing.get_context("forkserver")
-        context.set_forkserver_preload([worker.__name__])
+        # Each worker runs the main script again, so its imports count too.
+        context.set_forkserver_preload(
+            [name for name in sys.modules if name.startswith(("fedpace.", "numpy."))]
+        )
         for index, config in enumerate(configs):
             pipe, worker_pipe = context.Pipe()
             process = context.Process(

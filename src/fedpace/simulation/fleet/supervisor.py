@@ -54,8 +54,8 @@ def run_fleet(
     _check_schema(connection, scenario, task)
     observer.show_message(
         f"Starting {scenario.device_count:,} devices in {process_count:,} "
-        f"process{'es' * (process_count > 1)}: {scenario.duration_seconds / 3600:.3g} fleet hours "
-        f"in {scenario.duration_seconds / scenario.time_scale:,.0f} s"
+        f"process{'es' * (process_count > 1)}: {scenario.duration_seconds / 3600:.3g} h of fleet "
+        f"time in {scenario.duration_seconds / scenario.time_scale:,.0f} s"
     )
     with (
         tempfile.TemporaryDirectory(prefix="fedpace-fleet-") as cache_directory,
