@@ -19,10 +19,11 @@ from fedpace.ledger.settings import RetentionSettings, Settings
 from fedpace.ledger.state import Metadata, create_state
 from fedpace.ledger.updates import RESOLUTION_DTYPE, Outcome
 from fedpace.policy.interface import Pace
+from fedpace.server.activity import Activity
 from fedpace.server.replica import Replica
 from fedpace.storage.config import StorageConfig
 from fedpace.storage.extents.garbage import GarbageCollector, PolicyStateCollector
-from fedpace.storage.extents.maintenance import run_maintenance
+from fedpace.storage.extents.maintenance import advance_retention, run_maintenance
 from fedpace.storage.extents.retention import Retention
 from fedpace.storage.sealing import build_manifest, capture_seal_contents, write_seal
 from fedpace.storage.sqlite_log import SqliteLog
@@ -70,7 +71,7 @@ class MaintainedCluster:
     async def start_node(self, name: str, config: StorageConfig | None = None) -> None:
         if name not in self.stores.nodes:
             await self.stores.start_node(name, config)
-        replica = Replica(name, self._log, self.stores[name], is_embedded=False)
+        replica = Replica(name, self._log, self.stores[name], Activity(), is_embedded=False)
         await replica.load_state()
         node = self._nodes[name] = _LedgerNode(replica, [asyncio.create_task(replica.run())])
         await replica.start_incarnation()
@@ -138,6 +139,17 @@ class MaintainedCluster:
         assert await self.commit(record)
         return record.entry
 
+    def build_rollback(self, entry: VersionEntry) -> records.RollbackRecord:
+        return records.RollbackRecord(
+            node="node1",
+            incarnation=self.get_replica().incarnation,
+            time_seconds=0.0,
+            restored_version=entry.version,
+            training=entry.training,
+            inference=entry.inference,
+            control_epoch=self.metadata.control_epoch,
+        )
+
     async def seal(self, *, trims: bool = True) -> Seal:
         replica = self.get_replica()
         contents = capture_seal_contents(replica.state, replica.get_unsealed_records())
@@ -160,6 +172,10 @@ class MaintainedCluster:
             if not node.tasks[0].done():
                 await node.replica.synchronize()
         return is_valid
+
+    async def advance_retention(self) -> None:
+        for name, node in self._nodes.items():
+            await advance_retention(self.stores[name], node.replica)
 
     async def collect_garbage(self) -> None:
         """Run complete passes on every node, so that a test can assert what they kept."""

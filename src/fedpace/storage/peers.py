@@ -48,6 +48,9 @@ class PeerServer:
 
     async def start(self) -> None:
         context = self._tls.create_context(ssl.Purpose.CLIENT_AUTH)
+        # No client resumes sessions, and uvloop logs an error for each ticket that it cannot send
+        # to a client that has already given up.
+        context.num_tickets = 0
         try:
             self._server = await asyncio.get_running_loop().create_server(
                 lambda: PeerConnection(self._accept_connection),

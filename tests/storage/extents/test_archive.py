@@ -131,8 +131,36 @@ async def test_s3_without_credentials_fails_before_any_request(
         await Archive("s3://bucket").write_range("file", 0, memoryview(b"data"))
 
 
+async def test_port_that_makes_the_client_panic_is_an_outage(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    monkeypatch.setenv("AWS_ACCESS_KEY_ID", "key")
+    monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "secret")
+    archive = Archive("s3://bucket?endpoint=http://127.0.0.1:99999")
+    with pytest.raises(UnavailableError, match="99999"):
+        await archive.write_range("file", 0, memoryview(b"data"))
+
+
+async def test_directory_that_disappears_is_not_created_again(archive_directory: Path) -> None:
+    archive = Archive(str(archive_directory))
+    await archive.write_range("file", 0, memoryview(b"data"))
+    archive_directory.rename(archive_directory.with_name("unmounted"))
+    with pytest.raises(UnavailableError, match="No such file"):
+        await archive.write_range("file", 4096, memoryview(b"data"))
+    assert not archive_directory.exists()
+
+
 @pytest.mark.parametrize(
-    "url", ["relative/path", "gs://bucket", "s3://", "s3://bucket?secret=1", "s3://key:x@bucket"]
+    "url",
+    [
+        "relative/path",
+        "gs://bucket",
+        "s3://",
+        "s3://bucket?secret=1",
+        "s3://key:x@bucket",
+        "s3://bucket/../x",
+        "s3://bucket?endpoint=no scheme",
+    ],
 )
 def test_invalid_url_is_refused(url: str) -> None:
     with pytest.raises(InputError, match="archive_url"):

@@ -2,7 +2,7 @@ import pytest
 
 from fedpace.errors import CorruptionError
 from fedpace.ledger import records
-from fedpace.ledger.records import Seal, VersionEntry
+from fedpace.ledger.records import Seal
 from fedpace.ledger.settings import EvaluationSettings, RetentionSettings
 from fedpace.storage.extents import allocation
 from tests.support.extent_cluster import VOTERS, wait_until_async
@@ -17,18 +17,6 @@ async def _prune_at(cluster: MaintainedCluster, seal: Seal) -> None:
             cluster.get_replica(name).state.metadata.pruned_sequence == seal.sequence
             for name in VOTERS
         )
-    )
-
-
-def _build_rollback(cluster: MaintainedCluster, entry: VersionEntry) -> records.RollbackRecord:
-    return records.RollbackRecord(
-        node="node1",
-        incarnation=cluster.get_replica().incarnation,
-        time_seconds=0.0,
-        restored_version=entry.version,
-        training=entry.training,
-        inference=entry.inference,
-        control_epoch=cluster.metadata.control_epoch,
     )
 
 
@@ -140,18 +128,19 @@ async def test_pruning_keeps_what_replay_and_receipts_need(
     await cluster.wait_for_copies(kept, VOTERS)
     await wait_until_async(lambda: not cluster.stores["node3"].get_status().is_repairing)
     assert cluster.stores["node3"].get_status().lost_count == 0
+    assert cluster.stores.list_copies(old_seal.snapshot) == []
 
 
 async def test_model_of_a_rollback_outlives_its_version(start_maintained: StartMaintained) -> None:
     cluster = await start_maintained()
     restored, other, _ = [await cluster.publish() for _ in range(3)]
     seal = await cluster.seal()
-    assert await cluster.commit(_build_rollback(cluster, restored))
+    assert await cluster.commit(cluster.build_rollback(restored))
     await _prune_at(cluster, seal)
     await cluster.wait_for_copies([other.training.extent], [])
     await cluster.collect_garbage()
     assert cluster.stores.list_copies(restored.training.extent) == VOTERS
-    assert not await cluster.commit(_build_rollback(cluster, other))
+    assert not await cluster.commit(cluster.build_rollback(other))
 
 
 async def test_snapshot_that_the_manifest_names_is_not_pruned(

@@ -1,3 +1,4 @@
+import asyncio
 import os
 
 import msgspec
@@ -7,7 +8,7 @@ from fedpace.errors import CorruptionError, UnavailableError
 from fedpace.ledger.records import Extent
 from fedpace.storage.extents.buffers import CHUNK_BYTES
 from fedpace.storage.extents.checksum import compute_checksum
-from tests.support.extent_cluster import StartStores
+from tests.support.extent_cluster import StartStores, wait_until_async
 
 _DATA = os.urandom(10_000)
 
@@ -40,7 +41,7 @@ async def test_corrupt_copies_are_skipped_and_queued_for_repair(start_stores: St
     cluster.corrupt_copy("node2", extent)
     assert cluster["node1"].read_local(extent) is None
     assert await cluster["node1"].read(extent) == _DATA
-    assert [cluster[name].get_status().missing_count for name in cluster.members] == [1, 1, 0]
+    assert [len(cluster[name].repair_queue) for name in cluster.members] == [1, 1, 0]
 
 
 async def test_corruption_is_reported_only_when_every_node_answered(
@@ -67,6 +68,20 @@ async def test_read_finishes_while_a_paused_holder_has_not_answered(
     assert await cluster["node4"].read(extent) == _DATA
     # The second read went to the other holders first.
     assert cluster.nodes["node1"].server.waiting_count <= 1
+
+
+async def test_bulk_reads_open_few_connections(start_stores: StartStores) -> None:
+    cluster = await start_stores(4)
+    extent = await cluster["node1"].append("payload", [_DATA], all_copies=True)
+    for name in extent.holders:
+        cluster.pause_node(name)
+    reads = asyncio.gather(*(cluster["node4"].read(extent) for _ in range(200)))
+    servers = [cluster.nodes[name].server for name in extent.holders]
+    await wait_until_async(lambda: all(server.waiting_count >= 8 for server in servers))
+    assert [server.waiting_count for server in servers] == [8, 8, 8]
+    for name in extent.holders:
+        cluster.resume_node(name)
+    assert await reads == [_DATA] * 200
 
 
 async def test_copy_on_a_node_that_is_no_holder_is_found(start_stores: StartStores) -> None:

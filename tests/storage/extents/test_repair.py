@@ -4,7 +4,7 @@ import pytest
 
 from fedpace.ledger.records import Extent, MemberRecord
 from fedpace.storage.extents import repair
-from tests.support.extent_cluster import VOTERS, wait_until_async
+from tests.support.extent_cluster import VOTERS, StartStores, wait_until_async
 from tests.support.maintained_cluster import MaintainedCluster, StartMaintained
 
 
@@ -100,6 +100,14 @@ async def test_only_copy_that_is_corrupt_is_reported_and_kept(
     await cluster.collect_garbage()
     cluster.stores.corrupt_copy("node1", extent)  # Inverts the byte again.
     await wait_until_async(lambda: store.get_status().lost_count == 0)
+
+
+async def test_zeros_that_became_a_hole_are_a_good_copy(start_stores: StartStores) -> None:
+    cluster = await start_stores(1)
+    extent = await cluster["node1"].append("model", [bytes(8192)])
+    with (cluster.root / "node1" / extent.file_name).open("wb") as file:
+        file.truncate(8192)
+    assert await cluster["node1"].repairer.find_damaged([extent], reads_data=False) == []
 
 
 async def test_repair_waits_for_the_only_good_copy(start_maintained: StartMaintained) -> None:

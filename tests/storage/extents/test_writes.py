@@ -229,12 +229,3 @@ async def test_file_system_without_direct_io_works(
 
     monkeypatch.setattr(os, "open", open_without_direct_io)
     assert store.read_local(await store.append("payload", [_DATA])) == _DATA
-
-
-async def test_forecast_follows_the_growth(start_stores: StartStores) -> None:
-    store = (await start_stores(1))["node1"]
-    assert store.get_status().days_until_full is None
-    await store.append("payload", [bytes(1 << 20)])
-    status = store.get_status()
-    expected_days = status.free_bytes / status.write_bytes_per_second / 86400
-    assert status.days_until_full == pytest.approx(expected_days, rel=0.5)

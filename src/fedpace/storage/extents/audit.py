@@ -82,6 +82,8 @@ class Auditor:
         start_time = time.monotonic()
         if not queue.needs_walk and start_time < self._retry_time:
             return _POLL_SECONDS
+        if not self._retention.is_manifest_known:
+            await self._retention.refresh_manifest()
         queue.needs_walk, status.is_repairing, self._retry_time = False, True, start_time
         failure_count = await self._walk_history()
         duration_seconds = time.monotonic() - start_time
@@ -89,7 +91,7 @@ class Auditor:
         status.is_repairing = status.missing_count > 0
         if failure_count:
             self._retry_seconds = min(2 * self._retry_seconds or 1.0, _MAX_RETRY_SECONDS)
-            self._retry_time = time.monotonic() + max(self._retry_seconds, 4 * duration_seconds)
+            self._retry_time = time.monotonic() + max(self._retry_seconds, duration_seconds)
         else:
             self._retry_seconds, self._retry_time = 0.0, math.inf
         return max(1.0, min(duration_seconds, _MAX_RETRY_SECONDS))
@@ -151,13 +153,14 @@ class Auditor:
         async for extents in iterate_history_extents(retained.decode_unsealed_records()):
             for batch in self._split_held_extents(extents):
                 yield 0, batch
+        retained = self._retention.capture_retained_set()  # Pruning may have moved on meanwhile.
         try:
-            for batch in self._split_held_extents(
-                await self._retention.read_replay_extents(retained)
-            ):
-                yield 0, batch
+            replay_extents = await self._retention.read_replay_extents(retained)
         except FedpaceError:
+            replay_extents = []
             unreadable.append(retained.history.find_start_seal().snapshot)
+        for batch in self._split_held_extents(replay_extents):
+            yield 0, batch
         for seal_count, seal in enumerate(seals):
             if seal.sequence <= get_floor_sequence(self._ledger.state.metadata):
                 continue

@@ -81,7 +81,7 @@ class GarbageCollector:
         file_names = await disk.run_read(disk.files.list_files)
         for file_name in filter(self.is_garbage, file_names):
             await disk.delete_file(file_name)
-        return _compute_interval_seconds(len(file_names) + len(extents))
+        return _compute_interval_seconds(len(file_names) + len(retained.history.seals) // 4)
 
     async def _index_references(self, retained: RetainedSet) -> None:
         floor_sequence = retained.floor_sequence

@@ -61,7 +61,7 @@ class LocalFiles:
         return blocks[skipped_bytes : skipped_bytes + length]
 
     def has_range(self, extent: Extent) -> bool:
-        """Return whether the extent's range was ever written here. It reads no data."""
+        """Return whether the extent's range exists and has no holes. It reads no data."""
         try:
             with self._open_file(extent.file_name, os.O_RDONLY) as descriptor:
                 hole_offset = os.lseek(descriptor, extent.offset, os.SEEK_HOLE)

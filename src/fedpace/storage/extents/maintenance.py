@@ -30,9 +30,8 @@ async def run_maintenance(store: ExtentStore, ledger: LedgerView) -> None:
     collector = GarbageCollector(store, retention)
     auditor = Auditor(store, ledger, retention, collector)
 
-    async def advance_retention() -> float:
-        await _close_payload_files(store, ledger)
-        await _prune_history(store, ledger)
+    async def update_retention() -> float:
+        await advance_retention(store, ledger)
         await retention.refresh_manifest()
         return _RETENTION_INTERVAL_SECONDS
 
@@ -43,11 +42,17 @@ async def run_maintenance(store: ExtentStore, ledger: LedgerView) -> None:
         "garbage": collector.collect_garbage,
         "policy_state": PolicyStateCollector(store, ledger).collect_garbage,
         "archive": Archiver(store, ledger).archive_next_seal,
-        "retention": advance_retention,
+        "retention": update_retention,
     }
     async with asyncio.TaskGroup() as group:
         for name, run_step in jobs.items():
             group.create_task(_repeat_job(name, run_step, store.status.errors))
+
+
+async def advance_retention(store: ExtentStore, ledger: LedgerView) -> None:
+    """Commit the records that let garbage collection go further."""
+    await _close_payload_files(store, ledger)
+    await _prune_history(store, ledger)
 
 
 async def _repeat_job(

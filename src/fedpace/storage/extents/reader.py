@@ -1,12 +1,15 @@
 """Reads an extent from the first source that has a good copy.
 
-The next source starts when one fails, or when none has made progress for HEDGE_SECONDS.
+The next source starts when one fails, or when none has made progress for HEDGE_SECONDS. A source
+serves a few reads at a time. A read that waits its turn at a working source is not hedged, or a
+bulk reader such as an export would multiply its own load.
 """
 
 import asyncio
-import functools
 import time
-from collections.abc import Awaitable, Callable
+from collections import defaultdict
+from collections.abc import Callable
+from dataclasses import dataclass, field
 
 from fedpace.errors import CorruptionError, UnavailableError
 from fedpace.ledger.records import Extent
@@ -16,22 +19,38 @@ from fedpace.storage.extents.local import describe_extent
 from fedpace.storage.extents.topology import Topology
 
 HEDGE_SECONDS = 0.25
+_MAX_READS_PER_SOURCE = 8
 # One request takes 50 ms at 40 MB/s, so a working peer shows progress well within HEDGE_SECONDS.
 _REQUEST_BYTES = 2 << 20
 # A local read is one call, which is given this long before it counts as stalled.
 _LOCAL_BYTES_PER_SECOND = 100 << 20
-# A node that failed or stalled is asked last for this long.
+# A source that failed or stalled is asked after the others for this long.
 _DEMOTION_SECONDS = 5.0
 
-_ReadFunction = Callable[[], Awaitable[memoryview | None]]
+
+@dataclass
+class _Source:
+    """A node or an archive."""
+
+    semaphore: asyncio.Semaphore = field(
+        default_factory=lambda: asyncio.Semaphore(_MAX_READS_PER_SOURCE)
+    )
+    answer_time: float = 0.0
+    demotion_end_time: float = 0.0
+
+    def demote(self) -> None:
+        self.demotion_end_time = time.monotonic() + _DEMOTION_SECONDS
 
 
-class _Progress:
-    def __init__(self) -> None:
-        self.hedge_time = 0.0
+@dataclass
+class _Attempt:
+    source: _Source
+    progress_time: float = field(default_factory=time.monotonic)
+    is_queued: bool = True
 
-    def postpone_hedge(self, extra_seconds: float = 0.0) -> None:
-        self.hedge_time = time.monotonic() + HEDGE_SECONDS + extra_seconds
+    def get_hedge_time(self) -> float:
+        answer_time = self.source.answer_time if self.is_queued else 0.0
+        return max(self.progress_time, answer_time) + HEDGE_SECONDS
 
 
 class ExtentReader:
@@ -39,86 +58,85 @@ class ExtentReader:
         self, topology: Topology, read_local: Callable[[Extent], memoryview | None]
     ) -> None:
         self._topology, self._read_local = topology, read_local
-        self._demotion_end_times: dict[str, float] = {}
+        self._sources: defaultdict[str, _Source] = defaultdict(_Source)  # By node name or URL.
 
     async def read(self, extent: Extent, *, includes_local: bool = True) -> memoryview:
         if extent.length == 0:
             return memoryview(b"")
-        progress, errors = _Progress(), []
-        sources = self._list_sources(extent, progress, includes_local)
-        running: dict[asyncio.Future[memoryview | None], str] = {}
+        names, errors = self._list_sources(extent), []
+        if not includes_local:
+            names.remove(self._topology.node_name)
+        running: dict[asyncio.Task[memoryview | None], _Attempt] = {}
         try:
-            while sources or running:
-                if sources and (not running or time.monotonic() >= progress.hedge_time):
-                    self._demote_sources(*running.values())
-                    name, read = sources.pop(0)
-                    progress.postpone_hedge()
-                    running[asyncio.ensure_future(read())] = name
+            while names or running:
+                hedge_time = max((item.get_hedge_time() for item in running.values()), default=0.0)
+                if names and time.monotonic() >= hedge_time:
+                    for attempt in running.values():
+                        attempt.source.demote()
+                    name = names.pop(0)
+                    attempt = _Attempt(self._sources[name])
+                    running[asyncio.create_task(self._read_source(name, extent, attempt))] = attempt
+                    hedge_time = attempt.get_hedge_time()
                 done, _ = await asyncio.wait(
                     running,
-                    timeout=progress.hedge_time - time.monotonic() if sources else None,
+                    timeout=hedge_time - time.monotonic() if names else None,
                     return_when=asyncio.FIRST_COMPLETED,
                 )
                 for task in done:
-                    name, progress.hedge_time = running.pop(task), 0.0
+                    source = running.pop(task).source
                     if isinstance(error := task.exception(), UnavailableError):
-                        self._demote_sources(name)
+                        source.demote()
                         errors.append(str(error))
                     elif (data := task.result()) is not None:
                         return data
         finally:
             for task in running:
                 if not task.cancel():
-                    task.exception()
-        # A holder may have deleted its copy after an archive answered, but not before it had one.
-        for archive in list(self._topology.archives.values()) if not errors else ():
-            if (data := await archive.read_extent(extent)) is not None:
-                return data
+                    task.exception()  # Marks it as retrieved.
         if errors:
             raise UnavailableError(f"cannot read {describe_extent(extent)}: {'; '.join(errors)}")
+        # A node may have deleted its copy after an archive answered, but not before it had one.
+        for url in list(self._topology.archives):
+            data = await self._read_source(url, extent, _Attempt(self._sources[url]))
+            if data is not None:
+                return data
         raise CorruptionError(f"every copy of {describe_extent(extent)} is corrupt or missing")
 
-    def _list_sources(
-        self, extent: Extent, progress: _Progress, includes_local: bool
-    ) -> list[tuple[str, _ReadFunction]]:
+    def _list_sources(self, extent: Extent) -> list[str]:
         """Order: this node, the holders, the archives, and then nodes that once were holders."""
         topology, now = self._topology, time.monotonic()
         holders, members = topology.placement.get_holders(extent), topology.placement.members
-        likely_nodes = list(dict.fromkeys([topology.node_name, *holders]))
-        likely_nodes.sort(key=lambda name: self._demotion_end_times.get(name, 0.0) > now)
-        other_nodes = [name for name in members if name not in likely_nodes]
-        other_nodes.sort(key=lambda name: not members[name].is_voter)
-
-        def bind_nodes(names: list[str]) -> list[tuple[str, _ReadFunction]]:
-            return [
-                (name, functools.partial(self._read_node, name, extent, progress))
-                for name in names
-                if includes_local or name != topology.node_name
-            ]
-
-        archives = [
-            (url, functools.partial(archive.read_extent, extent))
-            for url, archive in topology.archives.items()
+        serving_urls = [
+            url for url, item in topology.archives.items() if item.has_served_file(extent.file_name)
         ]
-        return [*bind_nodes(likely_nodes), *archives, *bind_nodes(other_nodes)]
+        likely = [topology.node_name, *serving_urls, *holders]
+        likely.sort(key=lambda name: self._sources[name].demotion_end_time > now)
+        others = sorted(members, key=lambda name: not members[name].is_voter)
+        return list(dict.fromkeys([*likely, *topology.archives, *others]))
 
-    async def _read_node(self, name: str, extent: Extent, progress: _Progress) -> memoryview | None:
+    async def _read_source(self, name: str, extent: Extent, attempt: _Attempt) -> memoryview | None:
         topology = self._topology
-        if name == topology.node_name:
-            progress.postpone_hedge(extent.length / _LOCAL_BYTES_PER_SECOND)
-            return await topology.disk.run_read(self._read_local, extent)
-        member, hasher = topology.get_member(name), create_hasher()
+        async with attempt.source.semaphore:
+            attempt.is_queued, attempt.progress_time = False, time.monotonic()
+            if name in topology.archives:
+                data = await topology.archives[name].read_extent(extent)
+            elif name == topology.node_name:
+                attempt.progress_time += extent.length / _LOCAL_BYTES_PER_SECOND
+                data = await topology.disk.run_read(self._read_local, extent)
+            else:
+                data = await self._read_peer(name, extent, attempt)
+        attempt.source.answer_time = time.monotonic()
+        return data
+
+    async def _read_peer(self, name: str, extent: Extent, attempt: _Attempt) -> memoryview | None:
+        member, hasher = self._topology.get_member(name), create_hasher()
         data = allocate_aligned(extent.length)
         for start in range(0, extent.length, _REQUEST_BYTES):
             length = min(_REQUEST_BYTES, extent.length - start)
-            chunk = await topology.peers.read_range(member, extent, start, length)
+            chunk = await self._topology.peers.read_range(member, extent, start, length)
             if len(chunk) != length:
                 return None
-            progress.postpone_hedge()
+            attempt.progress_time = time.monotonic()
             data[start : start + length] = chunk
             hasher.update(chunk)
         return data if hasher.intdigest() == extent.checksum else None
-
-    def _demote_sources(self, *names: str) -> None:
-        for name in names:
-            self._demotion_end_times[name] = time.monotonic() + _DEMOTION_SECONDS

@@ -47,6 +47,10 @@ class RepairQueue:
     def __len__(self) -> int:
         return len(self._due_times) + len(self._due_extents)
 
+    def count_overdue_extents(self) -> int:
+        """Leave out the newest entries, whose copy is probably still on its way."""
+        return len(self._due_extents)
+
     def add_extent(self, extent: Extent) -> None:
         if len(self) >= MAX_QUEUE_LENGTH:
             self.needs_walk = True
@@ -96,12 +100,13 @@ class Repairer:
         files, corrupt = self._disk.files, []
 
         def is_damaged(extent: Extent) -> bool:
-            if not files.has_range(extent):
-                return True
-            if reads_data and not files.verify_extent(extent):
+            has_range = files.has_range(extent)
+            # A hole may still be a good copy: sparse copies and compression turn zeros into holes.
+            if (has_range and not reads_data) or files.verify_extent(extent):
+                return False
+            if has_range:
                 corrupt.append(extent)
-                return True
-            return False
+            return True
 
         nonempty_extents = [extent for extent in extents if extent.length]
         damaged = await self._disk.run_read(lambda: list(filter(is_damaged, nonempty_extents)))

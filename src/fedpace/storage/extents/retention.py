@@ -53,10 +53,13 @@ class Retention:
         self._replay_start: tuple[Seal, list[Extent]] | None = None
         # A lower bound on the manifest's sequence, which only increases.
         self._manifest_sequence = 0
+        # Until this is set, the retained set includes snapshots that were deleted long ago.
+        self.is_manifest_known = False
 
     async def refresh_manifest(self) -> None:
         if self._manifest_sequence < get_floor_sequence(self._ledger.state.metadata):
             self._manifest_sequence = await self._ledger.read_manifest_sequence()
+        self.is_manifest_known = True
 
     def capture_retained_set(self) -> RetainedSet:
         """Return everything but the extents of `read_replay_extents`."""

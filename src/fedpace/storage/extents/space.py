@@ -10,7 +10,7 @@ from typing import NamedTuple
 from fedpace.errors import UnavailableError
 
 _REFRESH_SECONDS = 0.05
-# The forecast looks back one day, because the load follows the time of day.
+# The forecast looks back one day at most.
 _SAMPLE_SECONDS = 60.0
 _SAMPLE_COUNT = 1440
 
@@ -22,7 +22,7 @@ class DiskFullError(UnavailableError):
 class _Sample(NamedTuple):
     time_seconds: float
     written_bytes: int
-    deleted_bytes: int
+    peak_bytes: int  # The most that was written and not deleted, since the previous sample.
 
 
 class DiskSpace:
@@ -31,16 +31,21 @@ class DiskSpace:
     def __init__(self, directory: Path, reserved_bytes: int) -> None:
         self._directory, self._reserved_bytes = directory, reserved_bytes
         self.written_bytes = self.deleted_bytes = self.free_bytes = self.used_bytes = 0
-        self._refresh_time = -math.inf
+        self._refresh_time, self._peak_bytes = -math.inf, 0
         self._samples = deque([_Sample(time.monotonic(), 0, 0)], _SAMPLE_COUNT)
 
     def has_free_space(self) -> bool:
-        now = time.monotonic()
+        now, net_bytes = time.monotonic(), self.written_bytes - self.deleted_bytes
+        self._peak_bytes = max(self._peak_bytes, net_bytes)
         if now - self._refresh_time >= _REFRESH_SECONDS:
             self._refresh_time = now
-            _, self.used_bytes, self.free_bytes = shutil.disk_usage(self._directory)
+            try:
+                _, self.used_bytes, self.free_bytes = shutil.disk_usage(self._directory)
+            except OSError:
+                self.free_bytes = 0  # The disk is gone, and takes no more uploads.
             if now - self._samples[-1].time_seconds >= _SAMPLE_SECONDS:
-                self._samples.append(_Sample(now, self.written_bytes, self.deleted_bytes))
+                self._samples.append(_Sample(now, self.written_bytes, self._peak_bytes))
+                self._peak_bytes = net_bytes
         return self.free_bytes > self._reserved_bytes
 
     def check_free_space(self) -> None:
@@ -56,16 +61,19 @@ class DiskSpace:
         return (self.written_bytes - sample.written_bytes) / _get_age_seconds(sample)
 
     def compute_days_until_full(self) -> float | None:
-        """Return None if the files are not growing."""
+        """Return None if the files are not growing.
+
+        Pruning and archiving make the usage a sawtooth, so the growth is taken from the peak of
+        the earlier half of the samples to the peak of the later half.
+        """
         if not self.has_free_space():
             return 0.0
-        sample = self._samples[0]
-        growth_bytes = (self.written_bytes - sample.written_bytes) - (
-            self.deleted_bytes - sample.deleted_bytes
-        )
+        peaks = [*(sample.peak_bytes for sample in self._samples), self._peak_bytes]
+        middle = len(peaks) // 2
+        growth_bytes = max(peaks[middle:]) - max(peaks[:middle])
         if growth_bytes <= 0:
             return None
-        bytes_per_day = 86400 * growth_bytes / _get_age_seconds(sample)
+        bytes_per_day = 86400 * growth_bytes / _get_age_seconds(self._samples[middle - 1])
         return (self.free_bytes - self._reserved_bytes) / bytes_per_day
 
 

@@ -5,6 +5,7 @@ record refers to it. `fedpace.storage.extents.maintenance` repairs and deletes b
 """
 
 import asyncio
+import contextlib
 from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
 
@@ -49,14 +50,14 @@ class ExtentStore:
             node_name, quorum_count, Placement(members), disk, RemoteDisks(peer_client)
         )
         self.writer = ExtentWriter(self.topology, config)
-        self._reader = ExtentReader(self.topology, self.read_local)
+        self._reader = ExtentReader(self.topology, self._read_copy)
         self.repair_queue = RepairQueue()
         self.repairer = Repairer(
             self.topology, self._reader, self.status, config.repair_bytes_per_second
         )
         if peer_server is not None:
             add_handlers(
-                peer_server, disk, read_local=self.read_local, verify_copy=self.repairer.verify_copy
+                peer_server, disk, read_local=self._read_copy, verify_copy=self.repairer.verify_copy
             )
 
     def set_members(self, members: Mapping[str, Member]) -> None:
@@ -92,30 +93,27 @@ class ExtentStore:
 
     def read_local(self, extent: Extent) -> memoryview | None:
         """Return the verified local copy, or queue a repair. It blocks and is thread-safe."""
-        data = self.topology.disk.files.read_extent(extent)
-        if data is None and self.topology.is_holder(extent):
-            self.repair_queue.add_extent(extent)
-        return data
+        try:
+            return self._read_copy(extent)
+        except OSError:
+            return None
 
     async def verify_copies(self, extents: Iterable[Extent]) -> int:
         """Have each holder read back, or repair, its copies. Return the lowest count of copies."""
-        topology = self.topology
+        topology, copy_counts = self.topology, dict.fromkeys(extents, 0)
 
-        async def verify_copy(holder: str, extent: Extent) -> bool:
-            try:
-                if holder == topology.node_name:
-                    await self.repairer.verify_copy(extent)
-                else:
-                    await topology.peers.verify_copy(topology.get_member(holder), extent)
-            except FedpaceError:
-                return False
-            return True
+        async def verify_holder(holder: str) -> None:
+            """Stop at the first failure, so that a paused holder costs one timeout."""
+            with contextlib.suppress(FedpaceError):
+                for extent in [item for item in copy_counts if holder in self.get_holders(item)]:
+                    if holder == topology.node_name:
+                        await self.repairer.verify_copy(extent)
+                    else:
+                        await topology.peers.verify_copy(topology.get_member(holder), extent)
+                    copy_counts[extent] += 1
 
-        async def count_copies(extent: Extent) -> int:
-            holders = self.get_holders(extent)
-            return sum(await asyncio.gather(*(verify_copy(name, extent) for name in holders)))
-
-        return min(await asyncio.gather(*map(count_copies, extents)), default=COPY_COUNT)
+        await asyncio.gather(*map(verify_holder, topology.placement.members))
+        return min(copy_counts.values(), default=COPY_COUNT)
 
     def get_holders(self, extent: Extent) -> list[str]:
         """Return the nodes that should hold the extent now, the writer first if it is one."""
@@ -143,10 +141,18 @@ class ExtentStore:
             write_bytes_per_second=space.compute_write_rate(),
             deleted_bytes=space.deleted_bytes,
             failing_nodes=self.writer.list_failing_nodes(),
-            missing_count=self.status.missing_count + len(self.repair_queue),
+            missing_count=self.status.missing_count + self.repair_queue.count_overdue_extents(),
+            is_repairing=self.status.is_repairing or self.repair_queue.needs_walk,
             errors=dict(self.status.errors),
         )
 
     async def close(self) -> None:
         await self.writer.close()
         await self.topology.disk.close()
+
+    def _read_copy(self, extent: Extent) -> memoryview | None:
+        """Raise OSError where a lack of descriptors or memory leaves the copy's state unknown."""
+        data = self.topology.disk.files.read_extent(extent)
+        if data is None and self.topology.is_holder(extent):
+            self.repair_queue.add_extent(extent)
+        return data

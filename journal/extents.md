@@ -1,0 +1,72 @@
+# Replicated extents
+
+## Problem
+
+Payloads do not fit through a consensus log ([ledger-log.md](ledger-log.md)), so we replicate them
+ourselves. An acknowledgement needs two durable copies, and no single slow disk or peer may delay it.
+
+## Unit of storage
+
+At Woodmere's 21 uploads/s per node a batch holds about one upload, so a file per batch would be 5.4
+million files a day. Batches are therefore extents of append-only files of 128 MiB, and the ledger
+record holds the file name, offset, length, checksum and holders. There is no catalog besides the
+ledger. XXH3 took 3 µs per 200 KB in the prototype, CRC32C 11 and SHA-256 153.
+
+Copies have the same name and offset everywhere. Writes can then arrive in any order, a missed one is
+a hole, and repair is a write at an offset. Extents start on 4 KiB boundaries, so a torn write cannot
+damage an acknowledged neighbor. A tiny model pays for this with up to 4 KiB per batch.
+
+## O_DIRECT
+
+Prototype measurements: a buffered write cost 0.7 CPU-ms per 200 KB and a direct one 0.02, and direct
+4 MiB writes were 2 to 8 times as fast. The open question was the publisher, which reads every payload
+back seconds later and would lose the page cache.
+
+One run each, three nodes, 8 uploads per segment, CPU-ms per upload over all nodes, loaded machine:
+
+| | Writing, outside the event loop | Reading back once | Read-backs/s per thread |
+|---|---|---|---|
+| **Direct** | 0.26 | 0.07 | 1,080 (1,400 to 3,200 in later runs) |
+| Buffered | 0.52 | 0.02 | 57,000 |
+
+Direct costs less CPU in total, and terabytes of payloads do not evict etcd's pages. It does add one
+disk read to three disk writes. It also makes the scrubber read the disk rather than the cache. Where
+`open` refuses the flag, the store continues without it.
+
+## Failed fsync
+
+Linux reports a writeback error once per descriptor and then marks the pages clean. With one
+descriptor per file, one thread's fsync could consume the error of another thread's write, and the
+second would be acknowledged. Each write therefore opens its own descriptor. A failure drops the
+file's cached pages, and the writer moves to a new file. It does so only when a holder goes from
+working to failing; otherwise a dead peer would cost one file per append.
+
+## Placement
+
+| Option | Incoming streams per node, 24 nodes |
+|---|---|
+| Two random peers per file | 2 on average; about one node in seven has 4 or more at any time (Poisson) |
+| **The next two working nodes of a ring that alternates failure domains** | Exactly 2, also with a node down |
+
+The ring also has only 24 sets of three nodes whose loss destroys data, where random placement soon
+has all 2,024. Its drawback is that a returning node repairs from only four neighbors. The copies of a
+removed node are placed by rendezvous hashing, so that work spreads over the cluster.
+
+## Slow holders
+
+Failing a write when a holder's queue is full would turn overload into errors. Waiting for the third
+copy would let one paused peer stop all uploads. So a copy waits for its queue only until two others
+have finished, and is then dropped. Its holder notices when it applies the record, and fetches it.
+
+That check also covers a sequence from the design review: B fsyncs for a paused writer, loses its disk
+and finishes repair; the writer then commits with one real copy. A holder trusts only writes that its
+own process made, and reads any other.
+
+## Wrong guesses
+
+- "A hole means that the range was never written." `cp --sparse=always` and compressing file systems
+  turn written zeros into holes, and a zero model was reported as lost. A hole now only triggers a
+  read, and the checksum decides.
+- "A read that finds no copy should queue a repair, and a failed repair should start a walk." Two
+  nodes that both lacked an extent then kept each other walking, each by asking the other. Known
+  failures now wait for their backoff.

@@ -1,0 +1,92 @@
+"""Random orders of commits, late records, restarts, seals and retention settings."""
+
+import random
+from pathlib import Path
+
+import pytest
+
+from fedpace.ledger import records
+from fedpace.ledger.records import Extent
+from fedpace.ledger.settings import RetentionSettings
+from fedpace.storage.extents import allocation
+from tests.support.maintained_cluster import MaintainedCluster, StartMaintained
+
+
+class _Driver:
+    """Tracks by itself, without `retention`, until which version each extent is needed."""
+
+    def __init__(self, cluster: MaintainedCluster, seed: int, archive_url: str) -> None:
+        self._cluster, self._random, self._archive_url = cluster, random.Random(seed), archive_url
+        self._late_records: list[records.Record] = []
+        self._entries = [cluster.metadata.versions[0]]
+        self._pending: list[Extent] = []
+        self._applied: list[tuple[int, Extent]] = []
+
+    async def run_step(self) -> None:
+        cluster, choose = self._cluster, self._random.choice
+        match self._random.randrange(12):
+            case 0 | 1 | 2:
+                await self._commit(await cluster.write_segment(choose(list(cluster.stores.nodes))))
+            case 3 | 4 | 5 if self._pending:
+                await self._commit(await cluster.write_publication(choose([0, 0, 1])))
+            case 6 if self._late_records:
+                await self._commit(self._late_records.pop(0), may_be_late=False)
+            case 7 | 8:
+                await cluster.seal(trims=choose([True, False]))
+            case 9:
+                await self._commit(cluster.build_rollback(choose(self._entries)))
+            case 10:
+                await cluster.stop_node(name := choose(["node2", "node3"]))
+                await cluster.start_node(name)
+            case 11:
+                url = choose(["", "", self._archive_url])
+                await cluster.set_retention(RetentionSettings(url, choose([0, 1, 1, 3])))
+        await cluster.advance_retention()
+        await cluster.collect_garbage()
+
+    def list_needed_extents(self) -> list[Extent]:
+        first_version = self._cluster.metadata.pruned_version
+        extents = [extent for version, extent in self._applied if version > first_version]
+        for entry in self._entries[first_version:]:
+            extents += [entry.training.extent, entry.inference.extent]
+        for seal in self._cluster.metadata.seals:
+            extents += seal.get_ledger_extents()
+        return [*extents, *self._pending, *self._entries[-1].get_extents()]
+
+    async def _commit(self, record: records.Record, *, may_be_late: bool = True) -> None:
+        if may_be_late and self._random.random() < 0.2:
+            self._late_records.append(record)
+            return
+        state = self._cluster.get_replica().state
+        update_count = state.updates.next_number
+        if not await self._cluster.commit(record):
+            return
+        if isinstance(record, records.SegmentRecord):
+            self._pending += [record.extent] * (state.updates.next_number - update_count)
+            return
+        self._entries.append(state.get_current_entry())
+        numbers = state.updates.get_pending_numbers()
+        remaining = [
+            state.metadata.segments[n] for n in state.updates.copy_rows(numbers)["segment"]
+        ]
+        version = state.metadata.version
+        self._applied += [(version, item) for item in self._pending if item not in remaining]
+        self._pending = remaining
+
+
+@pytest.mark.parametrize("seed", range(4))
+async def test_needed_extents_survive_any_order(
+    start_maintained: StartMaintained, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, seed: int
+) -> None:
+    monkeypatch.setattr(allocation, "COMMIT_TIMEOUT_SECONDS", 0.0 if seed % 2 else 3600.0)
+    cluster = await start_maintained(max_file_bytes=10_000, archive_takeover_seconds=0.1)
+    (tmp_path / "archive").mkdir()
+    driver = _Driver(cluster, seed, str(tmp_path / "archive"))
+    await cluster.set_retention(RetentionSettings(prune_after_versions=1))
+    for _ in range(80):
+        await driver.run_step()
+        for extent in driver.list_needed_extents():
+            if len(cluster.stores.list_copies(extent)) < 2:
+                archives = cluster.stores["node1"].topology.archives.values()
+                assert any([await archive.read_extent(extent) for archive in archives]), extent
+    assert cluster.metadata.pruned_version > 0
