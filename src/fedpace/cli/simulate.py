@@ -102,7 +102,7 @@ def run_compare_command(
     trials: Annotated[int, typer.Option(min=1, help="The trial limit of a search.")] = 60,
     processes: Annotated[int | None, typer.Option(min=1, help="Default: one per core.")] = None,
     output: Annotated[Path, typer.Option(help="The HTML report.")] = Path("comparison.html"),
-    cache: Annotated[Path, typer.Option(help="Keeps the tuning trials.")] = Path(".fedpace-cache"),
+    cache: Annotated[Path, typer.Option(help="Keeps the tuning trials.")] = Path("fedpace-cache"),
     as_json: JsonOption = False,
 ) -> None:
     """Tune the published baselines, then compare them with the scenario's policy."""

@@ -37,7 +37,7 @@ class CsvTable:
 
 def read_toml(path: Path, value_type: type[_Value]) -> _Value:
     """Return the file as a validated `value_type`."""
-    with _open_text(path) as file:
+    with _open_text(path) as file, _report_read_failure(path):
         text = file.read(MAX_TOML_CHARACTERS + 1)
     if len(text) > MAX_TOML_CHARACTERS:
         raise InputError(f"{path}: a TOML file may have {MAX_TOML_CHARACTERS} characters at most")
@@ -45,6 +45,8 @@ def read_toml(path: Path, value_type: type[_Value]) -> _Value:
         document = tomllib.loads(text)
     except (ValueError, RecursionError) as error:
         raise InputError(f"{path}: invalid TOML: {error}") from error
+    if not document:
+        raise InputError(f"{path}: the file has no keys")
     return convert_value(document, value_type, source=str(path))
 
 
@@ -92,16 +94,20 @@ def open_csv(path: Path, key_columns: Sequence[str]) -> Iterator[CsvTable]:
     """
     key_names = [normalize_column_name(name) for name in key_columns]
     with _open_text(path) as file:
-        lines = _read_lines(file, path)
-        for line_number, line in enumerate(lines, 1):
-            cells = [
-                normalize_column_name(cell.strip().strip('"'))
-                for cell in re.split(f"[{_DELIMITERS}]", line)
-            ]
-            if key_name := next((name for name in key_names if name in cells), None):
-                yield _create_table(path, line, lines, line_number, key_name)
-                return
-    raise InputError(f"{path}: no header row has a column named {' or '.join(key_columns)}")
+        with _report_read_failure(path):
+            table = _find_table(path, _read_lines(file, path), key_names)
+        yield table
+
+
+def _find_table(path: Path, lines: Iterator[str], key_names: Sequence[str]) -> CsvTable:
+    for line_number, line in enumerate(lines, 1):
+        cells = [
+            normalize_column_name(cell.strip().strip('"'))
+            for cell in re.split(f"[{_DELIMITERS}]", line)
+        ]
+        if key_name := next((name for name in key_names if name in cells), None):
+            return _create_table(path, line, lines, line_number, key_name)
+    raise InputError(f"{path}: no header row has a column named {' or '.join(key_names)}")
 
 
 def _create_table(
@@ -117,8 +123,12 @@ def _create_table(
     if columns.count(key_name) != 1:
         raise InputError(f"{path}, line {line_number}: expected one column named {key_name}")
 
+    def read_cells() -> Iterator[list[str]]:
+        with _report_read_failure(path):
+            yield from reader
+
     def read_rows() -> Iterator[tuple[int, list[str]]]:
-        for row in reader:
+        for row in read_cells():
             cells, row_number = [cell.strip() for cell in row], line_number + reader.line_num - 1
             if any(cells[len(columns) :]):
                 raise InputError(
@@ -145,11 +155,16 @@ def _parse_literal(text: str) -> object:
         return text
 
 
+def _open_text(path: Path) -> TextIO:
+    with _report_read_failure(path):
+        file: TextIO = _OPENERS.get(path.suffix.lower(), open)(path, "rt", encoding="utf-8-sig")
+        return file
+
+
 @contextmanager
-def _open_text(path: Path) -> Iterator[TextIO]:
+def _report_read_failure(path: Path) -> Iterator[None]:
     try:
-        with _OPENERS.get(path.suffix.lower(), open)(path, "rt", encoding="utf-8-sig") as file:
-            yield file
+        yield
     except UnicodeError as error:
         raise InputError(f"{path}: not UTF-8 text ({error}); save the file as UTF-8") from error
     except (OSError, EOFError, lzma.LZMAError, zlib.error, csv.Error) as error:

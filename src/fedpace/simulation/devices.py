@@ -98,8 +98,8 @@ class DeviceModel:
             delay_seconds = compute_quantile(cohort.upload_delay_seconds, delay)
             end += training_seconds + delay_seconds + self.transfer_seconds
             for outage in self._outages:
-                # The last job before an outage is held even if it could have finished earlier,
-                # so that every affected device takes part in the burst.
+                # A job from the last slot before an outage is held even if it is short, so that
+                # fast devices take part in the burst too.
                 last_seconds = max(end, self._next_slot_seconds)
                 if start < outage.start_seconds <= last_seconds:
                     end = max(end, outage.end_seconds)

@@ -25,8 +25,9 @@ from fedpace.simulation.tasks.networks import Array
 _METER_COLUMNS = ("meter_id", "device_id", "meter", "device", "household", "vid", "lclid", "id")
 _TIME_COLUMNS = ("timestamp", "datetime", "date_time", "time", "date")
 _VALUE_COLUMNS = ("value", "kwh", "reading", "consumption", "energy", "load", "power")
-_READING_COLUMN = re.compile(r"[a-z_]*\d+|\d{1,2}:\d{2}(:\d{2})?(_[ap]m)?")
+_READING_COLUMN = re.compile(r"[a-z_]*(?P<number>\d{1,9})|\d{1,2}:\d{2}(:\d{2})?(_[ap]m)?")
 _MISSING_VALUES = frozenset({"", "na", "n/a", "#n/a", "nan", "null", "none", "-"})
+_TOTAL_NAMES = frozenset({"total", "sum"})  # A spreadsheet's summary row or column is no meter.
 MAX_MISSING_SHARE = 0.1
 
 
@@ -62,7 +63,11 @@ def read_readings(options: ReadingsOptions) -> dict[str, Array]:
                 f"{path}: expected a column of readings per time of day, or a time column named "
                 f"{' or '.join(time_names)}; set time_column for another name"
             )
-    meters = {meter: _fill_gaps(days[meter]) for meter in sorted(days)}
+    meters = {
+        meter: _fill_gaps(days[meter])
+        for meter in sorted(days)
+        if meter.casefold() not in _TOTAL_NAMES
+    }
     meters = {meter: rows for meter, rows in meters.items() if len(rows)}
     if not meters:
         raise InputError(
@@ -75,9 +80,12 @@ def read_readings(options: ReadingsOptions) -> dict[str, Array]:
 class _ReadingsReader:
     def __init__(self, table: CsvTable, options: ReadingsOptions) -> None:
         self._table, self._options = table, options
-        self._reading_indexes = [
-            index for index, name in enumerate(table.columns) if _READING_COLUMN.fullmatch(name)
-        ]
+        # Columns are sorted by number. Clock times and repeated numbers keep the file's order.
+        matches = enumerate(map(_READING_COLUMN.fullmatch, table.columns))
+        numbers = {index: int(match["number"] or 0) for index, match in matches if match}
+        self._reading_indexes = sorted(numbers, key=numbers.__getitem__)
+        if len(set(numbers.values())) < len(numbers):
+            self._reading_indexes = list(numbers)
         # A long file repeats each time for every meter.
         self._parse_slot = lru_cache(maxsize=1 << 17)(self._compute_slot)
 
@@ -127,6 +135,9 @@ class _ReadingsReader:
         if meter_index is not None:
             value_indexes.remove(meter_index)
             value_indexes = [self._choose_value_column(value_indexes)]
+        elif len(value_indexes) > 1 and self.find_column(_VALUE_COLUMNS) is not None:
+            # A long file, whose meter column would otherwise be read as one meter's values.
+            raise InputError(f"{self._options.path}: set meter_column to one of {columns}")
         for line_number, cells in self._table.rows:
             text = " ".join(cells[index] for index in time_indexes)
             try:
@@ -161,7 +172,7 @@ class _ReadingsReader:
     def _get_meter(self, text: str, line_number: int) -> str:
         if not text:
             raise self._create_error(line_number, "the meter's name is empty")
-        return text
+        return " ".join(text.split())
 
     def _parse_value(self, text: str, line_number: int) -> float:
         try:

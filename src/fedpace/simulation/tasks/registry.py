@@ -15,6 +15,7 @@ BUILT_IN_TASKS: dict[str, type[TaskOptions]] = {
     "fashion_mnist": FashionOptions,
     "forecaster": ForecasterOptions,
 }
+_TASK_MEMBERS = ("schema", "classes", "create_weights", "train", "evaluate")
 
 
 def create_task(spec: TaskSpec, seed: int = 0) -> Task:
@@ -31,4 +32,6 @@ def create_task(spec: TaskSpec, seed: int = 0) -> Task:
         task: Task = pkgutil.resolve_name(spec.name)(seed=seed, **spec.options)
     except (ImportError, AttributeError, TypeError, ValueError) as error:
         raise InputError(f"cannot create task {spec.name!r}: {error}") from error
+    if missing := [name for name in _TASK_MEMBERS if not hasattr(task, name)]:
+        raise InputError(f"task {spec.name!r} lacks {missing} of the Task protocol")
     return task

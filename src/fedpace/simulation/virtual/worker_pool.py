@@ -28,7 +28,7 @@ from fedpace.model.schema import Vector
 from fedpace.simulation.tasks.interface import Task, TrainingJob
 from fedpace.simulation.virtual.trainer import LocalTrainer
 
-_JOBS_PER_MESSAGE = 8
+_JOBS_PER_MESSAGE = 16
 _MODELS_PER_FILE = 64
 
 

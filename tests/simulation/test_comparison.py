@@ -1,0 +1,118 @@
+import math
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from fedpace.ledger.settings import Settings
+from fedpace.simulation.comparison.families import FAMILIES
+from fedpace.simulation.comparison.metrics import (
+    Horizon,
+    compute_held_loss,
+    compute_time_to_target,
+    get_horizons,
+)
+from fedpace.simulation.comparison.run import Entry, rank_entries
+from fedpace.simulation.comparison.search import GeometricAxis, ListedAxis, Point, search_minimum
+from fedpace.simulation.comparison.tuning import TrialRunner, TunedBaseline, tune_family
+from fedpace.simulation.scenario import load_scenario
+from fedpace.simulation.tasks.interface import Evaluation
+from fedpace.simulation.virtual.results import CohortTotals, Sample, SimulationResult
+from tests.support.simulations import MeanTask, load_small_scenario
+
+TIMES = np.arange(8.0)
+HORIZON = Horizon("final", start_seconds=0, time_seconds=5, hold_seconds=2)
+
+
+def create_entry(losses: list[float], family: str | None) -> Entry:
+    samples = [
+        Sample(time, 0, Evaluation(loss), None, 0, {"all": CohortTotals()})
+        for time, loss in zip(TIMES, losses, strict=True)
+    ]
+    tuning = TunedBaseline(family, "final", {}, Settings(), None, 1, True) if family else None
+    return Entry(family or "own", Settings(), [SimulationResult([], samples, 0, "")], tuning)
+
+
+def test_horizons_are_4_and_12_hours_or_follow_the_drift() -> None:
+    early, final = get_horizons(load_scenario("correlated"))
+    assert (early[1:], final[1:]) == ((0, 4 * 3600, 7200), (0, 12 * 3600, 7200))
+    assert get_horizons(load_scenario("drift"))[0][1:] == (6 * 3600, 8 * 3600, 7200)
+
+
+def test_target_counts_only_once_it_is_held() -> None:
+    losses = np.array([9, 1, 1, 5, 2, 2, 1, 0])
+    assert compute_time_to_target(TIMES, losses, 2, HORIZON) == 4
+    assert compute_time_to_target(TIMES, losses, 1, HORIZON) == math.inf
+    assert compute_time_to_target(TIMES, losses, 5, HORIZON._replace(start_seconds=3)) == 1
+    assert compute_held_loss(TIMES, losses, HORIZON) == 2
+    assert compute_held_loss(TIMES[:7], losses[:7], HORIZON) == math.inf
+
+
+def test_speedup_is_against_the_best_published_baseline() -> None:
+    entries = [
+        create_entry([9, 3, 3, 3, 3, 3, 3, 3], None),
+        create_entry([9, 8, 7, 6, 3, 3, 3, 2], "fedbuff_adam"),
+        create_entry([9, 4, 4, 4, 4, 4, 4, 4], "ca2fl"),
+        create_entry([9, 9, 1, 1, 1, 1, 1, 1], "fedbuff_orthogonal"),
+    ]
+    ranking = rank_entries(entries, HORIZON)
+    assert ranking.targets == [3]
+    assert [score.speedup for score in ranking.scores] == [4, 1, 0, 2]
+
+
+def compute_bowl_loss(point: Point) -> float:
+    return 1 + math.log(point["rate"] / 1024) ** 2 + (point["momentum"] - 0.9) ** 2
+
+
+def test_search_extends_the_grid_to_a_distant_minimum() -> None:
+    axes = {"rate": GeometricAxis(2), "momentum": ListedAxis([0, 0.5, 0.9, 1.5])}
+    starts = [{"rate": 1.0, "momentum": 0.0}]
+    result = search_minimum(compute_bowl_loss, axes, starts, max_trial_count=50)
+    assert result == ({"rate": 1024, "momentum": 0.9}, 1, True)
+    limited = search_minimum(compute_bowl_loss, axes, starts, max_trial_count=5)
+    assert (limited.point["rate"], limited.is_converged) == (8, False)
+
+
+def test_search_lowers_the_rate_until_a_trial_stops_diverging() -> None:
+    def compute_loss(point: Point) -> float:
+        return 1 / point["rate"] if point["rate"] <= 2 else math.inf
+
+    axes = {"rate": GeometricAxis(2)}
+    assert search_minimum(compute_loss, axes, [{"rate": 64}], max_trial_count=20).loss == 0.5
+
+
+def test_search_follows_a_diagonal_valley() -> None:
+    def compute_loss(point: Point) -> float:
+        return 10 * abs(point["x"] - point["y"]) + abs(point["x"] - 8) + 1
+
+    axes, starts = dict.fromkeys("xy", GeometricAxis(2)), [{"x": 1.0, "y": 1.0}]
+    result = search_minimum(compute_loss, axes, starts, diagonals=["xy"], max_trial_count=40)
+    assert result.point == {"x": 8, "y": 8}
+
+
+@pytest.mark.parametrize("name", FAMILIES)
+def test_every_family_is_tuned_to_a_finite_loss(name: str) -> None:
+    scenario = load_small_scenario("correlated", "device_count=10", "duration_seconds=7000")
+    early, final = tune_family(scenario, name, max_trial_count=6)
+    assert (early.horizon, final.horizon) == ("early", "final")
+    assert final.held_loss is not None
+    assert final.held_loss < 1
+    assert final.settings.policy.options["averaging_fraction"] > 0
+
+
+def test_cache_serves_repeated_trials_of_the_same_task_only(tmp_path: Path) -> None:
+    scenario = load_small_scenario("correlated")
+    expected = TrialRunner(MeanTask(), tmp_path).get_curve(scenario, 3000)
+
+    def is_simulated(task: MeanTask, end_seconds: float) -> bool:
+        runner = TrialRunner(task, tmp_path)
+        task.trained_jobs.clear()
+        assert np.array_equal(runner.get_curve(scenario, end_seconds)[0][:11], expected[0])
+        return bool(task.trained_jobs)
+
+    assert not is_simulated(MeanTask(), 2000)
+    assert is_simulated(MeanTask(), 4000)
+    assert is_simulated(MeanTask(target=2), 3000)
+    for path in tmp_path.iterdir():
+        path.write_bytes(b"truncated")
+    assert is_simulated(MeanTask(), 3000)

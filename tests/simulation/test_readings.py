@@ -1,0 +1,114 @@
+import os
+from datetime import datetime, timedelta
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pytest
+
+from fedpace.errors import InputError
+from fedpace.simulation.scenario import TaskSpec, load_scenario
+from fedpace.simulation.tasks.measured_profiles import MeasuredProfiles
+from fedpace.simulation.tasks.readings import ReadingsOptions, read_readings
+from fedpace.simulation.tasks.registry import create_task
+from fedpace.simulation.virtual.engine import run_simulation
+
+HOURS = range(48)
+TIMES = [datetime(2026, 3, 1) + timedelta(hours=hour) for hour in HOURS]
+SERIES = {"a": [hour + 0.5 for hour in HOURS], "b": [hour + 100.25 for hour in HOURS]}
+POINTS = [(meter, TIMES[hour], SERIES[meter][hour]) for hour in HOURS for meter in SERIES]
+
+LAYOUTS: dict[str, list[list[Any]]] = {
+    "long": [["Meter ID", "Timestamp", "kWh"], *map(list, POINTS)],
+    "long_unordered": [["value", "quality", "meter", "date", "time"]]
+    + [[value, "ok", meter, time.date(), time.time()] for meter, time, value in reversed(POINTS)],
+    "day_per_row": [["id", "date", *(f"{hour}:00" for hour in range(24))]]
+    + [[meter, day, *SERIES[meter][24 * day :][:24]] for day in (0, 1) for meter in SERIES],
+    "days_per_row": [["VID", "week", *(f"V{hour + 1:03d}" for hour in HOURS)]]
+    + [[meter, "w9", *values] for meter, values in SERIES.items()],
+    "reversed_columns_with_total": [["id", *(f"V{hour + 1}" for hour in reversed(HOURS))]]
+    + [[meter, *reversed(values)] for meter, values in (SERIES | {"Total": HOURS}).items()],
+    "meter_per_column": [["time", *SERIES], *map(list, zip(TIMES, *SERIES.values(), strict=True))],
+}
+
+
+def format_rows(rows: list[list[Any]], delimiter: str = ",") -> str:
+    return "".join(delimiter.join(map(str, row)) + "\n" for row in rows)
+
+
+def read_text(directory: Path, text: str, **options: Any) -> dict[str, list[float]]:
+    (directory / "readings.csv").write_text(text)
+    options = {"readings_per_day": 24} | options
+    meters = read_readings(ReadingsOptions(str(directory / "readings.csv"), **options))
+    return {meter: days.ravel().tolist() for meter, days in meters.items()}
+
+
+@pytest.mark.parametrize("layout", LAYOUTS)
+def test_every_layout_gives_the_same_days(tmp_path: Path, layout: str) -> None:
+    assert read_text(tmp_path, format_rows(LAYOUTS[layout])) == SERIES
+    european = "\ufeffZählerwerte\n\n" + format_rows(LAYOUTS[layout], ";").replace(".", ",")
+    assert read_text(tmp_path, european) == SERIES
+
+
+def test_options_name_other_columns_and_time_formats(tmp_path: Path) -> None:
+    rows = [[meter, f"{time:%d/%m/%Y %H:%M}", 230, value] for meter, time, value in POINTS]
+    text = format_rows([["Serial", "Start", "Volt", "Wh"], *rows])
+    columns = {"meter_column": "Serial", "time_column": "Start", "value_column": "Wh"}
+    assert read_text(tmp_path, text, time_format="%d/%m/%Y %H:%M", **columns) == SERIES
+    with pytest.raises(InputError, match=r"line 2: time '01/03/2026 00:00' .* set time_format"):
+        read_text(tmp_path, text, **columns)
+
+
+def test_short_gap_is_interpolated_and_long_gap_drops_the_day(tmp_path: Path) -> None:
+    missing = {3: "", 4: "NA", 30: "", 31: "", 32: ""}
+    rows = [[TIMES[hour], missing.get(hour, SERIES["a"][hour])] for hour in HOURS]
+    assert read_text(tmp_path, format_rows([["time", "a"], *rows])) == {"a": SERIES["a"][:24]}
+
+
+def test_finer_readings_are_averaged(tmp_path: Path) -> None:
+    meters = read_text(tmp_path, format_rows(LAYOUTS["long"]), readings_per_day=12)
+    assert meters["a"] == [hour + 1 for hour in range(0, 48, 2)]
+
+
+@pytest.mark.parametrize(
+    ("text", "message"),
+    [
+        ("id,time,kwh\na,2026-03-01,high\n", "line 2: expected a number .* got 'high'"),
+        ("id,time,kwh\na,2026-03-01,inf\n", "line 2: expected a number .* got 'inf'"),
+        ("id,time,kwh\n,2026-03-01,1\n", "line 2: the meter's name is empty"),
+        ("id,time,x,y\na,2026-03-01,1,2\n", r"set value_column to one of \['x', 'y'\]"),
+        ("id,time,kwh\na,2026-03-01,1\n", "no meter has a day with 90% of readings_per_day=24"),
+        ("id,v1,v2,v3\na,1,2,3\n", "3 reading columns, which is not a multiple"),
+        ("id,site\na,north\n", "set time_column"),
+        ("serial,start,kwh\n", "no header row"),
+        ("serial,time,kwh\n17,2026-03-01,1\n", "set meter_column"),
+    ],
+)
+def test_unusable_file_names_the_cause(tmp_path: Path, text: str, message: str) -> None:
+    with pytest.raises(InputError, match=message):
+        read_text(tmp_path, text)
+
+
+def test_classes_follow_night_load_and_held_out_meters_never_train() -> None:
+    meters = [np.array([[night, 0, 1, 1, 1, 1, 1, 1]], np.float32) for night in range(20)]
+    source, generator = MeasuredProfiles(meters, seed=0), np.random.default_rng(0)
+    night_values = []
+    for class_index, meter_count in enumerate([14, 6]):
+        held_out = set(source.get_held_out_rows(class_index)[:, 0])
+        trained = {source.create_device_rows(class_index, generator)[0, 0] for _ in range(200)}
+        assert held_out.isdisjoint(trained)
+        assert len(held_out | trained) == meter_count
+        night_values.append(held_out | trained)
+    assert max(night_values[0]) < min(night_values[1])
+    with pytest.raises(InputError, match=r"at least 6 meters .* found 5"):
+        MeasuredProfiles([*meters[:5], np.zeros((3, 8), np.float32)], seed=0)
+
+
+@pytest.mark.skipif(
+    "FEDPACE_READINGS" not in os.environ, reason="FEDPACE_READINGS names no file of real readings"
+)
+def test_autoencoder_learns_real_readings() -> None:
+    task = TaskSpec(options={"readings": {"path": os.environ["FEDPACE_READINGS"]}})
+    scenario = load_scenario("correlated", ["device_count=200", "duration_seconds=14400"])
+    losses = run_simulation(scenario, task=create_task(task)).get_losses()
+    assert losses[-1] < losses[0] / 2

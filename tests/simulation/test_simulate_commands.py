@@ -1,0 +1,61 @@
+import json
+from pathlib import Path
+
+import pytest
+
+from tests.support.installations import run_fedpace
+
+SCENARIO = r"""
+name = "<b>pilot</b>"
+device_count = 20
+duration_seconds = 7000
+task = { name = "forecaster", options = { hidden_size = 8 } }
+cohorts = [{ name = '$\undefined$ <i>', training_seconds = 60 }]
+"""
+
+
+@pytest.fixture
+def scenario_path(tmp_path: Path) -> Path:
+    (tmp_path / "pilot.toml").write_text(SCENARIO)
+    return tmp_path / "pilot.toml"
+
+
+def test_simulate_saves_a_model_that_starts_the_next_run(scenario_path: Path) -> None:
+    model_path = scenario_path.with_name("model.safetensors")
+    arguments = ("simulate", scenario_path, "--policy", "fedbuff")
+    first = json.loads(run_fedpace(*arguments, "--json", "--output-model", model_path).stdout)
+    losses = [sample["inference"]["loss"] for sample in first["samples"]]
+    assert losses[-1] < losses[0] / 2
+    first_row = run_fedpace(*arguments, "--model", model_path).stdout.splitlines()[1]
+    assert first_row.split()[4] == f"{losses[-1]:.4g}"
+    other_size = ("--set", "task.options.hidden_size=9", "--model", model_path)
+    assert "the task's float32" in run_fedpace(*arguments, *other_size, expected_status=1).stderr
+
+
+def test_compare_writes_a_report_with_escaped_names(scenario_path: Path, tmp_path: Path) -> None:
+    report_path = tmp_path / "report.html"
+    result = run_fedpace(
+        *("compare", scenario_path, "--baselines", "fedbuff_adam", "--trials", 2, "--seeds", 1),
+        *("--processes", 1, "--output", report_path, "--cache", tmp_path / "cache", "--json"),
+    )
+    summary, page = json.loads(result.stdout), report_path.read_text()
+    own, baseline = summary["horizons"]["final"]["scores"]
+    assert summary["seeds"] == [1]
+    assert (baseline["name"], baseline["speedup"]) == ("fedbuff_adam", 1)
+    assert f"<td>{own['held_loss']:.4g}</td>" in page
+    assert page.count('src="data:image/png;base64,') == 2
+    assert "&lt;b&gt;pilot" in page
+    assert "<b>" not in page
+
+
+@pytest.mark.parametrize(
+    ("arguments", "message"),
+    [
+        (("simulate", "missing.toml"), "scenario must be a file or one of"),
+        (("compare", "correlated", "--baselines", "fedbuff_orthogonal"), "include one of"),
+        (("compare", "correlated", "--policy", "unknown"), "policy must be one of"),
+        (("compare", "correlated", "--output", "missing/report.html"), "existing directory"),
+    ],
+)
+def test_invalid_arguments_fail_before_any_work(arguments: tuple[str, ...], message: str) -> None:
+    assert message in run_fedpace(*arguments, expected_status=1).stderr
