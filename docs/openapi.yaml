@@ -9,7 +9,7 @@ paths:
   /ready:
     get:
       operationId: getReadiness
-      summary: Whether this node has caught up and has a quorum.
+      summary: Whether this node can answer devices.
       security: []
       responses:
         "200":

@@ -31,6 +31,7 @@ from tests.support.waiting import wait_until
 pytestmark = pytest.mark.external
 
 DISCONNECT = b"\x1e"
+CONTINUE = b"HTTP/1.1 100 Continue\r\n\r\n"
 BIT_COUNTS = {"float32": "32", "float16": "16", "int8": "8"}
 
 
@@ -93,9 +94,7 @@ def convert_to_chunked(response):
 @pytest.mark.parametrize("is_chunked", [False, True])
 def test_response_vector(run_call, name, piece_bytes, is_chunked):
     vector, response = RESPONSES[name], format_vector(name)
-    script = b"HTTP/1.1 100 Continue\r\n\r\n" + (
-        convert_to_chunked(response) if is_chunked else response
-    )
+    script = CONTINUE + (convert_to_chunked(response) if is_chunked else response)
     result = run_call(vector["call"], script, piece_bytes=piece_bytes)
     assert result["result"] == vector["result"]
     assert {field: result[field] for field in vector["fields"]} == vector["fields"]
@@ -178,13 +177,22 @@ def test_download_stores_verified_bytes(run_call, script, stored, expected_range
 
 
 def test_upload_resumes_at_the_coordinator_offset(run_call):
-    script = format_progress(0) + DISCONNECT + format_progress(10) + format_vector("pending")
+    script = CONTINUE + DISCONNECT + format_progress(10) + format_vector("pending")
     result = run_call("upload", script, piece_bytes=1, attempt_count=2)
     assert (result["result"], result["status"]) == ("ok", "pending")
     ranges = re.findall(rb"content-range: bytes (\S+)", result["requests"])
-    assert ranges == [b"*/28", b"0-27/28", b"*/28", b"10-27/28"]
+    assert ranges == [b"0-27/28", b"*/28", b"10-27/28"]
+    assert result["requests"].count(b"expect: 100-continue") == 1
     assert result["requests"].endswith(b"content-length: 18\r\n\r\n" + PAYLOAD[10:])
     assert float(re.search(rb"training-loss: (\S+)", result["requests"])[1]) == 0.25
+
+
+@pytest.mark.parametrize(("stored", "expected_range"), [(b"", b"0-27/28"), (PAYLOAD, b"*/28")])
+def test_answer_from_headers_saves_the_body(run_call, stored, expected_range):
+    result = run_call("upload", format_vector("applied"), stored=stored)
+    assert (result["result"], result["status"]) == ("ok", "applied")
+    assert re.findall(rb"content-range: bytes (\S+)", result["requests"]) == [expected_range]
+    assert PAYLOAD not in result["requests"]
 
 
 @pytest.mark.parametrize(

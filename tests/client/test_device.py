@@ -38,14 +38,14 @@ class ScriptedNodes:
 
     def __init__(self):
         self.responses, self.requests, self.urls = [], [], []
-        self.health_response, self.health_check_count = format_response(200, "{}"), 0
+        self.readiness_response, self.probe_count = format_response(200, "{}"), 0
 
     async def handle_connection(self, reader, writer):
         with contextlib.closing(writer), contextlib.suppress(OSError, EOFError):
             head = (await reader.readuntil(b"\r\n\r\n")).decode()
             if head.startswith("GET /ready"):
-                self.health_check_count += 1
-                response = self.health_response
+                self.probe_count += 1
+                response = self.readiness_response
             else:
                 headers = dict(re.findall(r"\n(.*?): (.*)\r", head.lower()))
                 if "expect" in headers:
@@ -145,8 +145,8 @@ async def test_retry_after_beyond_the_deadline_ends_the_call(nodes, create_clien
 
 
 @pytest.mark.parametrize("is_paused", [True, False], ids=["paused", "without_quorum"])
-async def test_silent_unhealthy_node_is_abandoned(nodes, create_client, is_paused):
-    nodes.health_response = asyncio.Future() if is_paused else format_vector("temporary_refusal")
+async def test_silent_unready_node_is_abandoned(nodes, create_client, is_paused):
+    nodes.readiness_response = asyncio.Future() if is_paused else format_vector("temporary_refusal")
     answer = asyncio.Future()
     policy = RetryPolicy(failover_seconds=0.2, idle_timeout_seconds=3600)
     client = create_client(answer, *[format_vector("train")] * 10, retry_policy=policy)
@@ -154,17 +154,17 @@ async def test_silent_unhealthy_node_is_abandoned(nodes, create_client, is_pause
     assert len(set(nodes.get_headers("host"))) == 2
 
 
-async def test_silent_healthy_node_keeps_the_request(nodes, create_client):
+async def test_silent_ready_node_keeps_the_request(nodes, create_client):
     answer = asyncio.Future()
     client = create_client(answer, retry_policy=RetryPolicy(failover_seconds=1))
     task = asyncio.create_task(client.check_in())
-    await wait_for_condition(lambda: nodes.health_check_count == 2)
+    await wait_for_condition(lambda: nodes.probe_count == 2)
     answer.set_result(format_vector("train"))
     assert (await task).version == 7
     assert len(nodes.requests) == 1
 
 
-async def test_idle_timeout_ends_a_request_to_a_healthy_node(nodes, create_client):
+async def test_idle_timeout_ends_a_request_to_a_ready_node(nodes, create_client):
     policy = RetryPolicy(failover_seconds=3600, idle_timeout_seconds=0.05, deadline_seconds=0)
     with pytest.raises(UnavailableError, match="no data for"):
         await create_client(asyncio.Future(), retry_policy=policy).check_in()
@@ -222,6 +222,14 @@ async def test_interrupted_download_resumes_at_its_offset(nodes, create_client):
     client = create_client(format_response(200, PAYLOAD)[:-18], format_range(10))
     assert (await client.download_model(OFFER)).weights.tobytes() == PAYLOAD
     assert nodes.get_headers("range") == [None, "bytes=10-27"]
+
+
+async def test_backoff_does_not_grow_while_a_transfer_makes_progress(create_client):
+    # Without the reset, the 27 delays would reach 0.001 * 2**13 seconds.
+    responses = [format_range(first)[: first - 27 or None] for first in range(28)]
+    policy = RetryPolicy(initial_backoff_seconds=0.001, deadline_seconds=2)
+    model = await create_client(*responses, retry_policy=policy).download_model(OFFER)
+    assert model.weights.tobytes() == PAYLOAD
 
 
 async def test_interrupted_upload_asks_for_the_offset_and_resumes(nodes, create_client):

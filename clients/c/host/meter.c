@@ -26,6 +26,7 @@ static struct {
 } state;
 
 static fedpace_client client;
+static bool should_resume = true; /* Whether the stored payload may have been sent before. */
 static fedpace_storage state_file, weights_file, payload_file;
 
 static void require_success(bool is_success, const char *operation) {
@@ -128,13 +129,16 @@ static fedpace_status run_download(fedpace_encoding encoding) {
     state.download_offset = offset;
     if (status != FEDPACE_OK) return status;
     train_model(encoding);
+    should_resume = false;
     state.phase = PHASE_UPLOAD;
     return status;
 }
 
 static fedpace_status run_upload(void) {
     fedpace_receipt receipt;
-    const fedpace_status status = fedpace_upload(&client, &state.update, &payload_file, &receipt);
+    const fedpace_status status =
+        fedpace_upload(&client, &state.update, &payload_file, should_resume, &receipt);
+    should_resume = true;
     if (status != FEDPACE_OK) return status;
     printf("acknowledged base_version=%" PRIu64 " training_loss=%g\n", state.update.base.version,
            (double)state.update.training_loss);

@@ -152,11 +152,12 @@ fedpace_status fedpace_download(fedpace_client *client, const fedpace_model *mod
 
 /* Uploads the payload in `storage`. FEDPACE_OK means that the update is durable.
  *
- * It first asks which bytes the coordinator holds, so calling it again after a reboot resumes the
- * upload or returns the original receipt. storage->write may be NULL.
+ * Set `should_resume` if an earlier call may have sent this payload, as after a reboot: the call
+ * then asks which bytes the coordinator holds. Either value is safe. storage->write may be NULL.
  */
 fedpace_status fedpace_upload(fedpace_client *client, const fedpace_update *update,
-                              const fedpace_storage *storage, fedpace_receipt *receipt);
+                              const fedpace_storage *storage, bool should_resume,
+                              fedpace_receipt *receipt);
 
 /* Returns FEDPACE_REFUSED with the reason "not_found" if no such update was acknowledged. */
 fedpace_status fedpace_get_receipt(fedpace_client *client, uint64_t base_version,

@@ -106,7 +106,7 @@ fedpace_status fedpace_read_json_body(fedpace_client *client, fedpace_response *
 
 fedpace_status fedpace_read_json_response(fedpace_client *client, fedpace_message *message) {
     fedpace_response response;
-    if (!fedpace_read_head(client, &response)) return FEDPACE_UNAVAILABLE;
+    if (!fedpace_read_head(client, &response, false)) return FEDPACE_UNAVAILABLE;
     return fedpace_read_json_body(client, &response, message);
 }
 

@@ -13,7 +13,7 @@ static fedpace_status download_range(fedpace_client *client, const fedpace_model
     fedpace_write_text(client, "\r\nrange: bytes=");
     fedpace_write_range(client, first, model->length);
     fedpace_finish_headers(client);
-    if (!fedpace_read_head(client, &response)) return FEDPACE_UNAVAILABLE;
+    if (!fedpace_read_head(client, &response, false)) return FEDPACE_UNAVAILABLE;
     if (client->refusal.http_status >= 300) {
         fedpace_message message;
         return fedpace_read_json_body(client, &response, &message);

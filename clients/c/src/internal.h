@@ -44,8 +44,9 @@ typedef struct {
     bool should_close;
 } fedpace_response;
 
-/* Skips interim responses, and stores the status and Retry-After in client->refusal. */
-bool fedpace_read_head(fedpace_client *client, fedpace_response *response);
+/* Stores the status and Retry-After in client->refusal. Skips interim responses, except for a
+ * 100 if `expects_continue`. */
+bool fedpace_read_head(fedpace_client *client, fedpace_response *response, bool expects_continue);
 /* Points *data at up to `limit` body bytes and returns their count; 0 at the end or on failure. */
 size_t fedpace_read_body(fedpace_client *client, fedpace_response *response, size_t limit,
                          const uint8_t **data);

@@ -64,7 +64,7 @@ static bool parse_header(fedpace_client *client, fedpace_response *response, con
     return true;
 }
 
-bool fedpace_read_head(fedpace_client *client, fedpace_response *response) {
+bool fedpace_read_head(fedpace_client *client, fedpace_response *response, bool expects_continue) {
     char line[LINE_BYTES];
     uint64_t status = 0;
     for (int count = 0; count < MAX_LINE_COUNT && read_line(client, line); count++) {
@@ -76,7 +76,7 @@ bool fedpace_read_head(fedpace_client *client, fedpace_response *response) {
             *response = (fedpace_response){.should_close = rest[0] == '0'};
         } else if (line[0]) {
             if (!parse_header(client, response, line)) break;
-        } else if (status < 200) {
+        } else if (status < 200 && !(expects_continue && status == 100)) {
             status = 0;
         } else {
             if (response->is_chunked) response->remaining_bytes = 0;

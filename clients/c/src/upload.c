@@ -30,13 +30,22 @@ static fedpace_status convert_receipt(const fedpace_message *message, uint64_t b
     return FEDPACE_OK;
 }
 
-/* Sends one range from `first`. With first == update->length, it only asks for the offset. */
-static bool send_range(fedpace_client *client, const fedpace_update *update,
-                       const fedpace_storage *storage, const uint8_t *digest, uint32_t first) {
+typedef struct {
+    const fedpace_update *update;
+    const fedpace_storage *storage;
+    uint8_t digest[FEDPACE_DIGEST_BYTES];
+    uint32_t highest_offset;
+    bool is_first_request; /* No node can hold any bytes yet. */
+} upload_state;
+
+/* Sends the head for one range from `first`, and returns the range's end.
+ * With first == update->length, the request only asks for the offset. */
+static uint32_t send_head(fedpace_client *client, const upload_state *state, uint32_t first) {
+    const fedpace_update *update = state->update;
     uint32_t end = first;
     start_update_request(client, "PUT", update->base.version);
     fedpace_write_text(client, "\r\nfedpace-digest: ");
-    fedpace_write_digest(client, digest);
+    fedpace_write_digest(client, state->digest);
     fedpace_write_text(client, "\r\nfedpace-base-digest: ");
     fedpace_write_digest(client, update->base.digest);
     fedpace_write_text(client, "\r\nfedpace-sample-count: ");
@@ -53,56 +62,75 @@ static bool send_range(fedpace_client *client, const fedpace_update *update,
     fedpace_write_integer(client, update->length);
     fedpace_write_text(client, "\r\ncontent-length: ");
     fedpace_write_integer(client, end - first);
+    if (state->is_first_request) fedpace_write_text(client, "\r\nexpect: 100-continue");
     fedpace_finish_headers(client);
+    return end;
+}
+
+static fedpace_status send_range(fedpace_client *client, upload_state *state, uint32_t first,
+                                 fedpace_message *message) {
+    const fedpace_storage *storage = state->storage;
+    const uint32_t end = send_head(client, state, first);
+    /* Later requests omit Expect, so a proxy that ignores it costs one timeout. */
+    if (state->is_first_request) {
+        fedpace_response response;
+        state->is_first_request = false;
+        if (!fedpace_read_head(client, &response, true)) return FEDPACE_UNAVAILABLE;
+        if (client->refusal.http_status != 100) {
+            response.should_close = true; /* The announced body was not sent. */
+            return fedpace_read_json_body(client, &response, message);
+        }
+        client->refusal.http_status = 0;
+        client->buffer_start = client->buffer_end = 0;
+    }
     while (first < end && !client->has_failed) {
         const uint32_t count = get_minimum(end - first, FEDPACE_BUFFER_BYTES);
-        if (!storage->read(storage->context, first, client->buffer, count)) return false;
+        if (!storage->read(storage->context, first, client->buffer, count))
+            return FEDPACE_STORAGE_ERROR;
         fedpace_send_buffer(client, count);
         first += count;
     }
-    return true;
+    return fedpace_read_json_response(client, message);
 }
 
-/* The offset query also gets the refusals that headers decide, as Expect: 100-continue would. */
-static fedpace_status attempt_upload(fedpace_client *client, const fedpace_update *update,
-                                     const fedpace_storage *storage, const uint8_t *digest,
-                                     uint32_t *highest_offset, fedpace_receipt *receipt) {
+static fedpace_status attempt_upload(fedpace_client *client, upload_state *state,
+                                     fedpace_receipt *receipt) {
+    const uint32_t length = state->update->length;
     fedpace_message message;
-    for (uint32_t first = update->length;;) {
-        if (!send_range(client, update, storage, digest, first)) return FEDPACE_STORAGE_ERROR;
-        const fedpace_status status = fedpace_read_json_response(client, &message);
+    for (uint32_t first = state->is_first_request ? 0 : length;;) {
+        const fedpace_status status = send_range(client, state, first, &message);
         if (status == FEDPACE_REFUSED && fedpace_equal_text(message.reason, "digest_mismatch")) {
             return FEDPACE_UNAVAILABLE; /* The bytes were corrupted after they were hashed. */
         }
         if (status != FEDPACE_OK) return status;
         if (client->refusal.http_status != 202) break;
         const uint64_t offset = message.integers[FIELD_OFFSET];
-        if (!fedpace_has_fields(&message, FIELD_BIT(OFFSET)) || offset > update->length) {
+        if (!fedpace_has_fields(&message, FIELD_BIT(OFFSET)) || offset > length) {
             return FEDPACE_UNAVAILABLE;
         }
         /* A complete payload without a receipt is finished by sending its last byte again. */
-        const uint32_t next = get_minimum((uint32_t)offset, update->length - 1);
-        if (first < update->length && next <= first) return FEDPACE_UNAVAILABLE;
+        const uint32_t next = get_minimum((uint32_t)offset, length - 1);
+        if (first < length && next <= first) return FEDPACE_UNAVAILABLE;
         first = next;
-        fedpace_record_progress(client, first, highest_offset);
+        fedpace_record_progress(client, first, &state->highest_offset);
     }
-    if (!fedpace_is_same_digest(message.digests[0], digest)) return FEDPACE_UNAVAILABLE;
-    return convert_receipt(&message, update->base.version, receipt);
+    if (!fedpace_is_same_digest(message.digests[0], state->digest)) return FEDPACE_UNAVAILABLE;
+    return convert_receipt(&message, state->update->base.version, receipt);
 }
 
 fedpace_status fedpace_upload(fedpace_client *client, const fedpace_update *update,
-                              const fedpace_storage *storage, fedpace_receipt *receipt) {
+                              const fedpace_storage *storage, bool should_resume,
+                              fedpace_receipt *receipt) {
     const bool is_finite = update->training_loss >= -FLT_MAX && update->training_loss <= FLT_MAX;
-    uint8_t digest[FEDPACE_DIGEST_BYTES];
-    uint32_t highest_offset = 0;
+    upload_state state = {.update = update, .storage = storage, .is_first_request = !should_resume};
     fedpace_status status;
     if ((unsigned)update->encoding > FEDPACE_INT8 || update->length == 0 ||
         (update->has_training_loss && !is_finite)) {
         return FEDPACE_INVALID_ARGUMENT;
     }
-    if (!fedpace_hash_storage(client, storage, update->length, digest))
+    if (!fedpace_hash_storage(client, storage, update->length, state.digest))
         return FEDPACE_STORAGE_ERROR;
-    do status = attempt_upload(client, update, storage, digest, &highest_offset, receipt);
+    do status = attempt_upload(client, &state, receipt);
     while (fedpace_continue_call(client, status));
     return status;
 }

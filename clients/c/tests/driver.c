@@ -1,10 +1,11 @@
 /* Runs one client call against scripted responses, for tests/client/test_c_client.py.
  *
  * driver encode BIT_COUNT           float32 values on stdin; the payload on stdout
- * driver CALL DEVICE_ID PIECE_BYTES ATTEMPT_COUNT INSTALLED_VERSION [VERSION DIGEST LENGTH OFFSET]
+ * driver CALL DEVICE_ID PIECE_BYTES ATTEMPT_COUNT INSTALLED_VERSION VERSION DIGEST LENGTH OFFSET
  *
  * Responses come from stdin, PIECE_BYTES at a time; the n-th connection stops at the n-th 0x1E
- * separator. Requests go to requests.bin, and storage.bin is the flash. The result is JSON.
+ * separator. An upload resumes if OFFSET is not 0. Requests go to requests.bin, and storage.bin is
+ * the flash. The result is JSON.
  */
 #include <inttypes.h>
 #include <math.h>
@@ -120,11 +121,12 @@ int main(int argument_count, char **arguments) {
     client.installed_versions[FEDPACE_TRAINING] = strtoull(arguments[5], NULL, 10);
     if (status == FEDPACE_OK) {
         const char *call = arguments[1];
-        status =
-            !strcmp(call, "check-in")   ? fedpace_check_in(&client, &offer)
-            : !strcmp(call, "download") ? fedpace_download(&client, &update.base, &storage, &offset)
-            : !strcmp(call, "upload") ? fedpace_upload(&client, &update, &storage, &receipt)
-                                      : fedpace_get_receipt(&client, update.base.version, &receipt);
+        status = !strcmp(call, "check-in") ? fedpace_check_in(&client, &offer)
+                 : !strcmp(call, "download")
+                     ? fedpace_download(&client, &update.base, &storage, &offset)
+                 : !strcmp(call, "upload")
+                     ? fedpace_upload(&client, &update, &storage, offset > 0, &receipt)
+                     : fedpace_get_receipt(&client, update.base.version, &receipt);
     }
     printf("null],\"result\":\"%s\",\"offset\":%" PRIu32, statuses[status], offset);
     const bool is_offer = !strcmp(arguments[1], "check-in");

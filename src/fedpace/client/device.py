@@ -178,7 +178,9 @@ class AsyncDeviceClient:
             length=length,
             chunk_bytes=self._chunk_bytes,
         )
-        content = await self._transport.run_with_retries(download.attempt_transfer)
+        content = await self._transport.run_with_retries(
+            download.attempt_transfer, download.get_offset
+        )
         return Model(version, digest, np.frombuffer(memoryview(content).toreadonly(), "<f4"))
 
     def _get_version_path(self, kind: WeightsKind, version: int) -> str:
@@ -249,7 +251,7 @@ class AsyncDeviceClient:
             expect_continue=self._expect_continue,
             resume=resume,
         )
-        receipt = await self._transport.run_with_retries(upload.attempt_transfer)
+        receipt = await self._transport.run_with_retries(upload.attempt_transfer, upload.get_offset)
         if (receipt.base_version, receipt.digest) != (base.version, digest):
             raise ProtocolError(
                 f"expected a receipt for base_version={base.version} and digest={digest}, "

@@ -19,6 +19,9 @@ class Download:
         self._digest, self._length, self._chunk_bytes = digest, length, chunk_bytes or length
         self._content = bytearray()
 
+    def get_offset(self) -> int:
+        return len(self._content)
+
     async def attempt_transfer(self, url: str) -> bytearray:
         """Fetch the missing bytes from the node at `url`; return all bytes, verified."""
         while len(self._content) < self._length:
@@ -65,7 +68,12 @@ class Upload:
         self._expect_continue = expect_continue
         # None: unknown until the coordinator is asked.
         self._offset: int | None = None if resume else 0
+        self._reported_offset = 0
         self._has_restarted = False
+
+    def get_offset(self) -> int:
+        """Return the last offset that the coordinator reported."""
+        return self._reported_offset
 
     async def attempt_transfer(self, url: str) -> Receipt:
         """Send the missing bytes to the node at `url`, and return the receipt."""
@@ -90,7 +98,7 @@ class Upload:
             if not 0 <= offset <= len(self._payload):
                 raise ProtocolError(f"offset={offset} is outside {len(self._payload)} bytes")
             # A complete payload without a receipt is finished by sending its last byte again.
-            self._offset = min(offset, len(self._payload) - 1)
+            self._offset = self._reported_offset = min(offset, len(self._payload) - 1)
             if first is not None and self._offset <= first:
                 raise TransientError(f"the upload went back from offset {first} to {offset}")
 

@@ -12,12 +12,13 @@ _CLUSTER_WIDE_REASONS = frozenset({Reason.PAUSED, Reason.OVERLOADED, Reason.RATE
 
 @dataclass(frozen=True, kw_only=True)
 class RetryPolicy:
-    # No retry starts later than this after the call. 0: one attempt. math.inf: no deadline.
+    # No retry starts later than this after the call, or after a transfer's latest progress.
+    # 0: one attempt. math.inf: no deadline.
     deadline_seconds: float = 600.0
-    # After this long without a byte, the node gets a health check with the same timeout. The
+    # After this long without a byte, the node gets a readiness probe with the same timeout. The
     # request moves to another node only if that fails, so a busy node's work is not repeated.
     failover_seconds: float = 2.0
-    # After this long without a byte, the request is retried even if the node is healthy.
+    # After this long without a byte, the request is retried even if the node is ready.
     idle_timeout_seconds: float = 60.0
     # The upper bound of the random delay. It doubles each time every node has failed.
     initial_backoff_seconds: float = 0.25

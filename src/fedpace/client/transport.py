@@ -111,13 +111,18 @@ class Transport:
 
         return await self.run_with_retries(attempt_request)
 
-    async def run_with_retries(self, attempt: Callable[[str], Awaitable[_Result]]) -> _Result:
+    async def run_with_retries(
+        self,
+        attempt: Callable[[str], Awaitable[_Result]],
+        get_offset: Callable[[], int] = lambda: 0,
+    ) -> _Result:
         """Call `attempt` with node URLs until it does not raise TransientError.
 
-        Raises UnavailableError at the deadline; an attempt may have taken effect even then.
+        Raises UnavailableError at the deadline; an attempt may have taken effect even then. The
+        deadline and the backoff start again whenever `get_offset` returns a new maximum.
         """
         start_seconds, node_index = time.monotonic(), self._node_index
-        schedule, untrusted_urls = None, set()
+        schedule, highest_offset, untrusted_urls = None, 0, set()
         while True:
             url = self._urls[node_index]
             try:
@@ -127,6 +132,8 @@ class Transport:
                     untrusted_urls.add(url)
                     if untrusted_urls == set(self._urls):
                         raise InputError(f"{url}: {error}; check ssl_context") from None
+                if (offset := get_offset()) > highest_offset:
+                    schedule, highest_offset, start_seconds = None, offset, time.monotonic()
                 schedule = schedule or RetrySchedule(self._policy, len(self._urls), random.Random())
                 elapsed_seconds = time.monotonic() - start_seconds
                 node_index, delay_seconds = schedule.schedule_retry(
@@ -195,7 +202,7 @@ class Transport:
     async def _expire_when_idle(
         self, url: str, exchange: Exchange, timeout: asyncio.Timeout
     ) -> None:
-        """Expire `timeout` once the exchange is idle for too long, or its node is unhealthy."""
+        """Expire `timeout` once the exchange is idle for too long, or its node is not ready."""
         policy = self._policy
         checked_seconds = 0.0
         while True:
@@ -207,13 +214,13 @@ class Transport:
             if now_seconds < check_seconds:
                 await asyncio.sleep(min(expiry_seconds, check_seconds) - now_seconds)
                 continue
-            is_healthy = len(self._urls) == 1 or await self._check_health(url)
-            if not is_healthy and exchange.progress_seconds == progress_seconds:
+            is_ready = len(self._urls) == 1 or await self._check_readiness(url)
+            if not is_ready and exchange.progress_seconds == progress_seconds:
                 break
             checked_seconds = time.monotonic()
         timeout.reschedule(0)
 
-    async def _check_health(self, url: str) -> bool:
+    async def _check_readiness(self, url: str) -> bool:
         timeout = aiohttp.ClientTimeout(total=self._policy.failover_seconds)
         try:
             async with self._get_session().get(

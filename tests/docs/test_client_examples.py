@@ -1,0 +1,40 @@
+"""Runs the Python example of docs/clients.md, and the PyTorch example where PyTorch exists."""
+
+import re
+import subprocess
+import sys
+
+import pytest
+
+from fedpace.model.files import load_model
+from tests.support.installations import run_fedpace
+from tests.support.protocol_vectors import REPOSITORY_DIRECTORY
+
+
+def run_python(*arguments, directory=None):
+    command = [sys.executable, *map(str, arguments)]
+    return subprocess.check_output(command, cwd=directory, text=True, timeout=500)
+
+
+def test_documented_device_gets_a_receipt(start_cluster, tmp_path):
+    page = (REPOSITORY_DIRECTORY / "docs" / "clients.md").read_text(encoding="utf-8")
+    (tmp_path / "installation").symlink_to(start_cluster().directory)
+    source = re.search(r"```python\n(.*?)```", page, re.DOTALL)[1]
+    assert run_python("-c", source, directory=tmp_path).strip() in ("pending", "applied")
+
+
+@pytest.mark.external
+def test_pytorch_example_learns_in_evaluation_mode(start_cluster, tmp_path):
+    pytest.importorskip("torch", reason="PyTorch is optional: pip install torch")
+    script = REPOSITORY_DIRECTORY / "examples" / "pytorch_batch_norm.py"
+    path = tmp_path / "model.safetensors"
+
+    def measure_accuracy():
+        return float(run_python(script, "evaluate", path).partition("accuracy=")[2])
+
+    run_python(script, "create", path)
+    assert measure_accuracy() < 0.5
+    cluster = start_cluster(model=load_model(path), settings=["maximum_interval_seconds=1"])
+    run_python(script, "train", cluster.directory)
+    run_fedpace("model", "export", cluster.directory, path)
+    assert measure_accuracy() > 0.95
