@@ -18,6 +18,14 @@ os.environ["PATH"] = f"{_TOOLS_DIRECTORY}{os.pathsep}{os.environ['PATH']}"
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 
 
+@pytest.hookimpl(optionalhook=True)
+def pytest_xdist_auto_num_workers() -> int:
+    """xdist's own count ignores this process's CPU affinity."""
+    from fedpace.simulation.fleet.capacity import get_core_count
+
+    return get_core_count()
+
+
 @contextlib.contextmanager
 def _manage_clusters(factory: pytest.TempPathFactory) -> Iterator[Callable[..., "LocalCluster"]]:
     from fedpace.deployment.launcher import LocalCluster

@@ -2,7 +2,9 @@
 
 import contextlib
 import stat
+from pathlib import Path
 
+import msgspec
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
@@ -161,3 +163,17 @@ def test_mutated_configuration_loads_or_raises_input_error(
                 assert load_connection(directory).urls
     finally:
         (directory / source.name).unlink()
+
+
+def test_every_configuration_key_is_documented(template):
+    def list_keys(table, prefix=""):
+        for key, value in table.items():
+            if isinstance(value, dict):
+                yield from list_keys(value, f"{prefix}{key}.")
+            else:
+                yield prefix + key
+
+    page = (Path(__file__).parents[2] / "docs" / "configuration.md").read_text()
+    structures = Settings(), load_node_config(NodeDirectory(template / "node1"))
+    keys = [key for item in structures for key in list_keys(msgspec.to_builtins(item))]
+    assert [key for key in keys if f"`{key}`" not in page and "policy.options" not in key] == []
