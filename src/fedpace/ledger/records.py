@@ -109,6 +109,7 @@ class Seal(msgspec.Struct, frozen=True):
     index: Extent
     versions: Extent
     snapshot: Extent
+    snapshot_metadata: Extent  # The first part of `snapshot`, which every node reads at a prune.
     policy_state: Extent | None
 
     def get_ledger_extents(self) -> list[Extent]:

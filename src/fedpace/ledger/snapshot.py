@@ -25,14 +25,14 @@ def encode_snapshot(state: LedgerState) -> list[bytes]:
     rows = updates.get_range(updates.first_pending_number, updates.next_number)
     header = encode_value(_Header(state.metadata, updates.first_pending_number, len(rows)))
     return [
-        _LENGTH_FORMAT.pack(len(header)),
-        header,
+        _LENGTH_FORMAT.pack(len(header)) + header,
         rows.tobytes(),
         state.devices.get_rows().tobytes(),
     ]
 
 
 def decode_snapshot_metadata(data: bytes | memoryview) -> Metadata:
+    """The first part from `encode_snapshot` is enough."""
     return _decode_header(data)[0].metadata
 
 

@@ -85,6 +85,7 @@ async def write_seal(
     """
     receipts, index = await asyncio.to_thread(_encode_receipts, contents.updates)
     base_versions = contents.updates["base_version"]
+    snapshot, metadata = await store.append("snapshot", contents.snapshot), contents.snapshot[0]
     return Seal(
         previous_sequence=contents.previous_sequence,
         sequence=contents.sequence,
@@ -97,7 +98,10 @@ async def write_seal(
         receipts=await store.append("ledger", [receipts]),
         index=await store.append("ledger", [encode_value(index)]),
         versions=await store.append("ledger", [encode_value(contents.versions)]),
-        snapshot=await store.append("snapshot", contents.snapshot),
+        snapshot=snapshot,
+        snapshot_metadata=msgspec.structs.replace(
+            snapshot, length=len(metadata), checksum=compute_checksum(metadata)
+        ),
         policy_state=await store.append("snapshot", [policy_state]) if policy_state else None,
     )
 

@@ -109,6 +109,32 @@ async def test_earlier_archive_is_still_read_after_a_change_of_url(
         await cluster.stores["node1"].read(extent)
 
 
+async def test_archive_can_be_moved(
+    start_maintained: StartMaintained, archive_directory: Path, tmp_path: Path
+) -> None:
+    cluster = await start_maintained(1)
+    extent = await cluster.upload()
+    await cluster.publish()
+    await cluster.wait_for_archive(await cluster.seal(), str(archive_directory))
+    await cluster.wait_for_copies([extent], [])
+    archive_directory.rename(tmp_path / "moved")
+    await cluster.wait_for_archive(await cluster.seal(), str(tmp_path / "moved"))
+    assert len(await cluster.stores["node1"].read(extent)) == extent.length
+
+
+async def test_archive_outage_does_not_hide_a_lost_policy_state(
+    start_maintained: StartMaintained, tmp_path: Path
+) -> None:
+    """The publisher continues without a lost state, but waits for an unavailable one."""
+    cluster = await start_maintained(1)
+    await cluster.set_retention(RetentionSettings(str(tmp_path / "missing")))
+    extent = (await cluster.publish()).policy_state
+    assert extent is not None
+    cluster.stores.corrupt_copy("node1", extent)
+    with pytest.raises(CorruptionError):
+        await cluster.stores["node1"].read(extent)
+
+
 async def test_upload_that_reads_back_differently_fails(
     archive_directory: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:

@@ -143,6 +143,17 @@ async def test_model_of_a_rollback_outlives_its_version(start_maintained: StartM
     assert not await cluster.commit(cluster.build_rollback(other))
 
 
+async def test_late_evaluation_cannot_offer_a_pruned_model(
+    start_maintained: StartMaintained,
+) -> None:
+    cluster = await start_maintained()
+    await cluster.change_settings(evaluation=EvaluationSettings(hook="module:function"))
+    evaluated, _ = [await cluster.publish() for _ in range(2)]
+    await _prune_at(cluster, await cluster.seal())
+    record = records.EvaluationRecord(evaluated.version, evaluated.inference, {}, True)
+    assert not await cluster.commit(record)
+
+
 async def test_snapshot_that_the_manifest_names_is_not_pruned(
     start_maintained: StartMaintained,
 ) -> None:

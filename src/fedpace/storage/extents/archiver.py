@@ -38,6 +38,9 @@ class Archiver:
         seals = [seal for seal in metadata.seals if seal.sequence > floor_sequence] if url else []
         status.archived_sequence = metadata.archived_sequences.get(ALL_NODES, 0)
         status.unarchived_seal_count = len(seals)
+        archives = self._store.topology.archives
+        for unused_url in archives.keys() - {url, *metadata.archive_urls}:
+            del archives[unused_url]  # Such as a mistyped one, which would fail reads forever.
         if not seals:
             return _IDLE_SECONDS
         seal, archive = seals[0], self._store.topology.add_archive(url)
@@ -47,7 +50,9 @@ class Archiver:
         await asyncio.sleep(2 * _POLL_SECONDS * self._get_rank(ALL_NODES))
         if self._is_pending(ALL_NODES, archive, seal):
             for node_name, extents in shares.items():
-                await self._check_readable(node_name, min(extents, key=lambda item: item.length))
+                await self._check_readable(
+                    archive, node_name, min(extents, key=lambda item: item.length)
+                )
             await self._ledger.commit(ArchiveRecord(ALL_NODES, seal.sequence, url))
             reach_failpoint("archive.after_record")
         return 0.0
@@ -94,15 +99,15 @@ class Archiver:
         await archive.write_range(run[0].file_name, start, data)
         self._store.status.archived_bytes += len(data)
 
-    async def _check_readable(self, node_name: str, extent: Extent) -> None:
+    async def _check_readable(self, archive: Archive, node_name: str, extent: Extent) -> None:
         """A directory that the nodes do not share would leave one copy, on one node."""
-        archives = list(self._store.topology.archives.values())
-        for archive in archives:
-            if await archive.read_extent(extent) is not None:
+        # A share may have gone to an earlier archive, if the URL changed during this seal.
+        for candidate in dict.fromkeys([archive, *self._store.topology.archives.values()]):
+            if await candidate.read_extent(extent) is not None:
                 return
         raise UnavailableError(
             f"this node cannot see what was archived for node={node_name}; "
-            f"archive_url={archives[-1].url} must be the same storage on every node"
+            f"archive_url={archive.url} must be the same storage on every node"
         )
 
     def _is_pending(self, node_name: str, archive: Archive, seal: Seal) -> bool:

@@ -62,12 +62,7 @@ class Auditor:
     async def repair_queued_extents(self) -> float:
         store = self._store
         extents = store.repair_queue.take_due_extents(_QUEUE_BATCH_SIZE)
-        unconfirmed = [
-            extent
-            for extent in extents
-            if not (store.topology.disk.confirm_recent_write(extent) or self._is_obsolete(extent))
-        ]
-        if unconfirmed:
+        if unconfirmed := [extent for extent in extents if not self._is_obsolete(extent)]:
             try:
                 damaged = await store.repairer.find_damaged(unconfirmed, reads_data=True)
                 await store.repairer.sync_copies(list(set(unconfirmed).difference(damaged)))

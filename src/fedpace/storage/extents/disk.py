@@ -23,6 +23,8 @@ from fedpace.storage.failpoints import reach_failpoint
 _Result = TypeVar("_Result")
 _logger = structlog.get_logger()
 
+# Concurrent fsyncs share one journal commit, so on a slow disk more threads mean more writes.
+_WRITE_THREAD_COUNT = 24
 # Writers give up on a stalled disk and send more, so the receiver needs a limit of its own.
 _MAX_QUEUED_BYTES = 192 << 20
 # Writes whose record has not been applied yet. One that is forgotten is verified by reading it.
@@ -35,7 +37,7 @@ class LocalDisk:
         self.space = DiskSpace(directory, config.reserved_disk_bytes)
         self._status = status
         # Separate pools, so that a stalled disk blocks no other user of threads.
-        self._write_threads = ThreadPoolExecutor(8, "extent-write")
+        self._write_threads = ThreadPoolExecutor(_WRITE_THREAD_COUNT, "extent-write")
         self._read_threads = ThreadPoolExecutor(8, "extent-read")
         self._queued_bytes = 0
         self._recent_writes: dict[tuple[str, int], int] = {}

@@ -96,7 +96,7 @@ class ExtentReader:
         if errors:
             raise UnavailableError(f"cannot read {describe_extent(extent)}: {'; '.join(errors)}")
         # A node may have deleted its copy after an archive answered, but not before it had one.
-        for url in list(self._topology.archives):
+        for url in self._topology.list_archive_urls(extent):
             data = await self._read_source(url, extent, _Attempt(self._sources[url]))
             if data is not None:
                 return data
@@ -106,13 +106,14 @@ class ExtentReader:
         """Order: this node, the holders, the archives, and then nodes that once were holders."""
         topology, now = self._topology, time.monotonic()
         holders, members = topology.placement.get_holders(extent), topology.placement.members
+        urls = topology.list_archive_urls(extent)
         serving_urls = [
-            url for url, item in topology.archives.items() if item.has_served_file(extent.file_name)
+            url for url in urls if topology.archives[url].has_served_file(extent.file_name)
         ]
         likely = [topology.node_name, *serving_urls, *holders]
         likely.sort(key=lambda name: self._sources[name].demotion_end_time > now)
         others = sorted(members, key=lambda name: not members[name].is_voter)
-        return list(dict.fromkeys([*likely, *topology.archives, *others]))
+        return list(dict.fromkeys([*likely, *urls, *others]))
 
     async def _read_source(self, name: str, extent: Extent, attempt: _Attempt) -> memoryview | None:
         topology = self._topology

@@ -3,7 +3,7 @@
 import asyncio
 import time
 from collections import OrderedDict
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 import structlog
 
@@ -38,9 +38,11 @@ class RateLimiter:
 class RepairQueue:
     """Extents that this node should hold and may not. `add_extent` is thread-safe."""
 
-    def __init__(self) -> None:
+    def __init__(self, confirm_write: Callable[[Extent], bool]) -> None:
+        self._confirm_write = confirm_write
         self._due_times: OrderedDict[Extent, float] = OrderedDict()
         self._due_extents: dict[Extent, None] = {}
+        self._taken_count = 0  # Of the last batch, which is in progress until the next is taken.
         # While this is set, some copies may be missing that the queue does not list.
         self.needs_walk = True
 
@@ -49,7 +51,7 @@ class RepairQueue:
 
     def count_overdue_extents(self) -> int:
         """Leave out the newest entries, whose copy is probably still on its way."""
-        return len(self._due_extents)
+        return len(self._due_extents) + self._taken_count
 
     def add_extent(self, extent: Extent) -> None:
         if len(self) >= MAX_QUEUE_LENGTH:
@@ -66,9 +68,10 @@ class RepairQueue:
                 self._due_times[extent] = due_time
                 self._due_times.move_to_end(extent, last=False)
                 break
-            self._due_extents[extent] = None
-        count = min(max_count, len(self._due_extents))
-        return [self._due_extents.popitem()[0] for _ in range(count)]
+            if not self._confirm_write(extent):
+                self._due_extents[extent] = None
+        self._taken_count = min(max_count, len(self._due_extents))
+        return [self._due_extents.popitem()[0] for _ in range(self._taken_count)]
 
     def clear(self) -> None:
         self._due_times.clear()

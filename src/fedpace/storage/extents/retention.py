@@ -85,7 +85,7 @@ class Retention:
         """Return what replay needs from before the first replayable seal, and that seal."""
         seal = retained.history.find_start_seal()
         if self._replay_start is None or self._replay_start[0] != seal:
-            metadata = decode_snapshot_metadata(await self._store.read(seal.snapshot))
+            metadata = decode_snapshot_metadata(await self._store.read(seal.snapshot_metadata))
             extents = _exclude_policy_states(list_live_extents(metadata))
             self._replay_start = seal, [*seal.get_extents(), *extents]
         return self._replay_start[1]

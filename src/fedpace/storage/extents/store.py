@@ -51,7 +51,7 @@ class ExtentStore:
         )
         self.writer = ExtentWriter(self.topology, config)
         self._reader = ExtentReader(self.topology, self._read_copy)
-        self.repair_queue = RepairQueue()
+        self.repair_queue = RepairQueue(disk.confirm_recent_write)
         self.repairer = Repairer(
             self.topology, self._reader, self.status, config.repair_bytes_per_second
         )

@@ -6,6 +6,7 @@ from fedpace.errors import UnavailableError
 from fedpace.ledger.records import Extent, Member
 from fedpace.storage.extents.archive import Archive
 from fedpace.storage.extents.disk import LocalDisk
+from fedpace.storage.extents.names import has_kind
 from fedpace.storage.extents.placement import Placement
 from fedpace.storage.extents.remote import RemoteDisks
 
@@ -26,6 +27,10 @@ class Topology:
 
     def is_holder(self, extent: Extent) -> bool:
         return self.node_name in self.placement.get_holders(extent)
+
+    def list_archive_urls(self, extent: Extent) -> list[str]:
+        """Policy states are never archived, so an outage must not leave their loss in doubt."""
+        return [] if has_kind(extent.file_name, "state") else list(self.archives)
 
     def add_archive(self, url: str) -> Archive:
         if url not in self.archives:
