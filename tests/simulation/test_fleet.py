@@ -59,7 +59,7 @@ def test_model_of_another_task_is_refused(cluster):
     assert "init --scenario" in run_fedpace("fleet", cluster.directory, expected_status=1).stderr
 
 
-def test_revoked_device_stops_the_fleet_with_the_reason(cluster):
+def test_retired_key_stops_the_fleet_with_the_reason(cluster):
     run_fedpace("rotate-key", cluster.directory)
     run_fedpace("rotate-key", cluster.directory, "--retire", "--yes")
     (cluster.connection.admin_directory / "token_state.json").unlink()
