@@ -2,16 +2,16 @@
 
 import asyncio
 import contextlib
+import mmap
+import multiprocessing
 import os
 import shutil
 import signal
-import subprocess
-import sys
 from collections.abc import Awaitable, Callable
+from multiprocessing.process import BaseProcess
 from pathlib import Path
 from typing import TypeVar
 
-import msgspec
 import psutil
 
 from fedpace.deployment.certificates import create_authority
@@ -28,12 +28,16 @@ from fedpace.storage.etcd.process import has_terminated
 from fedpace.storage.etcd.supervisor import prepare_bootstrap
 from fedpace.storage.ledger_log import LedgerLog, Manifest
 from fedpace.storage.peers import PeerClient
+from tests.support.etcd_voter import run_voter
 from tests.support.waiting import wait_until
 
 _Value = TypeVar("_Value")
 
 NAMES = ("node1", "node2", "node3")
 TIMEOUT_SECONDS = 120.0
+# The tests start over a hundred processes. Forking spares each the imports.
+_CONTEXT = multiprocessing.get_context("forkserver")
+_CONTEXT.set_forkserver_preload(["pytest", run_voter.__module__])
 
 
 async def poll_until(get_value: Callable[[], Awaitable[_Value | None]]) -> _Value:
@@ -57,6 +61,14 @@ async def read_records(log: LedgerLog, after_sequence: int, record_count: int) -
     return records
 
 
+def replace_bytes(path: Path, original: bytes, damaged: bytes) -> None:
+    """Overwrite in place: etcd may have the file mapped."""
+    with path.open("r+b") as file, mmap.mmap(file.fileno(), 0) as data:
+        assert data.find(original) >= 0
+        while (offset := data.find(original)) >= 0:
+            data[offset : offset + len(damaged)] = damaged
+
+
 def create_voter(name: str) -> Member:
     return Member(name, "127.0.0.1", *find_free_ports(4))
 
@@ -66,9 +78,10 @@ class EtcdCluster:
 
     def __init__(self, directory: Path) -> None:
         self.directory = directory
+        self.directories = {name: directory / name for name in NAMES}
         self.voters = {name: create_voter(name) for name in NAMES}
         self.tls = create_authority().issue_node_files(directory / "credentials", "node", [])
-        self.processes: dict[str, subprocess.Popen[bytes]] = {}
+        self.processes: dict[str, BaseProcess] = {}
         self.gateway = Gateway(self.tls)
         self.log = self.create_log("client")
         self.acknowledged: dict[int, bytes] = {}
@@ -80,41 +93,41 @@ class EtcdCluster:
         return EtcdLog(list(self.voters.values()), node_name, self.tls)
 
     def get_directory(self, name: str) -> MemberDirectory:
-        return MemberDirectory(self.directory / name)
+        return MemberDirectory(self.directories[name])
 
     def start_nodes(self, *names: str, **environment: str) -> None:
-        voters_path = self.directory / "voters.json"
-        voters_path.with_suffix(".new").write_bytes(msgspec.json.encode([*self.voters.values()]))
-        voters_path.with_suffix(".new").replace(voters_path)
+        voters = list(self.voters.values())
         for name in names:
-            with (self.directory / f"{name}.log").open("ab") as output:
-                self.processes[name] = subprocess.Popen(
-                    [sys.executable, "-m", "tests.support.etcd_voter", self.directory, name],
-                    cwd=Path(__file__).parents[2],
-                    env=os.environ | environment,
-                    stdout=output,
-                    stderr=subprocess.STDOUT,
-                    process_group=0,
-                )
+            arguments = (self.directories[name], self.voters[name], voters, self.tls)
+            self.processes[name] = _CONTEXT.Process(
+                target=run_voter, args=(*arguments, os.environ | environment), daemon=True
+            )
+            self.processes[name].start()
 
-    def signal_nodes(self, signal_number: int, *names: str) -> None:
-        for name in names:
+    def signal_nodes(self, signal_number: int, *names: str) -> list[psutil.Process]:
+        """Signal each node and its etcd process. Return the etcd processes."""
+        children = [child for name in names for child in self.list_children(name)]
+        nodes = [self.processes[name] for name in names if self.processes[name].is_alive()]
+        for process in (*nodes, *children):
             with contextlib.suppress(ProcessLookupError):
-                os.killpg(self.processes[name].pid, signal_number)
+                os.kill(process.pid, signal_number)
+        return children
 
     def kill_nodes(self, *names: str) -> None:
-        children = [child for name in names for child in self.list_children(name)]
-        self.signal_nodes(signal.SIGKILL, *names)
+        children = self.signal_nodes(signal.SIGKILL, *names)
         for name in names:
-            self.processes.pop(name).wait()
+            self.processes.pop(name).join()
         wait_until(lambda: all(map(has_terminated, children)))
 
     def list_children(self, name: str) -> list[psutil.Process]:
-        process = self.processes[name]
-        return [] if process.poll() is not None else psutil.Process(process.pid).children()
+        with contextlib.suppress(psutil.NoSuchProcess):
+            if self.processes[name].is_alive():
+                return psutil.Process(self.processes[name].pid).children()
+        return []
 
-    async def wait_for_exit(self, name: str) -> int:
-        return await asyncio.to_thread(self.processes[name].wait, TIMEOUT_SECONDS)
+    async def wait_for_exit(self, name: str) -> int | None:
+        await asyncio.to_thread(self.processes[name].join, TIMEOUT_SECONDS)
+        return self.processes[name].exitcode
 
     async def crash_at_failpoint(self, name: str, failpoint: str) -> None:
         """Start the node, and wait until it has killed itself."""
@@ -124,15 +137,15 @@ class EtcdCluster:
 
     def save_disk(self, name: str) -> None:
         """Copy the directory of a stopped or paused node."""
-        shutil.copytree(self.directory / name, self.directory / f"{name}.saved")
+        shutil.copytree(self.directories[name], self.directory / f"{name}.saved")
 
     def restore_disk(self, name: str) -> None:
         self.erase_disk(name)
-        (self.directory / f"{name}.saved").rename(self.directory / name)
+        (self.directory / f"{name}.saved").rename(self.directories[name])
 
     def erase_disk(self, name: str) -> None:
         with contextlib.suppress(FileNotFoundError):
-            shutil.rmtree(self.directory / name)
+            shutil.rmtree(self.directories[name])
 
     async def read_status(self, name: str) -> SupervisorStatus:
         client = GateClient("client", list(self.voters.values()), self._peer_client, {})
@@ -146,7 +159,7 @@ class EtcdCluster:
 
     async def wait_until_running(self) -> None:
         async def are_all_running() -> bool:
-            return all([(await self.read_status(name)).is_running for name in self.processes])
+            return all([(await self.read_status(name)).is_running for name in NAMES])
 
         await poll_until(are_all_running)
 

@@ -1,28 +1,40 @@
-"""A process that runs only a voter's supervisor: `python -m tests.support.etcd_voter DIR NAME`."""
+"""The body of a process that runs only a voter's supervisor."""
 
 import asyncio
+import importlib
 import os
 import signal
-import sys
 from pathlib import Path
 
-import msgspec
-
 from fedpace.ledger.records import Member
-from fedpace.storage.etcd import process
+from fedpace.storage import failpoints
+from fedpace.storage.etcd import health, process
 from fedpace.storage.etcd.supervisor import EtcdSupervisor
 from fedpace.storage.peers import PeerClient, PeerServer
 from fedpace.storage.tls import TlsFiles
 
 
-async def run_voter(directory: Path, name: str) -> None:
-    voters = msgspec.json.decode((directory / "voters.json").read_bytes(), type=list[Member])
-    voter = next(voter for voter in voters if voter.name == name)
-    tls = TlsFiles(directory / "credentials")
+def run_voter(
+    directory: Path, voter: Member, voters: list[Member], tls: TlsFiles, environment: dict[str, str]
+) -> None:
+    with directory.with_suffix(".log").open("ab") as output:
+        os.dup2(output.fileno(), 1)
+        os.dup2(output.fileno(), 2)
+    os.environ.update(environment)
+    importlib.reload(failpoints)  # The fork server imported it without this environment.
+    process.QUOTA_BYTES = int(environment.get("TEST_QUOTA_BYTES", process.QUOTA_BYTES))
+    if "TEST_FREQUENT_CHECKS" in environment:
+        health.CHECK_INTERVAL_SECONDS, health.CHECKS_PER_VERIFICATION = 0.1, 1
+    asyncio.run(run_supervisor(directory, voter, voters, tls))
+
+
+async def run_supervisor(
+    directory: Path, voter: Member, voters: list[Member], tls: TlsFiles
+) -> None:
     server, client = PeerServer(voter.host, voter.peer_port, tls), PeerClient(tls)
     supervisor = EtcdSupervisor(
-        directory / name,
-        node_name=name,
+        directory,
+        node_name=voter.name,
         voters=voters,
         bind_host=voter.host,
         tls=tls,
@@ -37,8 +49,3 @@ async def run_voter(directory: Path, name: str) -> None:
     await server.close()
     if not task.cancelled():
         task.result()
-
-
-if __name__ == "__main__":
-    process.QUOTA_BYTES = int(os.environ.get("TEST_QUOTA_BYTES", process.QUOTA_BYTES))
-    asyncio.run(run_voter(Path(sys.argv[1]), sys.argv[2]))

@@ -8,12 +8,12 @@ from collections.abc import AsyncGenerator
 
 import pytest
 
-from fedpace.errors import UnavailableError
+from fedpace.errors import CorruptionError, UnavailableError
 from fedpace.ledger.records import Member
 from fedpace.storage.etcd import keyspace, membership
 from fedpace.storage.etcd.gateway import Gateway, NoSpaceError, WatchResponse
 from fedpace.storage.ledger_log import Manifest
-from tests.support.etcd_cluster import NAMES, EtcdCluster, poll_until, read_records
+from tests.support.etcd_cluster import NAMES, EtcdCluster, poll_until, read_records, replace_bytes
 
 
 async def test_clients_leave_paused_leader_and_read_no_stale_head(cluster: EtcdCluster):
@@ -65,6 +65,25 @@ async def test_lost_watch_events_are_read_by_range(
     assert (await follower)[:110] == (await read_records(cluster.log, 0, 110))[:110]
     assert dropped_versions
     await follower_log.close()
+
+
+async def test_corrupt_copy_is_read_from_another_member(cluster: EtcdCluster):
+    record = cluster.acknowledged[5]
+
+    async def damage_copy(name: str) -> bool:
+        path = cluster.get_directory(name).wal_directory.parent / "snap" / "db"
+        if record in path.read_bytes():
+            replace_bytes(path, record, record[::-1])
+        try:
+            await keyspace.verify_records(cluster.gateway, cluster.voters[name])
+        except CorruptionError:
+            return True
+        return False
+
+    await poll_until(lambda: damage_copy("node2"))
+    log = cluster.create_log("node2")
+    cluster.verify_records(await read_records(log, 0, await log.read_head()))
+    await log.close()
 
 
 async def test_database_stays_bounded_and_recovers_from_quota(new_cluster: EtcdCluster):

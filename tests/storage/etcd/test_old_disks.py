@@ -2,24 +2,17 @@
 
 import asyncio
 import signal
-from pathlib import Path
 
 import pytest
 
 from fedpace.errors import UnavailableError
-from tests.support.etcd_cluster import NAMES, EtcdCluster
+from tests.support.etcd_cluster import NAMES, EtcdCluster, replace_bytes
 
 
 def save_running_disk(cluster: EtcdCluster, name: str) -> None:
     cluster.signal_nodes(signal.SIGSTOP, name)
     cluster.save_disk(name)
     cluster.signal_nodes(signal.SIGCONT, name)
-
-
-def replace_bytes(path: Path, original: bytes, damaged: bytes) -> None:
-    data = path.read_bytes()
-    assert original in data
-    path.write_bytes(data.replace(original, damaged))
 
 
 async def test_hard_case_waits_for_only_current_disk(cluster: EtcdCluster):
@@ -109,7 +102,8 @@ async def test_two_empty_disks_are_refused_until_one_returns(cluster: EtcdCluste
     cluster.erase_disk("node2")
     cluster.erase_disk("node3")
     cluster.start_nodes(*NAMES)
-    await cluster.wait_for_status("node1", lambda status: "more than one voter" in status.reason)
+    for name in NAMES:
+        await cluster.wait_for_status(name, lambda status: "more than one voter" in status.reason)
     with pytest.raises(UnavailableError):
         await cluster.log.read_head()
     cluster.kill_nodes("node2")

@@ -1,5 +1,6 @@
 """Crashes inside the gate, replaced machines, and the life cycle of the etcd process."""
 
+import asyncio
 import signal
 import socket
 import subprocess
@@ -10,7 +11,7 @@ import pytest
 from fedpace.errors import InputError
 from fedpace.storage.etcd.process import has_terminated
 from fedpace.storage.etcd.supervisor import find_etcd
-from tests.support.etcd_cluster import NAMES, EtcdCluster, create_voter
+from tests.support.etcd_cluster import NAMES, EtcdCluster, create_voter, replace_bytes
 from tests.support.waiting import wait_until
 
 REJOIN_FAILPOINTS = [
@@ -62,11 +63,13 @@ async def test_bootstrap_and_cold_start_survive_coordinator_crashes(new_cluster:
 
 
 async def test_new_machine_takes_over_name_at_new_address(cluster: EtcdCluster):
-    cluster.kill_nodes("node3")
-    cluster.erase_disk("node3")
+    cluster.processes["old"] = cluster.processes.pop("node3")
+    cluster.directories["node3"] = cluster.directory / "node3-new"
     cluster.voters["node3"] = create_voter("node3")
     cluster.log.set_voters(list(cluster.voters.values()))
     cluster.start_nodes("node3")
+    await cluster.wait_for_status("node3", lambda status: "another node=node3" in status.reason)
+    cluster.kill_nodes("old")
     await cluster.verify_recovery()
     cluster.kill_nodes("node1")
     await cluster.append_records(1)
@@ -89,6 +92,29 @@ async def test_etcd_is_restarted_and_ends_with_its_node(cluster: EtcdCluster):
     paused_etcd.send_signal(signal.SIGSTOP)
     cluster.processes["node1"].kill()
     wait_until(lambda: has_terminated(paused_etcd))
+
+
+async def test_running_member_is_replaced_when_corrupt_or_hung(new_cluster: EtcdCluster):
+    cluster = new_cluster
+    await cluster.initialize(TEST_FREQUENT_CHECKS="1")
+    await cluster.append_records(10)
+    record = cluster.acknowledged[5]
+    # The link keeps naming this database after the member has been replaced.
+    path = cluster.directory / "db"
+    path.hardlink_to(cluster.get_directory("node2").wal_directory.parent / "snap" / "db")
+    (corrupt_etcd,) = cluster.list_children("node2")
+    # A commit that is in progress rewrites the page from memory, so one attempt may not last.
+    while not has_terminated(corrupt_etcd):
+        if record in path.read_bytes():
+            replace_bytes(path, record, record[::-1])
+        await asyncio.sleep(0.05)
+    await cluster.verify_recovery()
+    assert "fails its checksum" in (cluster.directory / "node2.log").read_text()
+
+    (hung_etcd,) = cluster.list_children("node3")
+    hung_etcd.suspend()
+    wait_until(lambda: has_terminated(hung_etcd))
+    await cluster.verify_recovery()
 
 
 async def test_orphan_is_killed_and_used_port_is_reported(new_cluster: EtcdCluster):

@@ -1,8 +1,7 @@
 """The WAL reader against what etcd itself reports, and the one case in which the gate writes."""
 
-
 from fedpace.storage.etcd import keyspace, membership, wal
-from tests.support.etcd_cluster import NAMES, EtcdCluster
+from tests.support.etcd_cluster import NAMES, EtcdCluster, replace_bytes
 
 
 async def test_position_spans_files_and_excludes_torn_entry(cluster: EtcdCluster):
@@ -20,7 +19,7 @@ async def test_position_spans_files_and_excludes_torn_entry(cluster: EtcdCluster
     assert 0 <= state.position[1] - status.raft_index <= 3
 
     path, record = max(directory.glob("*.wal")), cluster.acknowledged[max(cluster.acknowledged)]
-    path.write_bytes(path.read_bytes().replace(record, bytes(len(record))))
+    replace_bytes(path, record, bytes(len(record)))
     assert wal.read_wal_state(directory).position[1] < status.raft_index - 1
 
     # With the last file's header destroyed, the log ends in the file before it.

@@ -48,6 +48,7 @@ class ColdStartCoordinator:
                 attempt_count, self.failure = 0, ""
                 await asyncio.sleep(_IDLE_POLL_SECONDS)
             elif len(statuses) < len(self._client.voters):
+                self.failure = ""
                 await asyncio.sleep(POLL_SECONDS)
             else:
                 try:
@@ -124,5 +125,5 @@ class ColdStartCoordinator:
         """Raise if the member has stopped. Its supervisor stops it if the start takes too long."""
         status = await self._client.read_status(name)
         if status.phase not in ("starting", "running"):
-            raise UnavailableError(f"etcd on node={name} did not start: {status.reason}")
+            raise UnavailableError(f"etcd on node={name} did not start: {status.member_reason}")
         return status

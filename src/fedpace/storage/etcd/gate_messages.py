@@ -22,6 +22,9 @@ class SupervisorStatus(msgspec.Struct):
     reason: str
     # Changes with every start and stop of the member, and with every restart of its node.
     nonce: str
+    # The two sources of `reason`: this member's last event, and the coordinator's last attempt.
+    member_reason: str = ""
+    cold_start_failure: str = ""
     # While starting: whether the member has applied the entries that it knows to be committed.
     has_replayed_log: bool = False
     process_id: int | None = None

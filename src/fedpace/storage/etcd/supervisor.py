@@ -93,7 +93,9 @@ class EtcdSupervisor:
         )
         self._health = HealthMonitor(self._member, self._gateway, self._client.get_other_voters)
         self._coordinator = ColdStartCoordinator(self._client, self._gateway)
-        self._is_coordinator = node_name == names[0]
+        self._coordinator_name = names[0]
+        self._is_coordinator = node_name == self._coordinator_name
+        self._reported_failure = ""
         self._phase: Phase = "waiting"
         self._reason = "the node is starting"
         self._nonce = secrets.token_hex(16)
@@ -113,9 +115,12 @@ class EtcdSupervisor:
 
     def get_status(self) -> SupervisorStatus:
         process = self._member.process
+        failure = self._coordinator.failure if self._is_coordinator else self._reported_failure
         return SupervisorStatus(
             phase=self._phase,
-            reason="" if self._phase == "running" else self._coordinator.failure or self._reason,
+            reason="" if self._phase == "running" else failure or self._reason,
+            member_reason=self._reason,
+            cold_start_failure=failure,
             nonce=self._nonce,
             has_replayed_log=self._member.has_replayed_log,
             process_id=process.pid if process else None,
@@ -167,6 +172,8 @@ class EtcdSupervisor:
 
     async def _have_others_quorum(self) -> bool:
         statuses = await self._client.read_statuses()
+        coordinator_status = statuses.get(self._coordinator_name)
+        self._reported_failure = coordinator_status.cold_start_failure if coordinator_status else ""
         others = self._client.get_other_voters()
         # A supervisor that does not answer may be paused while its member works.
         if all(statuses[other.name].is_running for other in others if other.name in statuses):
