@@ -169,7 +169,7 @@ async def test_memory_stays_flat_over_two_thousand_versions(start_cluster):
     async with create_client(cluster.connection, "meter") as client:
         while len(resident_bytes) <= 2000:
             if (offer := await client.check_in()).action == "wait":
-                await asyncio.sleep(0.002)
+                await asyncio.sleep(0.01)
                 continue
             model = await client.download_model(offer)
             await client.upload_update(model, np.ones(4096, np.float32), sample_count=1)
