@@ -1,10 +1,10 @@
 """`python -m tests.faults`: run fault scenarios in parallel, and print the totals as JSON."""
 
 import argparse
+import contextlib
 import json
 import math
 import os
-import signal
 import subprocess
 import sys
 import tempfile
@@ -14,6 +14,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import msgspec
+import psutil
 
 from tests.faults.injection.faults import find_failpoints
 from tests.faults.injection.isolation import UNSHARE_COMMAND, is_isolation_available
@@ -48,11 +49,14 @@ def run_in_subprocess(
     command = [sys.executable, "-m", "tests.faults", name, "--in-process", f"--seed={seed}"]
     command += [f"--seconds={seconds}", f"--output-directory={directory}"]
     prefix = UNSHARE_COMMAND if SCENARIOS[name].is_isolated else []
-    with subprocess.Popen(prefix + command, start_new_session=True) as process:
+    with subprocess.Popen(prefix + command) as process:
         try:
             process.wait(None if deadline is None else max(deadline - time.monotonic(), 0))
         except subprocess.TimeoutExpired:
-            os.killpg(process.pid, signal.SIGKILL)
+            root = psutil.Process(process.pid)
+            for member in [root, *root.children(recursive=True)]:
+                with contextlib.suppress(psutil.NoSuchProcess):
+                    member.kill()
     if process.returncode:
         print(
             f"{name}: VIOLATION ended with code {process.returncode}; see {directory}", flush=True

@@ -54,7 +54,7 @@ def measure_stalls(evidence: Evidence) -> dict[str, Stalls]:
     for request in evidence.acknowledgements.values():
         node_times[request.node_index].append(request.end)
     all_times = [request.end for request in evidence.acknowledgements.values()]
-    publication_times = sorted(map(evidence.get_publication_time, evidence.versions))
+    publication_times = evidence.publication_times
 
     def measure_acknowledgement_stall(fault: Event, start: float, end: float) -> float:
         healthy = [times for index, times in node_times.items() if index not in fault.node_indexes]
@@ -96,7 +96,7 @@ def create_report(name: str, evidence: Evidence) -> Report:
         acknowledgements_per_second=round(
             acknowledged_count / (run.load_end - run.load_start or 1)
         ),
-        violations=violations + run.errors[: 3 * _EXAMPLE_COUNT],
+        violations=run.errors[: 3 * _EXAMPLE_COUNT] + violations,
         evidence_counts={number: verdict.evidence_count for number, verdict in verdicts.items()},
         event_counts=Counter(event.kind for event in run.events),
         response_counts=dict(sorted(responses.items())),

@@ -38,6 +38,7 @@ class Scenario:
     # Arguments of `fedpace init`.
     model_arguments: tuple[str, ...] = ("--parameter-count", "256")
     settings: tuple[str, ...] = ()
+    node_settings: tuple[str, ...] = ()
     maximum_interval_seconds: float = 1.0
     has_archive: bool = False
     # Each node gets its own network namespace and file system.
@@ -57,7 +58,7 @@ def run_scenario(
     name: str, scenario: Scenario, directory: Path, *, seed: int, seconds: float
 ) -> Report:
     """Leave the history and the node logs in `directory`, and after a violation the data too."""
-    cluster = _create_cluster(scenario, directory, seed)
+    cluster = create_cluster(scenario, directory, seed)
     run, installation = cluster.run, cluster.operator.directory
     try:
         if scenario.first_failpoint:
@@ -90,7 +91,7 @@ def run_scenario(
     return report
 
 
-def _create_cluster(scenario: Scenario, directory: Path, seed: int) -> Cluster:
+def create_cluster(scenario: Scenario, directory: Path, seed: int) -> Cluster:
     installation = directory / "installation"
     network = Network(directory, scenario.node_count) if scenario.is_isolated else None
     settings = [
@@ -105,6 +106,7 @@ def _create_cluster(scenario: Scenario, directory: Path, seed: int) -> Cluster:
         *("init", installation, "--nodes", scenario.node_count, *scenario.model_arguments),
         *(("--hosts", ",".join(network.hosts)) if network else ("--base-port", 0)),
         *(f"--set={setting}" for setting in settings),
+        *(f"--node-set={setting}" for setting in scenario.node_settings),
     )
     run = Run(
         node_count=scenario.node_count,

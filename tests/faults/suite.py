@@ -4,7 +4,7 @@ import functools
 import signal
 from dataclasses import replace
 
-from tests.faults.injection import disk_faults, faults, sequences
+from tests.faults.injection import disk_faults, faults, membership, sequences
 from tests.faults.injection.cluster import Cluster
 from tests.faults.injection.faults import get_failpoint_faults
 from tests.faults.injection.resources import accumulate_versions
@@ -72,6 +72,8 @@ _CRASHES = get_failpoint_faults(faults.crash_at_failpoint, *_WRITE_FAILPOINTS) +
 _BASE = Scenario(
     faults=[],
     settings=FAST_SETTINGS,
+    # Small files, so that local copies are deleted soon after they are archived.
+    node_settings=("storage.max_file_bytes=1000000",),
     policies=_POLICIES,
     has_archive=True,
     maximum_interval_seconds=_INTERVAL_SECONDS,
@@ -122,7 +124,22 @@ DEFAULT_SCENARIOS = {
             sequences.interrupt_rejoin, "gate.after_remove", "gate.after_add", "gate.before_promote"
         ),
     ),
-    "lost_disks": replace(_BASE, faults=disk_faults.DATA_LOSS_FAULTS + sequences.SEQUENCES),
+    # Without an archive, only the other nodes have the lost data.
+    "lost_disks": replace(
+        _BASE,
+        has_archive=False,
+        node_settings=(),
+        faults=disk_faults.DATA_LOSS_FAULTS + sequences.SEQUENCES,
+    ),
+    "membership": replace(
+        _BASE,
+        has_archive=False,
+        faults=[
+            membership.replace_node,
+            membership.add_and_remove_node,
+            membership.restart_nodes_in_turn,
+        ],
+    ),
     "network_and_power": replace(
         _BASE,
         is_isolated=True,
@@ -150,6 +167,8 @@ DEFAULT_SCENARIOS = {
     "memory": _MEMORY,
 }
 SCENARIOS = DEFAULT_SCENARIOS | {
-    "old_disk_hard_case": replace(_BASE, faults=[sequences.run_old_disk_hard_case], round_count=20),
+    "old_disk_hard_case": replace(
+        _BASE, has_archive=False, faults=[sequences.run_old_disk_hard_case], round_count=20
+    ),
     "long_history": replace(_MEMORY, settings=("minimum_interval_seconds=0",)),
 }

@@ -121,6 +121,7 @@ DOCTORED_HISTORIES: list[tuple[int, str, Change]] = [
     (9, "wrong formula", change_row("d", weight=0.25)),
     (9, "weight rises with staleness", use_policy_without_formula),
     (10, "older check-in", change_response("check_in", 25, version=1)),
+    (10, "older inference weights", change_response("check_in", 25, inference_version=1)),
     (10, "older receipt", change_response("upload", 45, "a", current_version=3)),
     (11, "above the bound", change_version(2, max_staleness=0)),
     (11, "understated staleness", change_row("d", staleness=0)),

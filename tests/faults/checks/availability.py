@@ -42,8 +42,7 @@ def check_continued_publication(evidence: Evidence) -> Verdict:
     verdict, run = Verdict(), evidence.run
     pauses = [(event.start, event.end) for event in evidence.get_events("pause_uploads")]
     excluded = sorted(evidence.outages + pauses)
-    times = [evidence.get_publication_time(version) for version in evidence.versions]
-    times = [time for time in times if run.load_start < time < run.load_end]
+    times = [time for time in evidence.publication_times if run.load_start < time < run.load_end]
     for interval in itertools.pairwise([run.load_start, *times, run.load_end]):
         for start, end in subtract_intervals(interval, excluded):
             verdict.require(

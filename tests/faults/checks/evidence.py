@@ -119,6 +119,11 @@ class Evidence:
         return self._observation_ends[index] if index < len(self._highest_versions) else math.inf
 
     @cached_property
+    def publication_times(self) -> list[float]:
+        """The times at which a client received a higher version than any before."""
+        return sorted(map(self.get_publication_time, set(self._highest_versions)))
+
+    @cached_property
     def _check_in_times(self) -> dict[int, list[float]]:
         times = defaultdict(list)
         for request in self.requests:

@@ -1,5 +1,6 @@
 """Guarantees 6, 7, 8 and 10: versions only increase and are reproducible."""
 
+import bisect
 import itertools
 import math
 
@@ -107,4 +108,11 @@ def check_monotonic_reads(evidence: Evidence) -> Verdict:
         if (version := request.get_current_version()) is not None:
             received = evidence.get_received_version(request.start)
             verdict.require(version >= received, "the version decreased", received, request)
+    ends, highest_versions = [-math.inf], [-1]
+    for request in evidence.requests:
+        if (version := request.response.inference_version) is not None:
+            received = highest_versions[bisect.bisect_left(ends, request.start) - 1]
+            verdict.require(version >= received, "inference_version decreased", received, request)
+            ends.append(request.end)
+            highest_versions.append(max(highest_versions[-1], version))
     return verdict

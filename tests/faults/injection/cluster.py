@@ -1,6 +1,7 @@
 """The nodes of one scenario, restarted as a service manager would, and the log of their faults."""
 
 import contextlib
+import itertools
 import math
 import random
 import re
@@ -28,20 +29,19 @@ class Cluster:
         self.generator = random.Random(seed)
         self._control_directory = directory / "control"
         self._control_directory.mkdir()
-        self.nodes = [
-            Node(
-                index,
-                operator.directory / f"node{index + 1}",
-                directory,
-                network.get_prefix(index) if network else [],
-            )
-            for index in range(run.node_count)
-        ]
+        self._node_indexes = itertools.count()
+        self.nodes = [self.create_node() for _ in range(run.node_count)]
         # No fault starts after this time.
         self.deadline = math.inf
         self.voters = self.nodes[:3]
         # Nodes whose disk fails writes. They may stop, but must recover afterwards.
         self.failing_nodes: set[Node] = set()
+
+    def create_node(self) -> Node:
+        index = next(self._node_indexes)
+        prefix = self._network.get_prefix(index) if self._network else []
+        directory = self.operator.directory / f"node{index + 1}"
+        return Node(index, directory, self._control_directory, prefix)
 
     def start_nodes(self) -> None:
         for node in self.nodes:
@@ -148,4 +148,4 @@ def _is_restored(status: dict[str, Any] | None) -> bool:
     if status is None:
         return False
     storage = status["nodes"][status["node"]]["storage"]
-    return not (storage["missing_count"] or storage["lost_count"] or storage["is_repairing"])
+    return not (storage["lost_count"] or storage["is_repairing"])

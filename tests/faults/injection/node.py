@@ -18,13 +18,14 @@ Part = Literal["server", "etcd", "all"]
 
 
 class Node:
-    def __init__(self, index: int, directory: Path, run_directory: Path, prefix: list[str]) -> None:
+    def __init__(
+        self, index: int, directory: Path, control_directory: Path, prefix: list[str]
+    ) -> None:
         self.index, self.directory = index, directory
         self.data_directory = directory / "data"
-        self.log_path = run_directory / f"node{index + 1}.log"
+        self.log_path = control_directory.parent / f"node{index + 1}.log"
         self.disk: Disk | None = None
         self.process: subprocess.Popen[bytes] | None = None
-        control_directory = run_directory / "control"
         self._clock_path = control_directory / f"clock.{index}"
         self._clock_path.write_bytes(bytes(8))
         self._backup_directory = directory / "old-data"

@@ -1,0 +1,62 @@
+"""An embedded node has one copy of everything. It must report corruption, never serve it."""
+
+import asyncio
+import io
+import random
+from pathlib import Path
+
+import msgspec
+import pytest
+
+from tests.faults.collection import record_load
+from tests.faults.history import Request, read_lines
+from tests.faults.injection.operator import run_fedpace
+from tests.faults.recording.client import RecordingClient
+from tests.faults.recording.devices import Workload
+from tests.faults.scenario import Scenario, create_cluster
+from tests.support.waiting import wait_until
+
+
+@pytest.mark.parametrize("file_kind", ["payload", "model"])
+def test_corrupt_file_is_reported_and_never_served(file_kind: str, tmp_path: Path) -> None:
+    scenario = Scenario(faults=[], node_count=1, settings=("minimum_interval_seconds=0.1",))
+    cluster = create_cluster(scenario, tmp_path, seed=1)
+    [node], operator = cluster.nodes, cluster.operator
+    try:
+        node.start()
+        with record_load(tmp_path, operator.directory, cluster.run, [Workload()], seed=1):
+            wait_until(lambda: operator.get_any_status().get("version", 0) >= 5)
+        node.stop()
+        # The largest file starts with a payload, or with version 1, which nothing else needs.
+        paths = (node.data_directory / "files").glob(f"{file_kind}-*")
+        with max(paths, key=lambda path: path.stat().st_size).open("r+b") as file:
+            file.seek(100)
+            file.write(b"corrupt!")
+        node.start()
+
+        def get_problem_codes() -> list[str]:
+            return [problem["code"] for problem in operator.get_any_status().get("problems", [])]
+
+        wait_until(get_problem_codes, timeout_seconds=120)
+        with pytest.raises(RuntimeError, match=r"failed: .*error: "):
+            run_fedpace("verify", operator.directory)
+        assert "data_lost" in get_problem_codes()
+        downloads = asyncio.run(download_versions(operator.directory, range(6)))
+    finally:
+        cluster.stop_nodes()
+    assert cluster.run.errors == []
+    requests = read_lines(tmp_path / "requests-0.jsonl", Request)
+    published = {r.response.version: r.response.digest for r in requests if r.kind == "check_in"}
+    served = {r.version: r.response.digest for r in downloads if r.http_status == 200}
+    assert len(served) == (5 if file_kind == "model" else 6)
+    assert all(digest == published.get(version, digest) for version, digest in served.items())
+
+
+async def download_versions(installation: Path, versions: range) -> list[Request]:
+    output = io.BytesIO()
+    client = RecordingClient(installation, output, random.Random(1), timeout_seconds=60)
+    await client.load_schema()
+    for version in versions:
+        await client.download_model("observer", version)
+    client.close()
+    return msgspec.json.Decoder(Request).decode_lines(output.getvalue())
