@@ -121,7 +121,9 @@ def create_history() -> History:
         replays=[Replay(version_count=4, verified_version_count=4, update_count=5)],
         step_errors={1: 0.1, 2: 0.1},
         samples=[
-            ResourceSample(index, version, 1000) for index in range(3) for version in range(5)
+            ResourceSample(index, version, 1000, 1000, 1000)
+            for index in range(3)
+            for version in range(5)
         ],
     )
     return History(run, requests, rows, _create_versions())

@@ -8,7 +8,7 @@ from collections import Counter, defaultdict
 import msgspec
 
 from tests.faults.checks import check_guarantees
-from tests.faults.checks.availability import compute_memory_growth
+from tests.faults.checks.availability import summarize_samples
 from tests.faults.checks.evidence import Evidence
 from tests.faults.history import Event
 
@@ -39,7 +39,8 @@ class Report(msgspec.Struct, kw_only=True):
     event_counts: dict[str, int]
     response_counts: dict[str, int]
     stalls: dict[str, Stalls]
-    memory_growth: dict[int, float]
+    # By field of ResourceSample: for each node, the median in each fifth of the versions.
+    resources: dict[str, list[list[int]]]
 
 
 def get_longest_gap(times: list[float], start: float, end: float) -> float:
@@ -101,7 +102,11 @@ def create_report(name: str, evidence: Evidence) -> Report:
         event_counts=Counter(event.kind for event in run.events),
         response_counts=dict(sorted(responses.items())),
         stalls=measure_stalls(evidence),
-        memory_growth=compute_memory_growth(evidence),
+        resources={
+            field: [summarize_samples(evidence, index, field) for index in range(run.node_count)]
+            for field in ("resident_bytes", "etcd_resident_bytes", "etcd_database_bytes")
+            if run.samples
+        },
     )
 
 
@@ -116,4 +121,7 @@ def format_report(report: Report) -> str:
             for label, values in msgspec.structs.asdict(stalls).items()
         ]
         lines.append(f"  {kind} x{report.event_counts[kind]}, median/max s: {', '.join(columns)}")
+    for field, nodes in report.resources.items():
+        megabytes = [[round(value / 1e6, 1) for value in medians] for medians in nodes]
+        lines.append(f"  {field} in MB, by node and fifth of the versions: {megabytes}")
     return "\n".join(lines + [f"  VIOLATION {violation}" for violation in report.violations])

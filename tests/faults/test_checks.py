@@ -146,6 +146,7 @@ DOCTORED_HISTORIES: list[tuple[int, str, Change]] = [
     (16, "stall", remove_requests(lambda r: r.kind == "check_in" and 20 <= r.start < 25)),
     (16, "no recovery", remove_requests(lambda r: r.node_index == 2 and r.start > 10)),
     (17, "growth", lambda history: set_fields(history.run.samples[-1], resident_bytes=1101)),
+    (17, "etcd growth", lambda h: set_fields(h.run.samples[-1], etcd_database_bytes=1500)),
     (17, "no samples", change_run(samples=[])),
 ]
 

@@ -8,7 +8,8 @@ from tests.faults.checks.evidence import Evidence, Verdict, subtract_intervals
 from tests.faults.checks.outcomes import require_single_outcome
 
 RECOVERY_DEADLINE_SECONDS = 60.0
-MAX_MEMORY_GROWTH = 0.10
+# A database that grew with the history would triple between the two fifths that are compared.
+MAX_GROWTH = {"resident_bytes": 0.10, "etcd_database_bytes": 0.50}
 _FINAL_STATUSES = (200, 409, 410)
 
 
@@ -65,27 +66,26 @@ def check_continued_publication(evidence: Evidence) -> Verdict:
     return verdict
 
 
-def compute_memory_growth(evidence: Evidence) -> dict[int, float]:
-    """Return each node's relative growth from the second fifth of the versions to the last."""
-    last_version = max((sample.version for sample in evidence.run.samples), default=0)
-    growth = {}
-    for node_index in range(evidence.run.node_count):
-        samples = [sample for sample in evidence.run.samples if sample.node_index == node_index]
-        early = [s.resident_bytes for s in samples if 1 <= 5 * s.version / (last_version or 1) < 2]
-        late = [s.resident_bytes for s in samples if 5 * s.version / (last_version or 1) >= 4]
-        if early and late:
-            growth[node_index] = statistics.median(late) / statistics.median(early) - 1
-    return growth
+def summarize_samples(evidence: Evidence, node_index: int, field: str) -> list[int]:
+    """Return the median of a node's samples in each fifth of the versions, or 0 without any."""
+    samples = [sample for sample in evidence.run.samples if sample.node_index == node_index]
+    version_count = 1 + max((sample.version for sample in samples), default=0)
+    fifths: list[list[int]] = [[] for _ in range(5)]
+    for sample in samples:
+        fifths[5 * sample.version // version_count].append(getattr(sample, field))
+    return [int(statistics.median(values or [0])) for values in fifths]
 
 
 def check_flat_memory(evidence: Evidence) -> Verdict:
-    """17. Resident memory stays flat as versions and updates accumulate."""
-    verdict, growth = Verdict(), compute_memory_growth(evidence)
+    """17. Memory and etcd's database stay flat. The first fifth of the versions is warm-up."""
+    verdict = Verdict()
     for node_index in range(evidence.run.node_count):
-        verdict.require(
-            node_index in growth and growth[node_index] < MAX_MEMORY_GROWTH,
-            "a node's resident memory was not sampled, or grew by MAX_MEMORY_GROWTH or more",
-            node_index,
-            growth.get(node_index),
-        )
+        for field, max_growth in MAX_GROWTH.items():
+            medians = summarize_samples(evidence, node_index, field)
+            verdict.require(
+                0 < medians[-1] < medians[1] * (1 + max_growth),
+                f"a node's {field} was not sampled, or grew by {max_growth:.0%} or more",
+                node_index,
+                medians,
+            )
     return verdict
