@@ -11,6 +11,10 @@ from fedpace.ledger.settings import RetentionSettings
 from fedpace.storage.extents import allocation
 from tests.support.maintained_cluster import MaintainedCluster, StartMaintained
 
+_ACTIONS = [*["upload", "publish"] * 3, "seal", "seal"]
+_ACTIONS += ["commit_late", "roll_back", "restart", "configure"]
+_FINAL_PRUNE = ["prune", "republish", "seal", "republish", "commit_late"]
+
 
 class _Driver:
     """Tracks by itself, without `retention`, until which version each extent is needed."""
@@ -22,25 +26,29 @@ class _Driver:
         self._pending: list[Extent] = []
         self._applied: list[tuple[int, Extent]] = []
 
-    async def run_step(self) -> None:
+    async def run_step(self, action: str | None) -> None:
         cluster, choose = self._cluster, self._random.choice
-        match self._random.randrange(12):
-            case 0 | 1 | 2:
+        match action or choose(_ACTIONS):
+            case "upload":
                 await self._commit(await cluster.write_segment(choose(list(cluster.stores.nodes))))
-            case 3 | 4 | 5 if self._pending:
+            case "publish" if self._pending:
                 await self._commit(await cluster.write_publication(choose([0, 0, 1])))
-            case 6 if self._late_records:
+            case "commit_late" if self._late_records:
                 await self._commit(self._late_records.pop(0), may_be_late=False)
-            case 7 | 8:
+            case "seal":
                 await cluster.seal(trims=choose([True, False]))
-            case 9:
+            case "roll_back":
                 await self._commit(cluster.build_rollback(choose(self._entries)))
-            case 10:
+            case "restart":
                 await cluster.stop_node(name := choose(["node2", "node3"]))
                 await cluster.start_node(name)
-            case 11:
+            case "configure":
                 url = choose(["", "", self._archive_url])
                 await cluster.set_retention(RetentionSettings(url, choose([0, 1, 1, 3])))
+            case "prune":
+                await cluster.set_retention(RetentionSettings(prune_after_versions=1))
+            case "republish":
+                await self._commit(cluster.build_rollback(self._entries[-1]), may_be_late=False)
         await cluster.advance_retention()
         await cluster.collect_garbage()
 
@@ -83,10 +91,10 @@ async def test_needed_extents_survive_any_order(
     (tmp_path / "archive").mkdir()
     driver = _Driver(cluster, seed, str(tmp_path / "archive"))
     await cluster.set_retention(RetentionSettings(prune_after_versions=1))
-    for _ in range(80):
-        await driver.run_step()
+    for action in [None] * 80 + _FINAL_PRUNE:
+        await driver.run_step(action)
         for extent in driver.list_needed_extents():
             if len(cluster.stores.list_copies(extent)) < 2:
                 archives = cluster.stores["node1"].topology.archives.values()
                 assert any([await archive.read_extent(extent) for archive in archives]), extent
-    assert cluster.metadata.pruned_version > 0
+    assert cluster.metadata.pruned_version >= cluster.metadata.seals[-1].version > 0

@@ -48,6 +48,9 @@ class DiskSpace:
                 self._peak_bytes = net_bytes
         return self.free_bytes > self._reserved_bytes
 
+    def get_spare_bytes(self) -> int:
+        return self.free_bytes - self._reserved_bytes if self.has_free_space() else 0
+
     def check_free_space(self) -> None:
         if not self.has_free_space():
             raise DiskFullError(
@@ -74,7 +77,7 @@ class DiskSpace:
         if growth_bytes <= 0:
             return None
         bytes_per_day = 86400 * growth_bytes / _get_age_seconds(self._samples[middle - 1])
-        return (self.free_bytes - self._reserved_bytes) / bytes_per_day
+        return self.get_spare_bytes() / bytes_per_day
 
 
 def _get_age_seconds(sample: _Sample) -> float:

@@ -131,6 +131,13 @@ class ExtentStore:
     def has_free_space(self) -> bool:
         return self.topology.disk.space.has_free_space()
 
+    def is_short_of_space(self, unsealed_payload_bytes: int) -> bool:
+        """Return whether to seal early, since only sealed payloads can be archived or pruned."""
+        member_count = len(self.topology.placement.members)
+        held_bytes = unsealed_payload_bytes * min(1.0, COPY_COUNT / member_count)
+        spare_bytes = self.topology.disk.space.get_spare_bytes()
+        return held_bytes >= max(spare_bytes / 2, self.config.max_file_bytes)
+
     def get_status(self) -> StorageStatus:
         space = self.topology.disk.space
         return msgspec.structs.replace(
