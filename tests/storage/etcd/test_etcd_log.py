@@ -12,6 +12,7 @@ from fedpace.errors import CorruptionError, UnavailableError
 from fedpace.ledger.records import Member
 from fedpace.storage.etcd import keyspace, membership
 from fedpace.storage.etcd.gateway import Gateway, NoSpaceError, WatchResponse
+from fedpace.storage.etcd.verification import verify_records
 from fedpace.storage.ledger_log import Manifest
 from tests.support.etcd_cluster import NAMES, EtcdCluster, poll_until, read_records, replace_bytes
 
@@ -75,7 +76,7 @@ async def test_corrupt_copy_is_read_from_another_member(cluster: EtcdCluster):
         if record in path.read_bytes():
             replace_bytes(path, record, record[::-1])
         try:
-            await keyspace.verify_records(cluster.gateway, cluster.voters[name])
+            await verify_records(cluster.gateway, cluster.voters[name], [cluster.voters["node1"]])
         except CorruptionError:
             return True
         return False

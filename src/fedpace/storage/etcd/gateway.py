@@ -116,15 +116,16 @@ class Gateway:
         url = self._urls.get((voter, method))
         if url is None:
             url = self._urls[voter, method] = get_client_url(voter) / "v3" / method
-        data = await self.fetch(url, msgspec.json.encode(request), timeout_seconds)
+        data = await self.send_request("POST", url, msgspec.json.encode(request), timeout_seconds)
         return decode_response(data, response_type)
 
-    async def fetch(self, url: URL, body: bytes | None, timeout_seconds: float) -> bytes:
-        """POST `body` to `url`, or GET it if `body` is None."""
+    async def send_request(
+        self, http_method: str, url: URL, body: bytes | None = None, timeout_seconds: float = 1.0
+    ) -> bytes:
         try:
             async with (
                 asyncio.timeout(timeout_seconds),
-                self._get_session().request("POST" if body else "GET", url, data=body) as response,
+                self._get_session().request(http_method, url, data=body) as response,
             ):
                 data = await response.read()
             if response.status == 200:

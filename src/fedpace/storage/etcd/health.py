@@ -47,7 +47,7 @@ class HealthMonitor:
                 with contextlib.suppress(UnavailableError):
                     await self._reclaim_space([a for a in alarms if a.alarm == "NOSPACE"])
                     if check_count % CHECKS_PER_VERIFICATION == 0:
-                        await self._member.verify_copy()
+                        await self._member.verify_copy(self._get_others())
             await asyncio.sleep(CHECK_INTERVAL_SECONDS)
         raise UnavailableError(f"etcd failed {failed_count} health checks in a row")
 

@@ -5,7 +5,6 @@ numbers that record. Compaction is therefore trimming, and nothing else may comp
 Initialization writes version 1, which stands for the first manifest's sequence number.
 """
 
-import contextlib
 from typing import NamedTuple
 
 from fedpace.errors import CorruptionError, UnavailableError
@@ -14,7 +13,6 @@ from fedpace.storage.etcd.gateway import (
     CompactedError,
     Gateway,
     KeyValue,
-    NoSpaceError,
     RangeResponse,
     Request,
     ResponseSizeError,
@@ -178,22 +176,6 @@ async def compact_records(gateway: Gateway, voter: Member, root: Root) -> None:
         await gateway.call(voter, "kv/compaction", {"revision": position.revision}, RangeResponse)
     except CompactedError:
         return  # This or a newer manifest was compacted already.
-
-
-async def verify_records(gateway: Gateway, voter: Member) -> None:
-    """Raise CorruptionError if the member's own copy of the log is incomplete or damaged."""
-    root = await read_local_root(gateway, voter)
-    if root is None:
-        return
-    version = root.manifest.sequence - root.sequence_offset
-    # Neither a concurrent trim nor etcd 3.4's refusal of all transactions above its quota is
-    # evidence of corruption, and neither may keep a member from starting.
-    with contextlib.suppress(CompactedError, NoSpaceError):
-        position = await find_position(gateway, voter, version, root.head)
-        read_count = 1
-        while position.version < root.head.version:
-            records, position = await read_records(gateway, voter, position, root.head, read_count)
-            read_count = compute_read_count(records)
 
 
 def _create_read(revision: int) -> Request:

@@ -11,6 +11,7 @@ from fedpace.storage.etcd.directory import MemberDirectory
 from fedpace.storage.etcd.gate_messages import StartCommand
 from fedpace.storage.etcd.gateway import Gateway, get_peer_url
 from fedpace.storage.etcd.process import EtcdProcess, InitialCluster, build_command
+from fedpace.storage.etcd.verification import verify_records
 from fedpace.storage.failpoints import reach_failpoint
 from fedpace.storage.tls import TlsFiles
 
@@ -85,7 +86,7 @@ class LocalMember:
         reach_failpoint("gate.after_promote")
         await self._wait_for_quorum()
 
-    async def start_cold(self, command: StartCommand) -> None:
+    async def start_cold(self, command: StartCommand, others: list[Member]) -> None:
         """Start as the coordinator of a cold start commands, and wait for a quorum."""
         if command.initial_cluster is not None:
             await self._start_empty(command.initial_cluster)
@@ -97,7 +98,7 @@ class LocalMember:
         else:
             self._start_process(InitialCluster({}))
         await self._wait_for_quorum()
-        await self.run_until_exit(retry_until_available(self.verify_copy))
+        await self.run_until_exit(retry_until_available(lambda: self.verify_copy(others)))
 
     async def stop(self) -> None:
         self.has_replayed_log = False
@@ -122,9 +123,9 @@ class LocalMember:
             exit_task.cancel()
             await asyncio.gather(step_task, exit_task, return_exceptions=True)
 
-    async def verify_copy(self) -> None:
+    async def verify_copy(self, others: list[Member]) -> None:
         try:
-            await keyspace.verify_records(self._gateway, self.voter)
+            await verify_records(self._gateway, self.voter, others)
         except CorruptionError:
             self._crash_count = _MAX_CRASH_COUNT
             raise
@@ -146,8 +147,8 @@ class LocalMember:
         own_members = await self._list_own_members(others)
         # The learner will get the leader's database, and cannot verify it before its promotion.
         status = await membership.read_member_status(self._gateway, others[0])
-        leader = others[0] if status.leader == status.header.member_id else others[1]
-        await keyspace.verify_records(self._gateway, leader)
+        leader, follower = others if status.leader == status.header.member_id else others[::-1]
+        await verify_records(self._gateway, leader, [follower])
         for member in own_members:
             await membership.remove_member(self._gateway, others[0], member.id)
             reach_failpoint("gate.after_remove")

@@ -45,20 +45,20 @@ class _AlarmResponse(msgspec.Struct):
 
 async def list_members(gateway: Gateway, voter: Member) -> list[EtcdMember]:
     """Return the list as `voter` has applied it. Unlike the client port, this needs no quorum."""
-    data = await gateway.fetch(get_peer_url(voter) / "members", None, timeout_seconds=1.0)
+    data = await gateway.send_request("GET", get_peer_url(voter) / "members")
     return decode_response(data, list[EtcdMember])
 
 
 async def read_applied_index(gateway: Gateway, metrics_url: URL) -> int:
     """Return the last applied Raft index. Without a quorum, only the metrics tell it."""
-    data = await gateway.fetch(metrics_url, None, timeout_seconds=1.0)
+    data = await gateway.send_request("GET", metrics_url)
     match = re.search(rb"^etcd_server_proposals_applied_total (\S+)", data, re.MULTILINE)
     return int(float(match[1])) if match else 0
 
 
 async def is_peer_url_responsive(gateway: Gateway, peer_url: str) -> bool:
     try:
-        await gateway.fetch(URL(peer_url) / "version", None, timeout_seconds=1.0)
+        await gateway.send_request("GET", URL(peer_url) / "version")
     except UnavailableError:
         return False
     return True

@@ -238,7 +238,8 @@ class EtcdSupervisor:
         async with self._lock:
             if command.nonce != self._nonce or self._phase != "waiting":
                 raise UnavailableError(f"node={self._client.node_name} did not stay stopped")
-            self._start_activity("starting", partial(self._member.start_cold, command))
+            others = self._client.get_other_voters()
+            self._start_activity("starting", partial(self._member.start_cold, command, others))
         return msgspec.msgpack.encode(self.get_status())
 
     def _read_report(self) -> StopReport:
