@@ -71,3 +71,27 @@ good copy" can be a passing read error on an embedded node.
 Net growth since the start forecast a full disk within 0.02 to 0.05 days on nodes whose usage was
 steady under pruning, because it counted the initial fill. It now compares the peaks of the earlier
 and the later half of the last day.
+
+## A disk that fills before the first seal
+
+Only sealed payloads can be archived or pruned, and the default 8 MiB of records stand for 20 GB of
+them. A smaller disk would fill first. Uploads then stop, so no more records arrive and no seal is
+ever due: setting an archive would free nothing. The sealer now also seals when the unsealed payloads
+exceed half of the space left above the watermark. Sealing at a fixed payload size would have cost
+1,000 seals a day at 1 GiB, each a permanent entry in every node's state.
+
+## Keeping up
+
+One node wrote 8 MB segments at 1.0 GB/s for 40 s, with a version every 1.1 s, a seal every second
+version and `prune_after_versions=2`. Its files peaked at 5.4 GB: four versions, and about a second
+for the close, prune and collection steps, which each poll twice a second.
+
+At first every node read the whole snapshot at each prune, only to learn which extents were pending at
+the seal. That is 480 MB per node at 10 million devices. The seal now has a checksum for the
+snapshot's first part.
+
+## Do the tests notice?
+
+We removed or weakened 13 safety conditions, one at a time, in garbage collection, retention, the
+state machine, the writer and the possession check. The tests caught 12. The survivor, an evaluation
+below the pruned version, now has a test.
