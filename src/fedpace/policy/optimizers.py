@@ -5,11 +5,17 @@ from typing import Annotated, Literal
 import msgspec
 import numpy as np
 
-from fedpace.model.schema import Shape, Vector
+from fedpace.model.arithmetic import compute_norm
+from fedpace.model.schema import Vector
 from fedpace.policy.averaging import blend_values
 from fedpace.policy.baseline import BaselineOptions
 from fedpace.policy.interface import PolicyState, StepContext, StepResult
-from fedpace.policy.orthogonalization import orthogonalize_layers
+from fedpace.policy.orthogonalization import (
+    LATEST_SHARE,
+    apply_orthogonal_step,
+    complete_scales,
+    measure_scales,
+)
 
 _Decay = Annotated[float, msgspec.Meta(ge=0, lt=1)]
 _ADAM_EPSILON = 1e-8
@@ -18,8 +24,8 @@ _ADAM_EPSILON = 1e-8
 class OptimizerOptions(BaselineOptions, frozen=True, kw_only=True):
     """With m and v the bias-corrected moving averages of the mean update and of its square:
 
-    sgd: x += rate * m. adam: x += rate * m / (sqrt(v) + 1e-8). orthogonal: x += rate * the
-    orthogonalized m of each layer, which is the server optimizer of the default policy.
+    sgd: x += rate * m. adam: x += rate * m / (sqrt(v) + 1e-8). orthogonal: the default policy's
+    server optimizer (`fedpace.policy.orthogonalization`), with a rate relative to the weights.
     """
 
     optimizer: Literal["sgd", "adam", "orthogonal"] = "sgd"
@@ -32,30 +38,27 @@ class OptimizerOptions(BaselineOptions, frozen=True, kw_only=True):
             state |= _initialize_moment("first", context.parameters)
         if self.optimizer == "adam":
             state |= _initialize_moment("second", context.parameters)
+        if self.optimizer == "orthogonal":
+            state["scales"] = measure_scales(context)
         return state
 
     def apply_direction(
         self, state: PolicyState, context: StepContext, mean_update: Vector
     ) -> StepResult:
         """Return the result of one optimizer step along `mean_update`."""
-        state = dict(state)
-        direction = self._compute_direction(state, mean_update, context.shapes)
-        parameters = context.parameters + np.float32(self.compute_rate(state)) * direction
-        return self.build_result(state, context, parameters)
-
-    def _compute_direction(
-        self, state: PolicyState, mean_update: Vector, shapes: tuple[Shape, ...]
-    ) -> Vector:
-        direction = mean_update
+        state, direction, rate = dict(state), mean_update, self.compute_rate(state)
         if self.momentum:
             direction = _advance_moment(state, "first", mean_update, self.momentum)
+        if self.optimizer == "orthogonal":
+            direction = blend_values(direction, mean_update, LATEST_SHARE)
+            scales = complete_scales(state["scales"], compute_norm(direction), len(direction))
+            parameters = apply_orthogonal_step(context, scales, direction, rate)
+            return self.build_result(state | {"scales": scales}, context, parameters)
         if self.optimizer == "adam":
             square = mean_update * mean_update
             second = _advance_moment(state, "second", square, self.second_moment_decay)
-            return np.asarray(direction / (np.sqrt(second) + _ADAM_EPSILON), np.float32)
-        if self.optimizer == "orthogonal":
-            return orthogonalize_layers(direction, shapes)
-        return direction
+            direction = np.asarray(direction / (np.sqrt(second) + _ADAM_EPSILON), np.float32)
+        return self.build_result(state, context, context.parameters + np.float32(rate) * direction)
 
 
 def _initialize_moment(name: str, parameters: Vector) -> PolicyState:
