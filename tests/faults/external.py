@@ -32,10 +32,11 @@ def record_run(arguments: argparse.Namespace) -> int:
     installation, directory = arguments.installation, arguments.directory
     directory.mkdir(parents=True)
     settings = json.loads(run_fedpace("config", "show", installation, "--json"))
+    interval_seconds = arguments.maximum_interval_seconds or settings["maximum_interval_seconds"]
     run = Run(
         node_count=len(load_connection(installation).urls),
         initial_max_staleness=settings["max_staleness"],
-        resolution_deadline_seconds=settings["maximum_interval_seconds"] + DEADLINE_MARGIN_SECONDS,
+        resolution_deadline_seconds=interval_seconds + DEADLINE_MARGIN_SECONDS,
         guarantees=list(COMMON_GUARANTEES),
     )
     workload = Workload(
@@ -88,6 +89,9 @@ def main() -> int:
     record.add_argument("--sessions-per-second", type=float, default=460)
     record.add_argument("--device-count", type=int, default=120_000)
     record.add_argument("--timeout-seconds", type=float, default=3)
+    record.add_argument(
+        "--maximum-interval-seconds", type=float, help="if the policy has a lower one"
+    )
     record.add_argument("--processes", type=int, default=2)
     record.add_argument("--seed", type=int, default=1)
     record.add_argument("--operator", action=argparse.BooleanOptionalAction, default=True)
