@@ -70,3 +70,35 @@ a database that is behind it.
   read forever. It now reads fewer revisions.
 - Above its quota, etcd 3.4 refuses even transactions that write nothing. The gate's barrier is
   therefore a plain delete.
+- Cancelling the probes that lost threw away TLS connections in mid-handshake, and uvloop logged a
+  traceback for each. They now run to their end.
+
+## Results
+
+Three members on one 32-core machine with a load average of 55-90 from other jobs, etcd 3.4.23,
+heartbeat 40 ms, election timeout 400 ms. Each member had its own network namespace. The gap is the
+longest time that any of three clients went without a full cycle of append, barrier and follow; 10
+runs each, always hitting the leader.
+
+| Fault | Gap, s |
+|---|---|
+| SIGKILL | 0.53-0.88 |
+| SIGSTOP | 0.57-0.95 |
+| Cut off from its peers, still reachable by clients | 0.60-0.94 |
+| Cut off from everything | 0.66-0.92 |
+| SIGTERM, which first hands over leadership | 0.10-0.35 |
+
+An earlier series of 30, before the probe change and at a load average of up to 93, had a worst gap of
+1.17 s. Over the 50 faults, 12 of 13,370 stored records were duplicates or unacknowledged.
+
+| Append | Per second | Client CPU, ms | CPU of three etcd members, ms |
+|---|---|---|---|
+| etcd, one at a time | 220-300 | 0.9 | 4.1-4.7 |
+| etcd, 32 at a time | 990-1,470 | 0.4 | 1.3 |
+| SQLite, one at a time | 470-1,370 | 0.45 | |
+| SQLite, 16 at a time | 12,600-20,200 | 0.03-0.04 | |
+
+That is well below the prototype's 5,160/s. The machine was overloaded, members are limited to two
+threads, and the gateway crosses TLS twice per request; we did not separate these causes. An append
+is expensive enough that a node must batch headers. Reading by revision gives only 7,000-10,000
+records/s (17,000 on 3.5.16), which bounds how long the unsealed tail may be.

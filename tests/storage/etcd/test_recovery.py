@@ -4,7 +4,8 @@ from pathlib import Path
 
 import pytest
 
-from fedpace.errors import InputError
+from fedpace.errors import InputError, UnavailableError
+from fedpace.storage.etcd import keyspace
 from fedpace.storage.etcd.recovery import open_offline_log
 from tests.support.etcd_cluster import EtcdCluster, read_records
 
@@ -21,12 +22,20 @@ async def test_single_disk_yields_all_its_records(cluster: EtcdCluster):
     cluster.kill_nodes("node1")
     await cluster.crash_at_failpoint("node1", "gate.after_add")
     await cluster.append_records(5)
-    cluster.kill_nodes("node2", "node3")
+    # A follower can hold an acknowledged entry without knowing of its commit. So does this leader.
+    leader = await cluster.find_leader()
+    cluster.kill_nodes("node2" if leader == "node3" else "node3")
+    with pytest.raises(UnavailableError):
+        await keyspace.append_value(cluster.gateway, cluster.voters[leader], b"not committed")
+    cluster.kill_nodes(leader)
     for name in ("node2", "node3"):
         directory = cluster.directory / name
         files = list_files(directory)
         async with open_offline_log(directory, cluster.voters[name], cluster.tls) as log:
-            cluster.verify_records(await read_records(log, 0, await log.read_head()))
+            records = await read_records(log, 0, await log.read_head())
+        cluster.verify_records(records)
+        (wal_path,) = cluster.get_directory(name).wal_directory.glob("*.wal")
+        assert (b"not committed" in records) == (b"not committed" in wal_path.read_bytes())
         assert list_files(directory) == files
 
     cluster.erase_disk("node1")
