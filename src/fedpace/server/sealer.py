@@ -11,6 +11,7 @@ import structlog
 
 from fedpace.errors import UnavailableError
 from fedpace.ledger.records import SealRecord
+from fedpace.model.encoding import get_max_payload_length
 from fedpace.server.heartbeats import HeartbeatMonitor
 from fedpace.server.replica import Replica
 from fedpace.storage.extents.store import ExtentStore
@@ -19,6 +20,8 @@ from fedpace.storage.sealing import build_manifest, capture_seal_contents, write
 
 # A snapshot is 48 bytes per device; this keeps it within five times the records that it replaces.
 _SEAL_BYTES_PER_DEVICE = 10
+# A starting node reads 7,000 to 17,000 records per second from etcd, however small they are.
+_MAX_RECORD_COUNT = 20_000
 # With a voter missing, this many seals stay in the log before two copies are enough to trim them.
 _PRESSURE_SEAL_COUNT = 4
 # Time for the other nodes to apply the sealed records, so that they need not load the snapshot.
@@ -80,5 +83,10 @@ class Sealer:
         prune_count = settings.retention.prune_after_versions
         if prune_count and metadata.version - metadata.seals[-1].version > prune_count // 2:
             return True
+        # Only sealed payloads can be archived or pruned, and a full disk brings no more records.
+        resolved_count = state.updates.first_pending_number - metadata.seals[-1].update_count
+        if self._store.is_short_of_space(resolved_count * get_max_payload_length(metadata.schema)):
+            return True
+        record_count = metadata.sequence - metadata.seals[-1].sequence
         threshold_bytes = max(settings.seal_bytes, _SEAL_BYTES_PER_DEVICE * len(state.devices))
-        return self._replica.unsealed_bytes >= threshold_bytes
+        return self._replica.unsealed_bytes >= threshold_bytes or record_count >= _MAX_RECORD_COUNT
