@@ -118,6 +118,13 @@ async def test_watermark_stops_payloads_but_not_checkpoints(start_stores: StartS
     assert cluster.list_copies(extent) == VOTERS
 
 
+async def test_stopping_peer_refuses_writes(start_stores: StartStores) -> None:
+    cluster = await start_stores()
+    await cluster["node3"].close()
+    with pytest.raises(UnavailableError, match="this node is stopping"):
+        await cluster["node1"].append("payload", [_DATA], all_copies=True)
+
+
 async def test_dead_peer_costs_one_new_file(start_stores: StartStores) -> None:
     cluster = await start_stores()
     await cluster.stop_node("node3")

@@ -40,13 +40,12 @@ class LocalDisk:
         self._write_threads = ThreadPoolExecutor(_WRITE_THREAD_COUNT, "extent-write")
         self._read_threads = ThreadPoolExecutor(8, "extent-read")
         self._queued_bytes = 0
+        self._is_closed = False
         self._recent_writes: dict[tuple[str, int], int] = {}
 
     async def run_read(self, function: Callable[..., _Result], *arguments: object) -> _Result:
         try:
-            return await asyncio.get_running_loop().run_in_executor(
-                self._read_threads, function, *arguments
-            )
+            return await self._run_in_pool(self._read_threads, function, *arguments)
         except OSError as error:
             raise UnavailableError(f"cannot access {self.files.directory}: {error}") from error
 
@@ -84,8 +83,16 @@ class LocalDisk:
         reach_failpoint("extent.after_delete")
 
     async def close(self) -> None:
+        self._is_closed = True
         for threads in (self._write_threads, self._read_threads):
             await asyncio.to_thread(threads.shutdown, cancel_futures=True)
+
+    def _run_in_pool(
+        self, threads: ThreadPoolExecutor, function: Callable[..., _Result], *arguments: object
+    ) -> asyncio.Future[_Result]:
+        if self._is_closed:
+            raise UnavailableError("this node is stopping")
+        return asyncio.get_running_loop().run_in_executor(threads, function, *arguments)
 
     async def _run_write(self, file_name: str, byte_count: int, write: Callable[[], None]) -> None:
         self.check_space_for(file_name)
@@ -93,7 +100,7 @@ class LocalDisk:
             raise UnavailableError(f"the disk is behind by queued_bytes={self._queued_bytes}")
         self._queued_bytes += byte_count
         try:
-            await asyncio.get_running_loop().run_in_executor(self._write_threads, write)
+            await self._run_in_pool(self._write_threads, write)
         except OSError as error:
             self._status.write_error_count += 1
             # Logging at powers of two keeps a failed disk from flooding the log.
