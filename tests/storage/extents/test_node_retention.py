@@ -66,3 +66,16 @@ def test_pruned_cluster_refills_an_empty_disk_and_replays(start_cluster) -> None
     report = run_json("verify", cluster.directory)
     assert 0 < report["first_version"] <= 16
     assert report["verified_version_count"] == 21 - report["first_version"]
+
+
+def test_full_disk_is_archived_before_the_records_reach_seal_bytes(start_cluster, tmp_path) -> None:
+    cluster = start_cluster(
+        settings=[*FAST_SETTINGS, f"retention.archive_url={tmp_path}"],
+        node_assignments=[*_SMALL_FILES, "storage.reserved_disk_bytes=1234"],
+    )
+    for index in range(3):
+        upload_and_resolve(cluster.connection, f"device-{index}")
+    config_path = cluster.directory / "node1" / "node.toml"
+    config_path.write_text(config_path.read_text().replace("= 1234\n", f"= {1 << 62}\n"))
+    cluster.restart_node("node1")
+    wait_until(lambda: not _list_payload_files(cluster, "node1"))
