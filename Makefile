@@ -24,7 +24,9 @@ test: .venv/dev.stamp etcd ## Run the tests that need no program other than etcd
 	$(PYTEST) -m "not external" $(ARGS)
 
 test-external: .venv/external.stamp etcd ## Run the other tests; installs Debian packages
-	scripts/install_external_tools.sh
+	scripts/install_debian_packages.sh \
+		gcc libc6-dev gcc-arm-none-eabi libssl-dev curl chromium dataset-fashion-mnist
+	scripts/install_conda_package.sh garage garage
 	$(PYTEST) -m external $(ARGS)
 
 test-all: test test-external ## Run every test
@@ -40,6 +42,8 @@ format: .venv/dev.stamp ## Format the code
 	$(BIN)/ruff format .
 
 fault-test: .venv/dev.stamp etcd ## Inject faults under load for at most 15 minutes
+	@# The partition, power-loss and full-disk scenarios run only as root.
+	@[ "$$(id -u)" != 0 ] || scripts/install_debian_packages.sh iproute2 util-linux e2fsprogs
 	@$(BIN)/python -m tests.faults $(ARGS)
 
 benchmark-throughput: .venv/dev.stamp .tools/flower/stamp ## Measure cycles/s beside Flower

@@ -16,9 +16,9 @@ One device must not upload or read receipts as another, for 10 million devices w
 
 These are minima of five to nine `timeit` runs on one core of a busy machine. Three checks are about 1.3% of a cycle, so verified tokens are not cached: a cache would hold secrets, and need invalidation. A device token has 62 characters for a 13-character identifier. Enrolling 120,000 devices takes 1.2 s.
 
-## Details that changed
+## Details
 
-- **The token carries its device's name.** The first plan signed the identifier in the path, but a download has none, and must still refuse a revoked token.
+- **The token carries its device's name.** Signing only the identifier in the path would be shorter, but a download has none, and must still refuse a revoked token.
 - **Each role and key identifier has its own key.** With one key, a factory that holds the fleet key could issue an administrator's token.
 - **Rotation skips administrators and monitors.** Otherwise retiring a key locks out the operator who does it. For the same reason, revoking the directory's own administrator token writes the next generation to disk first: it is valid before and after the record.
 - **`key_id` has no upper bound.** A node that had not yet applied a rotation would answer 401, which devices treat as permanent. Nobody can sign for a future key without the root secret, so the bound protected nothing.

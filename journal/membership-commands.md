@@ -10,7 +10,7 @@ Exchanging one voter for a differently named one would need the ledger, etcd's m
 
 ## What "ready" means
 
-The first rolling restart waited for `/health`. In a demo's log, a restarted voter served requests 1.4 s before etcd promoted it: restarting the next voter in that window leaves one vote of two. That led to `/ready`, which includes the promotion.
+The plan was to wait for `/health` between restarts. In a demo's log, a restarted voter served requests 1.4 s before etcd promoted it: restarting the next voter in that window leaves one vote of two. That led to `/ready`, which includes the promotion.
 
 Readiness still says nothing about copies. An update acknowledged while a node was down is on the other two only, until repair. `node wait` therefore also waits for every node's repair, and `node remove` applies the same test to the remaining nodes. Reading the repair code for that showed a second window: after a change of members, a node reported no repair until its job next woke.
 
@@ -22,3 +22,7 @@ Readiness still says nothing about copies. An update acknowledged while a node w
 ## Local clusters
 
 `cluster up`, the demo and the tests start nodes in their own sessions, so that Ctrl-C reaches only the launcher. Each node watches a pipe from it, and stops when the pipe closes; a test kills the launcher with SIGKILL and finds no process left. Free ports come from below the ephemeral range, because an outgoing connection could otherwise take the port of a node that is restarting.
+
+## On separate machines
+
+Three 2-core virtual machines served TLS by host name, as an unprivileged user, while a fourth ran 1,000 devices. Two nodes were restarted in turn, and the third was replaced with an empty disk. `node wait` returned after about 1, 3 and 17 s. Of 5,304 uploads none failed and none was lost; 167 requests were retried, and all 445 versions replayed. The machines had no systemd, so the unit file was not run.
