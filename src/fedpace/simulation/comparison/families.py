@@ -111,7 +111,7 @@ FAMILIES = {
         ({"buffer_size": 256, "maximum_interval_seconds": 60}, {"buffer_size": 256}),
     ),
     "fedbuff_sgd": Family(
-        "fedbuff", {}, _create_start(2, 16, **_FEDBUFF), (_FRESH_ONLY,), trial_share=0.5
+        "fedbuff", {}, _create_start(8, 16, **_FEDBUFF), (_FRESH_ONLY,), trial_share=0.5
     ),
     "fedstaleweight": Family(
         "fedstaleweight",
@@ -133,8 +133,8 @@ FAMILIES = {
     "fedbuff_orthogonal": Family(
         "fedbuff",
         {"optimizer": "orthogonal"},
-        _create_start(0.02, 16, **_FEDBUFF),
-        (_FRESH_ONLY, {"exponent": 0, "learning_rate": 0.01}),
+        _create_start(0.02, 16, **_FEDBUFF) | {"momentum": 0.8},
+        (_FRESH_ONLY, {"momentum": 0}),
         is_published=False,
     ),
 }
