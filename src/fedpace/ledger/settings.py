@@ -35,7 +35,8 @@ class EvaluationSettings(_Section, frozen=True):
 
 class Settings(_Section, frozen=True):
     policy: PolicySpec = msgspec.field(default_factory=PolicySpec)
-    max_staleness: Annotated[int, msgspec.Meta(ge=0, le=1_000_000)] = 1000
+    # Even at the fastest pace, an 83-minute job is admitted, so the policy can measure its delay.
+    max_staleness: Annotated[int, msgspec.Meta(ge=0, le=1_000_000)] = 5000
     max_update_norm: Annotated[float, msgspec.Meta(gt=0, le=1e30)] = 1e6
     # Bounds on the interval between versions, whatever the policy asks for.
     minimum_interval_seconds: _NonNegative = 1.0
@@ -57,7 +58,10 @@ class Settings(_Section, frozen=True):
     def list_irreversible_effects(self, changed: "Settings") -> list[str]:
         """Describe what replacing these settings with `changed` destroys."""
         effects, prune_count = [], changed.retention.prune_after_versions
-        if 0 < prune_count < (self.retention.prune_after_versions or math.inf):
+        # Pruning waits for an archive, so without it the same setting deletes the only copies.
+        loses_archive = self.retention.archive_url and not changed.retention.archive_url
+        previous_count = 0 if loses_archive else self.retention.prune_after_versions
+        if 0 < prune_count < (previous_count or math.inf):
             effects.append(
                 f"Payloads and models more than {prune_count} versions old will be deleted; "
                 "those versions can no longer be verified, downloaded or restored."

@@ -23,7 +23,7 @@ PolicyState = dict[str, NDArray[Any]]
 class PolicySpec(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """A built-in policy's name or a `module:attribute` import path, and its keyword arguments."""
 
-    name: str = "fedbuff"
+    name: str = "fedpace"
     options: dict[str, bool | int | float | str] = {}
 
 
@@ -35,6 +35,8 @@ class Pace(msgspec.Struct, frozen=True):
     maximum_interval_seconds: float
     # The update budget; see `fedpace.policy.budget`.
     minimum_gap_seconds: float = 0.0
+    admission_share: float = 1.0  # Of the check-ins; above 0.
+    max_delay_seconds: float = 0.0  # A longer job would exceed the staleness bound. 0: unknown.
 
 
 @dataclass(frozen=True)

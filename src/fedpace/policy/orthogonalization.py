@@ -22,7 +22,7 @@ _LINEAR, _CUBIC, _QUINTIC = 3.4445, -4.775, 2.0315
 _ITERATION_COUNT = 5
 _MIN_RELATIVE_SCALE = 0.3
 _MAX_GROWTH_RATIO = 4.0
-_WEIGHT_DECAY = 0.05
+_WEIGHT_DECAY = 0.06
 
 
 def measure_scales(context: StepContext) -> Float64Array:
@@ -31,7 +31,7 @@ def measure_scales(context: StepContext) -> Float64Array:
     scales = np.array([_compute_root_mean_square(context.parameters[block]) for block in blocks])
     if not scales.any():
         return scales
-    return np.maximum(scales, _MIN_RELATIVE_SCALE * np.median(scales[scales > 0]))
+    return np.asarray(np.maximum(scales, _MIN_RELATIVE_SCALE * np.median(scales[scales > 0])))
 
 
 def complete_scales(scales: Float64Array, update_norm: float, parameter_count: int) -> Float64Array:

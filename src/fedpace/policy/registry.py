@@ -5,11 +5,16 @@ import pkgutil
 import msgspec
 
 from fedpace.errors import InputError
+from fedpace.policy.adaptive.policy import AdaptivePolicy
 from fedpace.policy.fedasync import FedAsync
 from fedpace.policy.fedbuff import FedBuff
 from fedpace.policy.interface import Policy, PolicySpec
 
-BUILT_IN_POLICIES: dict[str, type[Policy]] = {"fedbuff": FedBuff, "fedasync": FedAsync}
+BUILT_IN_POLICIES: dict[str, type[Policy]] = {
+    "fedpace": AdaptivePolicy,
+    "fedbuff": FedBuff,
+    "fedasync": FedAsync,
+}
 
 
 def create_policy(spec: PolicySpec) -> Policy:

@@ -1,0 +1,1 @@
+"""The default policy. `policy` composes the other modules; docs/policy.md has the formulas."""

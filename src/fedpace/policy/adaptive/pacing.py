@@ -1,0 +1,69 @@
+"""The interval between versions, and the share of check-ins that are told to train.
+
+The interval is a fixed fraction of the measured delays, so staleness does not depend on the
+upload rate and no spiral can form.
+"""
+
+import numpy as np
+
+from fedpace.model.arithmetic import compute_power
+from fedpace.policy.adaptive.quantiles import add_to_histogram, get_quantile
+from fedpace.policy.adaptive.weighting import Weighting
+from fedpace.policy.averaging import MovingAverages
+from fedpace.policy.interface import Pace, PolicyState, StepContext, UpdateBatch
+
+BUFFER_SIZE = 9
+_VERSIONS_PER_DELAY = 38
+_FAST_DELAY_EXPONENT = 0.4
+# A partial buffer waits for this many intervals.
+_MAX_INTERVAL_RATIO = 5.3
+# The 98th percentile of the delays takes at most this share of the staleness bound.
+_BOUND_SHARE = 1 / 3
+# A delay includes up to one interval before the job starts. With fewer versions per delay, a tiny
+# bound would let the two lengthen each other without limit.
+_MIN_VERSIONS_PER_DELAY = 8
+_MIN_INTERVAL_SECONDS, _MAX_FIRST_INTERVAL_SECONDS = 1e-3, 60.0
+_MAX_INTERVAL_JUMP = 4.0
+_MIN_ADMISSION_SHARE = 1e-4
+
+
+def update_pace(
+    averages: MovingAverages, context: StepContext, batch: UpdateBatch, weighting: Weighting
+) -> Pace:
+    """Return the pace without an update budget."""
+    # An idle period or a clock jump makes every delay in flight huge, but not its staleness.
+    limit = _MAX_FIRST_INTERVAL_SECONDS
+    if "interval" in averages.state:
+        limit = _MAX_INTERVAL_JUMP * float(averages.state["interval"])
+    elapsed = min(max(context.elapsed_seconds, _MIN_INTERVAL_SECONDS), limit)
+    max_delays = weighting.ages * _MAX_INTERVAL_JUMP * averages.advance("interval", elapsed, 4)
+    delays = np.minimum(batch.delay_seconds, max_delays)
+    add_to_histogram(averages.state, "delay_histogram", delays, weighting.participation)
+
+    histogram = averages.state["delay_histogram"]
+    fast, slow, slowest = (get_quantile(histogram, p) for p in (0.1, 0.9, 0.98))
+    typical = slow * float(compute_power(fast / slow, _FAST_DELAY_EXPONENT))
+    version_count = max(_BOUND_SHARE * context.max_staleness, _MIN_VERSIONS_PER_DELAY)
+    interval = max(typical / _VERSIONS_PER_DELAY, slowest / version_count)
+    return Pace(BUFFER_SIZE, interval, _MAX_INTERVAL_RATIO * interval)
+
+
+def add_budget(
+    state: PolicyState, context: StepContext, pace: Pace, update_count: int, target_count: int
+) -> Pace:
+    """Return `pace` with the admission share moved toward `target_count` updates per version."""
+    # Arrivals lag admissions by the delay, so a faster controller would oscillate.
+    gain = 0.5 / (2 + get_quantile(state["age_histogram"], 0.5))
+    ratio = max(target_count / update_count, 0.25)
+    share = float(state.get("admission_share", 1.0) * compute_power(min(ratio, 4.0), gain))
+    share = min(max(share, _MIN_ADMISSION_SHARE), 1.0)
+    state["admission_share"] = np.array(share)
+    return Pace(
+        pace.buffer_size,
+        pace.minimum_interval_seconds,
+        pace.maximum_interval_seconds,
+        minimum_gap_seconds=(1 - share) * get_quantile(state["delay_histogram"], 0.9),
+        admission_share=share,
+        max_delay_seconds=(1 + context.max_staleness)
+        * max(float(state["interval"]), pace.minimum_interval_seconds),
+    )

@@ -1,0 +1,137 @@
+"""The rate, as a share of its maximum: large while there is much to learn, and small otherwise.
+
+It is the larger of two rates. The scheduled rate restarts on strong evidence (an untrained model,
+or a jump in the update norms after drift) and then decays as 1 / sqrt(versions). The feedback
+rate starts near zero, grows while updates confirm the recent movement, and falls otherwise. The
+strength of the mean update cannot restart the schedule alone: an overshoot also raises it.
+"""
+
+import math
+
+import numpy as np
+
+from fedpace.model.arithmetic import (
+    compute_dot,
+    compute_exponential,
+    compute_logarithm,
+    multiply_matrices,
+    sum_values,
+)
+from fedpace.model.schema import Vector
+from fedpace.policy.adaptive.quantiles import get_quantile
+from fedpace.policy.adaptive.weighting import Weighting
+from fedpace.policy.averaging import MovingAverages
+from fedpace.policy.blocks import create_blocks
+from fedpace.policy.interface import PolicyState, StepContext, UpdateBatch
+
+# The scheduled rate is 1 / sqrt(1 + versions / DECAY_VERSIONS) after a full restart.
+DECAY_VERSIONS = 75
+_MIN_RATE = 0.0005
+_MIN_SIGNAL_WINDOW, _MIN_SIGNAL_UPDATE_COUNT = 16, 100
+# Subtracting this multiple of the expected noise makes a false signal rare.
+_NOISE_MARGIN = 2.5
+_UNTRAINED_SIGNAL, _DRIFT_SIGNAL, _STRONG_SIGNAL = 0.03, 0.005, 0.1
+_MIN_NORM_JUMP, _FULL_NORM_JUMP = 1.4, 1.8
+_MAX_LOG_NORM_DEVIATION = 1.5
+_REFERENCE_WINDOW = 200
+_MIN_GROWTH_VERSIONS = 150
+_MAX_FEEDBACK_RATE, _FEEDBACK_RATE_PER_SIGNAL = 0.04, 5.0
+# Random matrices score about 0 +- 3 on `_measure_concentration`, and trained ones 50 or more.
+_MAX_RANDOM_CONCENTRATION = 12.0
+_MIN_TESTED_SIDE = 8
+
+
+def initialize_rate(context: StepContext) -> PolicyState:
+    matrices = [context.parameters[block] for block in create_blocks(context.shapes)]
+    scores = [_measure_concentration(m) for m in matrices if min(m.shape) >= _MIN_TESTED_SIDE]
+    is_random = max(scores, default=math.inf) < _MAX_RANDOM_CONCENTRATION
+    return {
+        "is_untrained": np.array(is_random or not context.parameters.any()),
+        "scheduled_rate": np.array(0.0),
+        "feedback_rate": np.array(_MIN_RATE),
+    }
+
+
+def update_rate(
+    averages: MovingAverages,
+    batch: UpdateBatch,
+    weighting: Weighting,
+    *,
+    mean_update: Vector,
+    mean_base: Vector,
+    effective_count: float,
+) -> float:
+    """Return the rate for this version, between _MIN_RATE and 1."""
+    window = max(_MIN_SIGNAL_WINDOW, _MIN_SIGNAL_UPDATE_COUNT / effective_count)
+    relative_update = mean_update / np.float32(weighting.typical_norm)
+    signal = _measure_signal(averages, batch, weighting, relative_update, window)
+    norm_jump = _measure_norm_jump(averages, batch, weighting, window)
+    movement = mean_base - averages.advance("reference", mean_base, _REFERENCE_WINDOW)
+    agreement = averages.accumulate("agreement", compute_dot(relative_update, movement), window)
+
+    state, share = averages.state, averages.trusted_share
+    scheduled = float(state["scheduled_rate"])
+    scheduled /= math.sqrt(1 + scheduled * scheduled * share / DECAY_VERSIONS)
+    if state["is_untrained"] and signal > _UNTRAINED_SIGNAL:
+        scheduled = 1.0
+    if scheduled or averages.step_count > 3 * window:
+        state["is_untrained"] = np.array(False)
+    if signal > _DRIFT_SIGNAL:
+        restart = (norm_jump - _MIN_NORM_JUMP) / (_FULL_NORM_JUMP - _MIN_NORM_JUMP)
+        scheduled = max(scheduled, min(1.0, restart))
+
+    # The rate must not outrun its feedback: that of the slowest devices, or of the fastest ones
+    # where the signal is too strong to come from missing the slow ones.
+    fast_age, slow_age = (get_quantile(state["age_histogram"], p) for p in (0.1, 0.98))
+    strength = min(1.0, signal / _STRONG_SIGNAL)
+    growth = 1 / max(_MIN_GROWTH_VERSIONS, 1.5 * slow_age) + strength * strength / (
+        6 + 2 * fast_age
+    )
+    feedback = float(state["feedback_rate"])
+    feedback *= 1 + share * growth if agreement > 0 else 1 / (1 + 2 * share * growth)
+    limit = min(1.0, _MAX_FEEDBACK_RATE + _FEEDBACK_RATE_PER_SIGNAL * signal)
+    feedback = min(max(feedback, _MIN_RATE), limit)
+    state["scheduled_rate"], state["feedback_rate"] = np.array(scheduled), np.array(feedback)
+    return max(scheduled, feedback)
+
+
+def _measure_signal(
+    averages: MovingAverages,
+    batch: UpdateBatch,
+    weighting: Weighting,
+    relative_update: Vector,
+    window: float,
+) -> float:
+    """Return a low estimate of the mean cosine between recent updates."""
+    lengths = weighting.clipped * batch.norm / weighting.typical_norm
+    mean = averages.accumulate("signal_sum", relative_update, window)
+    length = float(averages.accumulate("signal_length", sum_values(lengths), window))
+    noise = averages.accumulate_variance("signal_noise", compute_dot(lengths, lengths), window)
+    excess = compute_dot(mean, mean) - _NOISE_MARGIN * float(noise)
+    return excess / length / length if excess > 0 else 0.0
+
+
+def _measure_norm_jump(
+    averages: MovingAverages, batch: UpdateBatch, weighting: Weighting, window: float
+) -> float:
+    """Return the recent geometric mean of the update norms over an eight times longer one."""
+    is_nonzero = weighting.inverse_norms > 0
+    if not is_nonzero.any():
+        return 1.0
+    logarithms = compute_logarithm(np.where(is_nonzero, batch.norm, weighting.typical_norm))
+    center = float(averages.state.get("old_log_norm", np.median(logarithms)))
+    limited = logarithms.clip(center - _MAX_LOG_NORM_DEVIATION, center + _MAX_LOG_NORM_DEVIATION)
+    mean = weighting.compute_mean(limited)
+    recent = averages.advance_scalar("recent_log_norm", mean, window / 2)
+    return float(compute_exponential(recent - averages.advance("old_log_norm", mean, 4 * window)))
+
+
+def _measure_concentration(matrix: Vector) -> float:
+    """Return how far the squared singular values are from those of independent random entries."""
+    wide = min(matrix, matrix.T, key=len)
+    gram = multiply_matrices(wide, wide.T)
+    if not (trace := sum_values(gram.diagonal())):
+        return 0.0
+    side_sum = sum(matrix.shape)
+    expected = (side_sum + 1) / matrix.size
+    return (compute_dot(gram / trace, gram / trace) / expected - 1) * side_sum

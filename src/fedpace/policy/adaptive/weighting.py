@@ -1,0 +1,128 @@
+"""Each update's weight: participation * trust * (1 + staleness)^-exponent * clipping.
+
+The exponent follows the measured difference between stale and fresh updates. If they agree on
+average, stale ones add only delay and are discounted. If not, slow devices hold their own data.
+"""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from fedpace.model.arithmetic import (
+    Float64Array,
+    compute_dot,
+    compute_exponential,
+    compute_logarithm,
+    compute_power,
+    sum_rows,
+    sum_values,
+)
+from fedpace.model.schema import Vector
+from fedpace.policy.adaptive.quantiles import add_to_histogram, get_quantile
+from fedpace.policy.averaging import MovingAverages
+from fedpace.policy.interface import PolicyState, UpdateBatch
+
+_MIN_EXPONENT, _EXPONENT_RANGE = 0.02, 0.7
+# The heterogeneity at which half of _EXPONENT_RANGE remains.
+_HETEROGENEITY_SCALE = 0.027
+_HETEROGENEITY_WINDOW = 100
+_PARTICIPATION_EXPONENT = 0.6
+_GAP_RATIO_OFFSET, _FIRST_GAP_RATIO, _MAX_GAP_RATIO = 0.2, 3.0, 4.0
+_MIN_GAP_SECONDS = 1e-3
+_CLIP_RATIO = 1.33
+# A version carries at most this many times the usual total weight.
+_MAX_TOTAL_RATIO = 2.0
+# Smaller norms count as zero, so that their inverses fit in float32 with room to spare.
+_MIN_NORM = 1e-20
+
+
+@dataclass(frozen=True)
+class Weighting:
+    """One value per update, apart from `typical_norm`."""
+
+    ages: Float64Array  # 1 + staleness.
+    participation: Float64Array
+    trust: Float64Array
+    unclipped: Float64Array  # participation * trust * discount.
+    clipped: Float64Array  # The weights in the receipts. They add up to about 1.
+    inverse_norms: Float64Array  # 0 for an all-zero update.
+    typical_norm: float  # Positive.
+
+    def compute_mean(self, values: Float64Array) -> float:
+        return compute_dot(self.unclipped, values) / sum_values(self.unclipped)
+
+
+def compute_weighting(state: PolicyState, batch: UpdateBatch) -> Weighting:
+    ages = (1 + batch.staleness).astype(np.float64)
+    participation = _compute_participation(state, batch.gap_seconds)
+    trust = np.ones(len(ages))
+    if "age_histogram" in state:
+        trust = 1 / (1 + np.square(np.square(np.square(ages / get_trusted_age(state)))))
+    unclipped = participation * trust * compute_power(ages, -get_exponent(state))
+
+    is_nonzero = batch.norm > _MIN_NORM
+    inverse_norms = is_nonzero / np.maximum(batch.norm, _MIN_NORM)
+    typical_norm = float(state.get("typical_norm", 0.0))
+    if not typical_norm:
+        typical_norm = float(np.median(batch.norm[is_nonzero])) if is_nonzero.any() else 1.0
+    clipping = 1 / np.maximum(1, batch.norm / (_CLIP_RATIO * typical_norm))
+    # Dividing by the version's own total would cancel the discount when all of it is stale.
+    total = sum_values(unclipped)
+    divisor = max(float(state.get("typical_total", total)), total / _MAX_TOTAL_RATIO)
+    clipped = unclipped * clipping / divisor
+    return Weighting(ages, participation, trust, unclipped, clipped, inverse_norms, typical_norm)
+
+
+def get_trusted_age(state: PolicyState) -> float:
+    """Return the age at which trust is 1/2. At three times that age it is 1/6,562."""
+    return 2 * get_quantile(state["age_histogram"], 0.98) + 4
+
+
+def get_exponent(state: PolicyState) -> float:
+    ratio = float(state.get("heterogeneity", 0.0)) / _HETEROGENEITY_SCALE
+    return _MIN_EXPONENT + _EXPONENT_RANGE / (1 + ratio * ratio)
+
+
+def compute_group_weights(weighting: Weighting) -> Float64Array:
+    """Return each update's membership of the fresh group (row 0) and the stale group (row 1)."""
+    ages = weighting.ages
+    return np.array([1 / np.sqrt(ages), ages * ages]) * weighting.trust
+
+
+def update_statistics(averages: MovingAverages, batch: UpdateBatch, weighting: Weighting) -> None:
+    """Advance what `compute_weighting` reads, apart from the heterogeneity."""
+    add_to_histogram(averages.state, "age_histogram", weighting.ages, weighting.participation)
+    averages.advance_scalar("typical_total", sum_values(weighting.unclipped), 20)
+    if len(norms := batch.norm[weighting.inverse_norms > 0]):
+        limited = np.minimum(norms, 3 * weighting.typical_norm)
+        averages.advance_scalar("typical_norm", sum_values(limited) / len(limited), 10)
+    if len(gaps := batch.gap_seconds[~np.isnan(batch.gap_seconds)]):
+        logarithms = compute_logarithm(np.maximum(gaps, _MIN_GAP_SECONDS))
+        averages.advance_scalar("log_gap", sum_values(logarithms) / len(gaps), 50)
+
+
+def update_heterogeneity(averages: MovingAverages, weighting: Weighting, sums: Vector) -> None:
+    """Estimate the squared distance between the two groups' mean unit-length updates.
+
+    `sums` has one row per group. Sampling noise is subtracted, so equal groups give about 0.
+    """
+    groups, window = compute_group_weights(weighting), _HETEROGENEITY_WINDOW
+    totals = averages.accumulate("group_totals", sum_rows(groups.T), window)
+    fresh, stale = averages.accumulate("group_sums", sums, window) / totals[:, None]
+    products = sum_rows(groups.T[:, :, None] * groups.T[:, None, :])
+    covariance = averages.accumulate_variance("group_variance", products, window)
+    signed_inverses = np.array([1, -1]) / totals
+    noise = compute_dot(covariance, signed_inverses[:, None] * signed_inverses)
+    difference = fresh - stale
+    heterogeneity = max(0.0, compute_dot(difference, difference) - noise)
+    averages.state["heterogeneity"] = np.array(heterogeneity)
+
+
+def _compute_participation(state: PolicyState, gap_seconds: Float64Array) -> Float64Array:
+    """A device that contributes rarely gets more weight each time."""
+    gaps = np.maximum(gap_seconds, _MIN_GAP_SECONDS)
+    ratios = np.ones(len(gaps))
+    if "log_gap" in state:
+        ratios = np.minimum(gaps / compute_exponential(state["log_gap"]), _MAX_GAP_RATIO)
+    ratios[np.isnan(gap_seconds)] = _FIRST_GAP_RATIO
+    return compute_power(ratios + _GAP_RATIO_OFFSET, _PARTICIPATION_EXPONENT)
