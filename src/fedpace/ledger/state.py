@@ -103,18 +103,10 @@ class LedgerState:
 
     def compute_check_in_wait(self, device: Device | None, now_seconds: float) -> float:
         """Return the seconds that a device should wait before it trains; 0 means train now."""
-        metadata, wait_seconds = self.metadata, 0.0
-        if device is None and not metadata.is_paused:
-            return wait_seconds
-        pace = self.get_pace()
-        if device is not None:
-            wait_seconds = compute_wait_seconds(
-                pace,
-                device.history,
-                now_seconds=now_seconds,
-                max_staleness=metadata.settings.max_staleness,
-            )
-        if metadata.is_paused or (device and device.history.base_version == metadata.version):
+        metadata, pace = self.metadata, self.get_pace()
+        history = device.history if device else None
+        wait_seconds = compute_wait_seconds(pace, history, now_seconds=now_seconds)
+        if metadata.is_paused or (history and history.base_version == metadata.version):
             due_seconds = self.get_publication_time() - now_seconds
             if math.isinf(due_seconds):
                 due_seconds = pace.maximum_interval_seconds
