@@ -1,9 +1,10 @@
+import asyncio
 import shutil
 
 import pytest
 
 from fedpace.ledger.records import Extent, MemberRecord
-from fedpace.storage.extents import repair
+from fedpace.storage.extents import audit, repair
 from tests.support.extent_cluster import VOTERS, StartStores, wait_until_async
 from tests.support.maintained_cluster import MaintainedCluster, StartMaintained
 
@@ -139,3 +140,19 @@ async def test_copies_count_for_a_trim_only_after_a_read_back(
     for name in VOTERS:
         cluster.stores.corrupt_copy(name, seal.receipts)
     assert await cluster.stores["node1"].verify_copies(seal.get_extents()) == 0
+
+
+async def test_running_node_repairs_what_it_skipped_behind_a_trim(
+    start_maintained: StartMaintained, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """The snapshot replaces the records by which node3 would have noticed its missing copies."""
+    monkeypatch.setattr(audit.Auditor, "scrub_history", lambda _: asyncio.Event().wait())
+    cluster = await start_maintained()
+    await wait_until_async(lambda: not cluster.stores["node3"].get_status().is_repairing)
+    cluster.stop_following("node3")
+    await cluster.wait_for_copies([extent := await cluster.upload("node2")], VOTERS)
+    (cluster.stores.root / "node3" / extent.file_name).unlink()
+    await cluster.publish()
+    await cluster.seal()
+    await cluster.get_replica("node3").load_state()
+    await cluster.wait_for_copies([extent], VOTERS)

@@ -1,8 +1,9 @@
 """Keeps this node's copies complete: the repair queue, the walk over the ledger, and the scrubber.
 
 A walk visits every retained extent that this node should hold, the most urgent first. It runs at
-each start, since the disk may be old or empty, after each change of members, and after any failed
-repair. The scrubber is a slow walk that reads the data. Both hold one seal in memory at a time.
+each start, since the disk may be old or empty, after falling behind a trim, after each change of
+members, and after any failed repair. The scrubber is a slow walk that reads the data. Both hold one
+seal in memory at a time.
 """
 
 import math
@@ -58,9 +59,13 @@ class Auditor:
         self._retry_seconds, self._retry_time = 0.0, math.inf
         # The first walk covers the records that were applied while catching up.
         store.repair_queue.clear()
+        self._observed_state = ledger.state
 
     async def repair_queued_extents(self) -> float:
         store = self._store
+        if self._ledger.state is not self._observed_state:
+            # Behind a trim, a snapshot replaced the records that would have queued repairs.
+            self._observed_state, store.repair_queue.needs_walk = self._ledger.state, True
         extents = store.repair_queue.take_due_extents(_QUEUE_BATCH_SIZE)
         if unconfirmed := [extent for extent in extents if not self._is_obsolete(extent)]:
             try:
