@@ -67,22 +67,26 @@ async def test_nothing_is_deleted_or_pruned_until_the_archive_works(
     await wait_until_async(lambda: cluster.metadata.pruned_sequence == seal.sequence)
 
 
+@pytest.mark.parametrize("writers", [VOTERS, 3 * ["node1"]])
 async def test_directory_that_the_nodes_do_not_share_is_not_trusted(
-    start_maintained: StartMaintained, tmp_path: Path
+    start_maintained: StartMaintained, tmp_path: Path, writers: list[str]
 ) -> None:
     cluster, url = await start_maintained(), str(tmp_path / "archive")
-    for name in VOTERS:
+    for name, writer in zip(VOTERS, writers, strict=True):
         (tmp_path / f"archive-{name}").mkdir()
         archive = cluster.stores[name].topology.archives[url] = Archive(f"{url}-{name}")
-        await archive.read_extent(await cluster.upload(name))  # Opens the node's own directory.
+        await archive.read_extent(await cluster.upload(writer))  # Opens the node's own directory.
         archive.url = url
     await cluster.publish()
     await cluster.seal()
     await cluster.set_retention(RetentionSettings(url))
     await wait_until_async(
-        lambda: all(
-            "same storage" in cluster.stores[name].get_status().errors.get("archive", "")
-            for name in VOTERS
+        lambda: (
+            ALL_NODES in cluster.metadata.archived_sequences
+            or all(
+                "same storage" in cluster.stores[name].get_status().errors.get("archive", "")
+                for name in VOTERS
+            )
         )
     )
     assert ALL_NODES not in cluster.metadata.archived_sequences

@@ -3,6 +3,10 @@
 A share is the extents of a seal with the same first recorded holder. That node archives it from
 its own disk, and its successors take over if it is late. Shares do not depend on the current
 members, so a change of members cannot leave an extent in nobody's share.
+
+A directory that the nodes do not share would leave one copy, on one node. So the node that
+completes a seal must see every share, and also another node's marker: it may have uploaded all
+the shares itself.
 """
 
 import asyncio
@@ -13,6 +17,7 @@ from collections.abc import Iterator
 from fedpace.errors import UnavailableError
 from fedpace.ledger.records import ALL_NODES, ArchiveRecord, Extent, Seal
 from fedpace.storage.extents.archive import Archive
+from fedpace.storage.extents.checksum import compute_checksum
 from fedpace.storage.extents.retention import get_floor_sequence, iterate_history_extents
 from fedpace.storage.extents.store import ExtentStore
 from fedpace.storage.failpoints import reach_failpoint
@@ -44,6 +49,7 @@ class Archiver:
         if not seals:
             return _IDLE_SECONDS
         seal, archive = seals[0], self._store.topology.add_archive(url)
+        await self._write_marker(archive)
         shares = await self._read_shares(seal)
         await self._archive_shares(archive, seal, shares)
         # Only one node needs to go on; the delay usually lets the others see its record.
@@ -53,6 +59,7 @@ class Archiver:
                 await self._check_readable(
                     archive, node_name, min(extents, key=lambda item: item.length)
                 )
+            await self._check_markers(archive)
             await self._ledger.commit(ArchiveRecord(ALL_NODES, seal.sequence, url))
             reach_failpoint("archive.after_record")
         return 0.0
@@ -100,7 +107,6 @@ class Archiver:
         self._store.status.archived_bytes += len(data)
 
     async def _check_readable(self, archive: Archive, node_name: str, extent: Extent) -> None:
-        """A directory that the nodes do not share would leave one copy, on one node."""
         # A share may have gone to an earlier archive, if the URL changed during this seal.
         for candidate in dict.fromkeys([archive, *self._store.topology.archives.values()]):
             if await candidate.read_extent(extent) is not None:
@@ -109,6 +115,23 @@ class Archiver:
             f"this node cannot see what was archived for node={node_name}; "
             f"archive_url={archive.url} must be the same storage on every node"
         )
+
+    async def _write_marker(self, archive: Archive) -> None:
+        if len(self._store.topology.placement.members) > 1:
+            marker = _build_marker(archive, self._store.topology.node_name)
+            await archive.write_range(marker.file_name, 0, memoryview(archive.url.encode()))
+
+    async def _check_markers(self, archive: Archive) -> None:
+        topology = self._store.topology
+        other_names = [name for name in topology.placement.members if name != topology.node_name]
+        for name in other_names:
+            if await archive.read_extent(_build_marker(archive, name)) is not None:
+                return
+        if other_names:
+            raise UnavailableError(
+                "this node cannot see any other node's marker yet; "
+                f"archive_url={archive.url} must be the same storage on every node"
+            )
 
     def _is_pending(self, node_name: str, archive: Archive, seal: Seal) -> bool:
         """A change of `archive_url` ends the work too; records with the old one are invalid."""
@@ -129,6 +152,12 @@ class Archiver:
         return [*topology.placement.list_successors(node_name), topology.node_name].index(
             topology.node_name
         )
+
+
+def _build_marker(archive: Archive, node_name: str) -> Extent:
+    """A marker holds the URL, so that one copied from an earlier archive does not count."""
+    content = archive.url.encode()
+    return Extent(f"marker-{node_name}", 0, len(content), compute_checksum(content), ())
 
 
 def _group_into_runs(extents: set[Extent]) -> Iterator[list[Extent]]:
