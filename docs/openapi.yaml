@@ -59,6 +59,7 @@ paths:
         - {name: Range, in: header, schema: {type: string}, example: bytes=0-2047}
         - {name: If-Range, in: header, schema: {type: string}}
         - {name: If-None-Match, in: header, schema: {type: string}}
+        - {name: If-Match, in: header, schema: {type: string}}
       responses:
         "200":
           description: All bytes.
@@ -169,7 +170,8 @@ components:
     Reason:
       enum: [payload_unavailable, step_failed, rolled_back, too_stale, superseded, conflict,
         invalid_request, wrong_length, digest_mismatch, non_finite, norm_too_large, zero_samples,
-        unknown_base, invalid_range, headers_too_large, body_too_large, not_found, unknown_path,
+        unknown_base, invalid_range, precondition_failed, headers_too_large, body_too_large,
+        not_found, unknown_path,
         method_not_allowed, pruned, unauthenticated, forbidden, body_timeout, rate_limited,
         overloaded, unavailable, disk_full, paused]
     ModelSchema:

@@ -39,6 +39,7 @@ class ScriptedNodes:
     def __init__(self):
         self.responses, self.requests, self.urls = [], [], []
         self.readiness_response, self.probe_count = format_response(200, "{}"), 0
+        self.expect_response = b"HTTP/1.1 100 Continue\r\n\r\n"
 
     async def handle_connection(self, reader, writer):
         with contextlib.closing(writer), contextlib.suppress(OSError, EOFError):
@@ -49,7 +50,7 @@ class ScriptedNodes:
             else:
                 headers = dict(re.findall(r"\n(.*?): (.*)\r", head.lower()))
                 if "expect" in headers:
-                    writer.write(b"HTTP/1.1 100 Continue\r\n\r\n")
+                    writer.write(self.expect_response)
                 body = await reader.readexactly(int(headers.get("content-length", 0)))
                 self.requests.append(SimpleNamespace(head=head, headers=headers, body=body))
                 response = self.responses.pop(0)
@@ -245,6 +246,15 @@ async def test_lost_response_is_recovered_without_sending_the_body_again(nodes, 
     client = create_client(DISCONNECT, format_vector("applied"))
     assert (await client.upload_payload(OFFER, PAYLOAD, sample_count=1)).status == "applied"
     assert [request.body for request in nodes.requests] == [PAYLOAD, b""]
+
+
+@pytest.mark.parametrize("expect_response", [b"", format_response(417, "Expectation Failed")])
+async def test_upload_passes_a_proxy_without_100_continue(nodes, create_client, expect_response):
+    nodes.expect_response = expect_response
+    policy = RetryPolicy(deadline_seconds=10, idle_timeout_seconds=1, initial_backoff_seconds=0.001)
+    client = create_client(format_vector("pending"), retry_policy=policy)
+    await client.upload_payload(OFFER, PAYLOAD, sample_count=1)
+    assert (nodes.get_headers("expect"), nodes.requests[0].body) == ([None], PAYLOAD)
 
 
 async def test_upload_follows_an_offset_that_goes_back(nodes, create_client):

@@ -82,6 +82,8 @@ def test_invalid_or_multiple_ranges_are_ignored(device, range_text):
         ({"if-none-match": f'"other", W/{ENTITY_TAG}'}, 304),
         ({"if-none-match": "*"}, 304),
         ({"if-none-match": '"other"'}, 206),
+        ({"if-match": f'"other", {ENTITY_TAG}'}, 206),
+        ({"if-match": "*"}, 206),
     ],
 )
 def test_precondition_is_evaluated_before_the_range(device, headers, expected_status):
@@ -89,6 +91,12 @@ def test_precondition_is_evaluated_before_the_range(device, headers, expected_st
     assert response.status == expected_status
     assert response.body == {200: CONTENT, 206: CONTENT[:4], 304: b""}[expected_status]
     assert response.headers["etag"] == ENTITY_TAG
+
+
+@pytest.mark.parametrize("tags", ['"other"', f"W/{ENTITY_TAG}"])
+def test_if_match_is_evaluated_first_with_the_strong_comparison(device, tags):
+    response = device.send_request(PATH, {"if-match": tags, "if-none-match": "*"})
+    assert_refusal(response, "precondition_failed")
 
 
 @pytest.mark.parametrize("range_text", [None, "bytes=0-3"])

@@ -85,7 +85,15 @@ class Upload:
             except TransientError:
                 if exchange.sent_byte_count:
                     self._offset = None
+                elif exchange.expect_continue and not exchange.status:
+                    # aiohttp waits for `100 Continue` forever, and some proxies never relay it.
+                    self._expect_continue = False
                 raise
+            except ProtocolError:
+                if exchange.status != 417 or not exchange.expect_continue:
+                    raise
+                self._expect_continue = False
+                continue
             except RefusedError as error:
                 if error.reason != Reason.DIGEST_MISMATCH or self._has_restarted:
                     raise

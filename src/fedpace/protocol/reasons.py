@@ -23,6 +23,7 @@ class Reason(enum.StrEnum):
     ZERO_SAMPLES = "zero_samples"
     UNKNOWN_BASE = "unknown_base"
     INVALID_RANGE = "invalid_range"
+    PRECONDITION_FAILED = "precondition_failed"
     HEADERS_TOO_LARGE = "headers_too_large"
     BODY_TOO_LARGE = "body_too_large"
     NOT_FOUND = "not_found"
@@ -52,6 +53,7 @@ HTTP_STATUS = {
     Reason.ZERO_SAMPLES: 422,
     Reason.UNKNOWN_BASE: 422,
     Reason.INVALID_RANGE: 416,
+    Reason.PRECONDITION_FAILED: 412,
     Reason.HEADERS_TOO_LARGE: 431,
     Reason.BODY_TOO_LARGE: 413,
     Reason.NOT_FOUND: 404,

@@ -12,6 +12,9 @@ def build_download_response(request: Request, digest: bytes, weights: bytes) -> 
     request_headers = request.headers
     entity_tag = f'"{digest.hex()}"'
     headers = [("etag", entity_tag), ("cache-control", "private, max-age=31536000, immutable")]
+    required_tags = request_headers.get("if-match", "*")
+    if required_tags != "*" and entity_tag not in map(str.strip, required_tags.split(",")):
+        raise RefusedError(Reason.PRECONDITION_FAILED, f"if-match does not list {entity_tag}")
     cached_tags = request_headers.get("if-none-match", "")
     if entity_tag in cached_tags or cached_tags == "*":
         return Response(304, headers, b"")
