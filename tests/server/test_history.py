@@ -71,7 +71,7 @@ def test_paused_export_moves_to_a_cluster_with_its_receipts(start_cluster, tmp_p
         for index, receipt in enumerate(receipts)
     ]
     arguments = "--nodes", 3, "--base-port", 0, "--credentials-from", source.directory
-    run_fedpace("import", tmp_path / "export", tmp_path / "moved", *arguments)
+    run_fedpace("import", tmp_path / "export", tmp_path / "moved", "--keep-version", *arguments)
     with LocalCluster(tmp_path / "moved") as cluster:
         connection = cluster.connection
         assert connection.get_device_token("a") == source.connection.get_device_token("a")
@@ -87,7 +87,8 @@ def test_one_stopped_node_restores_after_a_version_jump(start_cluster, tmp_path,
     source.stop_nodes()
     export, restored = tmp_path / "export", tmp_path / "restored"
     run_fedpace("export", "--offline", source.directory / "node1", export)
-    assert "next_version" in run_fedpace("import", export, restored, expected_status=1).stderr
+    refusal = run_fedpace("import", export, restored, "--keep-version", expected_status=1)
+    assert "not taken while paused" in refusal.stderr
     run_fedpace("import", export, restored, "--base-port", 0, "--next-version", 1000)
     with LocalCluster(restored) as cluster:
         assert_receipts_are_kept(cluster.connection, receipts)

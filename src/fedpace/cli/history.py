@@ -120,8 +120,14 @@ def import_directory(
     ] = None,
     next_version: Annotated[
         int | None,
-        typer.Option(help="Continue from this version. Required unless exported while paused."),
+        typer.Option(help="Continue from this version, above any that was ever published."),
     ] = None,
+    keep_version: Annotated[
+        bool,
+        typer.Option(
+            "--keep-version", help="The old installation has stayed paused since the export."
+        ),
+    ] = False,
     node_assignments: NodeAssignmentsOption = None,
 ) -> None:
     """Create an installation that continues an export's history."""
@@ -141,6 +147,7 @@ def import_directory(
             directory,
             layout=layout,
             next_version=next_version,
+            keep_version=keep_version,
             credentials_from=credentials_from,
         )
     typer.echo(f"Imported {export} into {directory}. Never start the old installation again.")

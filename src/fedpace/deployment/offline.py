@@ -1,21 +1,26 @@
 """Reads the history from one stopped node, for recovery when no quorum is left."""
 
-from collections.abc import AsyncIterator
+import logging
+from collections.abc import AsyncIterator, Sequence
 from contextlib import AsyncExitStack, aclosing, asynccontextmanager
+from functools import partial
 from pathlib import Path
 
 from fedpace.deployment.node_files import find_node_directory, load_node_config
-from fedpace.errors import CorruptionError
+from fedpace.errors import CorruptionError, UnavailableError
 from fedpace.ledger.machine import apply_record
-from fedpace.ledger.records import decode_record, decode_value
+from fedpace.ledger.records import Extent, decode_record, decode_value
 from fedpace.server.node import lock_directory
 from fedpace.storage.etcd.recovery import open_offline_log
 from fedpace.storage.export import open_files
+from fedpace.storage.extents.archive import Archive
 from fedpace.storage.history import History, HistorySource, capture_history, read_sealed_state
 from fedpace.storage.ledger_log import LedgerLog
 from fedpace.storage.sealing import Root
 from fedpace.storage.sqlite_log import SqliteLog
 from fedpace.storage.tls import TlsFiles
+
+_logger = logging.getLogger(__name__)
 
 
 @asynccontextmanager
@@ -53,4 +58,22 @@ async def _read_log_history(log: LedgerLog, files_directory: Path) -> HistorySou
                 if apply_record(state, state.metadata.sequence + 1, decode_record(data)):
                     records.append((state.metadata.sequence, data))
     records = [item for item in records if item[0] > state.metadata.seals[-1].sequence]
-    return files._replace(history=capture_history(state, records))
+    archives = [Archive(url) for url in state.metadata.archive_urls]
+    return HistorySource(capture_history(state, records), partial(_read_extents, files, archives))
+
+
+async def _read_extents(
+    files: HistorySource, archives: list[Archive], extents: Sequence[Extent]
+) -> list[bytes | memoryview | None]:
+    """The disaster may have taken an archive too; one that fails is removed from `archives`."""
+    contents = list(await files.read_extents(extents))
+    for archive in list(archives):
+        try:
+            for index, extent in enumerate(extents):
+                if contents[index] is None:
+                    contents[index] = await archive.read_extent(extent)
+        except UnavailableError as error:
+            if archive in archives:
+                archives.remove(archive)
+                _logger.warning("warning: continuing without an archive: %s", error)
+    return contents

@@ -25,21 +25,30 @@ def import_installation(
     *,
     layout: Layout,
     next_version: int | None,
+    keep_version: bool,
     credentials_from: Path | None,
 ) -> Connection:
-    """With `next_version`, the model is republished under that number and the buffer rejected."""
+    """With `next_version`, the model is republished under that number and the buffer rejected.
+
+    `keep_version` is the operator's statement that nothing was published after the export.
+    """
     source = open_export(export_directory)
     state = asyncio.run(source.read_final_state())
-    _check_next_version(state, next_version)
+    _check_next_version(state, next_version, keep_version)
     with create_installation(
         directory,
         model_name=state.metadata.model_name,
         layout=layout,
         credentials_from=credentials_from,
     ) as created:
-        record = RestoreRecord(time.time(), created.members, next_version, credentials_from is None)
-        apply_record(state, state.metadata.sequence + 1, record)
-        records = [*source.history.records, (state.metadata.sequence, encode_value(record))]
+        records = list(source.history.records)
+        for record in (
+            RestoreRecord(time.time(), created.members, next_version, credentials_from is None),
+            # Revocations and key rotations that came after the export.
+            created.connection.issuer.state,
+        ):
+            apply_record(state, state.metadata.sequence + 1, record)
+            records.append((state.metadata.sequence, encode_value(record)))
         first_directory = created.seed_directories[0]
         shutil.copytree(export_directory / FILES_DIRECTORY_NAME, first_directory.files_directory)
 
@@ -51,12 +60,18 @@ def import_installation(
     return created.connection
 
 
-def _check_next_version(state: LedgerState, next_version: int | None) -> None:
+def _check_next_version(state: LedgerState, next_version: int | None, keep_version: bool) -> None:
     version = state.metadata.version
-    if next_version is None and (not state.metadata.is_paused or state.updates.pending_count):
+    if keep_version == (next_version is not None):
+        raise InputError(
+            f"the export ends at version={version}, and devices may hold later ones. Give either "
+            "--next-version above any version that was ever published, or --keep-version if the "
+            "old installation has stayed paused since the export"
+        )
+    if keep_version and (not state.metadata.is_paused or state.updates.pending_count):
         raise InputError(
             f"the export ends at version={version} and was not taken while paused and drained, so "
-            "devices may hold later versions; set next_version above any that was ever published"
+            "devices may hold later versions; set --next-version above any that was ever published"
         )
     if next_version is not None and not version < next_version <= _MAX_VERSION:
         raise InputError(

@@ -9,6 +9,7 @@ import asyncio
 from collections.abc import Callable, Iterable, Sequence
 from contextlib import ExitStack
 from pathlib import Path
+from typing import BinaryIO
 
 import msgspec
 
@@ -76,7 +77,7 @@ async def write_export(
     encoder = msgspec.json.Encoder()
     with ExitStack() as stack:
         records_file, versions_file, updates_file = (
-            stack.enter_context((directory / f"{name}.jsonl").open("wb"))
+            stack.enter_context(_create_private_file(directory / f"{name}.jsonl"))
             for name in ("records", "versions", "updates")
         )
         async for step in trace_lineage(source, start_seal):
@@ -97,10 +98,17 @@ async def write_export(
     report.missing_extent_count += await copier.copy_extents(extents)
     report.byte_count = copier.byte_count
     content = encode_value(history)
-    (directory / _HISTORY_FILE_NAME).write_bytes(content + compute_digest(content))
+    with _create_private_file(directory / _HISTORY_FILE_NAME) as history_file:
+        history_file.write(content + compute_digest(content))
     for path in [*directory.iterdir(), directory]:
         sync_path(path)
     return report
+
+
+def _create_private_file(path: Path) -> BinaryIO:
+    """The history names every device, so it gets the same mode as the payloads."""
+    path.touch(mode=0o600)
+    return path.open("wb")
 
 
 async def _list_seal_extents(source: HistorySource, start_seal: Seal) -> list[Extent]:

@@ -1,0 +1,78 @@
+"""Export, import and settings are safe without an option that the operator has to know about."""
+
+import stat
+
+import pytest
+
+from fedpace.deployment.launcher import LocalCluster
+from fedpace.deployment.overrides import override_settings
+from fedpace.ledger.settings import Settings
+from tests.support.installations import run_fedpace
+from tests.support.raw_device import RawDevice, assert_refusal
+from tests.support.traffic import FAST_SETTINGS, run_json, upload_and_resolve
+from tests.support.waiting import wait_until
+
+
+def test_paused_export_does_not_reuse_version_numbers_by_default(start_cluster, tmp_path):
+    """The export cannot tell that the installation was resumed, and has published since."""
+    source, export = start_cluster(settings=FAST_SETTINGS), tmp_path / "export"
+    run_fedpace("pause", source.directory, "--yes")
+    run_fedpace("export", source.directory, export)
+    result = run_fedpace("import", export, tmp_path / "restored", expected_status=1)
+    assert "--next-version" in result.stderr
+    assert "--keep-version" in result.stderr
+
+
+def test_token_revoked_after_the_export_stays_revoked(start_cluster, tmp_path):
+    source, export, restored = start_cluster(), tmp_path / "export", tmp_path / "restored"
+    stolen_token = source.connection.get_device_token("stolen")
+    run_fedpace("export", source.directory, export)
+    run_fedpace("revoke", source.directory, "stolen", "--yes")
+    source.stop_nodes()
+    options = "--base-port", 0, "--next-version", 9, "--credentials-from", source.directory
+    run_fedpace("import", export, restored, *options)
+    with LocalCluster(restored) as cluster:
+        device = RawDevice(cluster.connection, "stolen")
+        assert device.check_in()["version"] == 9
+        device.token = stolen_token
+        assert_refusal(device.send_request("check-in/stolen"), "unauthenticated")
+        assert run_json("verify", restored)["last_version"] == 9
+
+
+def test_export_is_private(start_cluster, tmp_path):
+    run_fedpace("export", start_cluster().directory, tmp_path / "export")
+    paths = [path for path in (tmp_path / "export").rglob("*") if path.is_file()]
+    assert {stat.S_IMODE(path.stat().st_mode) for path in paths} == {0o600}
+
+
+def test_offline_export_reads_the_archive(start_cluster, tmp_path):
+    (archive := tmp_path / "archive").mkdir()
+    source = start_cluster(
+        settings=[*FAST_SETTINGS, "seal_bytes=1024", f"retention.archive_url={archive}"],
+        node_assignments=["storage.max_file_bytes=1"],
+    )
+    for _ in range(6):
+        upload_and_resolve(source.connection, "meter")
+    files_directory = source.directory / "node1/data/files"
+    wait_until(lambda: len(list(files_directory.glob("payload-*"))) < 6)
+    source.stop_nodes()
+    run_fedpace("export", "--offline", source.directory, tmp_path / "export")
+    assert run_json("verify", tmp_path / "export")["update_count"] == 6
+
+    archive.rename(tmp_path / "lost")
+    arguments = "export", "--offline", source.directory, tmp_path / "partial"
+    assert "no intact copy" in run_fedpace(*arguments, expected_status=1).stderr
+
+
+@pytest.mark.parametrize(
+    ("current", "assignment", "is_irreversible"),
+    [
+        (["retention.prune_after_versions=9"], "retention.archive_url=", True),
+        (["retention.prune_after_versions=9"], "retention.archive_url=/other", False),
+        ([], "retention.archive_url=", False),
+    ],
+)
+def test_pruning_without_its_archive_needs_confirmation(current, assignment, is_irreversible):
+    settings = override_settings(Settings(), ["retention.archive_url=/archive", *current])
+    effects = settings.list_irreversible_effects(override_settings(settings, [assignment]))
+    assert bool(effects) == is_irreversible
