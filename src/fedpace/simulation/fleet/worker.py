@@ -12,7 +12,9 @@ from collections import Counter
 from dataclasses import dataclass
 from multiprocessing.connection import Connection as Pipe
 from pathlib import Path
+from typing import Any
 
+import aiohttp
 import psutil
 import uvloop
 
@@ -52,7 +54,15 @@ def run_worker(config: WorkerConfig, pipe: Pipe) -> None:
             pipe.send(WorkerFailure(str(errors.exceptions[0])))
 
 
+def _report_loop_error(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
+    # aiohttp 3.14 abandons its writer task if a connection closes just before the headers of an
+    # `Expect: 100-continue` request. The request itself fails too, and the client retries it.
+    if not isinstance(context.get("exception"), aiohttp.ClientConnectionResetError):
+        loop.default_exception_handler(context)
+
+
 async def _run_devices(config: WorkerConfig, pipe: Pipe) -> WorkerResult:
+    asyncio.get_running_loop().set_exception_handler(_report_loop_error)
     scenario, connection = config.scenario, load_connection(config.admin_directory)
     task = create_task(scenario.task, scenario.seed)
     host = DeviceHost(scenario, task, ModelCache(config.cache_directory, 4 * task.schema.size))
