@@ -17,6 +17,7 @@ from fedpace.errors import InputError
 from fedpace.model.encoding import get_max_payload_length
 from fedpace.server.activity import Activity
 from fedpace.server.admin_api import AdminApi
+from fedpace.server.allocator import configure_allocator
 from fedpace.server.authentication import Authenticator
 from fedpace.server.bootstrap import consume_bootstrap
 from fedpace.server.config import NodeConfig, NodeDirectory
@@ -43,6 +44,7 @@ def run_node(directory: NodeDirectory, config: NodeConfig) -> None:
     """Serve until SIGTERM or SIGINT, then finish the requests in progress and return."""
     with lock_directory(directory):
         check_port_is_free(config.get_bind_host(), config.get_own_member().port)
+        configure_allocator()
         gc.freeze()
         gc.set_threshold(_GARBAGE_COLLECTION_THRESHOLD)
         try:
