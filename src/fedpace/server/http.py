@@ -14,6 +14,8 @@ from fedpace.protocol.reasons import HTTP_STATUS, RETRYABLE_STATUSES, Reason, Re
 _Value = TypeVar("_Value")
 
 _JSON_ENCODER = msgspec.json.Encoder()
+_READ_BYTES = 8192
+_BODY_IDLE_SECONDS = 60.0
 _MAX_INTEGER = 2**63 - 1
 _INTEGER_PATTERN = re.compile(r"[0-9]{1,19}")
 # Ranges of the jittered Retry-After. A failover takes under a second; an operator takes minutes.
@@ -31,11 +33,15 @@ class BodyInterruptedError(Exception):
 
 
 class Body(Protocol):
-    async def read_chunk(self) -> bytes:
-        """Return the next bytes, or b"" at the end. The first call sends `100 Continue`.
+    async def read_into(self, buffer: memoryview, timeout_seconds: float) -> int:
+        """Fill `buffer` until it is full, the body stops or the time is up. Return the count.
 
-        Cancelling a call loses nothing: the next call returns the same chunk.
+        The first call sends `100 Continue`. If the connection closes, the next call raises
+        BodyInterruptedError.
         """
+
+    def is_finished(self) -> bool:
+        """Return whether the whole body has been read."""
 
 
 @dataclass(slots=True)
@@ -47,9 +53,12 @@ class Request:
     body: Body
 
     async def read_body(self, max_bytes: int) -> bytes:
-        content = bytearray()
-        while chunk := await self.body.read_chunk():
-            content += chunk
+        content, buffer = bytearray(), memoryview(bytearray(_READ_BYTES))
+        while not self.body.is_finished():
+            count = await self.body.read_into(buffer, _BODY_IDLE_SECONDS)
+            if count == 0 and not self.body.is_finished():
+                raise BodyInterruptedError
+            content += buffer[:count]
             if len(content) > max_bytes:
                 raise RefusedError(Reason.BODY_TOO_LARGE, f"the body exceeds {max_bytes} bytes")
         return bytes(content)

@@ -1,113 +1,117 @@
-"""Serves a Handler with granian. No other module depends on the HTTP server."""
+"""Accepts the connections of the device and administration APIs."""
 
 import asyncio
+import resource
 import socket
-from contextlib import suppress
-from typing import Any
+import ssl
+from contextlib import closing, suppress
+from typing import NoReturn
 
-from granian.constants import HTTPModes, SSLProtocols
-from granian.http import HTTP1Settings
-from granian.rsgi import RSGIReadError
-from granian.server.embed.asyncio import Server
+import structlog
 
 from fedpace.errors import InputError
-from fedpace.server.http import BodyInterruptedError, Handler, Request
+from fedpace.server.http import Handler
+from fedpace.server.http_connection import HEAD_TIMEOUT_SECONDS, HttpConnection
+from fedpace.storage.socket_stream import SocketStream
 from fedpace.storage.tls import TlsFiles
 
 # A reconnect burst opens 15,000 connections at once. The kernel caps this at net.core.somaxconn.
 _BACKLOG = 32_768
-# Per connection. It also bounds what a request's headers can occupy before they are refused.
-_READ_BUFFER_BYTES = 128 << 10
-_DISCARD_IDLE_SECONDS = 1.0
+# About 16 KB each. Further connections wait in the backlog.
+_MAX_CONNECTION_COUNT = 32_768
+# Left to files, peers and etcd, however many devices connect.
+_RESERVED_DESCRIPTOR_COUNT = 1024
+_ACCEPT_BATCH_SIZE = 1024
+_ACCEPT_RETRY_SECONDS = 0.05
 _SHUTDOWN_SECONDS = 1.0
 
-
-class _Body:
-    __slots__ = ("_pending_read", "_protocol", "_reader", "is_finished")
-
-    def __init__(self, protocol: Any) -> None:
-        self._protocol = protocol
-        self._reader: Any = None
-        self._pending_read: asyncio.Future[tuple[bytes, bool]] | None = None
-        self.is_finished = False
-
-    @property
-    def is_started(self) -> bool:
-        return self._reader is not None
-
-    async def read_chunk(self) -> bytes:
-        if self._reader is None:
-            self._reader = self._protocol.reader()
-        while not self.is_finished:
-            if self._pending_read is None:
-                self._pending_read = asyncio.ensure_future(self._reader.read())
-            try:
-                chunk, self.is_finished = await asyncio.shield(self._pending_read)
-            except RSGIReadError:
-                self.is_finished, self._pending_read = True, None
-                raise BodyInterruptedError from None
-            self._pending_read = None
-            if chunk:
-                return chunk
-        return b""
-
-    async def discard_rest(self, max_bytes: int) -> None:
-        with suppress(TimeoutError, BodyInterruptedError):
-            while max_bytes > 0 and not self.is_finished:
-                async with asyncio.timeout(_DISCARD_IDLE_SECONDS):
-                    max_bytes -= len(await self.read_chunk())
-
-    def close(self) -> None:
-        if self._pending_read is not None and not self._pending_read.cancel():
-            self._pending_read.exception()
+_logger = structlog.get_logger()
 
 
 def check_port_is_free(host: str, port: int) -> None:
-    """granian binds with SO_REUSEPORT, and would silently share the port with another node."""
-    try:
-        family = socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)[0][0]
-        socket.create_server((host, port), family=family).close()
-    except OSError as error:
-        raise InputError(f"cannot listen on host={host} port={port}: {error.strerror}") from error
+    _create_listener(host, port).close()
 
 
 async def serve_http(
     handler: Handler, *, host: str, port: int, tls: TlsFiles | None, max_discard_bytes: int
 ) -> None:
-    """Serve until cancelled."""
-
-    async def handle_request(scope: Any, protocol: Any) -> None:
-        body, headers = _Body(protocol), dict(scope.headers.items())
-        try:
-            response = await handler(
-                Request(scope.method, scope.path, scope.query_string, headers, body)
-            )
-            # Closing a connection with unread bytes resets it, which can destroy the response.
-            # A client that waits for `100 Continue` has sent none.
-            if "content-length" in headers and (body.is_started or "expect" not in headers):
-                await body.discard_rest(max_discard_bytes)
-            protocol.write_bytes(*response)
-        finally:
-            body.close()
-
-    server = Server(
-        handle_request,
-        address=str(socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)[0][4][0]),
-        port=port,
-        http=HTTPModes.http1,
-        websockets=False,
-        backlog=_BACKLOG,
-        backpressure=_BACKLOG,
-        http1_settings=HTTP1Settings(max_buffer_size=_READ_BUFFER_BYTES),
-        log_enabled=False,
-        ssl_cert=tls.certificate_path if tls else None,
-        ssl_key=tls.key_path if tls else None,
-        # Many embedded TLS stacks have no TLS 1.3.
-        ssl_protocol_min=SSLProtocols.tls12,
-    )
-    task = asyncio.create_task(server.serve())
+    """Serve until cancelled, then give the responses that are being sent a moment to finish."""
+    server = _HttpServer(handler, tls, max_discard_bytes)
     try:
-        await asyncio.shield(task)
+        with closing(SocketStream(_create_listener(host, port))) as listener:
+            await server.accept_connections(listener)
     finally:
-        server.stop()  # type: ignore[no-untyped-call]
-        await asyncio.wait([task], timeout=_SHUTDOWN_SECONDS)
+        await server.close_connections()
+
+
+def _create_listener(host: str, port: int) -> socket.socket:
+    try:
+        family = socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)[0][0]
+        listener = socket.create_server((host, port), family=family, backlog=_BACKLOG)
+    except OSError as error:
+        raise InputError(f"cannot listen on host={host} port={port}: {error.strerror}") from error
+    listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)  # Connections inherit it.
+    return listener
+
+
+def _create_tls_context(tls: TlsFiles) -> ssl.SSLContext:
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(tls.certificate_path, tls.key_path)
+    # Many embedded TLS stacks have no TLS 1.3.
+    context.minimum_version = ssl.TLSVersion.TLSv1_2
+    context.options |= ssl.OP_NO_RENEGOTIATION
+    context.num_tickets = 1
+    return context
+
+
+def _compute_connection_limit() -> int:
+    descriptor_count = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
+    if descriptor_count == resource.RLIM_INFINITY:
+        return _MAX_CONNECTION_COUNT
+    reserved_count = min(_RESERVED_DESCRIPTOR_COUNT, descriptor_count // 2)
+    return min(descriptor_count - reserved_count, _MAX_CONNECTION_COUNT)
+
+
+class _HttpServer:
+    def __init__(self, handler: Handler, tls: TlsFiles | None, max_discard_bytes: int) -> None:
+        self._handler, self._max_discard_bytes = handler, max_discard_bytes
+        self._tls_context = None if tls is None else _create_tls_context(tls)
+        self._connections: dict[asyncio.Task[None], HttpConnection] = {}
+
+    async def accept_connections(self, listener: SocketStream) -> NoReturn:
+        max_count = _compute_connection_limit()
+        while True:
+            for _ in range(_ACCEPT_BATCH_SIZE):
+                while len(self._connections) >= max_count:
+                    await asyncio.sleep(_ACCEPT_RETRY_SECONDS)
+                try:
+                    stream = SocketStream(await listener.accept_socket())
+                except OSError as error:
+                    _logger.warning("cannot accept a connection", cause=str(error))
+                    await asyncio.sleep(_ACCEPT_RETRY_SECONDS)
+                    continue
+                connection = HttpConnection(stream, self._handler, self._max_discard_bytes)
+                task = asyncio.create_task(self._serve_connection(stream, connection))
+                self._connections[task] = connection
+                task.add_done_callback(self._connections.pop)
+            await asyncio.sleep(0)
+
+    async def close_connections(self) -> None:
+        deadline = asyncio.get_running_loop().time() + _SHUTDOWN_SECONDS
+        with suppress(TimeoutError):
+            async with asyncio.timeout_at(deadline):
+                while any(connection.is_responding for connection in self._connections.values()):
+                    await asyncio.sleep(0.01)
+        for task in self._connections:
+            task.cancel()
+        await asyncio.gather(*self._connections, return_exceptions=True)
+
+    async def _serve_connection(self, stream: SocketStream, connection: HttpConnection) -> None:
+        try:
+            with closing(stream), suppress(OSError):
+                if self._tls_context is not None:
+                    deadline = asyncio.get_running_loop().time() + HEAD_TIMEOUT_SECONDS
+                    await stream.start_tls(self._tls_context, deadline)
+                await connection.serve_requests()
+        except Exception:
+            _logger.exception("connection failed")

@@ -4,7 +4,7 @@ import asyncio
 
 from fedpace.errors import UnavailableError
 from fedpace.ledger.state import LedgerState
-from fedpace.model.encoding import get_max_payload_length
+from fedpace.model.encoding import ByteBuffer, get_max_payload_length
 from fedpace.protocol.messages import Receipt, UploadProgress
 from fedpace.protocol.reasons import Reason, RefusedError
 from fedpace.server.config import Limits
@@ -59,7 +59,7 @@ class Ingest:
             raise UnavailableError("the upload was not recorded")
         return receipt
 
-    async def _commit_payload(self, upload: UploadRequest, payload: bytes) -> None:
+    async def _commit_payload(self, upload: UploadRequest, payload: ByteBuffer) -> None:
         metadata = self._replica.state.metadata
         arguments = metadata.schema, upload, payload, metadata.settings.max_update_norm
         try:

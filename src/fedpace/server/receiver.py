@@ -5,10 +5,14 @@ gives up its slot as soon as another upload waits for one, and continues into th
 """
 
 import asyncio
+import time
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, suppress
 
+import numpy as np
+
 from fedpace.errors import FedpaceError
+from fedpace.model.encoding import ByteBuffer
 from fedpace.protocol.reasons import Reason, RefusedError
 from fedpace.server.config import Limits
 from fedpace.server.http import Body, BodyInterruptedError
@@ -20,10 +24,10 @@ _SLOT_TIMEOUT_SECONDS = 20.0
 _SLOW_BODY_SECONDS = 0.25
 _FAST_BYTES_PER_SECOND = 10e6
 _MAX_SLOT_COUNT = 8192
-# Slow bodies are polled so that all together cost about this many reads per second. Between reads
-# their bytes collect in the kernel, which is far cheaper than a wake-up for every packet.
-_SPOOL_READS_PER_SECOND = 8000
-_FULL_CHUNK_BYTES = 8192
+# A spooled body is written when it has this many new bytes, or after this long. A burst of 15,000
+# occupies 240 MiB, over all nodes.
+_SPOOL_BUFFER_BYTES = 16 << 10
+_SPOOL_FLUSH_SECONDS = 2.0
 
 
 class Receiver:
@@ -32,12 +36,11 @@ class Receiver:
         slot_count = limits.upload_memory_bytes // max_payload_length
         self._slots = asyncio.Semaphore(min(max(slot_count, 1), _MAX_SLOT_COUNT))
         self._slow_body_seconds = _SLOW_BODY_SECONDS + max_payload_length / _FAST_BYTES_PER_SECOND
-        self._spooling_count = 0
 
     @asynccontextmanager
     async def receive_payload(
         self, upload: UploadRequest, body: Body
-    ) -> AsyncIterator[bytes | None]:
+    ) -> AsyncIterator[ByteBuffer | None]:
         """Yield the whole payload while holding a slot, or None if the spool holds only a part."""
         offset = upload.start
         if not upload.is_ranged:
@@ -71,54 +74,46 @@ class Receiver:
 
     async def _read_into_memory(
         self, upload: UploadRequest, body: Body
-    ) -> tuple[bytes | None, int]:
+    ) -> tuple[memoryview | None, int]:
         """Return the payload, or None and the number of bytes moved to the spool."""
-        chunks: list[bytes] = []
-        length, idle_seconds = 0, 0.0
+        # The extra byte detects a chunked body that is too long.
+        buffer, length = np.empty(upload.stop + 1, np.uint8).data, 0
+        progress_time = time.monotonic()
         try:
             while True:
-                previous_length = length
-                with suppress(TimeoutError):
-                    async with asyncio.timeout(self._slow_body_seconds):
-                        while length <= upload.stop and (chunk := await body.read_chunk()):
-                            chunks.append(chunk)
-                            length += len(chunk)
+                count = await body.read_into(buffer[length:], self._slow_body_seconds)
+                length += count
+                if body.is_finished() or length > upload.stop:
                     check_body_length(length, upload.stop)
-                    return b"".join(chunks), length
-                idle_seconds = idle_seconds + self._slow_body_seconds
-                if length > previous_length:
-                    idle_seconds = 0.0
-                if idle_seconds >= self._limits.body_idle_timeout_seconds:
-                    raise BodyInterruptedError
+                    return buffer[:length], length
+                progress_time = self._check_progress(count, progress_time)
                 # A lost radio link closes nothing, and the device may soon resume elsewhere.
-                if self._slots.locked() or (length and idle_seconds):
-                    self._spool.write_bytes(upload.compute_spool_key(), 0, b"".join(chunks))
+                if self._slots.locked() or (length and not count):
+                    self._spool.write_bytes(upload.compute_spool_key(), 0, buffer[:length])
                     return None, length
         except BodyInterruptedError:
             with suppress(FedpaceError):
-                self._spool.write_bytes(upload.compute_spool_key(), 0, b"".join(chunks))
+                self._spool.write_bytes(upload.compute_spool_key(), 0, buffer[:length])
             raise
 
     async def _read_into_spool(
         self, key: str, upload: UploadRequest, body: Body, offset: int
     ) -> None:
-        self._spooling_count += 1
-        try:
-            while chunk := await self._read_chunk(body):
-                if offset + len(chunk) > upload.stop:
-                    offset += len(chunk)
-                    break
-                self._spool.write_bytes(key, offset, chunk)
-                offset += len(chunk)
-                if offset < upload.stop and len(chunk) < _FULL_CHUNK_BYTES:
-                    await asyncio.sleep(self._spooling_count / _SPOOL_READS_PER_SECOND)
-        finally:
-            self._spooling_count -= 1
+        buffer, progress_time = np.empty(_SPOOL_BUFFER_BYTES, np.uint8).data, time.monotonic()
+        while not body.is_finished():
+            count = await body.read_into(buffer, _SPOOL_FLUSH_SECONDS)
+            if offset + count > upload.stop:
+                check_body_length(offset + count - upload.start, upload.stop - upload.start)
+            if count:
+                self._spool.write_bytes(key, offset, buffer[:count])
+            offset += count
+            progress_time = self._check_progress(count or body.is_finished(), progress_time)
+            await asyncio.sleep(0)  # A fast body would otherwise never yield.
         check_body_length(offset - upload.start, upload.stop - upload.start)
 
-    async def _read_chunk(self, body: Body) -> bytes:
-        try:
-            async with asyncio.timeout(self._limits.body_idle_timeout_seconds):
-                return await body.read_chunk()
-        except TimeoutError:
-            raise BodyInterruptedError from None
+    def _check_progress(self, count: int, progress_time: float) -> float:
+        """Return when the body last delivered a byte, given that `count` have just arrived."""
+        now = time.monotonic()
+        if not count and now - progress_time >= self._limits.body_idle_timeout_seconds:
+            raise BodyInterruptedError
+        return now if count else progress_time

@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 from fedpace.errors import UnavailableError
 from fedpace.ledger.records import SegmentRecord, UpdateHeader
-from fedpace.model.encoding import get_max_payload_length
+from fedpace.model.encoding import ByteBuffer, get_max_payload_length
 from fedpace.server.activity import Activity
 from fedpace.server.batching import Batcher
 from fedpace.server.replica import Replica
@@ -28,7 +28,7 @@ _INTERVAL_SECONDS_PER_NODE = 0.003
 
 class _ValidUpload(NamedTuple):
     request: UploadRequest
-    payload: bytes
+    payload: ByteBuffer
     norm: float
 
 
@@ -49,7 +49,7 @@ class SegmentWriter:
         await self._batcher.run()
 
     def write_upload(
-        self, request: UploadRequest, payload: bytes, norm: float
+        self, request: UploadRequest, payload: ByteBuffer, norm: float
     ) -> asyncio.Future[None]:
         """Finish once this node has applied the upload's record, which is also a read barrier."""
         return self._batcher.submit(_ValidUpload(request, payload, norm))

@@ -13,6 +13,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from fedpace.errors import UnavailableError
+from fedpace.model.encoding import ByteBuffer
 from fedpace.protocol.reasons import Reason, RefusedError
 from fedpace.server.broadcast import Broadcast
 from fedpace.server.config import Limits
@@ -60,7 +61,7 @@ class Spool:
         self.discard_entry(key)
         return b""
 
-    def write_bytes(self, key: str, offset: int, data: bytes) -> None:
+    def write_bytes(self, key: str, offset: int, data: ByteBuffer) -> None:
         """Store `data` at `offset`, unless an eviction has left a gap before it."""
         self._evict_entries(len(data))
         length = self.get_length(key)

@@ -1,0 +1,208 @@
+"""A non-blocking TCP or TLS socket that is read on demand, into the caller's memory.
+
+An asyncio transport reads whatever arrives, so 15,000 waiting uploads would occupy gigabytes.
+Here unread bytes stay in the kernel, where TCP flow control holds the sender back.
+"""
+
+import asyncio
+import math
+import os
+import socket
+import ssl
+from collections.abc import Callable, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
+from typing import Any, TypeVar
+
+from fedpace.model.encoding import ByteBuffer
+
+_Result = TypeVar("_Result")
+
+# Up to this size, a message is joined and sent in one call on the event loop.
+_SMALL_MESSAGE_BYTES = 32 << 10
+_TCP_CORK: int | None = getattr(socket, "TCP_CORK", None)
+# OpenSSL releases the GIL for a whole handshake step or write. No call in these threads blocks.
+_TLS_THREADS = ThreadPoolExecutor(min(os.cpu_count() or 1, 4), "tls")
+
+
+class SocketStream:
+    """One task at a time may use it. A deadline is in the event loop's time.
+
+    Methods raise OSError. After a TimeoutError from a read, the stream is still usable.
+    """
+
+    def __init__(self, stream_socket: socket.socket) -> None:
+        stream_socket.setblocking(False)
+        self._socket, self._descriptor = stream_socket, stream_socket.fileno()
+        self._loop = asyncio.get_running_loop()
+        self._is_tls = self._is_watching_reads = False
+        self._waiter: asyncio.Future[bool] | None = None  # Its result is False after a timeout.
+        self._is_waiting_to_read = False
+        self._deadline = self._timer_deadline = math.inf
+        self._timer: asyncio.TimerHandle | None = None
+        self._thread_call: Future[Any] | None = None
+
+    async def start_tls(
+        self, context: ssl.SSLContext, deadline: float, server_hostname: str | None = None
+    ) -> None:
+        """Complete a handshake, as the server unless `server_hostname` is given."""
+        self._socket = context.wrap_socket(
+            self._socket,
+            server_side=server_hostname is None,
+            server_hostname=server_hostname,
+            do_handshake_on_connect=False,
+        )
+        self._is_tls = True
+        if server_hostname is None:
+            await self._wait_to_read(deadline)
+        await self._call_in_thread(deadline, self._socket.do_handshake)
+
+    async def accept_socket(self) -> socket.socket:
+        """Return the next connection of a listening socket."""
+        return (await self._call_socket(math.inf, self._socket.accept))[0]
+
+    async def wait_for_input(self, deadline: float) -> None:
+        """Return when a read is likely to succeed. It always lets other tasks run first."""
+        if isinstance(self._socket, ssl.SSLSocket) and self._socket.pending():
+            await asyncio.sleep(0)
+        else:
+            await self._wait_to_read(deadline)
+
+    async def receive_bytes(self, max_bytes: int, deadline: float) -> bytes:
+        """Return at least one byte."""
+        if not (data := await self._call_socket(deadline, self._socket.recv, max_bytes)):
+            raise ConnectionResetError("the connection was closed")
+        return data
+
+    async def receive_into(self, buffer: memoryview, deadline: float) -> int:
+        """Store at least one byte in the non-empty `buffer`, and return the count."""
+        if not (count := await self._call_socket(deadline, self._socket.recv_into, buffer)):
+            raise ConnectionResetError("the connection was closed")
+        return count
+
+    async def send_parts(self, parts: Sequence[ByteBuffer], deadline: float) -> None:
+        """Return when the kernel has every byte. No part may change until `close` or then."""
+        if sum(map(len, parts)) <= _SMALL_MESSAGE_BYTES:
+            await self._send_part(memoryview(b"".join(parts)), deadline)
+            return
+        # Otherwise each 16 KB TLS record would be a packet, and a wake-up of the receiver.
+        self._set_cork(True)
+        for part in parts:
+            await self._send_part(memoryview(part), deadline)
+        self._set_cork(False)
+
+    def finish_sending(self) -> None:
+        """Send a FIN. Later reads return raw bytes, without TLS."""
+        self._socket.shutdown(socket.SHUT_WR)
+
+    def close(self) -> None:
+        self._stop_watching_reads()
+        if self._timer is not None:
+            self._timer.cancel()
+        if self._thread_call is None:
+            self._socket.close()
+        else:
+            # Closing under a running call would let it use another file's descriptor.
+            self._thread_call.add_done_callback(lambda _: self._socket.close())
+
+    async def _send_part(self, part: memoryview, deadline: float) -> None:
+        is_expensive = self._is_tls and len(part) > _SMALL_MESSAGE_BYTES
+        call = self._call_in_thread if is_expensive else self._call_socket
+        while part:
+            part = part[await call(deadline, self._socket.send, part, is_write=True) :]
+
+    def _set_cork(self, is_corked: bool) -> None:
+        if _TCP_CORK is not None:
+            self._socket.setsockopt(socket.IPPROTO_TCP, _TCP_CORK, is_corked)
+
+    async def _call_socket(
+        self,
+        deadline: float,
+        function: Callable[..., _Result],
+        *arguments: object,
+        is_write: bool = False,
+    ) -> _Result:
+        while True:
+            try:
+                return function(*arguments)
+            except BlockingIOError:
+                needs_write = is_write
+            except (ssl.SSLWantReadError, ssl.SSLWantWriteError) as error:
+                needs_write = isinstance(error, ssl.SSLWantWriteError)
+            await (self._wait_to_write(deadline) if needs_write else self._wait_to_read(deadline))
+
+    async def _call_in_thread(
+        self,
+        deadline: float,
+        function: Callable[..., _Result],
+        *arguments: object,
+        is_write: bool = False,
+    ) -> _Result:
+        while True:
+            call = _TLS_THREADS.submit(function, *arguments)
+            self._thread_call = call
+            try:
+                result = await asyncio.wrap_future(call)
+            except (ssl.SSLWantReadError, ssl.SSLWantWriteError) as error:
+                needs_write = isinstance(error, ssl.SSLWantWriteError)
+            else:
+                return result
+            finally:
+                if call.done():
+                    self._thread_call = None
+                del call  # It refers to the exception, whose traceback refers to this frame.
+            await (self._wait_to_write(deadline) if needs_write else self._wait_to_read(deadline))
+
+    async def _wait_to_read(self, deadline: float) -> None:
+        # The watcher stays between reads, until it fires with no reader waiting.
+        if not self._is_watching_reads:
+            self._is_watching_reads = True
+            self._loop.add_reader(self._descriptor, self._handle_readable)
+        self._is_waiting_to_read = True
+        try:
+            await self._wait_for_wake_up(deadline)
+        finally:
+            self._is_waiting_to_read = False
+
+    async def _wait_to_write(self, deadline: float) -> None:
+        self._loop.add_writer(self._descriptor, self._wake_up, True)
+        try:
+            await self._wait_for_wake_up(deadline)
+        finally:
+            self._loop.remove_writer(self._descriptor)
+
+    async def _wait_for_wake_up(self, deadline: float) -> None:
+        self._deadline, self._waiter = deadline, self._loop.create_future()
+        # A timer that is set for an earlier deadline renews itself.
+        if deadline < self._timer_deadline:
+            self._set_timer()
+        if not await self._waiter:
+            raise TimeoutError("the connection made no progress before its deadline")
+
+    def _handle_readable(self) -> None:
+        if self._is_waiting_to_read:
+            self._wake_up(True)
+        else:
+            self._stop_watching_reads()
+
+    def _stop_watching_reads(self) -> None:
+        if self._is_watching_reads:
+            self._is_watching_reads = False
+            self._loop.remove_reader(self._descriptor)
+
+    def _set_timer(self) -> None:
+        if self._timer is not None:
+            self._timer.cancel()
+        self._timer_deadline = self._deadline
+        self._timer = self._loop.call_at(self._deadline, self._handle_timer)
+
+    def _handle_timer(self) -> None:
+        is_due = self._deadline <= self._timer_deadline
+        self._timer, self._timer_deadline = None, math.inf
+        if is_due:
+            self._wake_up(False)
+        elif self._deadline < math.inf:
+            self._set_timer()
+
+    def _wake_up(self, is_ready: bool) -> None:
+        if self._waiter is not None and not self._waiter.done():
+            self._waiter.set_result(is_ready)

@@ -1,0 +1,185 @@
+"""The HTTP server alone, through raw sockets, with a handler that echoes each request."""
+
+import asyncio
+import contextlib
+import json
+import ssl
+
+import pytest
+
+from fedpace.deployment.certificates import create_authority
+from fedpace.deployment.ports import find_free_ports
+from fedpace.protocol.reasons import RefusedError
+from fedpace.server import http_connection, http_server
+from fedpace.server.http import (
+    BodyInterruptedError,
+    Response,
+    build_json_response,
+    build_refusal_response,
+)
+
+HOST = "127.0.0.1"
+LARGE_BODY = bytes(range(256)) * 65536
+GET = b"GET /next HTTP/1.1\r\nHost: a\r\n\r\n"
+
+
+class Server:
+    def __init__(self, port, context):
+        self.port, self.context, self.writers = port, context, []
+        self.interrupted = asyncio.Event()
+
+    async def handle_request(self, request):
+        if request.path == "/large":
+            return Response(200, [], LARGE_BODY)
+        if request.path == "/refuse":
+            return Response(410, [], b"{}")
+        try:
+            body = await request.read_body(1 << 20)
+        except RefusedError as error:
+            return build_refusal_response(error)
+        except BodyInterruptedError:
+            self.interrupted.set()
+            return Response(408, [], b"")
+        return build_json_response([request.path, request.query_string, body.decode()])
+
+    async def connect(self, data=b""):
+        reader, writer = await asyncio.open_connection(HOST, self.port, ssl=self.context)
+        self.writers.append(writer)
+        writer.write(data)
+        return reader, writer
+
+
+@contextlib.asynccontextmanager
+async def run_server(tls=None):
+    context = None if tls is None else ssl.create_default_context(cafile=tls.authority_path)
+    server = Server(find_free_ports(1)[0], context)
+    task = asyncio.create_task(
+        http_server.serve_http(
+            server.handle_request, host=HOST, port=server.port, tls=tls, max_discard_bytes=1 << 20
+        )
+    )
+    await asyncio.sleep(0)
+    yield server
+    for writer in server.writers:
+        writer.transport.abort()
+    task.cancel()
+    with pytest.raises(asyncio.CancelledError):
+        await task
+
+
+@pytest.fixture(params=["plain", "tls"])
+async def server(request, tmp_path):
+    tls = create_authority().issue_node_files(tmp_path, "node1", [HOST])
+    async with run_server(tls if request.param == "tls" else None) as running_server:
+        yield running_server
+
+
+async def read_head(reader):
+    status_line, *lines = (await reader.readuntil(b"\r\n\r\n")).decode().splitlines()[:-1]
+    return int(status_line.split()[1]), dict(line.split(": ", 1) for line in lines)
+
+
+async def read_response(reader):
+    status, headers = await read_head(reader)
+    return status, json.loads(await reader.readexactly(int(headers["content-length"])))
+
+
+async def test_pipelined_requests_are_answered_in_order(server):
+    # The body looks like a request, and must not be served as one.
+    put = b"PUT /a%%20b?x=1 HTTP/1.1\r\nContent-Length: %d\r\n\r\n%s" % (len(GET), GET)
+    reader, _ = await server.connect(put + b"\r\nGET http://a/last HTTP/1.1\r\n\r\n")
+    assert await read_response(reader) == (200, ["/a b", "x=1", GET.decode()])
+    assert await read_response(reader) == (200, ["/last", "", ""])
+
+
+@pytest.mark.parametrize(
+    "framing",
+    [
+        b"Content-Length: 5\r\n\r\nhello",
+        b"Transfer-Encoding: chunked\r\n\r\n2;a=b\r\nhe\r\n3\r\nllo\r\n0\r\nA: b\r\n\r\n",
+        b"Connection: Upgrade\r\nUpgrade: h2c\r\nContent-Length: 5\r\n\r\nhello",
+    ],
+)
+async def test_request_may_arrive_byte_by_byte(server, framing):
+    reader, writer = await server.connect()
+    for byte in b"PUT /a HTTP/1.1\r\n" + framing:
+        writer.write(bytes([byte]))
+        await asyncio.sleep(0.001)
+    assert await read_response(reader) == (200, ["/a", "", "hello"])
+
+
+@pytest.mark.parametrize(
+    "data",
+    [
+        b"\x16\x03\x01\x02\x00",
+        b"GET / HTTP/1.1\nHost: a\n\n",
+        b"PUT / HTTP/1.1\r\nContent-Length: 1\r\nContent-Length: 2\r\n\r\nab",
+        b"PUT / HTTP/1.1\r\nContent-Length: -1\r\n\r\n",
+        b"PUT / HTTP/1.1\r\nContent-Length: 1\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n\r\n",
+        b"PUT / HTTP/1.1\r\nTransfer-Encoding: gzip\r\n\r\n",
+        b"PUT / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\nxyz\r\n",
+        b"PUT / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n0\r\nA: " + b"a" * 100_000,
+    ],
+    ids=lambda data: repr(data[:70]),
+)
+async def test_invalid_request_is_refused_and_ends_the_connection(server, data):
+    reader, _ = await server.connect(data + GET)
+    status, refusal = await read_response(reader)
+    assert (status, refusal["reason"]) == (400, "invalid_request")
+    assert await reader.read() == b""
+
+
+async def test_endless_head_is_refused(server):
+    reader, _ = await server.connect(b"GET / HTTP/1.1\r\nA: " + b"a" * 100_000)
+    assert (await read_response(reader))[0] == 431
+
+
+async def test_continue_is_sent_only_when_the_handler_reads(server):
+    head = b"PUT /%s HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 2\r\n\r\n"
+    reader, writer = await server.connect(head % b"a")
+    assert await read_head(reader) == (100, {})
+    writer.write(b"ab" + head % b"refuse")
+    assert await read_response(reader) == (200, ["/a", "", "ab"])
+    assert await read_response(reader) == (410, {})
+    assert await reader.read() == b""
+
+
+async def test_unread_body_is_not_served_and_does_not_destroy_the_response(server):
+    body = GET * 20_000
+    head = b"PUT /refuse HTTP/1.1\r\nContent-Length: %d\r\n\r\n" % len(body)
+    reader, _ = await server.connect(head + body)
+    assert await read_response(reader) == (410, {})
+    assert await reader.read() == b""
+
+
+async def test_large_response_waits_for_its_reader_and_head_has_no_body(server):
+    reader, _ = await server.connect(b"HEAD /large HTTP/1.1\r\n\r\nGET /large HTTP/1.0\r\n\r\n")
+    other_reader, _ = await server.connect(GET)
+    assert (await read_response(other_reader))[0] == 200
+    for _ in range(2):
+        assert (await read_head(reader))[1]["content-length"] == str(len(LARGE_BODY))
+    assert await reader.read() == LARGE_BODY
+
+
+async def test_closed_connection_interrupts_the_body(server):
+    _, writer = await server.connect(b"PUT / HTTP/1.1\r\nContent-Length: 9\r\n\r\nabc")
+    writer.close()
+    await server.interrupted.wait()
+
+
+async def test_incomplete_head_times_out(server, monkeypatch):
+    monkeypatch.setattr(http_connection, "HEAD_TIMEOUT_SECONDS", 0.05)
+    reader, _ = await server.connect(b"GET / HT")
+    with contextlib.suppress(ConnectionResetError):
+        assert await reader.read() == b""
+
+
+async def test_stalled_download_times_out_and_frees_its_connection(monkeypatch):
+    monkeypatch.setattr(http_server, "_MAX_CONNECTION_COUNT", 1)
+    monkeypatch.setattr(http_connection, "_RESPONSE_TIMEOUT_SECONDS", 0.05)
+    monkeypatch.setattr(http_connection, "_MINIMUM_BYTES_PER_SECOND", 1e12)
+    async with run_server() as server:
+        stalled_reader, _ = await server.connect(b"GET /large HTTP/1.1\r\n\r\n")
+        reader, _ = await server.connect(GET)
+        assert (await read_response(reader))[0] == 200
+        assert len(await stalled_reader.read()) < len(LARGE_BODY)
