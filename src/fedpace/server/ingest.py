@@ -1,6 +1,5 @@
 """The path of one upload: admission from its headers, the body, validation, commit, receipt."""
 
-import asyncio
 
 from fedpace.errors import UnavailableError
 from fedpace.ledger.state import LedgerState
@@ -14,12 +13,10 @@ from fedpace.server.receiver import Receiver
 from fedpace.server.replica import Replica
 from fedpace.server.segment_writer import SegmentWriter
 from fedpace.server.spool import Spool
-from fedpace.server.upload_request import UploadRequest, validate_payload
+from fedpace.server.upload_request import UploadRequest
 from fedpace.storage.extents.store import ExtentStore
 from fedpace.storage.sealing import SealReader
 
-# Validating a larger payload on the event loop would delay other requests by over a millisecond.
-_INLINE_VALIDATION_BYTES = 1 << 20
 # Twice the largest seal_bytes. A full etcd would refuse even the seal record that could free it.
 _MAX_UNSEALED_BYTES = 512 << 20
 
@@ -60,17 +57,11 @@ class Ingest:
         return receipt
 
     async def _commit_payload(self, upload: UploadRequest, payload: ByteBuffer) -> None:
-        metadata = self._replica.state.metadata
-        arguments = metadata.schema, upload, payload, metadata.settings.max_update_norm
         try:
-            if len(payload) <= _INLINE_VALIDATION_BYTES:
-                norm = validate_payload(*arguments)
-            else:
-                norm = await asyncio.to_thread(validate_payload, *arguments)
+            await self._segment_writer.write_upload(upload, payload)
         except RefusedError:
             self._discard_partial(upload)
             raise
-        await self._segment_writer.write_upload(upload, payload, norm)
         self._discard_partial(upload)
 
     async def _answer_from_ledger(self, upload: UploadRequest) -> Receipt | None:

@@ -1,4 +1,4 @@
-"""Makes validated uploads durable, in batches.
+"""Validates uploads and makes them durable, in batches.
 
 Commit order: the segment on two of three disks, then its record. Only the ledger order decides
 which of several concurrent duplicates counts, so callers read the outcome from the state.
@@ -6,15 +6,18 @@ which of several concurrent duplicates counts, so callers read the outcome from 
 
 import asyncio
 import time
-from typing import NamedTuple
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
 
 from fedpace.errors import UnavailableError
 from fedpace.ledger.records import SegmentRecord, UpdateHeader
 from fedpace.model.encoding import ByteBuffer, get_max_payload_length
+from fedpace.model.schema import ModelSchema
+from fedpace.protocol.reasons import RefusedError
 from fedpace.server.activity import Activity
 from fedpace.server.batching import Batcher
 from fedpace.server.replica import Replica
-from fedpace.server.upload_request import UploadRequest
+from fedpace.server.upload_request import UploadRequest, validate_payload
 from fedpace.storage.extents.store import ExtentStore
 from fedpace.storage.failpoints import reach_failpoint
 
@@ -22,20 +25,25 @@ _SEGMENT_BYTES = 8 << 20
 # A header is at most 200 bytes, which keeps the record well under MAX_RECORD_BYTES.
 _MAX_HEADER_COUNT = 2000
 _MAX_CONCURRENT_SEGMENTS = 6
+# Hashing releases the GIL. For less than this, a switch of threads costs more than it frees.
+_INLINE_VALIDATION_BYTES = 512 << 10
+_VALIDATION_THREAD_COUNT = 2
 # Every node applies every record, so all nodes together append at most about 300 per second.
 _INTERVAL_SECONDS_PER_NODE = 0.003
 
 
-class _ValidUpload(NamedTuple):
+@dataclass(slots=True)
+class _Upload:
     request: UploadRequest
     payload: ByteBuffer
-    norm: float
+    refusal: RefusedError | None = None
 
 
 class SegmentWriter:
     def __init__(self, replica: Replica, store: ExtentStore, activity: Activity) -> None:
         self._replica, self._store, self._activity = replica, store, activity
         max_payload_length = get_max_payload_length(replica.state.metadata.schema)
+        self._threads = ThreadPoolExecutor(_VALIDATION_THREAD_COUNT, "validation")
         self._batcher = Batcher(
             self._write_segment,
             max_batch_size=min(max(_SEGMENT_BYTES // max_payload_length, 1), _MAX_HEADER_COUNT),
@@ -46,38 +54,37 @@ class SegmentWriter:
         )
 
     async def run(self) -> None:
-        await self._batcher.run()
+        with self._threads:
+            await self._batcher.run()
 
-    def write_upload(
-        self, request: UploadRequest, payload: ByteBuffer, norm: float
-    ) -> asyncio.Future[None]:
-        """Finish once this node has applied the upload's record, which is also a read barrier."""
-        return self._batcher.submit(_ValidUpload(request, payload, norm))
+    async def write_upload(self, request: UploadRequest, payload: ByteBuffer) -> None:
+        """Return once this node has applied the upload's record, which is also a read barrier.
 
-    async def _write_segment(self, uploads: list[_ValidUpload]) -> None:
-        replica = self._replica
+        A malformed payload raises RefusedError, and is not stored.
+        """
+        upload = _Upload(request, payload)
+        await self._batcher.submit(upload)
+        if upload.refusal is not None:
+            # A new exception, so that no reference cycle keeps the payload in memory.
+            raise RefusedError(*upload.refusal.args)
+
+    async def _write_segment(self, uploads: list[_Upload]) -> None:
+        replica, metadata = self._replica, self._replica.state.metadata
+        arguments = uploads, metadata.schema, metadata.settings.max_update_norm
+        if sum(len(upload.payload) for upload in uploads) <= _INLINE_VALIDATION_BYTES:
+            headers = _validate_uploads(*arguments)
+        else:
+            headers = await asyncio.wrap_future(self._threads.submit(_validate_uploads, *arguments))
+        if not headers:
+            return
         if not replica.has_quorum:
             # Without this, retries during an outage would fill the disks with unrecorded segments.
             await replica.synchronize()
-        headers, offset = [], 0
-        for request, payload, norm in uploads:
-            headers.append(
-                UpdateHeader(
-                    request.device_id,
-                    request.base_version,
-                    request.digest,
-                    request.sample_count,
-                    request.training_loss,
-                    norm,
-                    request.encoding,
-                    offset,
-                )
-            )
-            offset += len(payload)
+        payloads = [upload.payload for upload in uploads if upload.refusal is None]
         # Read before the write: a fence in between must invalidate the record.
         incarnation, start_time = replica.incarnation, time.monotonic()
         reach_failpoint("upload.before_segment")
-        extent = await self._store.append("payload", [upload.payload for upload in uploads])
+        extent = await self._store.append("payload", payloads)
         reach_failpoint("upload.after_segment")
         now = replica.clock.get_time()
         if not await replica.commit(
@@ -86,3 +93,31 @@ class SegmentWriter:
             raise UnavailableError(f"this node's incarnation={incarnation} was fenced")
         reach_failpoint("upload.after_append")
         self._activity.commit_seconds.observe(time.monotonic() - start_time)
+
+
+def _validate_uploads(
+    uploads: list[_Upload], schema: ModelSchema, max_update_norm: float
+) -> list[UpdateHeader]:
+    """Set `refusal` on each malformed upload, and return the headers of the others."""
+    headers, offset = [], 0
+    for upload in uploads:
+        request = upload.request
+        try:
+            norm = validate_payload(schema, request, upload.payload, max_update_norm)
+        except RefusedError as error:
+            upload.refusal = error.with_traceback(None)
+            continue
+        headers.append(
+            UpdateHeader(
+                request.device_id,
+                request.base_version,
+                request.digest,
+                request.sample_count,
+                request.training_loss,
+                norm,
+                request.encoding,
+                offset,
+            )
+        )
+        offset += len(upload.payload)
+    return headers
