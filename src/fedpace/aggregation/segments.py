@@ -1,7 +1,7 @@
 """A step's summation, split into one task per segment so that any holder can do its share."""
 
 from collections.abc import Callable, Iterator, Sequence
-from itertools import pairwise
+from itertools import groupby, pairwise
 
 import msgspec
 import numpy as np
@@ -9,7 +9,7 @@ import numpy as np
 from fedpace.aggregation.step import StepPlan
 from fedpace.aggregation.sums import IntegerArray, sum_updates
 from fedpace.ledger.records import Extent
-from fedpace.model.encoding import ByteBuffer, decode_vector, get_payload_length
+from fedpace.model.encoding import ByteBuffer, Encoding, decode_vector, get_payload_length
 from fedpace.model.schema import ModelSchema, Vector
 
 
@@ -65,10 +65,30 @@ def sum_segments(
                 unreadable_sequences.append(task.sequence)
                 yield from [np.zeros(schema.size, np.float32)] * len(task.offsets)
                 continue
-            for offset, encoding in zip(task.offsets, task.encodings, strict=True):
-                payload = slice_payload(schema, segment, offset, encoding)
-                yield decode_vector(schema, payload, encoding)
+            yield from _decode_updates(schema, task, segment)
 
     shifts = np.array([shift for task in tasks for shift in task.update_shifts], np.int64)
     integers = np.array([column for task in tasks for column in task.integers], np.int64).T
     return sum_updates(generate_updates(), shifts, integers, schema.size), unreadable_sequences
+
+
+def _decode_updates(
+    schema: ModelSchema, task: SegmentTask, segment: ByteBuffer
+) -> Iterator[Vector]:
+    """Yield the task's updates. Adjacent float32 payloads come as one matrix, without a copy."""
+    row_bytes = get_payload_length(schema, Encoding.FLOAT32)
+    # Within a run of adjacent float32 payloads, the offset minus `index * row_bytes` is constant.
+    runs = groupby(
+        enumerate(zip(task.offsets, task.encodings, strict=True)),
+        lambda item: (item[1][0] - item[0] * row_bytes, item[1][1]),
+    )
+    for (_, encoding), items in runs:
+        offsets = [offset for _, (offset, _) in items]
+        if encoding == Encoding.FLOAT32:
+            run = memoryview(segment)[offsets[0] : offsets[-1] + row_bytes]
+            yield decode_vector(schema, run).reshape(len(offsets), schema.size)
+        else:
+            for offset in offsets:
+                yield decode_vector(
+                    schema, slice_payload(schema, segment, offset, encoding), encoding
+                )

@@ -5,9 +5,8 @@ become integers of at most WEIGHT_BITS bits. A block of BLOCK_SIZE products then
 where float64 is exact, so BLAS computes all sums of a block in one product. Blocks add in int64.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
-from itertools import islice
 
 import numpy as np
 from numpy.typing import NDArray
@@ -23,8 +22,10 @@ BLOCK_SIZE = 32
 # The sum of all integer weights times 2^VALUE_BITS must fit in int64, with rounding to spare.
 _TOTAL_WEIGHT_BITS = 62 - VALUE_BITS
 _MAX_FLOAT32_EXPONENT = 127
-# A block of this many float64 columns (512 KiB) stays in the L2 cache.
-_COLUMN_COUNT = 2048
+# Values per call. A tile for the L2 cache is faster alone, but in a node every NumPy call takes the
+# GIL from the event loop; see journal/ingest-performance.md.
+_TILE_SIZE = 1 << 19
+_MAX_BLOCK_BYTES = 128 << 20
 
 
 @dataclass(frozen=True)
@@ -62,20 +63,39 @@ def sum_updates(
 ) -> IntegerArray:
     """Return the exact totals of any subset of a version's updates, each of `size` values.
 
-    `update_shifts` and the columns of `integers` are those of FixedPointWeights for the subset.
+    An element of `updates` is one update, or a matrix of consecutive ones. `update_shifts` and the
+    columns of `integers` are those of FixedPointWeights for the subset.
     """
     totals = np.zeros((len(integers), size), np.int64)
     scales = np.ldexp(np.float32(1), update_shifts.astype(np.int32))
-    rounded = np.empty((min(BLOCK_SIZE, len(scales)), size), np.float32)
-    iterator = iter(updates)
-    for start in range(0, len(scales), BLOCK_SIZE):
-        block_scales = scales[start : start + BLOCK_SIZE]
-        block, block_updates = rounded[: len(block_scales)], islice(iterator, len(block_scales))
-        for row, update, scale in zip(block, block_updates, block_scales, strict=True):
-            np.rint(np.multiply(update, scale, out=row), out=row)
-        block_weights = integers[:, start : start + BLOCK_SIZE].astype(np.float64)
-        for column in range(0, size, _COLUMN_COUNT):
-            columns = slice(column, column + _COLUMN_COUNT)
-            product = block_weights @ block[:, columns].astype(np.float64)
-            totals[:, columns] += product.astype(np.int64)
+    start = 0
+    for block in _generate_scaled_blocks(updates, scales, size):
+        block_weights = integers[:, start : start + len(block)].astype(np.float64)
+        column_count = min(_TILE_SIZE // max(block_weights.shape), size)
+        tile = np.empty((len(block), column_count))
+        for column in range(0, size, column_count):
+            values, sums = (array[:, column : column + column_count] for array in (block, totals))
+            product = block_weights @ np.rint(values, out=tile[:, : values.shape[1]])
+            np.add(sums, product, out=sums, dtype=np.int64, casting="unsafe")
+        start += len(block)
+    if start != len(scales):
+        raise ValueError(f"expected {len(scales)} updates, got {start}")
     return totals
+
+
+def _generate_scaled_blocks(
+    updates: Iterable[Vector], scales: Vector, size: int
+) -> Iterator[Vector]:
+    """Yield the updates times their scales, at most BLOCK_SIZE at a time, in one reused matrix."""
+    row_count = max(1, min(BLOCK_SIZE, len(scales), _MAX_BLOCK_BYTES // (4 * size)))
+    block, filled_count = np.empty((row_count, size), np.float32), 0
+    for rows in map(np.atleast_2d, updates):
+        while count := min(len(rows), row_count - filled_count):
+            destination = block[filled_count : filled_count + count]
+            np.multiply(rows[:count], scales[:count].reshape(count, 1), out=destination)
+            rows, scales, filled_count = rows[count:], scales[count:], filled_count + count
+            if filled_count == row_count:
+                yield block
+                filled_count = 0
+    if filled_count:
+        yield block[:filled_count]
