@@ -17,6 +17,11 @@ from benchmarks.load.workloads import Share, Workload
 
 # Time for the load processes to start and prepare their devices.
 START_DELAY_SECONDS = 3.0
+# Without these, glibc gives each download fresh pages.
+_ALLOCATOR_ENVIRONMENT = {
+    "MALLOC_MMAP_THRESHOLD_": str(32 << 20),
+    "MALLOC_TRIM_THRESHOLD_": str(128 << 20),
+}
 
 
 @dataclass(frozen=True)
@@ -41,12 +46,15 @@ class LoadRun:
     """Starts the processes of `plan`, and returns at once."""
 
     def __init__(self, plan: LoadPlan) -> None:
+        os.environ.update(_ALLOCATOR_ENVIRONMENT)
         self._executor = ProcessPoolExecutor(
             plan.process_count, multiprocessing.get_context("spawn"), max_tasks_per_child=1
         )
         self._futures: list[Future[LoadResult]] = [
             self._executor.submit(_run_process, plan, index) for index in range(plan.process_count)
         ]
+        for name in _ALLOCATOR_ENVIRONMENT:  # A server that starts later must not inherit them.
+            del os.environ[name]
 
     def wait_for_result(self) -> LoadResult:
         with self._executor:

@@ -1,6 +1,5 @@
 """The path of one upload: admission from its headers, the body, validation, commit, receipt."""
 
-
 from fedpace.errors import UnavailableError
 from fedpace.ledger.state import LedgerState
 from fedpace.model.encoding import ByteBuffer, get_max_payload_length

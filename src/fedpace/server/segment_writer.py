@@ -11,7 +11,12 @@ from dataclasses import dataclass
 
 from fedpace.errors import UnavailableError
 from fedpace.ledger.records import SegmentRecord, UpdateHeader
-from fedpace.model.encoding import ByteBuffer, get_max_payload_length
+from fedpace.model.encoding import (
+    ByteBuffer,
+    compute_payload_norm,
+    decode_vector,
+    get_max_payload_length,
+)
 from fedpace.model.schema import ModelSchema
 from fedpace.protocol.reasons import RefusedError
 from fedpace.server.activity import Activity
@@ -26,7 +31,7 @@ _SEGMENT_BYTES = 8 << 20
 _MAX_HEADER_COUNT = 2000
 _MAX_CONCURRENT_SEGMENTS = 6
 # Hashing releases the GIL. For less than this, a switch of threads costs more than it frees.
-_INLINE_VALIDATION_BYTES = 512 << 10
+_INLINE_BYTES = 512 << 10
 _VALIDATION_THREAD_COUNT = 2
 # Every node applies every record, so all nodes together append at most about 300 per second.
 _INTERVAL_SECONDS_PER_NODE = 0.003
@@ -36,6 +41,7 @@ _INTERVAL_SECONDS_PER_NODE = 0.003
 class _Upload:
     request: UploadRequest
     payload: ByteBuffer
+    norm: float
     refusal: RefusedError | None = None
 
 
@@ -62,16 +68,22 @@ class SegmentWriter:
 
         A malformed payload raises RefusedError, and is not stored.
         """
-        upload = _Upload(request, payload)
+        arguments = self._replica.state.metadata.schema, payload, request.encoding
+        # Right after its arrival the payload is in the CPU cache, and its norm costs little.
+        if len(payload) <= _INLINE_BYTES:
+            norm = _compute_norm(*arguments)
+        else:
+            norm = await asyncio.wrap_future(self._threads.submit(_compute_norm, *arguments))
+        upload = _Upload(request, payload, norm)
         await self._batcher.submit(upload)
         if upload.refusal is not None:
             # A new exception, so that no reference cycle keeps the payload in memory.
             raise RefusedError(*upload.refusal.args)
 
     async def _write_segment(self, uploads: list[_Upload]) -> None:
-        replica, metadata = self._replica, self._replica.state.metadata
-        arguments = uploads, metadata.schema, metadata.settings.max_update_norm
-        if sum(len(upload.payload) for upload in uploads) <= _INLINE_VALIDATION_BYTES:
+        replica = self._replica
+        arguments = uploads, replica.state.metadata.settings.max_update_norm
+        if sum(len(upload.payload) for upload in uploads) <= _INLINE_BYTES:
             headers = _validate_uploads(*arguments)
         else:
             headers = await asyncio.wrap_future(self._threads.submit(_validate_uploads, *arguments))
@@ -95,15 +107,17 @@ class SegmentWriter:
         self._activity.commit_seconds.observe(time.monotonic() - start_time)
 
 
-def _validate_uploads(
-    uploads: list[_Upload], schema: ModelSchema, max_update_norm: float
-) -> list[UpdateHeader]:
+def _compute_norm(schema: ModelSchema, payload: ByteBuffer, encoding: int) -> float:
+    return compute_payload_norm(decode_vector(schema, payload, encoding))
+
+
+def _validate_uploads(uploads: list[_Upload], max_update_norm: float) -> list[UpdateHeader]:
     """Set `refusal` on each malformed upload, and return the headers of the others."""
     headers, offset = [], 0
     for upload in uploads:
         request = upload.request
         try:
-            norm = validate_payload(schema, request, upload.payload, max_update_norm)
+            validate_payload(request, upload.payload, upload.norm, max_update_norm)
         except RefusedError as error:
             upload.refusal = error.with_traceback(None)
             continue
@@ -114,7 +128,7 @@ def _validate_uploads(
                 request.digest,
                 request.sample_count,
                 request.training_loss,
-                norm,
+                upload.norm,
                 request.encoding,
                 offset,
             )

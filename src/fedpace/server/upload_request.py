@@ -10,8 +10,6 @@ from fedpace.model.encoding import (
     ByteBuffer,
     Encoding,
     compute_digest,
-    compute_payload_norm,
-    decode_vector,
     get_payload_length,
 )
 from fedpace.model.schema import ModelSchema
@@ -89,16 +87,15 @@ def check_body_length(length: int, expected_length: int) -> None:
 
 
 def validate_payload(
-    schema: ModelSchema, upload: UploadRequest, payload: ByteBuffer, max_update_norm: float
-) -> float:
-    """Return the payload's norm, or raise RefusedError."""
+    upload: UploadRequest, payload: ByteBuffer, norm: float, max_update_norm: float
+) -> None:
+    """Raise RefusedError unless the payload has its digest, and its `norm` is within the bound."""
     if (digest := compute_digest(payload)) != upload.digest:
         raise RefusedError(
             Reason.DIGEST_MISMATCH,
             f"the payload's SHA-256 is {digest.hex()}, "
             f"but {messages.DIGEST_HEADER} is {upload.digest.hex()}",
         )
-    norm = compute_payload_norm(decode_vector(schema, payload, upload.encoding))
     if not math.isfinite(norm):
         raise RefusedError(Reason.NON_FINITE, "the payload has a NaN or infinite value")
     if norm > max_update_norm:
@@ -106,7 +103,6 @@ def validate_payload(
             Reason.NORM_TOO_LARGE,
             f"the payload's norm={norm:g} exceeds max_update_norm={max_update_norm:g}",
         )
-    return norm
 
 
 def _parse_digest(name: str, headers: Mapping[str, str]) -> bytes:
