@@ -17,6 +17,7 @@ from fedpace.server.http import (
     build_json_response,
     build_refusal_response,
 )
+from fedpace.storage import stream_server
 
 HOST = "127.0.0.1"
 LARGE_BODY = bytes(range(256)) * 65536
@@ -168,14 +169,14 @@ async def test_closed_connection_interrupts_the_body(server):
 
 
 async def test_incomplete_head_times_out(server, monkeypatch):
-    monkeypatch.setattr(http_connection, "HEAD_TIMEOUT_SECONDS", 0.05)
+    monkeypatch.setattr(http_connection, "_HEAD_TIMEOUT_SECONDS", 0.05)
     reader, _ = await server.connect(b"GET / HT")
     with contextlib.suppress(ConnectionResetError):
         assert await reader.read() == b""
 
 
 async def test_stalled_download_times_out_and_frees_its_connection(monkeypatch):
-    monkeypatch.setattr(http_server, "_MAX_CONNECTION_COUNT", 1)
+    monkeypatch.setattr(stream_server, "_MAX_CONNECTION_COUNT", 1)
     monkeypatch.setattr(http_connection, "_RESPONSE_TIMEOUT_SECONDS", 0.05)
     monkeypatch.setattr(http_connection, "_MINIMUM_BYTES_PER_SECOND", 1e12)
     async with run_server() as server:

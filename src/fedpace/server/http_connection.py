@@ -26,7 +26,7 @@ from fedpace.storage.socket_stream import SocketStream
 
 # From the previous response to the end of the next head. Longer than the 60 seconds for which
 # common proxies keep an idle connection.
-HEAD_TIMEOUT_SECONDS = 75.0
+_HEAD_TIMEOUT_SECONDS = 75.0
 # A response may take this long, plus its time on a link of 4 kbit/s.
 _RESPONSE_TIMEOUT_SECONDS = 60.0
 _MINIMUM_BYTES_PER_SECOND = 500
@@ -74,7 +74,6 @@ class HttpConnection:
     """Serves the requests of `stream` in order. It is the `Body` of the current one."""
 
     def __init__(self, stream: SocketStream, handler: Handler, max_discard_bytes: int) -> None:
-        self.is_responding = False
         self._stream, self._handler, self._max_discard_bytes = stream, handler, max_discard_bytes
         self._get_time = asyncio.get_running_loop().time
         self._input = b""  # Received, but not consumed yet.
@@ -123,7 +122,7 @@ class HttpConnection:
 
     async def _read_request(self) -> tuple[Request, bool]:
         """Return the next request, and whether its client keeps the connection."""
-        deadline = self._get_time() + HEAD_TIMEOUT_SECONDS
+        deadline = self._get_time() + _HEAD_TIMEOUT_SECONDS
         await (asyncio.sleep(0) if self._input else self._stream.wait_for_input(deadline))
         message = self._message = _Message()
         parser = self._parser = httptools.HttpRequestParser(message)
@@ -205,9 +204,7 @@ class HttpConnection:
         lines.append("\r\n" if is_kept_alive else "connection: close\r\n\r\n")
         parts = ["".join(lines).encode("latin-1"), b"" if method == "HEAD" else body]
         timeout_seconds = _RESPONSE_TIMEOUT_SECONDS + len(body) / _MINIMUM_BYTES_PER_SECOND
-        self.is_responding = True
         await self._stream.send_parts(parts, self._get_time() + timeout_seconds)
-        self.is_responding = False
 
     async def _discard_input(self) -> None:
         """Closing a connection with unread bytes resets it, which can destroy the response."""

@@ -5,7 +5,6 @@ retried. A handler runs to its end even if the caller has given up.
 """
 
 import asyncio
-import contextlib
 import ssl
 import time
 from collections import defaultdict, deque
@@ -13,10 +12,12 @@ from collections.abc import Awaitable, Callable, Sequence
 
 import structlog
 
-from fedpace.errors import FedpaceError, InputError, InvariantError, UnavailableError
+from fedpace.errors import FedpaceError, InvariantError, UnavailableError
 from fedpace.ledger.records import Member
 from fedpace.model.encoding import ByteBuffer
-from fedpace.storage.peer_connection import MAX_NAME_BYTES, Message, PeerConnection
+from fedpace.storage.peer_connection import MAX_NAME_BYTES, Message, receive_message, send_message
+from fedpace.storage.socket_stream import SocketStream
+from fedpace.storage.stream_server import StreamServer, create_listener, open_tls_stream
 from fedpace.storage.tls import TlsFiles
 
 PeerHandler = Callable[[bytes], Awaitable[bytes]]
@@ -33,8 +34,7 @@ class PeerServer:
     def __init__(self, host: str, port: int, tls: TlsFiles) -> None:
         self._host, self._port, self._tls = host, port, tls
         self._handlers: dict[str, BufferHandler] = {}
-        self._server: asyncio.Server | None = None
-        self._tasks: dict[asyncio.Task[None], PeerConnection] = {}
+        self._server: StreamServer | None = None
 
     def add_handler(self, name: str, handler: PeerHandler) -> None:
         """Serve calls of `name`. A FedpaceError from `handler` is reported to the caller."""
@@ -48,45 +48,20 @@ class PeerServer:
 
     async def start(self) -> None:
         context = self._tls.create_context(ssl.Purpose.CLIENT_AUTH)
-        # No client resumes sessions, and uvloop logs an error for each ticket that it cannot send
-        # to a client that has already given up.
-        context.num_tickets = 0
-        try:
-            self._server = await asyncio.get_running_loop().create_server(
-                lambda: PeerConnection(self._accept_connection),
-                self._host,
-                self._port,
-                ssl=context,
-                backlog=1024,
-            )
-        except OSError as error:
-            raise InputError(
-                f"cannot listen on host={self._host} peer_port={self._port}: {error.strerror}"
-            ) from error
+        context.num_tickets = 0  # No client resumes sessions.
+        listener = create_listener(self._host, self._port, "peer_port")
+        self._server = StreamServer(listener, context, self._serve_connection)
 
     async def close(self) -> None:
-        if self._server is not None:
-            self._server.close()
+        if (server := self._server) is not None:
             self._server = None
-        for task, connection in self._tasks.items():
-            task.cancel()
-            connection.close()
-        await asyncio.gather(*self._tasks, return_exceptions=True)
+            await server.close()
 
-    def _accept_connection(self, connection: PeerConnection) -> None:
-        if self._server is None:  # The handshake was in progress during `close`.
-            connection.close()
-            return
-        task = asyncio.create_task(self._serve_connection(connection))
-        self._tasks[task] = connection
-        task.add_done_callback(self._tasks.pop)
+    async def _serve_connection(self, connection: SocketStream) -> None:
+        while True:
+            await self._answer_call(connection, await receive_message(connection))
 
-    async def _serve_connection(self, connection: PeerConnection) -> None:
-        with contextlib.closing(connection), contextlib.suppress(ConnectionError):
-            while True:
-                await self._answer_call(connection, await connection.receive_message())
-
-    async def _answer_call(self, connection: PeerConnection, request: Message) -> None:
+    async def _answer_call(self, connection: SocketStream, request: Message) -> None:
         try:
             if request.name not in self._handlers:
                 raise UnavailableError("no such handler")
@@ -95,15 +70,15 @@ class PeerServer:
             if not isinstance(error, FedpaceError):
                 _logger.exception("peer handler failed", name=request.name)
             name, body = _ERROR_NAME, str(error).encode()
-        await connection.send_message(name, [body])
+        await send_message(connection, name, [body])
 
 
 class PeerClient:
     def __init__(self, tls: TlsFiles) -> None:
         self._context = tls.create_context(ssl.Purpose.SERVER_AUTH)
         # By host and port: each idle connection and the end of its last call, oldest first.
-        self._pools: defaultdict[tuple[str, int], deque[tuple[PeerConnection, float]]] = (
-            defaultdict(deque)
+        self._pools: defaultdict[tuple[str, int], deque[tuple[SocketStream, float]]] = defaultdict(
+            deque
         )
 
     async def call(
@@ -121,7 +96,7 @@ class PeerClient:
             async with asyncio.timeout(timeout_seconds):
                 reply = await self._exchange_messages(address, name, parts)
         except OSError as error:
-            if isinstance(error, ConnectionError):
+            if isinstance(error, ConnectionError | ssl.SSLEOFError):
                 # If the peer's machine restarted, each of these would fail one more call.
                 self._close_idle_connections(address, 0.0)
             cause = str(error) or f"no answer within timeout_seconds={timeout_seconds}"
@@ -134,29 +109,28 @@ class PeerClient:
     async def close(self) -> None:
         for address in self._pools:
             self._close_idle_connections(address, 0.0)
-        await asyncio.sleep(0)  # The transports close their sockets in the next iteration.
 
     async def _exchange_messages(
         self, address: tuple[str, int], name: str, parts: Sequence[ByteBuffer]
     ) -> Message:
         connection = await self._take_connection(address)
         try:
-            await connection.send_message(name, parts)
-            reply = await connection.receive_message()
+            await send_message(connection, name, parts)
+            reply = await receive_message(connection)
         except BaseException:
             connection.close()  # Its next message would be this call's late reply.
             raise
         self._pools[address].append((connection, time.monotonic()))
         return reply
 
-    async def _take_connection(self, address: tuple[str, int]) -> PeerConnection:
+    async def _take_connection(self, address: tuple[str, int]) -> SocketStream:
         self._close_idle_connections(address, _MAX_IDLE_SECONDS)
         while self._pools[address]:
             connection, _ = self._pools[address].pop()
-            if not connection.is_closed:
+            if connection.is_idle():
                 return connection
-        loop = asyncio.get_running_loop()
-        return (await loop.create_connection(PeerConnection, *address, ssl=self._context))[1]
+            connection.close()
+        return await open_tls_stream(*address, self._context)
 
     def _close_idle_connections(self, address: tuple[str, int], idle_seconds: float) -> None:
         pool = self._pools[address]

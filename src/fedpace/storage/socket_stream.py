@@ -19,9 +19,14 @@ _Result = TypeVar("_Result")
 
 # Up to this size, a message is joined and sent in one call on the event loop.
 _SMALL_MESSAGE_BYTES = 32 << 10
+# Other tasks run after this much has been decrypted, which takes about a millisecond.
+_FILL_SLICE_BYTES = 2 << 20
 _TCP_CORK: int | None = getattr(socket, "TCP_CORK", None)
 # OpenSSL releases the GIL for a whole handshake step or write. No call in these threads blocks.
-_TLS_THREADS = ThreadPoolExecutor(min(os.cpu_count() or 1, 4), "tls")
+# The pools are separate, so that replication does not queue behind a burst of handshakes.
+_THREAD_COUNT = min(os.cpu_count() or 1, 4)
+_HANDSHAKE_THREADS = ThreadPoolExecutor(_THREAD_COUNT, "tls-handshake")
+_SEND_THREADS = ThreadPoolExecutor(_THREAD_COUNT, "tls-send")
 
 
 class SocketStream:
@@ -34,7 +39,7 @@ class SocketStream:
         stream_socket.setblocking(False)
         self._socket, self._descriptor = stream_socket, stream_socket.fileno()
         self._loop = asyncio.get_running_loop()
-        self._is_tls = self._is_watching_reads = False
+        self.is_sending = self._is_tls = self._is_watching_reads = False
         self._waiter: asyncio.Future[bool] | None = None  # Its result is False after a timeout.
         self._is_waiting_to_read = False
         self._deadline = self._timer_deadline = math.inf
@@ -54,7 +59,7 @@ class SocketStream:
         self._is_tls = True
         if server_hostname is None:
             await self._wait_to_read(deadline)
-        await self._call_in_thread(deadline, self._socket.do_handshake)
+        await self._call_in_thread(_HANDSHAKE_THREADS, deadline, self._socket.do_handshake)
 
     async def accept_socket(self) -> socket.socket:
         """Return the next connection of a listening socket."""
@@ -79,16 +84,35 @@ class SocketStream:
             raise ConnectionResetError("the connection was closed")
         return count
 
+    async def fill_buffer(self, buffer: memoryview) -> None:
+        """Receive exactly `len(buffer)` bytes, however long that takes."""
+        for start in range(0, len(buffer), _FILL_SLICE_BYTES):
+            if start:
+                await asyncio.sleep(0)
+            remainder = buffer[start : start + _FILL_SLICE_BYTES]
+            while remainder:
+                remainder = remainder[await self.receive_into(remainder, math.inf) :]
+
+    def is_idle(self) -> bool:
+        """Return whether the connection is open and has no input. It may consume a byte."""
+        try:
+            self._socket.recv(1)
+        except OSError as error:
+            return isinstance(error, BlockingIOError | ssl.SSLWantReadError)
+        return False
+
     async def send_parts(self, parts: Sequence[ByteBuffer], deadline: float) -> None:
         """Return when the kernel has every byte. No part may change until `close` or then."""
+        self.is_sending = True
         if sum(map(len, parts)) <= _SMALL_MESSAGE_BYTES:
             await self._send_part(memoryview(b"".join(parts)), deadline)
-            return
-        # Otherwise each 16 KB TLS record would be a packet, and a wake-up of the receiver.
-        self._set_cork(True)
-        for part in parts:
-            await self._send_part(memoryview(part), deadline)
-        self._set_cork(False)
+        else:
+            # Otherwise each 16 KB TLS record would be a packet, and a wake-up of the receiver.
+            self._set_cork(True)
+            for part in parts:
+                await self._send_part(memoryview(part), deadline)
+            self._set_cork(False)
+        self.is_sending = False
 
     def finish_sending(self) -> None:
         """Send a FIN. Later reads return raw bytes, without TLS."""
@@ -105,10 +129,13 @@ class SocketStream:
             self._thread_call.add_done_callback(lambda _: self._socket.close())
 
     async def _send_part(self, part: memoryview, deadline: float) -> None:
-        is_expensive = self._is_tls and len(part) > _SMALL_MESSAGE_BYTES
-        call = self._call_in_thread if is_expensive else self._call_socket
+        send = self._socket.send
         while part:
-            part = part[await call(deadline, self._socket.send, part, is_write=True) :]
+            if self._is_tls and len(part) > _SMALL_MESSAGE_BYTES:
+                count = await self._call_in_thread(_SEND_THREADS, deadline, send, part)
+            else:
+                count = await self._call_socket(deadline, send, part, is_write=True)
+            part = part[count:]
 
     def _set_cork(self, is_corked: bool) -> None:
         if _TCP_CORK is not None:
@@ -132,13 +159,13 @@ class SocketStream:
 
     async def _call_in_thread(
         self,
+        threads: ThreadPoolExecutor,
         deadline: float,
         function: Callable[..., _Result],
         *arguments: object,
-        is_write: bool = False,
     ) -> _Result:
         while True:
-            call = _TLS_THREADS.submit(function, *arguments)
+            call = threads.submit(function, *arguments)
             self._thread_call = call
             try:
                 result = await asyncio.wrap_future(call)
