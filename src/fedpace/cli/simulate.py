@@ -31,6 +31,8 @@ _PolicyOption = Annotated[
 _ROW_COUNT = 14
 # In smaller simulations, messages to workers cost more than the training that they take over.
 _VALUES_PER_WORKER = 150_000_000
+# About 12 workers keep up with the event loop, and the main process adds up the sums of each.
+_MAX_DEFAULT_WORKER_COUNT = 16
 
 
 def register_commands(app: typer.Typer) -> None:
@@ -69,9 +71,8 @@ def run_simulate_command(
         validate_export_path(output_model)
         _validate_output_path(output_model)
     if workers is None:
-        workers = min(
-            scenario.device_count * schema.size // _VALUES_PER_WORKER, get_core_count() - 1
-        )
+        useful_count = scenario.device_count * schema.size // _VALUES_PER_WORKER
+        workers = min(useful_count, get_core_count() - 1, _MAX_DEFAULT_WORKER_COUNT)
     row_seconds, next_row_seconds = scenario.duration_seconds / _ROW_COUNT, 0.0
 
     def show_sample(sample: "Sample", inference_weights: "Vector") -> None:

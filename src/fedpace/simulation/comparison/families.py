@@ -88,13 +88,18 @@ def _create_start(learning_rate: float, buffer_size: int, **others: float) -> Po
 _ADAM = {"optimizer": "adam"}
 _FEDBUFF = {"exponent": 0.5, "momentum": 0, "decay_per_hour": 2, "max_staleness": _UNBOUNDED}
 _FRESH_ONLY = {"max_staleness": 1, "momentum": 0.8, "buffer_size": 8}
+_UNDISCOUNTED = {"exponent": 0, "learning_rate": 0.0005, "buffer_size": 4}
 
 FAMILIES = {
     "fedbuff_adam": Family(
         "fedbuff",
         _ADAM,
         _create_start(0.002, 16, **_FEDBUFF, second_moment_decay=0.99, concurrency_share=1),
-        (_FRESH_ONLY | {"learning_rate": 0.008}, {"exponent": 1, "learning_rate": 0.004}),
+        (
+            _FRESH_ONLY | {"learning_rate": 0.008},
+            {"exponent": 1, "learning_rate": 0.004},
+            _UNDISCOUNTED,
+        ),
     ),
     "synchronous_adam": Family(
         "synchronous",

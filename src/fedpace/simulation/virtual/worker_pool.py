@@ -28,7 +28,8 @@ from fedpace.model.schema import Vector
 from fedpace.simulation.tasks.interface import Task, TrainingJob
 from fedpace.simulation.virtual.trainer import LocalTrainer
 
-_JOBS_PER_MESSAGE = 16
+# Longer messages cost less to send, but leave more training for the wait before each version.
+_JOBS_PER_MESSAGE = 8
 _MODELS_PER_FILE = 64
 
 
