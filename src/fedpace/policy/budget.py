@@ -24,12 +24,17 @@ class DeviceHistory(NamedTuple):
 
 
 def compute_wait_seconds(
-    pace: Pace, history: DeviceHistory | None, *, now_seconds: float, max_staleness: int = 0
+    pace: Pace, history: DeviceHistory | None, *, now_seconds: float, is_near_bound: bool = False
 ) -> float:
-    """Return how long the device should wait before it asks again; 0 means train now."""
+    """Return how long the device should wait before it asks again; 0 means train now.
+
+    `is_near_bound` says that half of the staleness bound has passed since the device's last base
+    version. Otherwise a long delay came from an idle period or a clock jump, not from the device.
+    """
     if history is not None:
         ready_seconds = history.base_time_seconds + pace.minimum_gap_seconds
-        if 0 < pace.max_delay_seconds < history.arrival_time_seconds - history.base_time_seconds:
+        delay_seconds = history.arrival_time_seconds - history.base_time_seconds
+        if is_near_bound and 0 < pace.max_delay_seconds < delay_seconds:
             # An equally slow job would arrive past the bound. The device still tries again later.
             ready_seconds = max(
                 ready_seconds, history.arrival_time_seconds + pace.max_delay_seconds

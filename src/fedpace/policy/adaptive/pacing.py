@@ -17,18 +17,22 @@ _VERSIONS_PER_DELAY = 38
 _FAST_DELAY_EXPONENT = 0.4
 # A partial buffer waits for this many intervals.
 _MAX_INTERVAL_RATIO = 5.3
-# The 98th percentile of the delays takes at most this share of the staleness bound.
-_BOUND_SHARE = 1 / 3
-# A delay includes up to one interval before the job starts. With fewer versions per delay, a tiny
-# bound would let the two lengthen each other without limit.
-_MIN_VERSIONS_PER_DELAY = 8
+# The staleness bound covers this many times the 98th percentile of the delays.
+_DELAY_MARGIN = 3
+# A delay includes up to one interval before the job starts. Pacing for a smaller bound than this
+# would let the two lengthen each other without limit.
+_MIN_BOUND = 24
 _MIN_INTERVAL_SECONDS, _MAX_FIRST_INTERVAL_SECONDS = 1e-3, 60.0
 _MAX_INTERVAL_JUMP = 4.0
 _MIN_ADMISSION_SHARE = 1e-4
 
 
 def update_pace(
-    averages: MovingAverages, context: StepContext, batch: UpdateBatch, weighting: Weighting
+    averages: MovingAverages,
+    context: StepContext,
+    batch: UpdateBatch,
+    weighting: Weighting,
+    admitted_delay_seconds: float,
 ) -> Pace:
     """Return the pace without an update budget."""
     # An idle period or a clock jump makes every delay in flight huge, but not its staleness.
@@ -43,8 +47,13 @@ def update_pace(
     histogram = averages.state["delay_histogram"]
     fast, slow, slowest = (get_quantile(histogram, p) for p in (0.1, 0.9, 0.98))
     typical = slow * float(compute_power(fast / slow, _FAST_DELAY_EXPONENT))
-    version_count = max(_BOUND_SHARE * context.max_staleness, _MIN_VERSIONS_PER_DELAY)
-    interval = max(typical / _VERSIONS_PER_DELAY, slowest / version_count)
+    # A refused update is never measured, so the bound must also cover delays not seen yet. None
+    # of them can exceed the training time so far.
+    age_seconds = float(averages.state.get("age_seconds", 0.0)) + elapsed
+    averages.state["age_seconds"] = np.array(age_seconds)
+    covered_seconds = max(_DELAY_MARGIN * slowest, min(2 * age_seconds, admitted_delay_seconds))
+    bound = max(context.max_staleness, _MIN_BOUND)
+    interval = max(typical / _VERSIONS_PER_DELAY, covered_seconds / bound)
     return Pace(BUFFER_SIZE, interval, _MAX_INTERVAL_RATIO * interval)
 
 

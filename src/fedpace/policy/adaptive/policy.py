@@ -36,6 +36,8 @@ _AVERAGING_FRACTION, _AVERAGING_AGE_RATIO, _MAX_AVERAGING_WINDOW = 0.095, 0.7, 1
 class AdaptivePolicy(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     # The step at the full rate, relative to the weights, for typical delays and a large fleet.
     learning_rate: Annotated[float, msgspec.Meta(gt=0, le=1)] = 0.054
+    # The pace keeps a job of this length within the staleness bound before any has been seen.
+    admitted_delay_seconds: Annotated[float, msgspec.Meta(ge=0, le=1e12)] = 5400.0
     # Check-in admits only enough devices for `target_update_count` updates per version.
     update_budget: bool = True
     target_update_count: Annotated[int, msgspec.Meta(ge=pacing.BUFFER_SIZE)] = 512
@@ -75,7 +77,7 @@ class AdaptivePolicy(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         averages = MovingAverages(state, sum_values(factors.trust) / update_count)
         weighting.update_statistics(averages, batch, factors)
         weighting.update_heterogeneity(averages, factors, sums[_GROUPS])
-        pace = pacing.update_pace(averages, context, batch, factors)
+        pace = pacing.update_pace(averages, context, batch, factors, self.admitted_delay_seconds)
         if self.update_budget:
             pace = pacing.add_budget(
                 averages.state, context, pace, update_count, self.target_update_count
