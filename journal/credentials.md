@@ -23,6 +23,7 @@ These are minima of five to nine `timeit` runs on one core of a busy machine. Th
 - **Rotation skips administrators and monitors.** Otherwise retiring a key locks out the operator who does it. For the same reason, revoking the directory's own administrator token writes the next generation to disk first: it is valid before and after the record.
 - **`key_id` has no upper bound.** A node that had not yet applied a rotation would answer 401, which devices treat as permanent. Nobody can sign for a future key without the root secret, so the bound protected nothing.
 - **The operator's copy of the revocations only grows.** It first mirrored the ledger. Importing an older export would then have erased the last record of later revocations; now both sides are raised to their maximum.
+- **Basic authentication cannot change anything.** It was first accepted everywhere. A review showed that a browser in which an operator had typed the administrator's token sent it with another site's form, which paused the cluster.
 
 ## Limit
 

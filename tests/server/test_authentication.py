@@ -95,10 +95,12 @@ def test_retired_key_is_refused_for_devices_and_gateways_only(authenticator):
         assert get_reason(authenticator.authorize_device, metadata, header, None) == expected
 
 
-def test_basic_authentication_takes_the_token_as_password(authenticator):
-    token = create_token(SECRET, Claims(Role.MONITOR, "a"))
+def test_basic_authentication_reads_but_changes_nothing(authenticator):
+    token = create_token(SECRET, Claims(Role.ADMINISTRATOR, "a"))
     header = "basic " + base64.b64encode(f"anyone:{token}".encode()).decode()
     authenticator.authorize_administrator(create_metadata(), header, read_only=True)
+    reason = get_reason(authenticator.authorize_administrator, create_metadata(), header)
+    assert reason == Reason.UNAUTHENTICATED
 
 
 @pytest.mark.parametrize("claims", ["administrator.0.0.YQ", "device.1.0.YQ"])

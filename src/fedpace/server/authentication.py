@@ -50,6 +50,11 @@ class Authenticator:
         self, metadata: Metadata, header: str | None, *, read_only: bool = False
     ) -> None:
         """Accept an administrator token, or with `read_only` also a monitor token."""
+        # A browser adds remembered Basic credentials even to a form that another site posts.
+        if not read_only and header and header[:6].lower() == "basic ":
+            raise RefusedError(
+                Reason.UNAUTHENTICATED, "this endpoint needs 'Authorization: Bearer TOKEN'"
+            )
         role = self._authenticate_header(metadata, header)[0].role
         if role is not Role.ADMINISTRATOR and not (read_only and role is Role.MONITOR):
             expected = "administrator or monitor" if read_only else "administrator"
