@@ -7,6 +7,7 @@ from fedpace.ledger import devices, records
 from fedpace.ledger.settings import EvaluationSettings, Settings
 from fedpace.ledger.snapshot import decode_snapshot, encode_snapshot
 from fedpace.ledger.updates import Outcome
+from fedpace.policy.interface import Pace
 from fedpace.protocol.reasons import Reason
 from tests.support.core import MEAN_POLICY, MemoryCoordinator
 
@@ -159,3 +160,18 @@ def test_record_with_a_later_format_is_refused():
     data = records.encode_value(records.StartRecord("first"))
     with pytest.raises(CorruptionError, match=r"format_version=\[2\]"):
         records.decode_record(b"\x02" + data[1:])
+
+
+def test_long_delay_holds_a_device_back_only_if_versions_have_passed():
+    """Its delay is from time 0 to its record's time, as after an idle period."""
+    coordinator = MemoryCoordinator()
+    state, pace = coordinator.state, Pace(2, 0.0, 0.5, max_delay_seconds=1.0)
+    coordinator.upload(("slow", 0, 1.0))
+    now_seconds, waits = state.metadata.time_seconds, []
+    for version in range(2):  # max_staleness is 3.
+        coordinator.upload(("fast", version, 1.0))
+        record = coordinator.prepare_publication()
+        entry = msgspec.structs.replace(record.entry, pace=pace)
+        assert coordinator.apply(msgspec.structs.replace(record, entry=entry))
+        waits.append(state.compute_check_in_wait(state.find_device("slow"), now_seconds))
+    assert waits == [0.0, 1.0]

@@ -105,7 +105,11 @@ class LedgerState:
         """Return the seconds that a device should wait before it trains; 0 means train now."""
         metadata, pace = self.metadata, self.get_pace()
         history = device.history if device else None
-        wait_seconds = compute_wait_seconds(pace, history, now_seconds=now_seconds)
+        staleness = metadata.version - history.base_version if history else 0
+        is_near_bound = 2 * staleness > metadata.settings.max_staleness
+        wait_seconds = compute_wait_seconds(
+            pace, history, now_seconds=now_seconds, is_near_bound=is_near_bound
+        )
         if metadata.is_paused or (history and history.base_version == metadata.version):
             due_seconds = self.get_publication_time() - now_seconds
             if math.isinf(due_seconds):
