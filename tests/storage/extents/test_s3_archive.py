@@ -95,3 +95,10 @@ async def test_wrong_secret_or_bucket_is_an_outage_not_a_loss(
     monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "0" * 64)
     with pytest.raises(UnavailableError, match="archive_url"):
         await Archive(archive_url).read_extent(extent)
+
+
+async def test_listing_continues_past_its_first_page_of_1000(archive_url: str) -> None:
+    archive = Archive(archive_url)
+    for offset in range(1001):
+        await archive.write_range("file-1", offset, memoryview(b"x"))
+    assert await archive.read_extent(Extent("file-1", 1000, 1, compute_checksum(b"x"), ())) == b"x"
