@@ -48,8 +48,9 @@ class BaselineOptions(DiscountOptions, frozen=True, kw_only=True):
         elapsed_seconds = max(0.0, context.elapsed_seconds)
         age_seconds = float(state["age_seconds"]) + elapsed_seconds
         state = state | {"age_seconds": np.array(age_seconds)}
+        share = 1.0
         if self.averaging_fraction:
             window_seconds = min(self.averaging_fraction * age_seconds, self.max_averaging_seconds)
             share = elapsed_seconds / window_seconds if elapsed_seconds < window_seconds else 1.0
             state["average"] = blend_values(state["average"], parameters, share)
-        return StepResult(state, parameters, self.get_initial_pace(), state.get("average"))
+        return StepResult(state, parameters, self.get_initial_pace(), state.get("average"), share)

@@ -69,6 +69,8 @@ class StepResult:
     parameters: Vector
     pace: Pace
     inference_parameters: Vector | None = None  # None: devices detect with `parameters`.
+    # How far `inference_parameters` moved toward `parameters`. Running statistics follow it.
+    inference_share: float = 1.0
 
 
 class Policy(Protocol):

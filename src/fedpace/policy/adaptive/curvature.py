@@ -39,9 +39,10 @@ _MAX_CORRECTION_RATIO = 8.0
 def compute_sample_weights(weighting: Weighting) -> Float64Array:
     """Return rows of alternating sign. The mean cancels, so each sum samples the covariance."""
     sizes = compute_power(weighting.unclipped * weighting.ages, _SAMPLE_EXPONENT)
+    sizes *= weighting.inverse_norms > 0
     turns, rows = np.divmod(np.arange(len(sizes)), _SAMPLE_COUNT)
     signs = (rows == np.arange(_SAMPLE_COUNT)[:, None]) * (1 - 2 * (turns % 2))
-    return np.asarray(signs * (sizes / compute_norm(sizes) * weighting.inverse_norms))
+    return np.asarray(signs * (sizes / (compute_norm(sizes) or 1.0) * weighting.inverse_norms))
 
 
 def compute_regression_weights(weighting: Weighting) -> Float64Array:

@@ -13,10 +13,10 @@ from fedpace.policy.averaging import MovingAverages
 from fedpace.policy.interface import Pace, PolicyState, StepContext, UpdateBatch
 
 BUFFER_SIZE = 9
-_VERSIONS_PER_DELAY = 38
+_VERSIONS_PER_DELAY = 40
 _FAST_DELAY_EXPONENT = 0.4
 # A partial buffer waits for this many intervals.
-_MAX_INTERVAL_RATIO = 5.3
+_MAX_INTERVAL_RATIO = 5
 # The staleness bound covers this many times the 98th percentile of the delays.
 _DELAY_MARGIN = 3
 # A delay includes up to one interval before the job starts. Pacing for a smaller bound than this

@@ -28,9 +28,9 @@ _MOMENTUM_WINDOW = 6.7
 _TRANSPORT_SHARE = 0.8
 _MIN_HISTORY_AGE = 1024
 _STATISTICS_WINDOW = 50
-_TYPICAL_FRESHNESS, _FRESHNESS_EXPONENT = 0.4, 1.15
+_TYPICAL_FRESHNESS, _FRESHNESS_EXPONENT = 0.4, 1.25
 _SATURATION_COUNT, _COUNT_EXPONENT = 40, 0.25
-_AVERAGING_FRACTION, _AVERAGING_AGE_RATIO, _MAX_AVERAGING_WINDOW = 0.095, 0.7, 1000
+_AVERAGING_FRACTION, _AVERAGING_AGE_RATIO, _MAX_AVERAGING_WINDOW = 0.09, 0.6, 1000
 
 
 class AdaptivePolicy(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -76,25 +76,26 @@ class AdaptivePolicy(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         factors, update_count = weighting.compute_weighting(state, batch), len(batch.norm)
         averages = MovingAverages(state, sum_values(factors.trust) / update_count)
         weighting.update_statistics(averages, batch, factors)
-        weighting.update_heterogeneity(averages, factors, sums[_GROUPS])
+        share = weighting.estimate_parameter_share(batch, factors, sums[_MEAN], sums[_SAMPLES])
+        norm = max(share * factors.typical_norm, weighting.MIN_NORM)
+        weighting.update_heterogeneity(averages, factors, sums[_GROUPS] / np.float32(share))
         pace = pacing.update_pace(averages, context, batch, factors, self.admitted_delay_seconds)
         if self.update_budget:
             pace = pacing.add_budget(
                 averages.state, context, pace, update_count, self.target_update_count
             )
-        scales = averages.state["scales"] = complete_scales(
-            state["scales"], float(averages.state.get("typical_norm", 0)), len(context.parameters)
-        )
+        scales = complete_scales(state["scales"], norm * bool(sums.any()), len(context.parameters))
+        averages.state["scales"] = scales
 
         shares = np.array([row / sum_values(row) for row in weights[[_MEAN, _STALE]]])
         offsets = sum_base_offsets(state, context, batch.staleness, shares)
-        direction = _compute_direction(averages, context, factors, sums, offsets)
+        direction = _compute_direction(averages, context, factors, sums, offsets, norm)
         count, freshness, mean_age = _summarize_updates(averages, factors)
         relative_rate = rate.update_rate(
             averages,
             batch,
             factors,
-            mean_update=sums[_MEAN],
+            relative_update=sums[_MEAN] / np.float32(norm),
             mean_base=context.parameters + offsets[_MEAN],
             effective_count=count,
         )
@@ -108,10 +109,11 @@ class AdaptivePolicy(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         # The schedule reaches this rate after `equivalent_age` versions.
         equivalent_age = rate.DECAY_VERSIONS / (relative_rate * relative_rate)
         window = _AVERAGING_FRACTION * equivalent_age + _AVERAGING_AGE_RATIO * mean_age
-        inference = averages.accumulate("inference", parameters, min(window, _MAX_AVERAGING_WINDOW))
+        window = min(window, _MAX_AVERAGING_WINDOW)
+        inference = averages.accumulate("inference", parameters, window)
         history_age = max(_MIN_HISTORY_AGE, math.ceil(weighting.get_trusted_age(averages.state)))
         state = store_snapshot(averages.state, context, min(history_age, context.max_staleness))
-        return StepResult(state, parameters, pace, inference)
+        return StepResult(state, parameters, pace, inference, averages.trusted_share / window)
 
 
 def _compute_direction(
@@ -120,6 +122,7 @@ def _compute_direction(
     factors: weighting.Weighting,
     sums: Vector,
     offsets: Vector,
+    typical_norm: float,
 ) -> Vector:
     """Return the momentum of the mean update, corrected for the distance from its base models."""
     latest_offset = offsets[_MEAN] * np.float32(sum_values(factors.clipped))
@@ -133,7 +136,7 @@ def _compute_direction(
         stale_update=sums[_STALE],
         stale_base=context.parameters + offsets[_STALE],
         base_offset=blend_values(offset, latest_offset, LATEST_SHARE),
-        typical_norm=factors.typical_norm,
+        typical_norm=typical_norm,
     )
     return direction
 

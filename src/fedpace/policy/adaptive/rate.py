@@ -25,7 +25,7 @@ from fedpace.policy.blocks import create_blocks
 from fedpace.policy.interface import PolicyState, StepContext, UpdateBatch
 
 # The scheduled rate is 1 / sqrt(1 + versions / DECAY_VERSIONS) after a full restart.
-DECAY_VERSIONS = 75
+DECAY_VERSIONS = 90
 _MIN_RATE = 0.0005
 _MIN_SIGNAL_WINDOW, _MIN_SIGNAL_UPDATE_COUNT = 16, 100
 # Subtracting this multiple of the expected noise makes a false signal rare.
@@ -57,13 +57,12 @@ def update_rate(
     batch: UpdateBatch,
     weighting: Weighting,
     *,
-    mean_update: Vector,
+    relative_update: Vector,
     mean_base: Vector,
     effective_count: float,
 ) -> float:
-    """Return the rate for this version, between _MIN_RATE and 1."""
+    """Return a rate between _MIN_RATE and 1, given the mean update over the typical norm."""
     window = max(_MIN_SIGNAL_WINDOW, _MIN_SIGNAL_UPDATE_COUNT / effective_count)
-    relative_update = mean_update / np.float32(weighting.typical_norm)
     signal = _measure_signal(averages, batch, weighting, relative_update, window)
     norm_jump = _measure_norm_jump(averages, batch, weighting, window)
     movement = mean_base - averages.advance("reference", mean_base, _REFERENCE_WINDOW)

@@ -4,6 +4,7 @@ The exponent follows the measured difference between stale and fresh updates. If
 average, stale ones add only delay and are discounted. If not, slow devices hold their own data.
 """
 
+import math
 from dataclasses import dataclass
 
 import numpy as np
@@ -13,6 +14,7 @@ from fedpace.model.arithmetic import (
     compute_dot,
     compute_exponential,
     compute_logarithm,
+    compute_norm,
     compute_power,
     sum_rows,
     sum_values,
@@ -22,9 +24,9 @@ from fedpace.policy.adaptive.quantiles import add_to_histogram, get_quantile
 from fedpace.policy.averaging import MovingAverages
 from fedpace.policy.interface import PolicyState, UpdateBatch
 
-_MIN_EXPONENT, _EXPONENT_RANGE = 0.02, 0.7
+_MIN_EXPONENT, _EXPONENT_RANGE = 0.02, 0.75
 # The heterogeneity at which half of _EXPONENT_RANGE remains.
-_HETEROGENEITY_SCALE = 0.027
+_HETEROGENEITY_SCALE = 0.03
 _HETEROGENEITY_WINDOW = 100
 _PARTICIPATION_EXPONENT = 0.6
 _GAP_RATIO_OFFSET, _FIRST_GAP_RATIO, _MAX_GAP_RATIO = 0.2, 3.0, 4.0
@@ -33,7 +35,7 @@ _CLIP_RATIO = 1.33
 # A version carries at most this many times the usual total weight.
 _MAX_TOTAL_RATIO = 2.0
 # Smaller norms count as zero, so that their inverses fit in float32 with room to spare.
-_MIN_NORM = 1e-20
+MIN_NORM = 1e-20
 
 
 @dataclass(frozen=True)
@@ -60,8 +62,8 @@ def compute_weighting(state: PolicyState, batch: UpdateBatch) -> Weighting:
         trust = 1 / (1 + np.square(np.square(np.square(ages / get_trusted_age(state)))))
     unclipped = participation * trust * compute_power(ages, -get_exponent(state))
 
-    is_nonzero = batch.norm > _MIN_NORM
-    inverse_norms = is_nonzero / np.maximum(batch.norm, _MIN_NORM)
+    is_nonzero = batch.norm > MIN_NORM
+    inverse_norms = is_nonzero / np.maximum(batch.norm, MIN_NORM)
     typical_norm = float(state.get("typical_norm", 0.0))
     if not typical_norm:
         typical_norm = float(np.median(batch.norm[is_nonzero])) if is_nonzero.any() else 1.0
@@ -87,6 +89,20 @@ def compute_group_weights(weighting: Weighting) -> Float64Array:
     """Return each update's membership of the fresh group (row 0) and the stale group (row 1)."""
     ages = weighting.ages
     return np.array([1 / np.sqrt(ages), ages * ages]) * weighting.trust
+
+
+def estimate_parameter_share(
+    batch: UpdateBatch, weighting: Weighting, mean_update: Vector, samples: Vector
+) -> float:
+    """Return about how much of the header norms the parameters account for; 1 for most models.
+
+    A header's norm also covers running statistics, which can be thousands of times larger. For
+    unit-length updates, the squares of the mean and of the covariance samples add up to about 1.
+    """
+    length = compute_dot(weighting.clipped, batch.norm)
+    coherence = compute_norm(mean_update) / (length or 1.0)
+    share = math.sqrt(2 * (coherence * coherence + compute_dot(samples, samples)))
+    return min(1.0, max(share, MIN_NORM)) if share else 1.0
 
 
 def update_statistics(averages: MovingAverages, batch: UpdateBatch, weighting: Weighting) -> None:
