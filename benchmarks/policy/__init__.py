@@ -1,0 +1,1 @@
+"""Compares the default policy with tuned baselines on the virtual clock; see docs/policy.md."""

@@ -1,0 +1,223 @@
+"""Speed-ups over the tuned baselines.
+
+Each `measure_*` function submits its runs and returns a function that waits for their figures.
+"""
+
+import math
+from collections.abc import Callable, Sequence
+from concurrent.futures import Future
+from statistics import geometric_mean, median
+from typing import Any
+
+import numpy as np
+
+from benchmarks.policy.cases import SCENARIOS, VARIANT_TASKS, Baseline, Case, list_tasks
+from benchmarks.policy.runner import Run, Runner
+from fedpace.simulation.comparison.families import FAMILIES
+from fedpace.simulation.comparison.metrics import (
+    Horizon,
+    compute_held_loss,
+    compute_time_to_target,
+    get_horizons,
+)
+from fedpace.simulation.scenario import Scenario
+from fedpace.simulation.tasks.interface import MINORITY
+from fedpace.simulation.virtual.results import SimulationResult
+
+Report = dict[str, Any]
+PendingReport = Callable[[], Report]
+Results = list[Future[SimulationResult]]
+
+# A missed target counts as reached at twice the baseline's time, so a geometric mean exists.
+MISSED_SPEEDUP = 0.5
+_EQUIVALENT_VARIANTS = {
+    "updates_x1000": ["task.options.update_scale=1000"],
+    "updates_x0.001": ["task.options.update_scale=0.001"],
+    "weights_x1000": ["task.options.weight_scale=1000"],
+    "weights_x0.001": ["task.options.weight_scale=0.001"],
+    "times_x100": ["time_scale=0.01"],
+    "times_x0.01": ["time_scale=100", "coordinator.minimum_interval_seconds=0.01"],
+}
+_BUDGETS = {
+    "no_budget": "{update_budget=false}",
+    "default_budget": "{}",
+    "budget_64": "{target_update_count=64}",
+}
+_FULL_SCALE_STOP_SECONDS = 6 * 3600
+
+
+class Target:
+    """For each seed, the lowest loss that `baselines` hold, and the earliest time they hold it."""
+
+    def __init__(
+        self,
+        runner: Runner,
+        case: Case,
+        horizon: Horizon,
+        seeds: Sequence[int],
+        baselines: Sequence[Baseline] = (),
+    ) -> None:
+        self.horizon = horizon
+        self.baselines = baselines or case.get_best_baselines(horizon.name)
+        self.results = [
+            [
+                runner.submit_run(Run(_configure_baseline(case, seed, item), horizon.end_seconds))
+                for item in self.baselines
+            ]
+            for seed in seeds
+        ]
+
+    def score_results(self, results: Results) -> Report:
+        """Return medians over the seeds. Hours and gigabytes are None for a missed target."""
+        rows = []
+        for future, baseline_futures in zip(results, self.results, strict=True):
+            result = future.result()
+            curve, *curves = [
+                (item.result().get_times(), item.result().get_losses())
+                for item in (future, *baseline_futures)
+            ]
+            target = min(compute_held_loss(*item, self.horizon) for item in curves)
+            seconds, *baseline_seconds = (
+                compute_time_to_target(*item, target, self.horizon) for item in (curve, *curves)
+            )
+            uploaded = [item.uploaded_bytes / 1e9 for item in result.samples]
+            reached_seconds = self.horizon.start_seconds + seconds
+            rows.append(
+                {
+                    "speedup": min(baseline_seconds) / seconds or MISSED_SPEEDUP,
+                    "hours": seconds / 3600,
+                    "baseline_hours": min(baseline_seconds) / 3600,
+                    "target_loss": target,
+                    "held_loss": compute_held_loss(*curve, self.horizon),
+                    "gigabytes": np.interp(reached_seconds, curve[0], uploaded, right=math.inf),
+                }
+            )
+        medians = {name: median(row[name] for row in rows) for name in rows[0]}
+        return {
+            name: value if math.isfinite(value) else None for name, value in medians.items()
+        } | {
+            "speedups": [row["speedup"] for row in rows],
+            "baselines": [item.family for item in self.baselines],
+        }
+
+
+def measure_speedups(runner: Runner, seeds: Sequence[int]) -> PendingReport:
+    cases = [Case(task, scenario) for task in list_tasks() for scenario in SCENARIOS]
+    pending = {case.name: _compare_case(runner, case, seeds) for case in cases}
+
+    def collect_report() -> Report:
+        report: Report = {name: collect() for name, collect in pending.items()}
+        speedups = {
+            horizon: [scores[horizon]["speedup"] for scores in report.values()]
+            for horizon in ("early", "final")
+        }
+        return report | {
+            "geometric_mean_speedup": geometric_mean(speedups["early"] + speedups["final"]),
+            "early_geometric_mean_speedup": geometric_mean(speedups["early"]),
+            "final_geometric_mean_speedup": geometric_mean(speedups["final"]),
+            "minimum_speedup": min(speedups["early"] + speedups["final"]),
+        }
+
+    return collect_report
+
+
+def measure_staleness_gain(runner: Runner, seeds: Sequence[int]) -> PendingReport:
+    """Compare with FedBuff under our own server optimizer, where slow devices hold own data."""
+    cases = [Case(task, "correlated") for task in list_tasks()]
+    pending = {
+        case.name: _compare_case(runner, case, seeds, family="fedbuff_orthogonal") for case in cases
+    }
+
+    def collect_report() -> Report:
+        report: Report = {name: collect() for name, collect in pending.items()}
+        speedups = [score["speedup"] for scores in report.values() for score in scores.values()]
+        return report | {"speedup_over_own_optimizer": geometric_mean(speedups)}
+
+    return collect_report
+
+
+def measure_robustness(runner: Runner, seeds: Sequence[int]) -> PendingReport:
+    """A change of units keeps the reference case's target, as if its baseline were rescaled."""
+    reference = Case("autoencoder", "correlated")
+    pending = {
+        name: _compare_case(runner, reference, seeds, assignments)
+        for name, assignments in _EQUIVALENT_VARIANTS.items()
+    }
+    for task in VARIANT_TASKS:
+        pending[task] = _compare_case(runner, Case(task, "correlated"), seeds)
+    return lambda: {name: collect() for name, collect in pending.items()}
+
+
+def measure_full_scale(runner: Runner, seeds: Sequence[int]) -> PendingReport:
+    """120,000 devices and 49,664 parameters, with and without an update budget."""
+    pending = {
+        name: _compare_case(
+            runner,
+            Case("full_scale", "correlated"),
+            seeds,
+            [f"coordinator.policy.options={options}"],
+            stop_seconds=_FULL_SCALE_STOP_SECONDS,
+        )
+        for name, options in _BUDGETS.items()
+    }
+    return lambda: {name: collect() for name, collect in pending.items()}
+
+
+def measure_minority(runner: Runner, seeds: Sequence[int]) -> PendingReport:
+    """The last loss and recall of the classes that only slow devices hold in `correlated`."""
+    runs = {}
+    for task in list_tasks():
+        case = Case(task, "correlated")
+        final = get_horizons(case.create_scenario(0))[1]
+        runs[task] = {
+            name: [runner.submit_run(Run(Case(task, name).create_scenario(seed))) for seed in seeds]
+            for name in ("independent", "correlated")
+        }
+        for baseline in case.get_baselines(final.name):
+            if baseline.family != "fedasync":  # Last on every task, and the slowest to simulate.
+                target = Target(runner, case, final, seeds, [baseline])
+                runs[task][baseline.family] = [future for (future,) in target.results]
+
+    def collect_task(results: dict[str, Results]) -> Report:
+        losses, recalls = (
+            {
+                name: median(_get_minority_mean(run.result(), field) for run in group)
+                for name, group in results.items()
+            }
+            for field in ("class_losses", "class_recalls")
+        )
+        del recalls["independent"]
+        return {
+            "loss_ratio": losses["correlated"] / losses["independent"],
+            "recall": recalls.pop("correlated"),
+            "baseline_recalls": recalls,
+        }
+
+    return lambda: {task: collect_task(results) for task, results in runs.items()}
+
+
+def _compare_case(
+    runner: Runner,
+    case: Case,
+    seeds: Sequence[int],
+    assignments: Sequence[str] = (),
+    *,
+    family: str | None = None,
+    stop_seconds: float = math.inf,
+) -> PendingReport:
+    targets = []
+    for horizon in reversed(get_horizons(case.create_scenario(0))):
+        baselines = [item for item in case.get_baselines(horizon.name) if item.family == family]
+        targets.append(Target(runner, case, horizon, seeds, baselines))
+    scenarios = [case.create_scenario(seed, *assignments) for seed in seeds]
+    results = [runner.submit_run(Run(scenario, stop_seconds)) for scenario in scenarios]
+    return lambda: {target.horizon.name: target.score_results(results) for target in targets}
+
+
+def _configure_baseline(case: Case, seed: int, baseline: Baseline) -> Scenario:
+    return FAMILIES[baseline.family].configure_scenario(case.create_scenario(seed), baseline.point)
+
+
+def _get_minority_mean(result: SimulationResult, field: str) -> float:
+    shares = [item.share * (item.group == MINORITY) for item in result.classes]
+    return float(np.average(getattr(result.samples[-1].inference, field), weights=shares))
