@@ -52,6 +52,15 @@ def test_statistics_and_constants_bypass_the_policy():
     assert coordinator.read_checkpoint().training.tolist() == [1.0, 11.0, -2.0, 0.0]
 
 
+def test_one_faulty_update_has_a_bounded_effect_on_statistics():
+    schema = ModelSchema((TensorSpec("weight", (1,)), TensorSpec("mean", (1,), "statistic")))
+    coordinator = create_coordinator(1.0, schema=schema)
+    coordinator.upload(*((name, 0, [0.0, 1.0]) for name in "abc"), ("faulty", 0, [0.0, 1e5]))
+    coordinator.publish()
+    # The faulty update counts as ten times the median norm of 1.
+    assert coordinator.read_checkpoint().training[1] == pytest.approx((3 + 10) / 4)
+
+
 @pytest.mark.parametrize("change", ["payload", "weight"])
 async def test_replay_detects_a_changed_history(change):
     coordinator = MemoryCoordinator()

@@ -22,11 +22,15 @@ from fedpace.aggregation.sums import FixedPointWeights, IntegerArray, quantize_w
 from fedpace.errors import FedpaceError
 from fedpace.ledger.records import Extent, PublicationRecord, StoredWeights, VersionEntry
 from fedpace.ledger.rows import Rows
+from fedpace.ledger.settings import MAX_UPDATES_PER_VERSION
 from fedpace.ledger.updates import RESOLUTION_DTYPE, Outcome
 from fedpace.model.arithmetic import Float64Array
 from fedpace.model.schema import ModelSchema, Vector
 from fedpace.policy.interface import Pace, Policy, PolicyState, StepContext, UpdateBatch
 from fedpace.policy.registry import create_policy
+
+# Of the version's median norm. Healthy devices stay below it.
+_STATISTIC_CLIP_RATIO = 10.0
 
 
 class StepFailedError(FedpaceError):
@@ -127,7 +131,8 @@ def plan_step(selection: Selection, parent: Checkpoint) -> StepPlan:
     if _has_statistics(schema):
         # A statistic's update points from its base version to the device's value. Dividing by
         # 1 + staleness keeps the many stale updates in flight from overshooting together.
-        all_weights = np.vstack([weights, 1 / (len(rows) * (1 + batch.staleness))])
+        shares = _compute_clipping(batch.norm) / (len(rows) * (1 + batch.staleness))
+        all_weights = np.vstack([weights, shares])
     fixed_point = quantize_weights(all_weights, batch.norm)
     return StepPlan(
         selection, parent, policy, saved.state, context, rows, batch, weights, fixed_point
@@ -152,7 +157,7 @@ def finish_step(plan: StepPlan, totals: IntegerArray) -> Publication:
         state = {name: np.asarray(array) for name, array in result.state.items()}
         for name, array in state.items():
             _check_array(f"state[{name!r}]", array, array.shape)
-        pace = _normalize_pace(result.pace)
+        pace = normalize_pace(result.pace)
     saved = SavedPolicy(plan.selection.settings.policy, state)
     return Publication(
         plan.selection, Checkpoint(training, inference, saved), pace, plan.weights[0]
@@ -176,6 +181,12 @@ def _has_statistics(schema: ModelSchema) -> bool:
     return any(tensor.role in ("statistic", "variance") for tensor in schema.tensors)
 
 
+def _compute_clipping(norms: Float64Array) -> Float64Array:
+    """Statistics bypass the policy's clipping, so one faulty device could otherwise set them."""
+    limit = _STATISTIC_CLIP_RATIO * np.median(norms[norms > 0]) if norms.any() else 1.0
+    return np.asarray(limit / np.maximum(norms, limit))
+
+
 def _insert_parameters(schema: ModelSchema, vector: Vector, parameters: Vector) -> Vector:
     vector = vector.copy()
     vector[schema.get_mask("parameter")] = parameters
@@ -183,10 +194,11 @@ def _insert_parameters(schema: ModelSchema, vector: Vector, parameters: Vector) 
     return vector
 
 
-def _normalize_pace(pace: Pace) -> Pace:
+def normalize_pace(pace: Pace) -> Pace:
     """Return `pace` with Python numbers in its fields, which a record can store."""
     values = {name: getattr(pace, name) for name in Pace.__struct_fields__}
     _check_array("pace", np.array(list(values.values()), np.float64), (len(values),))
+    values["buffer_size"] = min(max(pace.buffer_size, 0), MAX_UPDATES_PER_VERSION)
     return Pace(**{name: Pace.__annotations__[name](value) for name, value in values.items()})
 
 

@@ -63,7 +63,7 @@ class AdminApi:
         await authorize_administrator(self._services, request)
         record = await request.read_json(_CONTROL_RECORD_TYPE, MAX_RECORD_BYTES)
         if isinstance(record, records.SettingsRecord):
-            pace = validate_settings(record.settings).get_initial_pace()
+            pace = validate_settings(record.settings)
             record = msgspec.structs.replace(record, initial_pace=pace)
         return build_json_response({"is_valid": await self._replica.commit(record)})
 

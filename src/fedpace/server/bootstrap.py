@@ -35,7 +35,7 @@ def write_initial_state(
     members: list[Member],
 ) -> None:
     """Give the voters, or the embedded node, a ledger whose version 0 is `weights`."""
-    pace = validate_settings(settings).get_initial_pace()
+    pace = validate_settings(settings)
 
     async def write_state() -> None:
         async with open_offline_store(directories[0], members[0]) as store:

@@ -2,15 +2,16 @@
 
 import importlib.util
 
+from fedpace.aggregation.step import normalize_pace
 from fedpace.errors import InputError
 from fedpace.ledger.settings import Settings
-from fedpace.policy.interface import Policy
+from fedpace.policy.interface import Pace
 from fedpace.policy.registry import create_policy
 from fedpace.storage.extents.archive import validate_archive_url
 
 
-def validate_settings(settings: Settings) -> Policy:
-    """Return the policy. Raise InputError for a policy, hook or archive that is unusable here."""
+def validate_settings(settings: Settings) -> Pace:
+    """Return the initial pace. Raise InputError for an unusable policy, hook or archive."""
     if hook := settings.evaluation.hook:
         # Only the hook's own process imports it; a framework could take a gigabyte here.
         module_name, _, function_name = hook.partition(":")
@@ -22,4 +23,11 @@ def validate_settings(settings: Settings) -> Policy:
             )
     if settings.retention.archive_url:
         validate_archive_url(settings.retention.archive_url)
-    return create_policy(settings.policy)
+    policy = create_policy(settings.policy)
+    try:
+        # A record with a field of another type could be logged, but no node could decode it.
+        return normalize_pace(policy.get_initial_pace())
+    except Exception as error:
+        raise InputError(
+            f"policy {settings.policy.name!r} gives no valid initial pace: {error!r}"
+        ) from error
