@@ -240,3 +240,13 @@ def test_arbitrary_request_gets_a_receipt_or_a_permanent_refusal(
         if response.status >= 400:
             assert response.status < 500, response.body
             assert_refusal(response, response.decode_json()["reason"])
+
+
+def test_chunked_body_is_read_despite_an_offer_to_upgrade(device):
+    payload = create_payload(value_count=7)
+    headers = {"connection": "upgrade", "upgrade": "h2c", "transfer-encoding": "chunked"}
+    with device.start_upload(
+        device.check_in(), payload, headers | {"content-length": None}
+    ) as stream:
+        stream.sendall(b"%x\r\n%b\r\n0\r\n\r\n" % (len(payload), payload))
+        assert read_response(stream).status == 200

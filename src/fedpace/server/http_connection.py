@@ -147,6 +147,11 @@ class HttpConnection:
             and headers.get("expect", "").lower() == "100-continue"
             and not self.is_finished()
         )
+        if self._is_chunked and "upgrade" in headers:
+            # httptools skips the body of a request that offers an upgrade, such as to h2c.
+            self._message = _Message()
+            self._parser = httptools.HttpRequestParser(self._message)
+            self._parse_bytes(b"PUT / HTTP/1.1\r\ntransfer-encoding: chunked\r\n\r\n")
         path, query_string = _split_target(message.target)
         request = Request(parser.get_method().decode(), path, query_string, headers, self)
         return request, is_version_1_1 and "close" not in headers.get("connection", "").lower()

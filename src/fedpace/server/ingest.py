@@ -90,6 +90,7 @@ class Ingest:
 
     def _check_capacity(self) -> None:
         if not self._store.has_free_space():
+            self._spool.discard_idle_entries()
             raise RefusedError(Reason.DISK_FULL, "free disk space is below reserved_disk_bytes")
         if self._replica.unsealed_bytes >= _MAX_UNSEALED_BYTES:
             raise RefusedError(Reason.OVERLOADED, "the ledger's records are not being sealed")

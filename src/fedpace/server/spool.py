@@ -8,6 +8,7 @@ import os
 import shutil
 import time
 from collections import OrderedDict
+from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
@@ -31,10 +32,16 @@ class _Entry(NamedTuple):
 
 class Spool:
     def __init__(
-        self, directory: Path, limits: Limits, broadcast: Broadcast, max_payload_length: int
+        self,
+        directory: Path,
+        limits: Limits,
+        broadcast: Broadcast,
+        max_payload_length: int,
+        check_free_space: Callable[[], None],
     ) -> None:
         shutil.rmtree(directory, ignore_errors=True)
         self._directory, self._limits = directory, limits
+        self._check_free_space = check_free_space
         transfer_seconds = max_payload_length / _MINIMUM_PEER_BYTES_PER_SECOND
         self._query_members = broadcast.register_query(
             "partial",
@@ -64,6 +71,7 @@ class Spool:
     def write_bytes(self, key: str, offset: int, data: ByteBuffer) -> None:
         """Store `data` at `offset`, unless an eviction has left a gap before it."""
         self._evict_entries(len(data))
+        self._check_free_space()  # The spool may be larger than reserved_disk_bytes.
         length = self.get_length(key)
         if offset > length or not data:
             return
@@ -89,6 +97,15 @@ class Spool:
             self.used_bytes -= entry.length + _ENTRY_BYTES
             with suppress(OSError):
                 (self._directory / key).unlink()
+
+    def discard_idle_entries(self) -> None:
+        """Free disk space. A full disk admits no upload, so no write would ever evict these."""
+        oldest_time = time.monotonic() - self._limits.body_idle_timeout_seconds
+        while (
+            self._entries
+            and (item := next(iter(self._entries.items())))[1].write_time < oldest_time
+        ):
+            self.discard_entry(item[0])
 
     async def fetch_from_peers(self, key: str) -> None:
         """Extend the entry with whatever more another node holds of the same upload."""

@@ -108,7 +108,13 @@ def start_services(
     store, seal_reader = storage.store, SealReader(storage.store.read)
     broadcast = Broadcast(replica, storage.peer_server, storage.peer_client)
     max_payload_length = get_max_payload_length(replica.state.metadata.schema)
-    spool = Spool(directory.spool_directory, config.limits, broadcast, max_payload_length)
+    spool = Spool(
+        directory.spool_directory,
+        config.limits,
+        broadcast,
+        max_payload_length,
+        store.topology.disk.space.check_free_space,
+    )
     segment_writer = SegmentWriter(replica, store, activity)
     versions = VersionCatalog(replica, store, seal_reader)
     monitor = HeartbeatMonitor(replica, storage.peer_client)
