@@ -2,6 +2,7 @@
 
 import asyncio
 import re
+from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterable, Mapping
 from typing import NamedTuple
 
@@ -18,6 +19,7 @@ from fedpace.server.http import (
     build_refusal_response,
     shorten_text,
 )
+from fedpace.server.request_queue import RequestQueue
 from fedpace.storage.extents.space import DiskFullError
 
 _logger = structlog.get_logger()
@@ -43,6 +45,7 @@ class Router:
         self._routes: list[tuple[re.Pattern[str], Route]] = []
         self._closed_message = "this node is catching up with the ledger"
         self._active_count = 0
+        self._queues: defaultdict[str, RequestQueue] = defaultdict(RequestQueue)
 
     def open_routes(self, routes: Iterable[Route]) -> None:
         self._routes = [(re.compile(route.pattern, re.DOTALL), route) for route in routes]
@@ -59,6 +62,8 @@ class Router:
         try:
             route, arguments = self._find_route(request)
             route_name = route.name
+            if (turn := self._queues[route_name].request_turn()) is not None:
+                await turn
             handler = route.handlers.get("GET" if request.method == "HEAD" else request.method)
             if handler is None:
                 response = self._refuse_method(request, route)
