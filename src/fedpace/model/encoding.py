@@ -2,6 +2,7 @@
 
 import enum
 import hashlib
+import math
 
 import numpy as np
 
@@ -11,6 +12,10 @@ ByteBuffer = bytes | bytearray | memoryview
 
 _SCALE_BYTES = 4
 _INT8_LIMIT = 127
+# float32 sums the squares of this many values accurately, five times as fast as float64. A total
+# that overflows, or that is small enough for underflow to matter, is computed again in float64.
+_NORM_SLICE = 1 << 16
+_MINIMUM_FLOAT32_SQUARE = 1e-24
 
 
 class Encoding(enum.IntEnum):
@@ -65,10 +70,17 @@ def decode_vector(
 
 
 def compute_payload_norm(vector: Vector) -> float:
-    """Return the L2 norm in float64. It is non-finite exactly when a value is non-finite.
+    """Return the L2 norm, to about six digits. It is non-finite exactly when a value is.
 
-    The last bits depend on the CPU, so the ledger logs the result and replay reads it from there.
+    It is at least every power of two that a magnitude reaches, on which fixed-point sums rely. The
+    last bits depend on the CPU, so the ledger logs the result and replay reads it from there.
     """
-    with np.errstate(invalid="ignore"):
-        values = vector.astype(np.float64)
-        return float(np.sqrt(values @ values))
+    with np.errstate(all="ignore"):
+        parts = [
+            vector[start : start + _NORM_SLICE] for start in range(0, len(vector), _NORM_SLICE)
+        ]
+        square = sum(float(part @ part) for part in parts)
+        if not _MINIMUM_FLOAT32_SQUARE < square < math.inf:
+            values = vector.astype(np.float64)
+            square = float(values @ values)
+    return math.sqrt(square)
