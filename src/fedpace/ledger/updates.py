@@ -82,6 +82,11 @@ class UpdateTable:
         rows = self._rows.get_rows()
         return rows[start_number - self.first_number : stop_number - self.first_number]
 
+    def get_row(self, number: int) -> np.void:
+        """Return a view that is valid until the next change to the table."""
+        row: np.void = self._rows.array[number - self.first_number]
+        return row
+
     def copy_rows(self, numbers: UpdateNumbers) -> Rows:
         return self._rows.get_rows().take(numbers - self.first_number)
 

@@ -4,6 +4,7 @@ No message repeats any part of a token that has not been verified, or any signat
 """
 
 import base64
+import functools
 from pathlib import Path
 
 from fedpace.errors import InputError
@@ -12,6 +13,8 @@ from fedpace.protocol.reasons import Reason, RefusedError
 from fedpace.protocol.tokens import ROOT_SECRET_BYTES, Claims, Role, format_subject, verify_token
 
 ROOT_SECRET_NAME = "root.key"
+# A check-in and the ranges of its download follow each other closely.
+_CACHED_HEADER_COUNT = 4096
 
 
 def read_root_secret(credentials_directory: Path) -> bytes:
@@ -30,6 +33,8 @@ class Authenticator:
 
     def __init__(self, credentials_directory: Path) -> None:
         self._root_secret = read_root_secret(credentials_directory)
+        # Only signatures are cached, and only valid ones. Revocation is checked on every request.
+        self._verify_header = functools.lru_cache(_CACHED_HEADER_COUNT)(self._verify_signature)
 
     def authorize_device(
         self, metadata: Metadata, header: str | None, device_id: str | None
@@ -67,10 +72,7 @@ class Authenticator:
             raise RefusedError(
                 Reason.UNAUTHENTICATED, "the header 'Authorization: Bearer TOKEN' is missing"
             )
-        if (claims := verify_token(self._root_secret, _extract_token(header))) is None:
-            raise RefusedError(
-                Reason.UNAUTHENTICATED, "the token is malformed or belongs to another installation"
-            )
+        claims, subject = self._verify_header(header)
         # key_id has no upper bound: a node that has yet to apply a rotation accepts its tokens.
         if claims.key_id < metadata.minimum_key_id and claims.role.is_rotated:
             raise RefusedError(
@@ -78,13 +80,19 @@ class Authenticator:
                 f"the token's key_id={claims.key_id} is retired; "
                 f"minimum_key_id={metadata.minimum_key_id}",
             )
-        subject = format_subject(claims.role, claims.name)
         if claims.generation < metadata.minimum_generations.get(subject, 0):
             raise RefusedError(
                 Reason.UNAUTHENTICATED,
                 f"the token of {subject!r} with generation={claims.generation} is revoked",
             )
         return claims, subject
+
+    def _verify_signature(self, header: str) -> tuple[Claims, str]:
+        if (claims := verify_token(self._root_secret, _extract_token(header))) is None:
+            raise RefusedError(
+                Reason.UNAUTHENTICATED, "the token is malformed or belongs to another installation"
+            )
+        return claims, format_subject(claims.role, claims.name)
 
 
 def _extract_token(header: str) -> str:

@@ -1,6 +1,7 @@
 """The path of one upload: admission from its headers, the body, validation, commit, receipt."""
 
 from fedpace.errors import UnavailableError
+from fedpace.ledger.devices import Device
 from fedpace.ledger.state import LedgerState
 from fedpace.model.encoding import ByteBuffer, get_max_payload_length
 from fedpace.protocol.messages import Receipt, UploadProgress
@@ -38,19 +39,18 @@ class Ingest:
     async def accept_upload(self, upload: UploadRequest, body: Body) -> Receipt | UploadProgress:
         """Return a receipt only for a durable update. UnavailableError leaves the outcome open."""
         replica = self._replica
-        if upload.start == upload.stop or _check_admission(replica.state, upload) is not None:
+        device = replica.state.find_device(upload.device_id)
+        if upload.start == upload.stop or _check_admission(replica.state, device, upload):
             await replica.synchronize()
             if (receipt := await self._answer_from_ledger(upload)) is not None:
                 return receipt
         self._check_capacity()
         if upload.start > 0 and (held_length := await self._find_partial(upload)) < upload.start:
             return UploadProgress("incomplete", held_length)
-        async with self._receiver.receive_payload(upload, body) as payload:
-            if payload is not None:
-                await self._commit_payload(upload, payload)
-        if payload is None and upload.is_ranged:
+        is_complete = await self._receiver.receive_payload(upload, body, self._commit_payload)
+        if not is_complete and upload.is_ranged:
             return UploadProgress("incomplete", self._spool.get_length(upload.compute_spool_key()))
-        if payload is None or (receipt := await self._answer_from_ledger(upload)) is None:
+        if not is_complete or (receipt := await self._answer_from_ledger(upload)) is None:
             # The spool entry was evicted, or uploads were paused just while the record was applied.
             raise UnavailableError("the upload was not recorded")
         return receipt
@@ -69,11 +69,11 @@ class Ingest:
         The caller must have passed a read barrier.
         """
         state = self._replica.state
-        if (reason := _check_admission(state, upload)) is None:
+        device = state.find_device(upload.device_id)
+        if (reason := _check_admission(state, device, upload)) is None:
             return None
         row = None
         if reason in (Reason.TOO_STALE, Reason.SUPERSEDED):
-            device = state.find_device(upload.device_id)
             row = await find_update(state, self._seal_reader, device, upload.base_version)
         version = state.metadata.version
         if row is None:
@@ -112,11 +112,13 @@ class Ingest:
             self._spool.discard_entry(upload.compute_spool_key())
 
 
-def _check_admission(state: LedgerState, upload: UploadRequest) -> Reason | None:
+def _check_admission(
+    state: LedgerState, device: Device | None, upload: UploadRequest
+) -> Reason | None:
     entry = state.metadata.versions.get(upload.base_version)
     if entry is not None and entry.training.digest != upload.base_digest:
         return Reason.UNKNOWN_BASE
-    return state.check_admission(state.find_device(upload.device_id), upload.base_version)
+    return state.check_admission(device, upload.base_version)
 
 
 def _describe_refusal(state: LedgerState, upload: UploadRequest, reason: Reason) -> str:

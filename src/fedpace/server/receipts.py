@@ -17,8 +17,11 @@ async def find_update(
     """Return the row of an accepted update. `device` must have been read from `state` just now."""
     if device is None or base_version > device.history.base_version:
         return None
+    updates = state.updates
+    if base_version == device.history.base_version and device.last_update >= updates.first_number:
+        return updates.get_row(device.last_update)  # The receipt of an upload just accepted.
     # The table and the seal list are read before any await, so a new seal cannot hide the row.
-    if chain := state.updates.get_chain(device.last_update, base_version):
+    if chain := updates.get_chain(device.last_update, base_version):
         if chain[-1]["base_version"] == base_version:
             return chain[-1]
         if chain[-1]["previous_base_version"] < base_version:

@@ -6,8 +6,8 @@ gives up its slot as soon as another upload waits for one, and continues into th
 
 import asyncio
 import time
-from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager, suppress
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
 
 import numpy as np
 
@@ -18,6 +18,8 @@ from fedpace.server.config import Limits
 from fedpace.server.http import Body, BodyInterruptedError
 from fedpace.server.spool import Spool
 from fedpace.server.upload_request import UploadRequest, check_body_length
+
+_Commit = Callable[[UploadRequest, ByteBuffer], Awaitable[None]]
 
 _SLOT_TIMEOUT_SECONDS = 20.0
 # How long a body may hold a contended slot while it arrives: this plus its time at the rate below.
@@ -37,40 +39,42 @@ class Receiver:
         self._slots = asyncio.Semaphore(min(max(slot_count, 1), _MAX_SLOT_COUNT))
         self._slow_body_seconds = _SLOW_BODY_SECONDS + max_payload_length / _FAST_BYTES_PER_SECOND
 
-    @asynccontextmanager
-    async def receive_payload(
-        self, upload: UploadRequest, body: Body
-    ) -> AsyncIterator[ByteBuffer | None]:
-        """Yield the whole payload while holding a slot, or None if the spool holds only a part."""
+    async def receive_payload(self, upload: UploadRequest, body: Body, commit: _Commit) -> bool:
+        """Call `commit` with the whole payload, in a slot. Return False if only a part is held."""
         offset = upload.start
         if not upload.is_ranged:
-            async with self._hold_slot():
+            await self._acquire_slot()
+            try:
                 payload, offset = await self._read_into_memory(upload, body)
                 if payload is not None:
-                    yield payload
-                    return
+                    await commit(upload, payload)
+                    return True
+            finally:
+                self._slots.release()
         key = upload.compute_spool_key()
         await self._read_into_spool(key, upload, body, offset)
         if self._spool.get_length(key) < upload.payload_length:
-            yield None
-            return
-        async with self._hold_slot():
-            yield self._spool.read_bytes(key) or None
-
-    @asynccontextmanager
-    async def _hold_slot(self) -> AsyncIterator[None]:
+            return False
+        await self._acquire_slot()
         try:
-            async with asyncio.timeout(_SLOT_TIMEOUT_SECONDS if self._slots.locked() else None):
+            if spooled_payload := self._spool.read_bytes(key):
+                await commit(upload, spooled_payload)
+            return bool(spooled_payload)
+        finally:
+            self._slots.release()
+
+    async def _acquire_slot(self) -> None:
+        if not self._slots.locked():
+            await self._slots.acquire()
+            return
+        try:
+            async with asyncio.timeout(_SLOT_TIMEOUT_SECONDS):
                 await self._slots.acquire()
         except TimeoutError:
             raise RefusedError(
                 Reason.OVERLOADED,
                 f"uploads in progress fill upload_memory_bytes={self._limits.upload_memory_bytes}",
             ) from None
-        try:
-            yield
-        finally:
-            self._slots.release()
 
     async def _read_into_memory(
         self, upload: UploadRequest, body: Body

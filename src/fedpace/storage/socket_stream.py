@@ -11,7 +11,8 @@ import socket
 import ssl
 from collections.abc import Callable, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
-from typing import Any, TypeVar
+from contextlib import suppress
+from typing import Any, TypeVar, cast
 
 from fedpace.model.encoding import ByteBuffer
 
@@ -21,6 +22,7 @@ _Result = TypeVar("_Result")
 _SMALL_MESSAGE_BYTES = 32 << 10
 # Other tasks run after this much has been decrypted, which takes about a millisecond.
 _FILL_SLICE_BYTES = 2 << 20
+_RECORD_BYTES = 16 << 10
 _TCP_CORK: int | None = getattr(socket, "TCP_CORK", None)
 # OpenSSL releases the GIL for a whole handshake step or write. No call in these threads blocks.
 # The pools are separate, so that replication does not queue behind a burst of handshakes.
@@ -80,7 +82,8 @@ class SocketStream:
 
     async def receive_into(self, buffer: memoryview, deadline: float) -> int:
         """Store at least one byte in the non-empty `buffer`, and return the count."""
-        if not (count := await self._call_socket(deadline, self._socket.recv_into, buffer)):
+        receive = self._receive_records if self._is_tls else self._socket.recv_into
+        if not (count := await self._call_socket(deadline, receive, buffer)):
             raise ConnectionResetError("the connection was closed")
         return count
 
@@ -106,12 +109,19 @@ class SocketStream:
         self.is_sending = True
         if sum(map(len, parts)) <= _SMALL_MESSAGE_BYTES:
             await self._send_part(memoryview(b"".join(parts)), deadline)
-        else:
+        elif self._is_tls:
             # Otherwise each 16 KB TLS record would be a packet, and a wake-up of the receiver.
             self._set_cork(True)
             for part in parts:
                 await self._send_part(memoryview(part), deadline)
             self._set_cork(False)
+        else:
+            sent_count = await self._call_socket(
+                deadline, self._socket.sendmsg, parts, is_write=True
+            )
+            for part in parts:
+                await self._send_part(memoryview(part)[sent_count:], deadline)
+                sent_count = max(0, sent_count - len(part))
         self.is_sending = False
 
     def finish_sending(self) -> None:
@@ -127,6 +137,16 @@ class SocketStream:
         else:
             # Closing under a running call would let it use another file's descriptor.
             self._thread_call.add_done_callback(lambda _: self._socket.close())
+
+    def _receive_records(self, buffer: memoryview) -> int:
+        """As `recv_into`, which under TLS returns one record of 16 KB at a time."""
+        read = cast(ssl.SSLSocket, self._socket).read
+        length = cast(int, read(len(buffer), buffer))
+        # After an error the connection is still readable, and the next call reports the end.
+        with suppress(OSError):
+            while length < len(buffer) and (count := read(_RECORD_BYTES, buffer[length:])):
+                length += cast(int, count)
+        return length
 
     async def _send_part(self, part: memoryview, deadline: float) -> None:
         send = self._socket.send
