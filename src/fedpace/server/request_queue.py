@@ -34,7 +34,7 @@ class RequestQueue:
         if self._waiters and now - self._waiters[0][0] > _MAX_WAIT_SECONDS:
             raise RefusedError(
                 Reason.OVERLOADED,
-                f"{len(self._waiters)} requests have waited for up to {_MAX_WAIT_SECONDS:g} seconds",
+                f"{len(self._waiters)} requests have waited up to {_MAX_WAIT_SECONDS:g} seconds",
             )
         future = asyncio.get_running_loop().create_future()
         self._waiters.append((now, future))
