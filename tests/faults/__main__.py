@@ -48,7 +48,8 @@ def run_in_subprocess(
     directory.mkdir(parents=True)
     command = [sys.executable, "-m", "tests.faults", name, "--in-process", f"--seed={seed}"]
     command += [f"--seconds={seconds}", f"--output-directory={directory}"]
-    prefix = UNSHARE_COMMAND if SCENARIOS[name].is_isolated else []
+    # Namespaces also keep parallel scenarios from choosing the same ports.
+    prefix = UNSHARE_COMMAND if is_isolation_available() else []
     with subprocess.Popen(prefix + command) as process:
         try:
             process.wait(None if deadline is None else max(deadline - time.monotonic(), 0))

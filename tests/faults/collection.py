@@ -107,10 +107,11 @@ async def _measure_step_errors(installation: Path, evidence: Evidence) -> None:
         client = RecordingClient(installation, output, generator, timeout_seconds=30)
         for version in generator.sample(versions, min(len(versions), _MAX_STEP_COUNT)):
             await client.load_schema()
+            # One device for all versions would exceed its rate limit.
             models = {
                 number: model
                 for number in (version - 1, version)
-                if (model := await client.download_model("observer", number))
+                if (model := await client.download_model(f"observer-{version}", number))
             }
             if len(models) < 2:
                 evidence.run.errors.append(f"version {version} or its parent is not downloadable")

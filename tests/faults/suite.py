@@ -18,7 +18,7 @@ _INTERVAL_SECONDS = 1.0
 _WITH_PARTITIONS = (*COMMON_GUARANTEES, 14)
 # Several versions per second, and a seal every few seconds.
 FAST_SETTINGS = ("minimum_interval_seconds=0.2", "seal_bytes=65536")
-_POLICIES = ("fedbuff",)
+_POLICIES = ("fedpace", "fedbuff")
 _FULL_SIZE_MODEL = ("--task", "autoencoder")
 
 

@@ -23,14 +23,16 @@ def get_linear_versions(evidence: Evidence) -> list[int]:
 def compute_step_error(evidence: Evidence, version: int, models: Mapping[int, bytes]) -> float:
     """Return the largest difference from the expected model, in units of the rounding error."""
     parent, model = (np.frombuffer(models[number], "<f4") for number in (version - 1, version))
-    expected, magnitude = parent.astype(np.float64), 0.0
+    expected, scales = parent.astype(np.float64), [0.0]
     for row in evidence.applied_rows[version]:
         key = (row.device_id, row.base_version), row.digest
         if key in evidence.submissions:
             update = evidence.submissions[key][1]
             scale = (row.weight or 0) * update.magnitude
             expected += scale * generate_signs(update.seed, len(model))
-            magnitude += scale
-    # A few float32 roundings of the sum, the weights and the result.
-    rounding_error = 2.0**-20 * (magnitude + np.abs(expected)) + 1e-37
+            scales.append(scale)
+    # A few float32 roundings of the sum and the result, and one of each term to 24 bits of the
+    # largest term, since the sum is in fixed point.
+    rounding_error = 2.0**-20 * (sum(scales) + np.abs(expected)) + 1e-37
+    rounding_error += 2.0**-23 * len(scales) * max(scales)
     return float((np.abs(model - expected) / rounding_error).max())

@@ -1,9 +1,9 @@
 """Runs `fedpace serve` with a wall clock that can jump, and failpoints that can be armed live.
 
-Usage: python -m tests.faults.injection.instrumented_node CONTROL_DIRECTORY NODE_INDEX DIRECTORY
+Usage: python -m tests.faults.injection.instrumented_node CONTROL_DIRECTORY INDEX DIRECTORY
 
 The file CONTROL_DIRECTORY/NAME.SIGNAL arms failpoint NAME on every node. The first node that
-reaches it renames the file to `fired.NODE_INDEX`, then sends itself the signal.
+reaches it renames the file to `fired.INDEX`, then sends itself the signal.
 """
 
 import mmap

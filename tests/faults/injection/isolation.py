@@ -17,7 +17,7 @@ from pathlib import Path
 # The shell is the namespace's init process, and reaps the etcd processes of killed nodes.
 UNSHARE_COMMAND = [
     *["unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc", "sh", "-c"],
-    '"$@"; exit $?',
+    'ip link set lo up && "$@"; exit $?',
     "sh",
 ]
 _EXT4_IOC_SHUTDOWN = 0x8004587D
@@ -47,7 +47,6 @@ class Network:
             raise RuntimeError("Network must be created in a process that UNSHARE_COMMAND started")
         self.hosts = [f"10.201.{index}.2" for index in range(node_count)]
         self._namespace_paths = [directory / f"namespace.{index}" for index in range(node_count)]
-        run_command("ip", "link", "set", "lo", "up")
         Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
         for index, path in enumerate(self._namespace_paths):
             path.touch()

@@ -110,6 +110,6 @@ async def _run_concurrently(
 
 if __name__ == "__main__":
     gc.set_threshold(50_000, 20, 100)  # A full collection would look like a stall of the cluster.
-    # uvloop logs an error whenever a killed node resets a TLS connection.
-    logging.getLogger("asyncio").addFilter(lambda record: "SSL protocol" not in str(record.msg))
+    # uvloop logs a traceback whenever a TLS connection is reset. Tasks raise in their group.
+    logging.getLogger("asyncio").addFilter(lambda record: record.exc_info is None)
     uvloop.run(record_history(msgspec.json.decode(sys.argv[1], type=RecorderConfig)))

@@ -50,7 +50,10 @@ class Endpoint:
                     stream, head, body, delivery
                 )
                 return status, content
-        except (OSError, EOFError):  # Includes TimeoutError and ssl.SSLError.
+        except TimeoutError:
+            # The idle connections stay: reopening them would load the recorder with handshakes.
+            return _NO_RESPONSE
+        except (OSError, EOFError):
             self.close()
             return _NO_RESPONSE
         finally:
