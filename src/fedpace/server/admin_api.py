@@ -8,6 +8,7 @@ import msgspec
 from fedpace.errors import CorruptionError, InputError
 from fedpace.ledger import records
 from fedpace.ledger.records import Extent, decode_value, encode_value
+from fedpace.server.config import validate_member
 from fedpace.server.http import Request, Response, build_json_response, build_response
 from fedpace.server.routing import Route, get_model_prefix
 from fedpace.server.services import Services
@@ -65,6 +66,8 @@ class AdminApi:
         if isinstance(record, records.SettingsRecord):
             pace = validate_settings(record.settings)
             record = msgspec.structs.replace(record, initial_pace=pace)
+        elif isinstance(record, records.MemberRecord) and record.member is not None:
+            _validate_new_member(record.name, record.member)
         return build_json_response({"is_valid": await self._replica.commit(record)})
 
     async def _get_history(self, request: Request) -> Response:
@@ -81,16 +84,16 @@ class AdminApi:
             raise InputError(f"the body is not a list of extents: {error}") from error
         if len(extents) > MAX_GROUP_SIZE:
             raise InputError(f"at most {MAX_GROUP_SIZE} extents are allowed, got {len(extents)}")
-        read_local = self._services.store.read_local
         async with self._read_slots:
-            contents = await asyncio.to_thread(lambda: list(map(read_local, extents)))
-            for index, extent in enumerate(extents):
-                if contents[index] is None:
-                    contents[index] = await self._read_remote_extent(extent)
+            contents = await self._services.store.read_extents(extents)
         return build_response(_BINARY_TYPE, encode_value(contents))
 
-    async def _read_remote_extent(self, extent: Extent) -> memoryview | None:
-        try:
-            return await self._services.store.read(extent)
-        except CorruptionError:
-            return None
+
+def _validate_new_member(name: str, member: records.Member) -> None:
+    """Every voter contacts a logged member at once, and again after each restart."""
+    if member.name != name:
+        raise InputError(f"member.name must equal name={name!r}, got {member.name!r}")
+    try:
+        validate_member(member)
+    except ValueError as error:
+        raise InputError(str(error)) from error

@@ -146,12 +146,11 @@ class _Copier:
             missing_count = 0
             for group in groups:
                 contents = await self._source.read_extents(group)
-                for extent, content in zip(group, contents, strict=True):
-                    if content is None:
-                        missing_count += 1
-                    else:
-                        await asyncio.to_thread(self._files.write_extent, extent, content)
-                        self.byte_count += extent.length
+                pairs = zip(group, contents, strict=True)
+                copies = {extent: content for extent, content in pairs if content is not None}
+                await asyncio.to_thread(self._files.write_extents, copies)
+                self.byte_count += sum(extent.length for extent in copies)
+                missing_count += len(group) - len(copies)
             return missing_count
 
         workers = (copy_remaining_groups() for _ in range(_MAX_CONCURRENT_GROUPS))

@@ -19,7 +19,7 @@ from obstore.store import LocalStore, S3Store
 
 from fedpace.errors import InputError, UnavailableError
 from fedpace.ledger.records import Extent
-from fedpace.storage.extents.checksum import compute_checksum
+from fedpace.storage.extents.checksum import compute_checksum, matches_checksum
 from fedpace.storage.extents.local import sync_path
 from fedpace.storage.failpoints import reach_failpoint
 
@@ -129,7 +129,9 @@ class Archive:
                 data = memoryview(
                     await store.get_range_async(path, start=start, length=extent.length)
                 )
-                if await self._run_blocking(compute_checksum, data) == extent.checksum:
+                if matches_checksum(
+                    await self._run_blocking(compute_checksum, data), extent.checksum
+                ):
                     return data
         return None
 

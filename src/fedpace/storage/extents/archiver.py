@@ -12,13 +12,13 @@ the shares itself.
 import asyncio
 import time
 from collections import defaultdict
-from collections.abc import Iterator
 
 from fedpace.errors import UnavailableError
 from fedpace.ledger.records import ALL_NODES, ArchiveRecord, Extent, Seal
 from fedpace.storage.extents.archive import Archive
 from fedpace.storage.extents.checksum import compute_checksum
 from fedpace.storage.extents.retention import get_floor_sequence, iterate_history_extents
+from fedpace.storage.extents.runs import group_into_runs
 from fedpace.storage.extents.store import ExtentStore
 from fedpace.storage.failpoints import reach_failpoint
 from fedpace.storage.history import LedgerView, read_sealed_records
@@ -84,7 +84,9 @@ class Archiver:
             if time.monotonic() < start_time + self._get_delay_seconds(node_name):
                 await asyncio.sleep(_POLL_SECONDS)
                 continue
-            for run in _group_into_runs(shares[node_name]):
+            for run in group_into_runs(
+                shares[node_name], max_run_bytes=_MAX_OBJECT_BYTES, max_gap_bytes=_MAX_GAP_BYTES
+            ):
                 if not self._is_pending(node_name, archive, seal):
                     break
                 await self._archive_run(archive, run)
@@ -158,18 +160,3 @@ def _build_marker(archive: Archive, node_name: str) -> Extent:
     """A marker holds the URL, so that one copied from an earlier archive does not count."""
     content = archive.url.encode()
     return Extent(f"marker-{node_name}", 0, len(content), compute_checksum(content), ())
-
-
-def _group_into_runs(extents: set[Extent]) -> Iterator[list[Extent]]:
-    """Yield extents that lie close together in one file, in the order of their offsets."""
-    run: list[Extent] = []
-    for extent in sorted(extents, key=lambda item: (item.file_name, item.offset)):
-        if run and (
-            extent.file_name != run[0].file_name
-            or extent.offset + extent.length - run[0].offset > _MAX_OBJECT_BYTES
-            or extent.offset - (run[-1].offset + run[-1].length) > _MAX_GAP_BYTES
-        ):
-            yield run
-            run = []
-        run.append(extent)
-    yield run

@@ -2,7 +2,7 @@
 
 import asyncio
 import errno
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import TypeVar
@@ -59,10 +59,10 @@ class LocalDisk:
         if len(self._recent_writes) > _MAX_RECENT_WRITE_COUNT:
             del self._recent_writes[next(iter(self._recent_writes))]
 
-    async def write_extent(self, extent: Extent, data: ByteBuffer) -> None:
-        await self._run_write(
-            extent.file_name, extent.length, lambda: self.files.write_extent(extent, data)
-        )
+    async def write_extents(self, contents: Mapping[Extent, ByteBuffer]) -> None:
+        """Store one or more extents of one file durably."""
+        file_name, byte_count = next(iter(contents)).file_name, sum(map(len, contents.values()))
+        await self._run_write(file_name, byte_count, lambda: self.files.write_extents(contents))
 
     def check_space_for(self, file_name: str) -> None:
         """Only payloads stop at the watermark; publication and sealing use the reserve."""

@@ -7,7 +7,8 @@ with a shared one a thread could consume the error that belongs to another threa
 import contextlib
 import errno
 import os
-from collections.abc import Iterator
+from collections import defaultdict
+from collections.abc import Iterator, Mapping
 from pathlib import Path
 
 from fedpace.errors import CorruptionError
@@ -19,7 +20,7 @@ from fedpace.storage.extents.buffers import (
     allocate_aligned,
     round_up_to_block,
 )
-from fedpace.storage.extents.checksum import compute_checksum, create_hasher
+from fedpace.storage.extents.checksum import compute_checksum, create_hasher, matches_checksum
 from fedpace.storage.extents.names import parse_file_name
 
 # Forgetting a name costs only one more fsync of the directory.
@@ -38,7 +39,9 @@ class LocalFiles:
     def read_extent(self, extent: Extent) -> memoryview | None:
         """Return the verified bytes, or None if they are missing, unreadable or corrupt."""
         data = self.read_range(extent.file_name, extent.offset, extent.length)
-        return data if data is not None and compute_checksum(data) == extent.checksum else None
+        if data is None or not matches_checksum(compute_checksum(data), extent.checksum):
+            return None
+        return data
 
     def read_range(self, file_name: str, offset: int, length: int) -> memoryview | None:
         """Return unverified bytes, or None if they are unreadable or past the end of the file."""
@@ -81,17 +84,21 @@ class LocalFiles:
 
     def sync_file(self, file_name: str) -> None:
         """A process that was killed before its fsync leaves bytes that are not durable."""
-        self._write_range(file_name, 0, b"", os.O_WRONLY)
+        self._write_ranges(file_name, [], os.O_WRONLY)
 
-    def write_extent(self, extent: Extent, data: ByteBuffer) -> None:
-        """Write exactly the extent's bytes, at any alignment."""
-        if compute_checksum(data) != extent.checksum:
-            raise CorruptionError(f"the data for {describe_extent(extent)} fails its checksum")
-        self._write_range(extent.file_name, extent.offset, data, os.O_WRONLY)
+    def write_extents(self, contents: Mapping[Extent, ByteBuffer]) -> None:
+        """Write exactly the extents' bytes, at any alignment, with one fsync per file."""
+        ranges: defaultdict[str, list[tuple[int, ByteBuffer]]] = defaultdict(list)
+        for extent, data in contents.items():
+            if compute_checksum(data) != extent.checksum:
+                raise CorruptionError(f"the data for {describe_extent(extent)} fails its checksum")
+            ranges[extent.file_name].append((extent.offset, data))
+        for file_name, file_ranges in ranges.items():
+            self._write_ranges(file_name, file_ranges, os.O_WRONLY)
 
     def write_blocks(self, file_name: str, offset: int, blocks: memoryview) -> None:
         """Write whole blocks from aligned memory, bypassing the page cache where possible."""
-        self._write_range(file_name, offset, blocks, os.O_WRONLY | self._direct_flag)
+        self._write_ranges(file_name, [(offset, blocks)], os.O_WRONLY | self._direct_flag)
 
     def list_files(self) -> list[str]:
         return os.listdir(self.directory)
@@ -112,13 +119,16 @@ class LocalFiles:
             sync_path(self.directory / file_name)
         sync_path(self.directory)
 
-    def _write_range(self, file_name: str, offset: int, data: ByteBuffer, flags: int) -> None:
+    def _write_ranges(
+        self, file_name: str, ranges: list[tuple[int, ByteBuffer]], flags: int
+    ) -> None:
         with self._open_file(file_name, flags) as descriptor:
             try:
-                remainder = memoryview(data)
-                while remainder:
-                    written_bytes = os.pwrite(descriptor, remainder, offset)
-                    remainder, offset = remainder[written_bytes:], offset + written_bytes
+                for offset, data in ranges:
+                    remainder = memoryview(data)
+                    while remainder:
+                        written_bytes = os.pwrite(descriptor, remainder, offset)
+                        remainder, offset = remainder[written_bytes:], offset + written_bytes
                 getattr(os, "fdatasync", os.fsync)(descriptor)
             except OSError:
                 # After a failed fsync the cached pages look clean, and a read would trust them.

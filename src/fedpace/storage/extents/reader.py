@@ -6,26 +6,34 @@ bulk reader such as an export would multiply its own load.
 """
 
 import asyncio
+import contextlib
 import time
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 
-from fedpace.errors import CorruptionError, UnavailableError
+from fedpace.errors import CorruptionError, FedpaceError, UnavailableError
 from fedpace.ledger.records import Extent
 from fedpace.storage.extents.buffers import allocate_aligned
-from fedpace.storage.extents.checksum import create_hasher
+from fedpace.storage.extents.checksum import compute_checksum, create_hasher, matches_checksum
 from fedpace.storage.extents.local import describe_extent
+from fedpace.storage.extents.runs import build_span, group_into_runs
 from fedpace.storage.extents.topology import Topology
 
 HEDGE_SECONDS = 0.25
 _MAX_READS_PER_SOURCE = 8
 # One request takes 50 ms at 40 MB/s, so a working peer shows progress well within HEDGE_SECONDS.
 _REQUEST_BYTES = 2 << 20
+_MAX_GAP_BYTES = 64 << 10
 # A local read is one call, which is given this long before it counts as stalled.
 _LOCAL_BYTES_PER_SECOND = 100 << 20
 # A source that failed or stalled is asked after the others for this long.
 _DEMOTION_SECONDS = 5.0
+
+
+def split_into_reads(extents: Iterable[Extent]) -> Iterator[list[Extent]]:
+    """Yield the runs that `ExtentReader.read_run` reads with one request each."""
+    return group_into_runs(extents, max_run_bytes=_REQUEST_BYTES, max_gap_bytes=_MAX_GAP_BYTES)
 
 
 @dataclass
@@ -102,6 +110,28 @@ class ExtentReader:
                 return data
         raise CorruptionError(f"every copy of {describe_extent(extent)} is corrupt or missing")
 
+    async def read_run(
+        self, run: Sequence[Extent], *, includes_local: bool = True
+    ) -> dict[Extent, memoryview | FedpaceError]:
+        """Read a run's whole span at once, and then singly each extent that it got wrong."""
+        results: dict[Extent, memoryview | FedpaceError] = {}
+        if len(run) > 1:
+            with contextlib.suppress(CorruptionError, UnavailableError):
+                span = await self.read(build_span(run), includes_local=includes_local)
+                for extent in run:
+                    data = span[extent.offset - run[0].offset :][: extent.length]
+                    if compute_checksum(data) == extent.checksum:
+                        results[extent] = data
+
+        async def read_singly(extent: Extent) -> None:
+            try:
+                results[extent] = await self.read(extent, includes_local=includes_local)
+            except FedpaceError as error:
+                results[extent] = error
+
+        await asyncio.gather(*(read_singly(extent) for extent in run if extent not in results))
+        return results
+
     def _list_sources(self, extent: Extent) -> list[str]:
         """Order: this node, the holders, the archives, and then nodes that once were holders."""
         topology, now = self._topology, time.monotonic()
@@ -140,4 +170,4 @@ class ExtentReader:
             attempt.progress_time = time.monotonic()
             data[start : start + length] = chunk
             hasher.update(chunk)
-        return data if hasher.intdigest() == extent.checksum else None
+        return data if matches_checksum(hasher.intdigest(), extent.checksum) else None

@@ -10,7 +10,7 @@ import structlog
 from fedpace.errors import FedpaceError
 from fedpace.ledger.records import Extent
 from fedpace.storage.extents.local import describe_extent
-from fedpace.storage.extents.reader import ExtentReader
+from fedpace.storage.extents.reader import ExtentReader, split_into_reads
 from fedpace.storage.extents.status import StorageStatus
 from fedpace.storage.extents.topology import Topology
 
@@ -90,7 +90,8 @@ class Repairer:
     async def verify_copy(self, extent: Extent) -> None:
         """Read the copy back, repairing it first if necessary. It is not rate-limited."""
         if await self.find_damaged([extent], reads_data=True):
-            await self._fetch_copy(extent)
+            if failures := await self._fetch_copies([extent]):
+                raise failures[extent]
         else:
             await self.sync_copies([extent])
 
@@ -122,21 +123,25 @@ class Repairer:
 
     async def repair_extents(self, extents: Sequence[Extent]) -> dict[Extent, FedpaceError]:
         """Fetch a copy of each extent, at the repair rate. Return the failures."""
-        failures = {}
+        failures: dict[Extent, FedpaceError] = {}
 
-        async def repair_extent(extent: Extent) -> None:
+        async def repair_run(run: list[Extent]) -> None:
             async with self._semaphore:
-                await self._rate_limiter.consume_bytes(extent.length)
-                try:
-                    await self._fetch_copy(extent)
-                except FedpaceError as error:
-                    failures[extent] = error
+                await self._rate_limiter.consume_bytes(sum(extent.length for extent in run))
+                failures.update(await self._fetch_copies(run))
 
-        await asyncio.gather(*map(repair_extent, extents))
+        await asyncio.gather(*map(repair_run, split_into_reads(extents)))
         return failures
 
-    async def _fetch_copy(self, extent: Extent) -> None:
-        self._disk.check_space_for(extent.file_name)
-        await self._disk.write_extent(extent, await self._reader.read(extent, includes_local=False))
-        self._status.repaired_count += 1
-        self._reported_extents.discard(extent)
+    async def _fetch_copies(self, run: list[Extent]) -> dict[Extent, FedpaceError]:
+        try:
+            self._disk.check_space_for(run[0].file_name)
+            results = await self._reader.read_run(run, includes_local=False)
+            copies = {key: data for key, data in results.items() if isinstance(data, memoryview)}
+            if copies:
+                await self._disk.write_extents(copies)
+        except FedpaceError as error:
+            return dict.fromkeys(run, error)
+        self._status.repaired_count += len(copies)
+        self._reported_extents.difference_update(copies)
+        return {key: error for key, error in results.items() if isinstance(error, FedpaceError)}

@@ -11,14 +11,15 @@ from pathlib import Path
 
 import msgspec
 
-from fedpace.errors import FedpaceError
+from fedpace.errors import FedpaceError, UnavailableError
 from fedpace.ledger.records import Extent, Member
 from fedpace.model.encoding import ByteBuffer
 from fedpace.storage.config import StorageConfig
+from fedpace.storage.extents.checksum import NO_CHECKSUM
 from fedpace.storage.extents.disk import LocalDisk
 from fedpace.storage.extents.names import FileKind
 from fedpace.storage.extents.placement import COPY_COUNT, Placement
-from fedpace.storage.extents.reader import ExtentReader
+from fedpace.storage.extents.reader import ExtentReader, split_into_reads
 from fedpace.storage.extents.remote import RemoteDisks, add_handlers
 from fedpace.storage.extents.repair import Repairer, RepairQueue
 from fedpace.storage.extents.space import DiskFullError
@@ -91,6 +92,16 @@ class ExtentStore:
         """
         return await self._reader.read(extent)
 
+    async def read_extents(self, extents: Sequence[Extent]) -> list[memoryview | None]:
+        """As `read`, with neighbours read together, and None where that raises CorruptionError."""
+        contents: dict[Extent, memoryview | None] = {}
+        for results in await asyncio.gather(*map(self._reader.read_run, split_into_reads(extents))):
+            for extent, result in results.items():
+                if isinstance(result, UnavailableError):
+                    raise result
+                contents[extent] = result if isinstance(result, memoryview) else None
+        return [contents[extent] for extent in extents]
+
     def read_local(self, extent: Extent) -> memoryview | None:
         """Return the verified local copy, or queue a repair. It blocks and is thread-safe."""
         try:
@@ -160,6 +171,6 @@ class ExtentStore:
     def _read_copy(self, extent: Extent) -> memoryview | None:
         """Raise OSError where a lack of descriptors or memory leaves the copy's state unknown."""
         data = self.topology.disk.files.read_extent(extent)
-        if data is None and self.topology.is_holder(extent):
+        if data is None and extent.checksum != NO_CHECKSUM and self.topology.is_holder(extent):
             self.repair_queue.add_extent(extent)
         return data
