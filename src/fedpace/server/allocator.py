@@ -4,9 +4,13 @@ By default glibc unmaps or trims large blocks when they are freed, so each uploa
 faults and zeroing again, several times over. See journal/ingest-performance.md.
 """
 
+import asyncio
 import ctypes
 import platform
+from typing import NoReturn
 
+_IS_GLIBC = platform.libc_ver()[0] == "glibc"
+_RELEASE_INTERVAL_SECONDS = 5.0
 # Parameter numbers of mallopt(3).
 _TRIM_THRESHOLD, _MMAP_THRESHOLD, _ARENA_MAX = -1, -3, -8
 _PARAMETERS = {
@@ -18,8 +22,16 @@ _PARAMETERS = {
 }
 
 
+async def release_memory_periodically() -> NoReturn:
+    """Return free pages to the kernel now and then, or the process would stay at its peak."""
+    while True:
+        await asyncio.sleep(_RELEASE_INTERVAL_SECONDS)
+        if _IS_GLIBC:
+            ctypes.CDLL(None).malloc_trim(0)
+
+
 def configure_allocator() -> None:
     """Call this before starting a thread. It does nothing on other C libraries."""
-    if platform.libc_ver()[0] == "glibc":
+    if _IS_GLIBC:
         for parameter, value in _PARAMETERS.items():
             ctypes.CDLL(None).mallopt(parameter, value)

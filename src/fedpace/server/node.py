@@ -17,7 +17,7 @@ from fedpace.errors import InputError
 from fedpace.model.encoding import get_max_payload_length
 from fedpace.server.activity import Activity
 from fedpace.server.admin_api import AdminApi
-from fedpace.server.allocator import configure_allocator
+from fedpace.server.allocator import configure_allocator, release_memory_periodically
 from fedpace.server.authentication import Authenticator
 from fedpace.server.bootstrap import consume_bootstrap
 from fedpace.server.config import NodeConfig, NodeDirectory
@@ -92,6 +92,7 @@ async def _serve_node(
         )
         await replica.load_state()
         group.create_task(replica.run())
+        group.create_task(release_memory_periodically())
         group.create_task(
             serve_http(
                 router.handle_request,

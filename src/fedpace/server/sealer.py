@@ -22,6 +22,8 @@ from fedpace.storage.sealing import build_manifest, capture_seal_contents, write
 _SEAL_BYTES_PER_DEVICE = 10
 # A starting node reads 7,000 to 17,000 records per second from etcd, however small they are.
 _MAX_RECORD_COUNT = 20_000
+# An unsealed version takes about 2 KB of memory, which only matters where versions are tiny.
+_MAX_VERSION_COUNT = 1000
 # With a voter missing, this many seals stay in the log before two copies are enough to trim them.
 _PRESSURE_SEAL_COUNT = 4
 # Time for the other nodes to apply the sealed records, so that they need not load the snapshot.
@@ -81,7 +83,10 @@ class Sealer:
         metadata, settings = state.metadata, state.metadata.settings
         # Pruning proceeds by whole seals, and 8 MiB of records can stand for 20 GB of payloads.
         prune_count = settings.retention.prune_after_versions
-        if prune_count and metadata.version - metadata.seals[-1].version > prune_count // 2:
+        version_count = metadata.version - metadata.seals[-1].version
+        if version_count >= _MAX_VERSION_COUNT or (
+            prune_count and version_count > prune_count // 2
+        ):
             return True
         # Only sealed payloads can be archived or pruned, and a full disk brings no more records.
         resolved_count = state.updates.first_pending_number - metadata.seals[-1].update_count
