@@ -24,6 +24,9 @@ _Result = TypeVar("_Result")
 _WRITE_BYTES = 64 << 10
 _NO_TIMEOUT = aiohttp.ClientTimeout()
 
+# Readiness probes in progress, by session and node URL.
+_probes: dict[tuple[aiohttp.ClientSession, str], asyncio.Task[bool]] = {}
+
 
 class ProtocolError(FedpaceError):
     """The server's answer is not one that a coordinator gives."""
@@ -221,9 +224,17 @@ class Transport:
         timeout.reschedule(0)
 
     async def _check_readiness(self, url: str) -> bool:
+        """Clients with one session share a probe, or a slow node would get one per request."""
+        session = self._get_session()
+        if (probe := _probes.get((session, url))) is None:
+            probe = _probes[session, url] = asyncio.create_task(self._probe_node(session, url))
+            probe.add_done_callback(lambda _: _probes.pop((session, url)))
+        return await asyncio.shield(probe)
+
+    async def _probe_node(self, session: aiohttp.ClientSession, url: str) -> bool:
         timeout = aiohttp.ClientTimeout(total=self._policy.failover_seconds)
         try:
-            async with self._get_session().get(
+            async with session.get(
                 url + "/ready", ssl=self._ssl, timeout=timeout, allow_redirects=False
             ) as response:
                 return response.status < 500
