@@ -153,7 +153,11 @@ def finish_step(plan: StepPlan, totals: IntegerArray) -> Publication:
         )
         inference = training = _insert_parameters(schema, training, result.parameters)
         if result.inference_parameters is not None:
-            inference = _insert_parameters(schema, training, result.inference_parameters)
+            if _has_statistics(schema):
+                # Statistics must match the parameters, so they are averaged at the same rate.
+                previous = plan.parent.inference
+                inference = previous + np.float32(result.inference_share) * (training - previous)
+            inference = _insert_parameters(schema, inference, result.inference_parameters)
         state = {name: np.asarray(array) for name, array in result.state.items()}
         for name, array in state.items():
             _check_array(f"state[{name!r}]", array, array.shape)
