@@ -8,7 +8,6 @@ from typing import NamedTuple
 import msgspec
 
 from fedpace.simulation.comparison.families import FAMILIES
-from fedpace.simulation.comparison.search import Point
 from fedpace.simulation.scenario import Scenario, load_scenario
 
 # Nothing was tuned on the seeds from here on.
@@ -48,7 +47,7 @@ class Baseline(msgspec.Struct, frozen=True):
     scenario: str
     family: str
     horizon: str
-    point: Point
+    point: dict[str, int | float]
     held_loss: float
     trial_count: int
     is_converged: bool

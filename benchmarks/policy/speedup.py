@@ -20,7 +20,6 @@ from fedpace.simulation.comparison.metrics import (
     compute_time_to_target,
     get_horizons,
 )
-from fedpace.simulation.scenario import Scenario
 from fedpace.simulation.tasks.interface import MINORITY
 from fedpace.simulation.virtual.results import SimulationResult
 
@@ -55,16 +54,12 @@ class Target:
         case: Case,
         horizon: Horizon,
         seeds: Sequence[int],
-        baselines: Sequence[Baseline] = (),
+        baselines: Sequence[Baseline],
     ) -> None:
         self.horizon = horizon
-        self.baselines = baselines or case.get_best_baselines(horizon.name)
+        self.baselines = baselines
         self.results = [
-            [
-                runner.submit_run(Run(_configure_baseline(case, seed, item), horizon.end_seconds))
-                for item in self.baselines
-            ]
-            for seed in seeds
+            [_submit_baseline(runner, case, seed, item) for item in baselines] for seed in seeds
         ]
 
     def score_results(self, results: Results) -> Report:
@@ -168,15 +163,15 @@ def measure_minority(runner: Runner, seeds: Sequence[int]) -> PendingReport:
     runs = {}
     for task in list_tasks():
         case = Case(task, "correlated")
-        final = get_horizons(case.create_scenario(0))[1]
         runs[task] = {
             name: [runner.submit_run(Run(Case(task, name).create_scenario(seed))) for seed in seeds]
             for name in ("independent", "correlated")
         }
-        for baseline in case.get_baselines(final.name):
+        for baseline in case.get_baselines("final"):
             if baseline.family != "fedasync":  # Last on every task, and the slowest to simulate.
-                target = Target(runner, case, final, seeds, [baseline])
-                runs[task][baseline.family] = [future for (future,) in target.results]
+                runs[task][baseline.family] = [
+                    _submit_baseline(runner, case, seed, baseline) for seed in seeds
+                ]
 
     def collect_task(results: dict[str, Results]) -> Report:
         losses, recalls = (
@@ -206,16 +201,25 @@ def _compare_case(
     stop_seconds: float = math.inf,
 ) -> PendingReport:
     targets = []
+    baselines: list[Baseline] = []
+    # The final horizon's baselines also compete for the early target, in case its own diverge.
     for horizon in reversed(get_horizons(case.create_scenario(0))):
-        baselines = [item for item in case.get_baselines(horizon.name) if item.family == family]
+        chosen = [item for item in case.get_baselines(horizon.name) if item.family == family]
+        baselines = [*(chosen if family else case.get_best_baselines(horizon.name)), *baselines]
         targets.append(Target(runner, case, horizon, seeds, baselines))
     scenarios = [case.create_scenario(seed, *assignments) for seed in seeds]
     results = [runner.submit_run(Run(scenario, stop_seconds)) for scenario in scenarios]
     return lambda: {target.horizon.name: target.score_results(results) for target in targets}
 
 
-def _configure_baseline(case: Case, seed: int, baseline: Baseline) -> Scenario:
-    return FAMILIES[baseline.family].configure_scenario(case.create_scenario(seed), baseline.point)
+def _submit_baseline(
+    runner: Runner, case: Case, seed: int, baseline: Baseline
+) -> Future[SimulationResult]:
+    scenario = FAMILIES[baseline.family].configure_scenario(
+        case.create_scenario(seed), baseline.point
+    )
+    end_seconds = {item.name: item.end_seconds for item in get_horizons(scenario)}
+    return runner.submit_run(Run(scenario, end_seconds[baseline.horizon]))
 
 
 def _get_minority_mean(result: SimulationResult, field: str) -> float:

@@ -14,15 +14,15 @@ from fedpace.policy.blocks import create_blocks
 from fedpace.policy.interface import StepContext
 
 # The latest mean update's share of the direction; the rest is momentum.
-LATEST_SHARE = 0.6
+LATEST_SHARE = 0.55
 # Typical of the weight norm over the update norm when training starts.
-WEIGHT_TO_UPDATE_RATIO = 18.0
+WEIGHT_TO_UPDATE_RATIO = 14.0
 
 _LINEAR, _CUBIC, _QUINTIC = 3.4445, -4.775, 2.0315
 _ITERATION_COUNT = 5
 _MIN_RELATIVE_SCALE = 0.3
 _MAX_GROWTH_RATIO = 4.0
-_WEIGHT_DECAY = 0.1
+_WEIGHT_DECAY = 0.3
 
 
 def measure_scales(context: StepContext) -> Float64Array:

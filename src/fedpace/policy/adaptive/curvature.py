@@ -24,16 +24,17 @@ from fedpace.policy.blocks import MAX_FACTOR_SIZE, Block
 from fedpace.policy.orthogonalization import WEIGHT_TO_UPDATE_RATIO
 
 _SAMPLE_COUNT = 2
-_SAMPLE_EXPONENT = 0.54
+_SAMPLE_EXPONENT = 0.65
 _FACTOR_WINDOW = 11
-_INPUT_RIDGE, _OUTPUT_RIDGE = 0.015, 0.03
+_INPUT_RIDGE, _OUTPUT_RIDGE = 0.01, 0.03
 _ROOT_PERIOD = 32
 _ROOT_ITERATION_COUNT = 14
 _REGRESSION_AGE_EXPONENT = 1.75
 _TREND_WINDOW, _REGRESSION_WINDOW = 7, 200
-# Errors in A and B bias the regression toward zero, and too little compensation oscillates.
-_GAIN_RATIO = 1.8
-_MAX_CORRECTION_RATIO = 8.0
+# Errors in A and B bias the regression toward zero. Too little compensation oscillates, and more so
+# with fewer fresh updates, so the fitted gain is multiplied by this over the freshness.
+_GAIN_RATIO = 1.4
+_MAX_CORRECTION_RATIO = 5.0  # Of the correction's norm to an update's.
 
 
 def compute_sample_weights(weighting: Weighting) -> Float64Array:
@@ -60,6 +61,7 @@ def compute_correction(
     stale_base: Vector,
     base_offset: Vector,
     typical_norm: float,
+    freshness: float,
 ) -> Float64Array:
     """Advance the model, and return the correction of updates from `base_offset` + the model.
 
@@ -80,7 +82,11 @@ def compute_correction(
         statistics.append([energy, agreement, compute_dot(predicted, predicted)])
         corrections.append(correction)
 
-    gains = _compute_gains(averages, blocks, np.array(statistics).T, typical_norm)
+    energies, *regression = np.array(statistics).T
+    agreements, squares = averages.accumulate("regression", regression, _REGRESSION_WINDOW)
+    fitted = np.divide(agreements, squares, out=np.zeros(len(blocks)), where=squares > 0)
+    minimum_gains = _compute_minimum_gains(averages, blocks, energies, typical_norm)
+    gains = np.maximum(_GAIN_RATIO / freshness * fitted, minimum_gains)
     result = np.empty(len(base_offset))
     for block, gain, correction in zip(blocks, gains, corrections, strict=True):
         result[block] = gain * correction
@@ -148,15 +154,12 @@ def _apply_factors(
     return products if right is None else multiply_matrices(products, right)
 
 
-def _compute_gains(
-    averages: MovingAverages, blocks: tuple[Block, ...], statistics: Float64Array, norm: float
+def _compute_minimum_gains(
+    averages: MovingAverages, blocks: tuple[Block, ...], energies: Float64Array, norm: float
 ) -> Float64Array:
-    """Return each block's gain, with a lower bound for the time before any feedback arrives."""
+    """Return the gains that limit the movement before any feedback has arrived."""
     sizes = np.array([block.size for block in blocks])
-    energies = averages.advance("block_energy", statistics[0], _FACTOR_WINDOW)
-    agreements, squares = averages.accumulate("regression", statistics[1:], _REGRESSION_WINDOW)
-    fitted = np.divide(agreements, squares, out=np.zeros(len(sizes)), where=squares > 0)
+    energies = averages.advance("block_energy", energies, _FACTOR_WINDOW)
     weight_norm = compute_norm(averages.state["scales"] * np.sqrt(sizes)) or 1.0
     relative_variances = energies / (sum_values(energies) or 1.0) * (sum_values(sizes) / sizes)
-    lower_bounds = relative_variances * (norm / (WEIGHT_TO_UPDATE_RATIO * weight_norm))
-    return np.asarray(np.maximum(_GAIN_RATIO * fitted, lower_bounds))
+    return np.asarray(relative_variances * (norm / (WEIGHT_TO_UPDATE_RATIO * weight_norm)))

@@ -57,14 +57,12 @@ def update_pace(
     return Pace(BUFFER_SIZE, interval, _MAX_INTERVAL_RATIO * interval)
 
 
-def add_budget(
-    state: PolicyState, context: StepContext, pace: Pace, update_count: int, target_count: int
-) -> Pace:
-    """Return `pace` with the admission share moved toward `target_count` updates per version."""
+def add_budget(state: PolicyState, context: StepContext, pace: Pace, count_ratio: float) -> Pace:
+    """Return `pace` with a budget, given the target update count over this version's count."""
     # Arrivals lag admissions by the delay, so a faster controller would oscillate.
     gain = 0.5 / (2 + get_quantile(state["age_histogram"], 0.5))
-    ratio = max(target_count / update_count, 0.25)
-    share = float(state.get("admission_share", 1.0) * compute_power(min(ratio, 4.0), gain))
+    ratio = min(max(count_ratio, 0.25), 4.0)
+    share = float(state.get("admission_share", 1.0) * compute_power(ratio, gain))
     share = min(max(share, _MIN_ADMISSION_SHARE), 1.0)
     state["admission_share"] = np.array(share)
     return Pace(

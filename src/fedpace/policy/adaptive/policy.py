@@ -1,7 +1,7 @@
 """The default policy: weighting, delay compensation, an orthogonalized step and averaging."""
 
 import math
-from typing import Annotated
+from typing import Annotated, NamedTuple
 
 import msgspec
 import numpy as np
@@ -23,19 +23,34 @@ from fedpace.policy.orthogonalization import (
 # The rows of the weights and of their sums.
 _MEAN, _STALE, _GROUPS, _SAMPLES = 0, 1, slice(2, 4), slice(4, None)
 
-_MOMENTUM_WINDOW = 6.7
+# Windows are in versions. The constants were tuned on seeds 0 to 2; see journal/policy-tuning.md.
+_MOMENTUM_WINDOW = 5
+_SUMMARY_WINDOW = 50
 # How much of each step is subtracted from the momentum's base offset.
 _TRANSPORT_SHARE = 0.8
+# Snapshots reach back this far even while all updates are fresh, for slow ones still in flight.
 _MIN_HISTORY_AGE = 1024
-_STATISTICS_WINDOW = 50
-_TYPICAL_FRESHNESS, _FRESHNESS_EXPONENT = 0.4, 1.25
-_SATURATION_COUNT, _COUNT_EXPONENT = 40, 0.25
-_AVERAGING_FRACTION, _AVERAGING_AGE_RATIO, _MAX_AVERAGING_WINDOW = 0.09, 0.6, 1000
+# Freshness is the weighted mean of (1 + staleness)^-1/2 over its value in a typical mixed fleet.
+_TYPICAL_INVERSE_ROOT_AGE = 0.4
+# The step is multiplied by min(freshness, _MAX_FRESHNESS)^_FRESHNESS_EXPONENT, and by
+# (count / (count + _HALF_STEP_COUNT))^_COUNT_EXPONENT for the effective update count.
+_MAX_FRESHNESS, _FRESHNESS_EXPONENT = 1.2, 1.45
+_HALF_STEP_COUNT, _COUNT_EXPONENT = 4, 0.7
+# The inference weights average over a fraction of the schedule's age, plus part of the staleness.
+_AVERAGING_FRACTION, _AVERAGING_AGE_RATIO, _MAX_AVERAGING_WINDOW = 0.085, 0.4, 1000
+
+
+class _Summary(NamedTuple):
+    """Of the recent versions' updates."""
+
+    effective_count: float
+    freshness: float
+    mean_age: float
 
 
 class AdaptivePolicy(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     # The step at the full rate, relative to the weights, for typical delays and a large fleet.
-    learning_rate: Annotated[float, msgspec.Meta(gt=0, le=1)] = 0.054
+    learning_rate: Annotated[float, msgspec.Meta(gt=0, le=1)] = 0.082
     # The pace keeps a job of this length within the staleness bound before any has been seen.
     admitted_delay_seconds: Annotated[float, msgspec.Meta(ge=0, le=1e12)] = 5400.0
     # Check-in admits only enough devices for `target_update_count` updates per version.
@@ -73,47 +88,58 @@ class AdaptivePolicy(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         weights: Float64Array,
         sums: Vector,
     ) -> StepResult:
-        factors, update_count = weighting.compute_weighting(state, batch), len(batch.norm)
-        averages = MovingAverages(state, sum_values(factors.trust) / update_count)
+        factors = weighting.compute_weighting(state, batch)
+        averages = MovingAverages(state, sum_values(factors.trust) / len(batch.norm))
         weighting.update_statistics(averages, batch, factors)
         share = weighting.estimate_parameter_share(batch, factors, sums[_MEAN], sums[_SAMPLES])
-        norm = max(share * factors.typical_norm, weighting.MIN_NORM)
         weighting.update_heterogeneity(averages, factors, sums[_GROUPS] / np.float32(share))
-        pace = pacing.update_pace(averages, context, batch, factors, self.admitted_delay_seconds)
-        if self.update_budget:
-            pace = pacing.add_budget(
-                averages.state, context, pace, update_count, self.target_update_count
-            )
-        scales = complete_scales(state["scales"], norm * bool(sums.any()), len(context.parameters))
-        averages.state["scales"] = scales
+        norm = max(share * factors.typical_norm, weighting.MIN_NORM)
+        if sums.any():
+            averages.state["scales"] = complete_scales(state["scales"], norm, sums.shape[1])
+        summary = _summarize_updates(averages, factors)
 
         shares = np.array([row / sum_values(row) for row in weights[[_MEAN, _STALE]]])
         offsets = sum_base_offsets(state, context, batch.staleness, shares)
-        direction = _compute_direction(averages, context, factors, sums, offsets, norm)
-        count, freshness, mean_age = _summarize_updates(averages, factors)
+        direction = _compute_direction(averages, context, factors, sums, offsets, norm, summary)
         relative_rate = rate.update_rate(
             averages,
             batch,
             factors,
             relative_update=sums[_MEAN] / np.float32(norm),
             mean_base=context.parameters + offsets[_MEAN],
-            effective_count=count,
+            effective_count=summary.effective_count,
         )
-        step_size = self.learning_rate * relative_rate * averages.trusted_share
-        step_size *= float(compute_power(freshness / _TYPICAL_FRESHNESS, _FRESHNESS_EXPONENT))
-        step_size *= float(compute_power(count / (count + _SATURATION_COUNT), _COUNT_EXPONENT))
-        parameters = apply_orthogonal_step(context, scales, direction, step_size)
+        step_size = self._compute_step_size(summary) * relative_rate * averages.trusted_share
+        parameters = apply_orthogonal_step(context, averages.state["scales"], direction, step_size)
         step = parameters - context.parameters
         averages.state["offset"] = averages.state["offset"] - _TRANSPORT_SHARE * step
 
-        # The schedule reaches this rate after `equivalent_age` versions.
-        equivalent_age = rate.DECAY_VERSIONS / (relative_rate * relative_rate)
-        window = _AVERAGING_FRACTION * equivalent_age + _AVERAGING_AGE_RATIO * mean_age
-        window = min(window, _MAX_AVERAGING_WINDOW)
+        window = _compute_averaging_window(relative_rate, summary)
         inference = averages.accumulate("inference", parameters, window)
+        pace = pacing.update_pace(averages, context, batch, factors, self.admitted_delay_seconds)
+        if self.update_budget:
+            count_ratio = self.target_update_count / len(batch.norm)
+            pace = pacing.add_budget(averages.state, context, pace, count_ratio)
         history_age = max(_MIN_HISTORY_AGE, math.ceil(weighting.get_trusted_age(averages.state)))
         state = store_snapshot(averages.state, context, min(history_age, context.max_staleness))
         return StepResult(state, parameters, pace, inference, averages.trusted_share / window)
+
+    def _compute_step_size(self, summary: _Summary) -> float:
+        """Return the step at the full rate: smaller for staler or fewer updates."""
+        count = summary.effective_count
+        bases = [min(summary.freshness, _MAX_FRESHNESS), count / (count + _HALF_STEP_COUNT)]
+        delay_factor, count_factor = compute_power(bases, [_FRESHNESS_EXPONENT, _COUNT_EXPONENT])
+        return float(self.learning_rate * delay_factor * count_factor)
+
+
+def _summarize_updates(averages: MovingAverages, factors: weighting.Weighting) -> _Summary:
+    shares = factors.unclipped / sum_values(factors.unclipped)
+    latest = _Summary(
+        effective_count=1 / compute_dot(shares, shares),
+        freshness=compute_dot(shares, 1 / np.sqrt(factors.ages)) / _TYPICAL_INVERSE_ROOT_AGE,
+        mean_age=compute_dot(shares, factors.ages),
+    )
+    return _Summary(*averages.advance("update_summary", latest, _SUMMARY_WINDOW).tolist())
 
 
 def _compute_direction(
@@ -123,6 +149,7 @@ def _compute_direction(
     sums: Vector,
     offsets: Vector,
     typical_norm: float,
+    summary: _Summary,
 ) -> Vector:
     """Return the momentum of the mean update, corrected for the distance from its base models."""
     latest_offset = offsets[_MEAN] * np.float32(sum_values(factors.clipped))
@@ -137,16 +164,13 @@ def _compute_direction(
         stale_base=context.parameters + offsets[_STALE],
         base_offset=blend_values(offset, latest_offset, LATEST_SHARE),
         typical_norm=typical_norm,
+        freshness=summary.freshness,
     )
     return direction
 
 
-def _summarize_updates(averages: MovingAverages, factors: weighting.Weighting) -> list[float]:
-    """Return the recent effective update count, mean of age^-1/2 and mean age."""
-    shares = factors.unclipped / sum_values(factors.unclipped)
-    values = [
-        1 / compute_dot(shares, shares),
-        factors.compute_mean(1 / np.sqrt(factors.ages)),
-        factors.compute_mean(factors.ages),
-    ]
-    return list(map(float, averages.advance("update_summary", values, _STATISTICS_WINDOW)))
+def _compute_averaging_window(relative_rate: float, summary: _Summary) -> float:
+    # About the number of versions after which the schedule reaches this rate.
+    schedule_age = rate.DECAY_VERSIONS / (relative_rate * relative_rate)
+    window = _AVERAGING_FRACTION * schedule_age + _AVERAGING_AGE_RATIO * summary.mean_age
+    return min(window, _MAX_AVERAGING_WINDOW)

@@ -25,8 +25,8 @@ from fedpace.policy.blocks import create_blocks
 from fedpace.policy.interface import PolicyState, StepContext, UpdateBatch
 
 # The scheduled rate is 1 / sqrt(1 + versions / DECAY_VERSIONS) after a full restart.
-DECAY_VERSIONS = 90
-_MIN_RATE = 0.0005
+DECAY_VERSIONS = 80
+_MIN_RATE = 0.0003
 _MIN_SIGNAL_WINDOW, _MIN_SIGNAL_UPDATE_COUNT = 16, 100
 # Subtracting this multiple of the expected noise makes a false signal rare.
 _NOISE_MARGIN = 2.5
@@ -35,7 +35,7 @@ _MIN_NORM_JUMP, _FULL_NORM_JUMP = 1.4, 1.8
 _MAX_LOG_NORM_DEVIATION = 1.5
 _REFERENCE_WINDOW = 200
 _MIN_GROWTH_VERSIONS = 150
-_MAX_FEEDBACK_RATE, _FEEDBACK_RATE_PER_SIGNAL = 0.04, 5.0
+_MAX_FEEDBACK_RATE, _FEEDBACK_RATE_PER_SIGNAL = 0.025, 3.0
 # Random matrices score about 0 +- 3 on `_measure_concentration`, and trained ones 50 or more.
 _MAX_RANDOM_CONCENTRATION = 12.0
 _MIN_TESTED_SIDE = 8
@@ -91,6 +91,7 @@ def update_rate(
     limit = min(1.0, _MAX_FEEDBACK_RATE + _FEEDBACK_RATE_PER_SIGNAL * signal)
     feedback = min(max(feedback, _MIN_RATE), limit)
     state["scheduled_rate"], state["feedback_rate"] = np.array(scheduled), np.array(feedback)
+    state["relative_rate"] = np.array(max(scheduled, feedback))
     return max(scheduled, feedback)
 
 

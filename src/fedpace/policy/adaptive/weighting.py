@@ -25,13 +25,13 @@ from fedpace.policy.averaging import MovingAverages
 from fedpace.policy.interface import PolicyState, UpdateBatch
 
 _MIN_EXPONENT, _EXPONENT_RANGE = 0.02, 0.75
-# The heterogeneity at which half of _EXPONENT_RANGE remains.
-_HETEROGENEITY_SCALE = 0.03
+# At the full rate, this heterogeneity leaves half of _EXPONENT_RANGE.
+_HETEROGENEITY_SCALE, _MIN_HETEROGENEITY_RATE = 0.03, 0.04
 _HETEROGENEITY_WINDOW = 100
 _PARTICIPATION_EXPONENT = 0.6
 _GAP_RATIO_OFFSET, _FIRST_GAP_RATIO, _MAX_GAP_RATIO = 0.2, 3.0, 4.0
 _MIN_GAP_SECONDS = 1e-3
-_CLIP_RATIO = 1.33
+_CLIP_RATIO = 1.1
 # A version carries at most this many times the usual total weight.
 _MAX_TOTAL_RATIO = 2.0
 # Smaller norms count as zero, so that their inverses fit in float32 with room to spare.
@@ -81,7 +81,9 @@ def get_trusted_age(state: PolicyState) -> float:
 
 
 def get_exponent(state: PolicyState) -> float:
-    ratio = float(state.get("heterogeneity", 0.0)) / _HETEROGENEITY_SCALE
+    # While the model moves fast, delay alone makes the two groups differ.
+    rate = max(float(state.get("relative_rate", 1.0)), _MIN_HETEROGENEITY_RATE)
+    ratio = float(state.get("heterogeneity", 0.0)) / (_HETEROGENEITY_SCALE * math.sqrt(rate))
     return _MIN_EXPONENT + _EXPONENT_RANGE / (1 + ratio * ratio)
 
 
