@@ -1,5 +1,6 @@
 """Per-device state as NumPy rows over a dense index: 60 bytes per device with its search index."""
 
+import functools
 import hashlib
 import struct
 from bisect import bisect_left
@@ -33,6 +34,7 @@ class Device(NamedTuple):
     history: DeviceHistory
 
 
+@functools.lru_cache(maxsize=4096)  # An upload needs its key three times.
 def compute_device_key(device_id: str) -> DeviceKey:
     """Return 128 bits of the identifier's BLAKE2b hash, which stand for it in the state."""
     return _KEY_FORMAT.unpack(hashlib.blake2b(device_id.encode(), digest_size=16).digest())

@@ -75,12 +75,12 @@ def compute_payload_norm(vector: Vector) -> float:
     It is at least every power of two that a magnitude reaches, on which fixed-point sums rely. The
     last bits depend on the CPU, so the ledger logs the result and replay reads it from there.
     """
-    with np.errstate(all="ignore"):
-        parts = [
-            vector[start : start + _NORM_SLICE] for start in range(0, len(vector), _NORM_SLICE)
-        ]
-        square = sum(float(part @ part) for part in parts)
-        if not _MINIMUM_FLOAT32_SQUARE < square < math.inf:
+    square = 0.0
+    for start in range(0, len(vector), _NORM_SLICE):
+        part = vector[start : start + _NORM_SLICE]
+        square += float(np.vdot(part, part))  # Unlike `@`, it warns of no overflow.
+    if not _MINIMUM_FLOAT32_SQUARE < square < math.inf:
+        with np.errstate(invalid="ignore"):
             values = vector.astype(np.float64)
             square = float(values @ values)
     return math.sqrt(square)

@@ -34,17 +34,19 @@ _DISCARD_IDLE_SECONDS = 5.0
 # Also the most of a body that a request holds while it waits for its turn.
 _HEAD_READ_BYTES = 4096
 _BODY_READ_BYTES = 32 << 10
-# The router applies MAX_HEADER_BYTES to names and values. This bounds them with their syntax, and
+# MAX_HEADER_BYTES applies to names and values. This bounds them with their syntax, and
 # the framing between two bytes of a chunked body.
 _MAX_UNPARSED_BYTES = 2 * MAX_HEADER_BYTES
 _MAX_HEADER_COUNT = 100
 _HEAD_END = b"\r\n\r\n"
 _CONTINUE_RESPONSE = b"HTTP/1.1 100 Continue\r\n\r\n"
-_STATUS_LINES = {int(item): f"HTTP/1.1 {item.value} {item.phrase}\r\n" for item in http.HTTPStatus}
 
 
 class _Message:
     """Collects the parser's callbacks for one request, and ignores whatever follows it."""
+
+    # The parser looks these up for every request, and a missing attribute costs an exception.
+    on_message_begin = on_chunk_header = on_chunk_complete = None
 
     def __init__(self) -> None:
         self.target = b""
@@ -133,12 +135,8 @@ class HttpConnection:
             index = data.find(_HEAD_END, max(0, length - len(_HEAD_END) + 1))
             start, length = length, len(data) if index < 0 else index + len(_HEAD_END)
             self._parse_bytes(data[start:length])
-            if length > _MAX_UNPARSED_BYTES or len(message.headers) > _MAX_HEADER_COUNT:
-                raise RefusedError(
-                    Reason.HEADERS_TOO_LARGE,
-                    f"a request may have {_MAX_HEADER_COUNT} headers, "
-                    f"and {MAX_HEADER_BYTES} bytes in its path and headers",
-                )
+            if length > MAX_HEADER_BYTES or len(message.headers) > _MAX_HEADER_COUNT:
+                _check_head_size(message, length)
         headers, is_version_1_1 = message.headers, parser.get_http_version() == "1.1"
         self._input, self._is_chunked = data[length:], "transfer-encoding" in headers
         self._unread_bytes = int(headers.get("content-length", "").lstrip("0") or 0)
@@ -202,12 +200,8 @@ class HttpConnection:
 
     async def _send_response(self, response: Response, method: str, is_kept_alive: bool) -> None:
         status, headers, body = response
-        lines = [_STATUS_LINES[status], _format_date_line(int(time.time()))]
-        lines += [f"{name}: {value}\r\n" for name, value in headers]
-        if status not in (204, 304):
-            lines.append(f"content-length: {len(body)}\r\n")
-        lines.append("\r\n" if is_kept_alive else "connection: close\r\n\r\n")
-        parts = ["".join(lines).encode("latin-1"), b"" if method == "HEAD" else body]
+        head = _format_head(status, tuple(headers), len(body), is_kept_alive, int(time.time()))
+        parts = [head, b"" if method == "HEAD" else body]
         timeout_seconds = _RESPONSE_TIMEOUT_SECONDS + len(body) / _MINIMUM_BYTES_PER_SECOND
         await self._stream.send_parts(parts, self._get_time() + timeout_seconds)
 
@@ -222,15 +216,45 @@ class HttpConnection:
                 remaining_bytes -= len(await self._stream.receive_bytes(_BODY_READ_BYTES, deadline))
 
 
+def _check_head_size(message: _Message, received_bytes: int) -> None:
+    headers = message.headers
+    size = len(message.target) + sum(map(len, headers)) + sum(map(len, headers.values()))
+    if (
+        size > MAX_HEADER_BYTES
+        or received_bytes > _MAX_UNPARSED_BYTES
+        or len(headers) > _MAX_HEADER_COUNT
+    ):
+        raise RefusedError(
+            Reason.HEADERS_TOO_LARGE,
+            f"a request may have {_MAX_HEADER_COUNT} headers, "
+            f"and {MAX_HEADER_BYTES} bytes in its path and headers",
+        )
+
+
 def _split_target(target: bytes) -> tuple[str, str]:
     """Return the percent-decoded path and the query string. Invalid UTF-8 becomes U+FFFD."""
     text = target.decode(errors="replace")
     if not text.startswith("/"):  # The absolute form, which proxies may send.
         text = "/" + text.partition("://")[2].partition("/")[2]
     path, _, query_string = text.partition("?")
-    return unquote(path), query_string
+    return unquote(path) if "%" in path else path, query_string
 
 
-@functools.lru_cache(maxsize=1)
-def _format_date_line(time_seconds: int) -> str:
-    return f"date: {email.utils.formatdate(time_seconds, usegmt=True)}\r\n"
+@functools.lru_cache(maxsize=256)
+def _format_head(
+    status: int,
+    headers: tuple[tuple[str, str], ...],
+    length: int,
+    is_kept_alive: bool,
+    time_seconds: int,
+) -> bytes:
+    lines = [
+        f"HTTP/1.1 {status} {http.HTTPStatus(status).phrase}",
+        f"date: {email.utils.formatdate(time_seconds, usegmt=True)}",
+        *(f"{name}: {value}" for name, value in headers),
+    ]
+    if status not in (204, 304):
+        lines.append(f"content-length: {length}")
+    if not is_kept_alive:
+        lines.append("connection: close")
+    return "\r\n".join([*lines, "", ""]).encode("latin-1")

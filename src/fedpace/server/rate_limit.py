@@ -19,8 +19,8 @@ class RateLimiter:
     def count_request(self, device_id: str) -> None:
         if (now := time.monotonic()) >= self._window_end:
             self._window_end, self._counts = now + self._window_seconds, Counter()
-        self._counts[device_id] += 1
-        if self._counts[device_id] > self._max_count:
+        count = self._counts[device_id] = self._counts.get(device_id, 0) + 1
+        if count > self._max_count:
             raise RefusedError(
                 Reason.RATE_LIMITED,
                 f"a device may send {self._max_count} requests in {self._window_seconds:g} seconds",

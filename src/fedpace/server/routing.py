@@ -9,7 +9,6 @@ from typing import NamedTuple
 import structlog
 
 from fedpace.errors import FedpaceError, InputError
-from fedpace.protocol.messages import MAX_HEADER_BYTES
 from fedpace.protocol.reasons import Reason, RefusedError
 from fedpace.server.activity import Activity
 from fedpace.server.http import (
@@ -83,13 +82,6 @@ class Router:
     def _find_route(self, request: Request) -> tuple[Route, tuple[str, ...]]:
         if not self._routes:
             raise RefusedError(Reason.UNAVAILABLE, self._closed_message)
-        headers = request.headers
-        size = len(request.path) + sum(map(len, headers)) + sum(map(len, headers.values()))
-        if size > MAX_HEADER_BYTES:
-            raise RefusedError(
-                Reason.HEADERS_TOO_LARGE,
-                f"the path and headers may have {MAX_HEADER_BYTES} bytes, got {size}",
-            )
         for pattern, route in self._routes:
             if match := pattern.fullmatch(request.path):
                 return route, match.groups()

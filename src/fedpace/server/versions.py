@@ -20,6 +20,7 @@ _CACHED_VERSION_RANGE = (2, 64)
 class VersionCatalog:
     def __init__(self, replica: Replica, store: ExtentStore, seal_reader: SealReader) -> None:
         self._replica, self._seal_reader = replica, seal_reader
+        self._last_read: tuple[StoredWeights | None, bytes] = None, b""
         lower, upper = _CACHED_VERSION_RANGE
         count = _CACHE_BYTES // (4 * replica.state.metadata.schema.size)
         self._read_weights = alru_cache(min(max(count, lower), upper))(
@@ -44,9 +45,13 @@ class VersionCatalog:
         return await self._seal_reader.find_version_at_or_before(list(metadata.seals), version)
 
     async def read_weights(self, version: int, weights: StoredWeights) -> bytes:
+        if weights is self._last_read[0]:  # Almost every download, at a tenth of the cache's cost.
+            return self._last_read[1]
         try:
-            return await self._read_weights(weights)
+            content = await self._read_weights(weights)
         except (CorruptionError, UnavailableError):
             if version < self._replica.state.metadata.pruned_version:
                 raise RefusedError(Reason.PRUNED, f"version={version} was pruned") from None
             raise
+        self._last_read = weights, content
+        return content
