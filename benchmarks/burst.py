@@ -8,7 +8,6 @@ import time
 from typing import Annotated, Any
 
 import msgspec
-from fedpace.storage.etcd.supervisor import find_etcd
 from typer import Option
 
 from benchmarks import installation, options
@@ -21,6 +20,7 @@ from fedpace.deployment.launcher import LocalCluster
 from fedpace.deployment.node_files import load_node_config
 from fedpace.protocol.messages import CheckIn
 from fedpace.server.config import NodeDirectory
+from fedpace.storage.etcd.supervisor import find_etcd
 from fedpace.storage.tls import TlsFiles
 
 _PROBES_PER_SECOND = 200.0

@@ -11,6 +11,8 @@ from benchmarks.load.workloads import Enrollment
 from benchmarks.report import print_report, summarize_counts
 from benchmarks.resources import create_memory_sampler, measure_cpu_seconds, split_cpus
 
+_VERIFIED_VERSION_COUNT = 50
+
 
 def measure_devices(
     device_count: options.DeviceCount = 10_000_000,
@@ -40,7 +42,10 @@ def measure_devices(
             cluster.wait_until_ready()
             restart_seconds = time.monotonic() - kill_seconds
         installation.check_outcome_counts(cluster.connection, device_count)
-        verification = installation.verify_history(cluster.directory)
+        version = installation.fetch_json(cluster.connection, "admin/status")["version"]
+        verification = installation.verify_history(
+            cluster.directory, max(0, version - _VERIFIED_VERSION_COUNT)
+        )
     latencies = result.get_histogram("acknowledgement")
     report = summarize_counts(result) | verification
     report |= {

@@ -106,10 +106,11 @@ def check_outcome_counts(connection: Connection, acknowledged_count: int) -> Non
         raise CheckFailedError(f"{acknowledged_count=}, but the ledger has {accepted_count=}")
 
 
-def verify_history(directory: Path) -> dict[str, float]:
-    """Replay every version that is not pruned."""
+def verify_history(directory: Path, from_version: int = 0) -> dict[str, float]:
+    """Replay the versions that are not pruned, from the last snapshot before `from_version`."""
     start_seconds = time.monotonic()
-    report = json.loads(run_command("verify", directory, "--json").splitlines()[-1])
+    output = run_command("verify", directory, "--json", f"--from-version={from_version}")
+    report = json.loads(output.splitlines()[-1])
     elapsed_seconds = time.monotonic() - start_seconds
     return {
         "version_count": report["version_count"],
