@@ -2,7 +2,7 @@ import msgspec
 import numpy as np
 import pytest
 
-from fedpace.aggregation.replay import replay_publication
+from fedpace.aggregation.replay import replay_publication, select_logged_updates
 from fedpace.errors import CorruptionError, InputError
 from fedpace.ledger.settings import Settings
 from fedpace.ledger.updates import Outcome
@@ -78,5 +78,8 @@ async def test_replay_detects_a_changed_history(change):
 
     with pytest.raises(CorruptionError, match="digest" if change == "payload" else "weights"):
         await replay_publication(
-            coordinator.state, record, coordinator.read_checkpoint(), compute_totals
+            select_logged_updates(coordinator.state, record),
+            record,
+            coordinator.read_checkpoint(),
+            compute_totals,
         )

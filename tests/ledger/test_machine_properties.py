@@ -10,7 +10,7 @@ from hypothesis import settings
 from hypothesis import strategies as st
 from hypothesis.stateful import RuleBasedStateMachine, invariant, precondition, rule
 
-from fedpace.aggregation.replay import replay_publication
+from fedpace.aggregation.replay import replay_publication, select_logged_updates
 from fedpace.ledger import records
 from fedpace.ledger.machine import apply_record
 from fedpace.ledger.snapshot import decode_snapshot, encode_snapshot
@@ -131,7 +131,8 @@ class LedgerMachine(RuleBasedStateMachine):
         for sequence, record in enumerate(coordinator.log, 1):
             is_valid = apply_record(checker, sequence, record)
             if is_valid and isinstance(record, records.PublicationRecord):
-                checkpoint = await replay_publication(state, record, checkpoint, compute_totals)
+                selection = select_logged_updates(state, record)
+                checkpoint = await replay_publication(selection, record, checkpoint, compute_totals)
             elif is_valid and isinstance(record, records.RollbackRecord):
                 checkpoint = coordinator.read_checkpoint(checker.get_current_entry())
             apply_record(state, sequence, record)

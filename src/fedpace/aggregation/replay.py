@@ -25,13 +25,12 @@ from fedpace.model.encoding import compute_digest, encode_vector
 
 
 async def replay_publication(
-    state: LedgerState,
+    selection: Selection,
     record: PublicationRecord,
     parent: Checkpoint,
     compute_totals: Callable[[StepPlan], Awaitable[IntegerArray]],
 ) -> Checkpoint:
-    """Return the checkpoint of `record`, given the state before it. A mismatch raises."""
-    selection = _select_logged_updates(state, record)
+    """Return the checkpoint of `record`, given `select_logged_updates`. A mismatch raises."""
     if record.is_policy_reset:
         parent = replace(parent, policy=None)
     publication = skip_step(selection, parent)
@@ -45,8 +44,8 @@ async def replay_publication(
     return publication.checkpoint
 
 
-def _select_logged_updates(state: LedgerState, record: PublicationRecord) -> Selection:
-    """Only which payloads were unavailable is taken from the record's outcomes."""
+def select_logged_updates(state: LedgerState, record: PublicationRecord) -> Selection:
+    """`state` precedes `record`. Only which payloads were unavailable is taken from the latter."""
     numbers, resolutions = decode_resolutions(record)
     selection = select_updates(state, record.entry.time_seconds, numbers)
     selection.outcomes[resolutions["outcome"] == Outcome.PAYLOAD_UNAVAILABLE] = (
