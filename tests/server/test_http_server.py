@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import json
+import socket
 import ssl
 
 import pytest
@@ -184,3 +185,16 @@ async def test_stalled_download_times_out_and_frees_its_connection(monkeypatch):
         reader, _ = await server.connect(GET)
         assert (await read_response(reader))[0] == 200
         assert len(await stalled_reader.read()) < len(LARGE_BODY)
+
+
+async def test_client_that_left_gets_no_handshake(tmp_path):
+    async with run_server(create_authority().issue_node_files(tmp_path, "node1", [HOST])) as server:
+        hello = ssl.MemoryBIO()
+        with pytest.raises(ssl.SSLWantReadError):
+            server.context.wrap_bio(ssl.MemoryBIO(), hello, server_hostname=HOST).do_handshake()
+        # The server shares this event loop, so it sees the ClientHello only together with the FIN.
+        with socket.create_connection((HOST, server.port)) as client:
+            client.sendall(hello.read())
+            client.shutdown(socket.SHUT_WR)
+            with contextlib.suppress(ConnectionResetError):
+                assert await asyncio.to_thread(client.recv, 1) == b""

@@ -7,6 +7,7 @@ Here unread bytes stay in the kernel, where TCP flow control holds the sender ba
 import asyncio
 import math
 import os
+import select
 import socket
 import ssl
 from collections.abc import Callable, Sequence
@@ -25,10 +26,7 @@ _FILL_SLICE_BYTES = 2 << 20
 _RECORD_BYTES = 16 << 10
 _TCP_CORK: int | None = getattr(socket, "TCP_CORK", None)
 # OpenSSL releases the GIL for a whole handshake step or write. No call in these threads blocks.
-# The pools are separate, so that replication does not queue behind a burst of handshakes.
-_THREAD_COUNT = min(os.cpu_count() or 1, 4)
-_HANDSHAKE_THREADS = ThreadPoolExecutor(_THREAD_COUNT, "tls-handshake")
-_SEND_THREADS = ThreadPoolExecutor(_THREAD_COUNT, "tls-send")
+_TLS_THREADS = ThreadPoolExecutor(min(os.cpu_count() or 1, 4), "tls")
 
 
 class SocketStream:
@@ -48,10 +46,8 @@ class SocketStream:
         self._timer: asyncio.TimerHandle | None = None
         self._thread_call: Future[Any] | None = None
 
-    async def start_tls(
-        self, context: ssl.SSLContext, deadline: float, server_hostname: str | None = None
-    ) -> None:
-        """Complete a handshake, as the server unless `server_hostname` is given."""
+    async def start_tls(self, context: ssl.SSLContext, server_hostname: str | None = None) -> None:
+        """Take the first step of a handshake, as the server unless `server_hostname` is given."""
         self._socket = context.wrap_socket(
             self._socket,
             server_side=server_hostname is None,
@@ -59,9 +55,18 @@ class SocketStream:
             do_handshake_on_connect=False,
         )
         self._is_tls = True
-        if server_hostname is None:
-            await self._wait_to_read(deadline)
-        await self._call_in_thread(_HANDSHAKE_THREADS, deadline, self._socket.do_handshake)
+        # A server's first step has the key exchange and the signature. Later ones are cheap.
+        with suppress(ssl.SSLWantReadError, ssl.SSLWantWriteError):
+            await self._call_in_thread(self._socket.do_handshake)
+
+    async def finish_handshake(self, deadline: float) -> None:
+        await self._call_socket(deadline, cast(ssl.SSLSocket, self._socket).do_handshake)
+
+    def is_closed_by_peer(self) -> bool:
+        """Return whether the peer has closed its end, even if unread input precedes that."""
+        poller = select.poll()
+        poller.register(self._descriptor, getattr(select, "POLLRDHUP", select.POLLHUP))
+        return bool(poller.poll(0))
 
     async def accept_socket(self) -> socket.socket:
         """Return the next connection of a listening socket."""
@@ -152,7 +157,11 @@ class SocketStream:
         send = self._socket.send
         while part:
             if self._is_tls and len(part) > _SMALL_MESSAGE_BYTES:
-                count = await self._call_in_thread(_SEND_THREADS, deadline, send, part)
+                try:
+                    count = await self._call_in_thread(send, part)
+                except ssl.SSLWantWriteError:  # OpenSSL remembers how far it got.
+                    await self._wait_to_write(deadline)
+                    continue
             else:
                 count = await self._call_socket(deadline, send, part, is_write=True)
             part = part[count:]
@@ -178,26 +187,15 @@ class SocketStream:
             await (self._wait_to_write(deadline) if needs_write else self._wait_to_read(deadline))
 
     async def _call_in_thread(
-        self,
-        threads: ThreadPoolExecutor,
-        deadline: float,
-        function: Callable[..., _Result],
-        *arguments: object,
+        self, function: Callable[..., _Result], *arguments: object
     ) -> _Result:
-        while True:
-            call = threads.submit(function, *arguments)
-            self._thread_call = call
-            try:
-                result = await asyncio.wrap_future(call)
-            except (ssl.SSLWantReadError, ssl.SSLWantWriteError) as error:
-                needs_write = isinstance(error, ssl.SSLWantWriteError)
-            else:
-                return result
-            finally:
-                if call.done():
-                    self._thread_call = None
-                del call  # It refers to the exception, whose traceback refers to this frame.
-            await (self._wait_to_write(deadline) if needs_write else self._wait_to_read(deadline))
+        self._thread_call = _TLS_THREADS.submit(function, *arguments)
+        try:
+            result: _Result = await asyncio.wrap_future(self._thread_call)
+        finally:
+            if self._thread_call.done():
+                self._thread_call = None
+        return result
 
     async def _wait_to_read(self, deadline: float) -> None:
         # The watcher stays between reads, until it fires with no reader waiting.

@@ -11,6 +11,7 @@ from typing import NoReturn
 import structlog
 
 from fedpace.errors import InputError
+from fedpace.storage.slots import NewestFirstSlots
 from fedpace.storage.socket_stream import SocketStream
 
 # A reconnect burst opens 15,000 connections at once. The kernel caps this at net.core.somaxconn.
@@ -19,9 +20,11 @@ _BACKLOG = 32_768
 _MAX_CONNECTION_COUNT = 32_768
 # Left to files, peers and etcd, however many devices connect.
 _RESERVED_DESCRIPTOR_COUNT = 1024
-_ACCEPT_BATCH_SIZE = 256
+_ACCEPT_BATCH_SIZE = 128
 _POLL_SECONDS = 0.02
 _HANDSHAKE_TIMEOUT_SECONDS = 60.0
+# Per server. It bounds the work ahead of a replication write or a peer's handshake in the threads.
+_MAX_HANDSHAKE_COUNT = 8
 
 _logger = structlog.get_logger()
 
@@ -52,7 +55,8 @@ async def open_tls_stream(host: str, port: int, context: ssl.SSLContext) -> Sock
                 stream = stack.enter_context(closing(SocketStream(stream_socket)))
                 _set_options(stream_socket)
                 await loop.sock_connect(stream_socket, address)
-                await stream.start_tls(context, loop.time() + _HANDSHAKE_TIMEOUT_SECONDS, host)
+                await stream.start_tls(context, host)
+                await stream.finish_handshake(loop.time() + _HANDSHAKE_TIMEOUT_SECONDS)
                 stack.pop_all()
                 return stream
         except OSError:
@@ -86,6 +90,7 @@ class StreamServer:
     ) -> None:
         self._context, self._serve_stream = context, serve_stream
         self._listener = SocketStream(listener)
+        self._handshake_slots = NewestFirstSlots(_MAX_HANDSHAKE_COUNT)
         self._streams: dict[asyncio.Task[None], SocketStream] = {}
         self._accept_task = asyncio.create_task(self._accept_connections())
 
@@ -122,11 +127,19 @@ class StreamServer:
         try:
             with suppress(OSError):
                 if self._context is not None:
-                    deadline = asyncio.get_running_loop().time() + _HANDSHAKE_TIMEOUT_SECONDS
-                    await stream.start_tls(self._context, deadline)
+                    await self._shake_hands(stream, self._context)
                 await self._serve_stream(stream)
         except Exception:
             _logger.exception("connection failed")
+
+    async def _shake_hands(self, stream: SocketStream, context: ssl.SSLContext) -> None:
+        deadline = asyncio.get_running_loop().time() + _HANDSHAKE_TIMEOUT_SECONDS
+        await stream.wait_for_input(deadline)
+        async with self._handshake_slots.hold_slot(deadline):
+            if stream.is_closed_by_peer():
+                raise ConnectionResetError("the client left before its handshake")
+            await stream.start_tls(context)
+        await stream.finish_handshake(deadline)
 
     def _close_stream(self, task: asyncio.Task[None]) -> None:
         self._streams.pop(task).close()
