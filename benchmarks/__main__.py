@@ -18,6 +18,7 @@ _COMMANDS: dict[str, Callable[..., None]] = {
     "init": remote.initialize_cluster,
     "load": remote.generate_load,
     "monitor": remote.monitor_node,
+    "check": remote.check_cluster,
     "report": remote.report_results,
 }
 

@@ -1,9 +1,6 @@
 """Memory and restart time with millions of distinct devices and a tiny model."""
 
 import time
-from typing import Annotated
-
-from typer import Option
 
 from benchmarks import installation, options
 from benchmarks.load.processes import START_DELAY_SECONDS, LoadPlan, LoadRun
@@ -18,7 +15,7 @@ def measure_devices(
     device_count: options.DeviceCount = 10_000_000,
     node_count: options.NodeCount = 1,
     process_count: options.ProcessCount = 3,
-    audit_stride: Annotated[int, Option(min=1, help="Look up every Nth final receipt.")] = 100,
+    audit_stride: options.AuditStride = 100,
     parent_directory: options.ParentDirectory = None,
     init_options: options.InitOptions = None,
 ) -> None:
@@ -42,10 +39,7 @@ def measure_devices(
             cluster.wait_until_ready()
             restart_seconds = time.monotonic() - kill_seconds
         installation.check_outcome_counts(cluster.connection, device_count)
-        version = installation.fetch_json(cluster.connection, "admin/status")["version"]
-        verification = installation.verify_history(
-            cluster.directory, max(0, version - _VERIFIED_VERSION_COUNT)
-        )
+        verification = installation.verify_last_versions(cluster.directory, _VERIFIED_VERSION_COUNT)
     latencies = result.get_histogram("acknowledgement")
     report = summarize_counts(result) | verification
     report |= {

@@ -13,7 +13,7 @@ from typing import Any
 
 from benchmarks.load.results import CheckFailedError
 from benchmarks.resources import Sampler, pin_to_cpus
-from fedpace.deployment.connection import Connection
+from fedpace.deployment.connection import Connection, load_connection
 from fedpace.deployment.launcher import LocalCluster
 from fedpace.policy.interface import PolicySpec
 
@@ -104,6 +104,11 @@ def check_outcome_counts(connection: Connection, acknowledged_count: int) -> Non
     """Check that the ledger holds exactly as many updates as devices saw acknowledged."""
     if (accepted_count := count_accepted_updates(connection)) != acknowledged_count:
         raise CheckFailedError(f"{acknowledged_count=}, but the ledger has {accepted_count=}")
+
+
+def verify_last_versions(directory: Path, version_count: int) -> dict[str, float]:
+    version = fetch_json(load_connection(directory), "admin/status")["version"]
+    return verify_history(directory, max(0, version - version_count))
 
 
 def verify_history(directory: Path, from_version: int = 0) -> dict[str, float]:

@@ -20,6 +20,7 @@ ParameterCount = Annotated[int, Option("--parameters", min=8, help="float32 valu
 Concurrency = Annotated[int, Option(min=1, help="Closed loop: cycles in progress.")]
 Rate = Annotated[float | None, Option(min=1, help="Open loop: Poisson cycles per second.")]
 Reconnects = Annotated[bool, Option("--reconnect", help="Use a new connection for each cycle.")]
+AuditStride = Annotated[int, Option(min=1, help="Look up every Nth final receipt.")]
 Seed = Annotated[int, Option(min=0, help="Of the traffic and the payloads.")]
 StartTime = Annotated[float, Option(help="Unix time of second 0, the same on every machine.")]
 InitOptions = Annotated[

@@ -36,6 +36,7 @@ def generate_load(
     reconnects: options.Reconnects = False,
     process_count: options.ProcessCount = 2,
     seed: options.Seed = 0,
+    audit_stride: options.AuditStride = 1,
 ) -> None:
     """Send this machine's share of the cycles. Rate and concurrency are totals over machines."""
     plan = LoadPlan(
@@ -44,6 +45,7 @@ def generate_load(
         start_time,
         process_count,
         seed=seed,
+        audit_stride=audit_stride,
         machine_index=machine_index,
         machine_count=machine_count,
     )
@@ -72,6 +74,16 @@ def monitor_node(
         "peak_memory_mib": round(memory.peak),
     }
     print(json.dumps(report))
+
+
+def check_cluster(
+    directory: Path,
+    version_count: Annotated[int, Option("--versions", min=1, help="Replay at least these.")] = 5,
+) -> None:
+    """After a load: replay the last versions, and print how many updates the ledger holds."""
+    connection = load_connection(directory)
+    report = {"accepted_count": installation.count_accepted_updates(connection)}
+    print_report(report | installation.verify_last_versions(directory, version_count))
 
 
 def report_results(

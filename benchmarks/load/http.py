@@ -148,6 +148,7 @@ class ConnectionPool:
         parts = urlsplit(url)
         self._host, self._port = parts.hostname or "", parts.port or 0
         self._ssl_context = ssl_context if parts.scheme == "https" else None
+        self.active_count = 0
         self._idle_connections: list[HttpConnection] = []
         self._loop = asyncio.get_running_loop()
 
@@ -155,6 +156,7 @@ class ConnectionPool:
         self, request: Request, timeout_seconds: float, consume_body: BodyConsumer | None = None
     ) -> Response:
         connection = self._pop_idle_connection() or await self._connect(timeout_seconds)
+        self.active_count += 1
         try:
             response = await connection.send_request(
                 request, self._host, consume_body, timeout_seconds
@@ -162,6 +164,8 @@ class ConnectionPool:
         except BaseException:
             connection.close()
             raise
+        finally:
+            self.active_count -= 1
         if connection.is_reusable:
             connection.idle_since_seconds = self._loop.time()
             self._idle_connections.append(connection)

@@ -73,6 +73,12 @@ class LoadSession:
         headers = f"Authorization: Bearer {self._connection.get_device_token(device_id)}\r\n"
         return Device(index, device_id, headers, self.random.randrange(len(self._pools)))
 
+    def balance_device(self, device: Device) -> None:
+        """Move the device to a random node if that is less busy, as a load balancer would."""
+        index = self.random.randrange(len(self._pools))
+        if self._pools[index].active_count < self._pools[device.node_index].active_count:
+            device.node_index = index
+
     async def check_in(self, device: Device) -> CheckIn:
         request = Request("GET", f"{self._prefix}/check-in/{device.device_id}", device.headers)
         minimum_version, start_seconds = self._highest_version, self.get_time()

@@ -61,6 +61,8 @@ class Cycles:
                 index = next(index for index in indexes if index not in active_indexes)
                 active_indexes.add(index)
                 device = session.create_device(index)
+                if self.rate is None:  # Or all cycles would collect at the slowest machine.
+                    session.balance_device(device)
                 check_in = await session.check_in(device)
                 if check_in.action == "train":
                     break
