@@ -74,8 +74,7 @@ class SimulatedDevice:
     async def check_receipts(self, outcome_counts: Counter[str]) -> None:
         """Fetch the receipt of every acknowledged update, and count its outcome."""
         for base_version, digest, status in _ACKNOWLEDGEMENT.iter_unpack(self._acknowledgements):
-            async with self._host.request_slots:
-                receipt = await self._client.get_receipt(base_version)
+            receipt = await self._client.get_receipt(base_version)
             if receipt is None:
                 outcome_counts["lost"] += 1
                 continue

@@ -32,6 +32,8 @@ from fedpace.simulation.tasks.registry import create_task
 _MONITOR_DEVICE_ID = "fedpace-fleet-monitor"
 _MINIMUM_SAMPLE_INTERVAL_SECONDS = 0.5
 _REPORTS_PER_SECOND = 1000  # Over all workers.
+# Over all workers, but one each at least. All devices at once overloaded three nodes.
+_CONCURRENT_LOOKUP_COUNT = 128
 _MIB = 1 << 20
 
 
@@ -68,6 +70,7 @@ def run_fleet(
                 scenario,
                 range(index, scenario.device_count, process_count),
                 max(process_count / _REPORTS_PER_SECOND, 0.1),
+                max(_CONCURRENT_LOOKUP_COUNT // process_count, 1),
             )
             for index in range(process_count)
         ]

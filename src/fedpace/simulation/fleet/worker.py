@@ -41,6 +41,7 @@ class WorkerConfig:
     scenario: Scenario
     device_indexes: range
     report_interval_seconds: float
+    concurrent_lookup_count: int
 
 
 def run_worker(config: WorkerConfig, pipe: Pipe) -> None:
@@ -97,12 +98,18 @@ async def _run_devices(config: WorkerConfig, pipe: Pipe) -> WorkerResult:
         pipe.send(None)
         clock: FleetClock = pipe.recv()
         outcome_counts: Counter[str] = Counter()
+        unchecked_devices = iter(devices)
+
+        async def check_receipts() -> None:
+            for device in unchecked_devices:
+                await device.check_receipts(outcome_counts)
+
         async with asyncio.TaskGroup() as group:
             reporter = group.create_task(send_reports())
             await asyncio.wait([group.create_task(item.run_schedule(clock)) for item in devices])
             await clock.sleep_until(scenario.duration_seconds)
             send_activity()
-            checks = [group.create_task(item.check_receipts(outcome_counts)) for item in devices]
-            await asyncio.wait(checks)
+            lookups = range(config.concurrent_lookup_count)
+            await asyncio.wait([group.create_task(check_receipts()) for _ in lookups])
             reporter.cancel()
     return WorkerResult(outcome_counts, psutil.Process().memory_full_info().uss)
