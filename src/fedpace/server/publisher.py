@@ -87,7 +87,9 @@ class Publisher:
         try:
             policy = decode_policy(await self._store.read(entry.policy_state))
         except CorruptionError as error:
-            # Also reached when the state was deleted as superseded; the record is then invalid.
+            await self._replica.synchronize()
+            if self._replica.state.metadata.version != entry.version:
+                raise UnavailableError(f"version={entry.version} was superseded") from error
             _logger.error("policy state is lost", version=entry.version, cause=str(error))
             return checkpoint
         return replace(checkpoint, policy=policy)
