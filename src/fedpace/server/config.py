@@ -20,7 +20,9 @@ _PositiveInteger = Annotated[int, msgspec.Meta(gt=0)]
 TlsMode = Literal["auto", "on", "proxy"]
 VOTER_COUNT = 3
 _NODE_NAME_PATTERN = re.compile(r"[a-z0-9][a-z0-9-]{0,31}")
-_HOST_NAME_PATTERN = re.compile(r"[A-Za-z0-9_][A-Za-z0-9_.-]{0,252}")
+# getaddrinfo raises UnicodeError, not OSError, for an empty label or one above 63 characters.
+_LABEL = r"[A-Za-z0-9_][A-Za-z0-9_-]{0,62}"
+_HOST_NAME_PATTERN = re.compile(rf"(?=.{{1,253}}\Z)(?:{_LABEL}\.)*{_LABEL}\.?")
 
 
 class Limits(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
