@@ -1,0 +1,52 @@
+# Review of assumptions, defaults and failure sequences
+
+A model that wrote none of the code read `ledger`, `aggregation`, `server`, `storage`, `client` and `deployment` against the promises. Each finding below was reproduced before it was fixed, except that for the spool only the missing expiry was; its effect on a full disk is from reading.
+
+## Defects
+
+| Sequence | Effect | Fix | Test |
+|---|---|---|---|
+| A custom policy's initial pace has a float `buffer_size` | MessagePack encodes it, but no node decodes it. The node exits at that record, and the log keeps it | The pace is converted before it is logged, as a step's already was | `test_custom_policy.py` |
+| `node add --host a..b` | `getaddrinfo` raises `UnicodeError`, which is no `OSError`. All three voters exited at their next heartbeat | Host names are checked label by label, and the API validates members too | `test_member_records.py` |
+| The archive directory is not shared, and one node wrote a seal's every extent | That node passed the check against its own directory and completed the seal, which lets all three copies go | It must also see another node's marker | `test_archive.py` |
+| A running node falls behind a trim | The snapshot replaced the records that queue repairs. Missing copies went unreported until the next scrub, so `node wait` could pass | A new snapshot starts a walk | `test_repair.py` |
+| The fleet is idle or cut off, or ledger time jumps | Every delay is long, and the budget took each device for too slow: a wait of 83 h after an idle week, and of 4.9 h after a 6 h outage | The rule applies only once half of the staleness bound has passed | `test_machine.py` |
+| Abandoned partial uploads take the disk below its watermark | Entries expired only at a write, and a full disk admits no upload. The 4 GiB spool could also use up the 1 GiB reserve | The spool stops at the watermark, and a refusal discards idle entries | `test_spool.py` |
+
+The first two share a cause: a record that is valid to write, but fatal to apply. Records with caller-supplied fields are now validated where they enter. Decoding each record before its append would have caught only the first.
+
+## Defaults that changed
+
+| Before | Risk | Now |
+|---|---|---|
+| Importing a paused export kept its version number | The source may have been resumed since, so numbers were reused | `--next-version` or `--keep-version` is required |
+| A caveat said that an import makes revoked tokens valid again | A stolen token worked | The import logs the revocations from `--credentials-from` |
+| `export --offline` read only the local disk | It left out archived history: 17 extents of a six-version test | It reads the archives, and continues without one that is lost |
+| An export's JSON files had mode 0644 | Device identifiers were readable by every local user | 0600 |
+| Clearing `archive_url` asked nothing | Pruning then deletes the only copies | It asks for confirmation |
+| Basic authentication worked everywhere | A browser that holds the administrator token attaches it to another site's form | Endpoints that change state need `Bearer` |
+| Running statistics bypassed clipping | One update of norm 1e5 among four moved a mean to 25,000 | It counts with at most ten times the median norm. A version of one or two updates has no such protection |
+
+Left as they are, since each is an explicit choice that the docs state: `tls = "proxy"`, pruning, `node remove --force`, and the embedded node's single copy.
+
+## Assumptions
+
+| Subject | Source | Result |
+|---|---|---|
+| aiohttp's own retry | `client.py` and `payload.py` of 3.14.5, the retry clause of six earlier releases, and aio-libs/aiohttp pull request 13330 | **Mismatch.** Before 3.14.4 it repeats a PUT with the consumed body iterator. The client tests hang on 3.12.15, 3.13.2 and 3.14.0. Now `>=3.14.4` |
+| The other lower bounds | The server, deployment, policy, ledger, model and extent tests, with the other direct dependencies, except yarl, at their lowest allowed versions | **Two mismatches.** typer 0.15 has no `Literal` options, so every command failed. msgspec 0.19 decodes a `memoryview` with the wrong length, and before 0.21 its `ValidationError` is no `ValueError`. The simulator's tests were not run this way |
+| `Expect`, RFC 9110 10.1.1 | Quotations in public repositories; the RFC itself was not reachable | **Mismatch.** aiohttp waits for the 100 without limit, and a 417 ended the upload. The client now repeats it without `Expect` |
+| Preconditions and ranges, RFC 9110 13 and 14 | Quotations and a section-by-section summary | **Mismatch.** `If-Match` was ignored; now 412. Ranges, `If-Range` and `If-None-Match` agree |
+| HTTP/1.1 framing and httptools 0.9.0 | 24 raw requests to a node: pipelining, conflicting lengths, transfer codings, bare LF, folding, HTTP/1.0, absolute form | **Mismatch.** httptools skips the body of a request with `Upgrade`, so a chunked upload that offered h2c got `wrong_length`. Fixed. A request without `Host` is still served, although RFC 9112 asks for 400; nothing reads that header |
+| etcd | `etcdserver/v3_server.go` at commit 00a36b4 | Agrees. A delete in the failure branch sends a transaction through Raft, `DeleteRange` always goes through it, and a transaction of serializable ranges needs no quorum. The WAL reader was read, but not compared with etcd's source |
+| obstore 0.12.1 | Its type stubs for `put` and `RetryConfig`; Garage on loopback | Listing continues past 1,000 objects. Objects above 5 MiB go in parts, which a killed node leaves behind; the docs now ask for the permission and a lifecycle rule |
+| SQLite | Descriptions of `PRAGMA synchronous` in the documentation of its bindings | Agrees. WAL with `FULL` syncs each commit |
+
+## Suspected, and not a defect
+
+- 150 random histories of 40 versions, with norms from 0 to 5e5, gaps up to ten years and bounds from 0 to 5,000, made the default policy fail no step.
+- By reading only: rollback and evaluation against pruning, late duplicates of each record type, garbage collection against a commit that timed out, and receipt lookups across a seal.
+
+## Known and unchanged
+
+The list of seals grows for good, in memory and in each snapshot. At Woodmere's rate that is about 200 KB a day. Pruning writes a seal every `prune_after_versions / 2` versions, so a very small value makes it grow much faster.
