@@ -37,7 +37,7 @@ The authors' code for FedStaleWeight uses weights proportional to mean staleness
 
 The alarm threshold for recall is per class. With one threshold, a class that the model fits badly exceeds it all the time, and would get the best recall.
 
-On 537 Swiss households (ResidentialEnergyConsumption, by Hopf, Weigert, Weinig and Staake), recall of the injected anomalies was 4% after 14 hours, which is chance: a household's ordinary variation is larger than the anomalies. That task ranks policies by loss only.
+On 537 Swiss households (ResidentialEnergyConsumption, by Hopf, Weigert, Weinig and Staake), recall of the injected anomalies stayed at the false-alarm rate, which is chance: a household's ordinary variation is larger than the anomalies. That task ranks policies by loss only.
 
 ## Readings files
 
