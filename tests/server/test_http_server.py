@@ -11,8 +11,9 @@ import pytest
 from fedpace.deployment.certificates import create_authority
 from fedpace.deployment.ports import find_free_ports
 from fedpace.protocol.reasons import RefusedError
-from fedpace.server import http_connection, http_server
-from fedpace.server.http import (
+from fedpace.server.http import connection as http_connection
+from fedpace.server.http import server as http_server
+from fedpace.server.http.messages import (
     BodyInterruptedError,
     Response,
     build_json_response,

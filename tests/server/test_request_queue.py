@@ -3,8 +3,8 @@ import asyncio
 import pytest
 
 from fedpace.protocol.reasons import Reason, RefusedError
-from fedpace.server import request_queue
-from fedpace.server.request_queue import RequestQueue
+from fedpace.server.http import request_queue
+from fedpace.server.http.request_queue import RequestQueue
 
 LIMIT = request_queue._REQUESTS_PER_ITERATION
 

@@ -7,8 +7,8 @@ import pytest
 
 from fedpace.protocol.reasons import RefusedError
 from fedpace.server.config import Limits
-from fedpace.server.ingest import Ingest
-from fedpace.server.spool import Spool
+from fedpace.server.ingest.spool import Spool
+from fedpace.server.ingest.uploads import Ingest
 from fedpace.storage.extents import space
 from tests.support.core import MemoryCoordinator
 

@@ -20,7 +20,7 @@ from fedpace.ledger.state import Metadata, create_state
 from fedpace.ledger.updates import RESOLUTION_DTYPE, Outcome
 from fedpace.policy.interface import Pace
 from fedpace.server.activity import Activity
-from fedpace.server.replica import Replica
+from fedpace.server.replication.replica import Replica
 from fedpace.storage.config import StorageConfig
 from fedpace.storage.extents.garbage import GarbageCollector, PolicyStateCollector
 from fedpace.storage.extents.maintenance import advance_retention, run_maintenance

@@ -16,7 +16,7 @@ import psutil
 from fedpace.deployment.connection import Connection, load_connection
 from fedpace.deployment.node_files import list_node_directories, load_node_config
 from fedpace.errors import InputError, UnavailableError
-from fedpace.server.http_server import check_port_is_free
+from fedpace.server.http.server import check_port_is_free
 from fedpace.storage.etcd.supervisor import find_etcd
 
 _POLL_INTERVAL_SECONDS = 0.1

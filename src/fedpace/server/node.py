@@ -16,17 +16,17 @@ import uvloop
 from fedpace.errors import InputError
 from fedpace.model.encoding import get_max_payload_length
 from fedpace.server.activity import Activity
-from fedpace.server.admin_api import AdminApi
 from fedpace.server.allocator import configure_allocator, release_memory_periodically
+from fedpace.server.api.admin import AdminApi
+from fedpace.server.api.device import DeviceApi
+from fedpace.server.api.operations import OperationsApi
+from fedpace.server.api.status import StatusApi
 from fedpace.server.authentication import Authenticator
 from fedpace.server.bootstrap import consume_bootstrap
 from fedpace.server.config import NodeConfig, NodeDirectory
-from fedpace.server.device_api import DeviceApi
-from fedpace.server.http_server import check_port_is_free, serve_http
-from fedpace.server.operations_api import OperationsApi
-from fedpace.server.replica import Replica
-from fedpace.server.routing import Router
-from fedpace.server.status_api import StatusApi
+from fedpace.server.http.routing import Router
+from fedpace.server.http.server import check_port_is_free, serve_http
+from fedpace.server.replication.replica import Replica
 from fedpace.server.wiring import open_storage, start_services
 from fedpace.storage.extents.local import create_directory
 from fedpace.storage.tls import TlsFiles

@@ -4,14 +4,14 @@ from dataclasses import dataclass
 
 from fedpace.server.activity import Activity
 from fedpace.server.authentication import Authenticator
-from fedpace.server.broadcast import Broadcast
 from fedpace.server.config import NodeConfig
-from fedpace.server.heartbeats import HeartbeatMonitor
-from fedpace.server.ingest import Ingest
-from fedpace.server.leadership import Leadership
-from fedpace.server.replica import Replica
-from fedpace.server.spool import Spool
-from fedpace.server.versions import VersionCatalog
+from fedpace.server.ingest.spool import Spool
+from fedpace.server.ingest.uploads import Ingest
+from fedpace.server.publication.leadership import Leadership
+from fedpace.server.replication.broadcast import Broadcast
+from fedpace.server.replication.heartbeats import HeartbeatMonitor
+from fedpace.server.replication.replica import Replica
+from fedpace.server.replication.versions import VersionCatalog
 from fedpace.storage.etcd.supervisor import EtcdSupervisor
 from fedpace.storage.extents.store import ExtentStore
 from fedpace.storage.sealing import SealReader

@@ -12,8 +12,8 @@ import structlog
 from fedpace.errors import UnavailableError
 from fedpace.ledger.records import SealRecord
 from fedpace.model.encoding import get_max_payload_length
-from fedpace.server.heartbeats import HeartbeatMonitor
-from fedpace.server.replica import Replica
+from fedpace.server.replication.heartbeats import HeartbeatMonitor
+from fedpace.server.replication.replica import Replica
 from fedpace.storage.extents.store import ExtentStore
 from fedpace.storage.failpoints import reach_failpoint
 from fedpace.storage.sealing import build_manifest, capture_seal_contents, write_seal

@@ -11,7 +11,7 @@ from collections.abc import Iterable
 
 from fedpace.errors import CorruptionError, UnavailableError
 from fedpace.ledger.records import Extent
-from fedpace.server.replica import Replica
+from fedpace.server.replication.replica import Replica
 from fedpace.storage.extents.store import ExtentStore
 
 _CONCURRENT_SEARCH_COUNT = 8

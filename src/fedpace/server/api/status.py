@@ -3,13 +3,13 @@
 from prometheus_client import CONTENT_TYPE_LATEST
 
 from fedpace.errors import UnavailableError
-from fedpace.server.dashboard import CONTENT_SECURITY_POLICY, render_dashboard
-from fedpace.server.http import Request, Response, build_json_response, build_response
-from fedpace.server.metrics import render_metrics
-from fedpace.server.problems import BLOCKING_CODES
-from fedpace.server.routing import Route, get_model_prefix
+from fedpace.server.http.messages import Request, Response, build_json_response, build_response
+from fedpace.server.http.routing import Route, get_model_prefix
+from fedpace.server.monitoring.dashboard import CONTENT_SECURITY_POLICY, render_dashboard
+from fedpace.server.monitoring.metrics import render_metrics
+from fedpace.server.monitoring.problems import BLOCKING_CODES
+from fedpace.server.monitoring.status import StatusCollector
 from fedpace.server.services import Services
-from fedpace.server.status import StatusCollector
 
 
 class StatusApi:

@@ -8,7 +8,7 @@ import numpy as np
 
 from fedpace.client.admin_messages import ClusterStatus, NodeStatus, Problem, StalenessSummary
 from fedpace.errors import UnavailableError
-from fedpace.server.problems import find_ledger_problems, find_storage_problems
+from fedpace.server.monitoring.problems import find_ledger_problems, find_storage_problems
 from fedpace.server.services import Services
 
 _QUORUM_TIMEOUT_SECONDS = 1.5

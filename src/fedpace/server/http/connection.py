@@ -15,7 +15,7 @@ import httptools
 
 from fedpace.protocol.messages import MAX_HEADER_BYTES
 from fedpace.protocol.reasons import Reason, RefusedError
-from fedpace.server.http import (
+from fedpace.server.http.messages import (
     BodyInterruptedError,
     Handler,
     Request,

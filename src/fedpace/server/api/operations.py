@@ -12,10 +12,10 @@ from fedpace.client.admin_messages import (
 from fedpace.ledger.records import RollbackRecord
 from fedpace.protocol.messages import validate_device_id
 from fedpace.protocol.reasons import Reason, RefusedError
-from fedpace.server.admin_api import authorize_administrator
-from fedpace.server.http import Request, Response, build_json_response, parse_integer
-from fedpace.server.receipts import build_receipt, find_update
-from fedpace.server.routing import Route, get_model_prefix
+from fedpace.server.api.admin import authorize_administrator
+from fedpace.server.http.messages import Request, Response, build_json_response, parse_integer
+from fedpace.server.http.routing import Route, get_model_prefix
+from fedpace.server.replication.receipts import build_receipt, find_update
 from fedpace.server.services import Services
 
 _DEFAULT_COUNT = 20

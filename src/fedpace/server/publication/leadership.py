@@ -10,9 +10,9 @@ import structlog
 
 from fedpace.errors import FedpaceError
 from fedpace.ledger.records import ClaimRecord
-from fedpace.server.heartbeats import HeartbeatMonitor
-from fedpace.server.publisher import Publisher
-from fedpace.server.replica import RETRY_SECONDS, Replica
+from fedpace.server.publication.publisher import Publisher
+from fedpace.server.replication.heartbeats import HeartbeatMonitor
+from fedpace.server.replication.replica import RETRY_SECONDS, Replica
 
 _POLL_SECONDS = 0.1
 # How long a version may be overdue before a standby claims the role: briefly where the publisher

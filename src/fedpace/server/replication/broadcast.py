@@ -6,7 +6,7 @@ from typing import TypeVar
 
 from fedpace.errors import UnavailableError
 from fedpace.ledger.records import Member, decode_value, encode_value
-from fedpace.server.replica import Replica
+from fedpace.server.replication.replica import Replica
 from fedpace.storage.peers import PeerClient, PeerServer
 
 _Query = TypeVar("_Query")

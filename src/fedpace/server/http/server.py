@@ -3,8 +3,8 @@
 import asyncio
 import ssl
 
-from fedpace.server.http import Handler
-from fedpace.server.http_connection import HttpConnection
+from fedpace.server.http.connection import HttpConnection
+from fedpace.server.http.messages import Handler
 from fedpace.storage.stream_server import StreamServer, create_listener
 from fedpace.storage.tls import TlsFiles
 

@@ -8,7 +8,7 @@ import msgspec
 
 from fedpace.errors import UnavailableError
 from fedpace.ledger.records import Member, decode_value, encode_value
-from fedpace.server.replica import Replica
+from fedpace.server.replication.replica import Replica
 from fedpace.storage.peers import PeerClient, PeerServer
 
 INTERVAL_SECONDS = 0.25

@@ -21,8 +21,8 @@ from fedpace.errors import FedpaceError
 from fedpace.ledger.records import EvaluationRecord, StoredWeights
 from fedpace.model.encoding import decode_vector
 from fedpace.model.schema import ModelSchema, TensorSpec
-from fedpace.server.replica import Replica
-from fedpace.server.versions import VersionCatalog
+from fedpace.server.replication.replica import Replica
+from fedpace.server.replication.versions import VersionCatalog
 
 LOSS_NAME = "loss"
 _BEST_LOSS_NAME = "best_loss"

@@ -7,13 +7,13 @@ from fedpace.model.encoding import ByteBuffer, get_max_payload_length
 from fedpace.protocol.messages import Receipt, UploadProgress
 from fedpace.protocol.reasons import Reason, RefusedError
 from fedpace.server.config import Limits
-from fedpace.server.http import Body
-from fedpace.server.receipts import build_receipt, find_update
-from fedpace.server.receiver import Receiver
-from fedpace.server.replica import Replica
-from fedpace.server.segment_writer import SegmentWriter
-from fedpace.server.spool import Spool
-from fedpace.server.upload_request import UploadRequest
+from fedpace.server.http.messages import Body
+from fedpace.server.ingest.receiver import Receiver
+from fedpace.server.ingest.segment_writer import SegmentWriter
+from fedpace.server.ingest.spool import Spool
+from fedpace.server.ingest.upload_request import UploadRequest
+from fedpace.server.replication.receipts import build_receipt, find_update
+from fedpace.server.replication.replica import Replica
 from fedpace.storage.extents.store import ExtentStore
 from fedpace.storage.sealing import SealReader
 

@@ -10,7 +10,7 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metri
 from fedpace.client.admin_messages import NodeStatus, Problem, StalenessSummary
 from fedpace.ledger.updates import Outcome
 from fedpace.protocol.reasons import Reason
-from fedpace.server.problems import compute_overdue_seconds
+from fedpace.server.monitoring.problems import compute_overdue_seconds
 from fedpace.server.services import Services
 
 _PREFIX = "fedpace_"

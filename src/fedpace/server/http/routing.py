@@ -11,14 +11,14 @@ import structlog
 from fedpace.errors import FedpaceError, InputError
 from fedpace.protocol.reasons import Reason, RefusedError
 from fedpace.server.activity import Activity
-from fedpace.server.http import (
+from fedpace.server.http.messages import (
     BodyInterruptedError,
     Request,
     Response,
     build_refusal_response,
     shorten_text,
 )
-from fedpace.server.request_queue import RequestQueue
+from fedpace.server.http.request_queue import RequestQueue
 from fedpace.storage.extents.space import DiskFullError
 
 _logger = structlog.get_logger()

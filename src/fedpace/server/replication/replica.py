@@ -13,8 +13,8 @@ from fedpace.ledger.machine import apply_record, decode_resolutions
 from fedpace.ledger.records import Record, decode_record, decode_value, encode_value
 from fedpace.ledger.state import LedgerState
 from fedpace.server.activity import Activity
-from fedpace.server.batching import Batcher
-from fedpace.server.clock import LedgerClock
+from fedpace.server.replication.batching import Batcher
+from fedpace.server.replication.clock import LedgerClock
 from fedpace.storage.extents.store import ExtentStore
 from fedpace.storage.history import EncodedRecords, read_sealed_state
 from fedpace.storage.ledger_log import MAX_RECORD_BYTES, LedgerLog, Manifest, TrimmedError

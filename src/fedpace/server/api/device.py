@@ -7,13 +7,13 @@ version or says that something does not exist.
 from fedpace.client.admin_messages import RecentRefusal
 from fedpace.protocol.messages import CheckIn, UploadProgress, validate_device_id
 from fedpace.protocol.reasons import Reason, RefusedError
-from fedpace.server.downloads import build_download_response
-from fedpace.server.http import Request, Response, build_json_response, parse_integer
-from fedpace.server.rate_limit import RateLimiter
-from fedpace.server.receipts import build_receipt, find_update
-from fedpace.server.routing import Route, convert_to_refusal, get_model_prefix
+from fedpace.server.api.rate_limit import RateLimiter
+from fedpace.server.http.downloads import build_download_response
+from fedpace.server.http.messages import Request, Response, build_json_response, parse_integer
+from fedpace.server.http.routing import Route, convert_to_refusal, get_model_prefix
+from fedpace.server.ingest.upload_request import parse_upload_request
+from fedpace.server.replication.receipts import build_receipt, find_update
 from fedpace.server.services import Services
-from fedpace.server.upload_request import parse_upload_request
 
 _DEVICE_SUBJECT_PREFIX = "device:"
 

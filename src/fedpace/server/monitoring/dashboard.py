@@ -11,7 +11,7 @@ from fedpace.client.admin_messages import DELAY_BUCKETS, ClusterStatus
 from fedpace.ledger.records import EvaluationRecord
 from fedpace.ledger.rows import Rows
 from fedpace.server.activity import Activity
-from fedpace.server.evaluation import LOSS_NAME
+from fedpace.server.publication.evaluation import LOSS_NAME
 
 CONTENT_SECURITY_POLICY = "default-src 'none'; style-src 'unsafe-inline'"
 
@@ -59,7 +59,7 @@ def render_dashboard(
 @cache
 def _load_template() -> jinja2.Template:
     environment = jinja2.Environment(
-        loader=jinja2.PackageLoader("fedpace.server", "."),
+        loader=jinja2.PackageLoader(__package__, "."),
         autoescape=True,
         undefined=jinja2.StrictUndefined,
     )

@@ -7,7 +7,7 @@ from async_lru import alru_cache
 from fedpace.errors import CorruptionError, UnavailableError
 from fedpace.ledger.records import StoredWeights, VersionEntry
 from fedpace.protocol.reasons import Reason, RefusedError
-from fedpace.server.replica import Replica
+from fedpace.server.replication.replica import Replica
 from fedpace.storage.checkpoints import read_weights
 from fedpace.storage.extents.store import ExtentStore
 from fedpace.storage.sealing import SealReader

@@ -9,8 +9,8 @@ from fedpace.errors import CorruptionError, InputError
 from fedpace.ledger import records
 from fedpace.ledger.records import Extent, decode_value, encode_value
 from fedpace.server.config import validate_member
-from fedpace.server.http import Request, Response, build_json_response, build_response
-from fedpace.server.routing import Route, get_model_prefix
+from fedpace.server.http.messages import Request, Response, build_json_response, build_response
+from fedpace.server.http.routing import Route, get_model_prefix
 from fedpace.server.services import Services
 from fedpace.server.settings_check import validate_settings
 from fedpace.storage.history import MAX_GROUP_SIZE, capture_history

@@ -20,9 +20,9 @@ from fedpace.model.encoding import (
 from fedpace.model.schema import ModelSchema
 from fedpace.protocol.reasons import RefusedError
 from fedpace.server.activity import Activity
-from fedpace.server.batching import Batcher
-from fedpace.server.replica import Replica
-from fedpace.server.upload_request import UploadRequest, validate_payload
+from fedpace.server.ingest.upload_request import UploadRequest, validate_payload
+from fedpace.server.replication.batching import Batcher
+from fedpace.server.replication.replica import Replica
 from fedpace.storage.extents.store import ExtentStore
 from fedpace.storage.failpoints import reach_failpoint
 

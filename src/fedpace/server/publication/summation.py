@@ -12,9 +12,9 @@ from fedpace.aggregation.step import StepPlan
 from fedpace.aggregation.sums import IntegerArray
 from fedpace.errors import UnavailableError
 from fedpace.ledger.records import decode_value, encode_value
-from fedpace.server import heartbeats
-from fedpace.server.missing_segments import MissingSegments
-from fedpace.server.replica import Replica
+from fedpace.server.publication.missing_segments import MissingSegments
+from fedpace.server.replication import heartbeats
+from fedpace.server.replication.replica import Replica
 from fedpace.storage.extents.store import ExtentStore
 from fedpace.storage.peers import PeerClient, PeerServer
 

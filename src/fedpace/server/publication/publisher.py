@@ -17,9 +17,9 @@ from fedpace.aggregation.step import Publication, StepFailedError, finish_step, 
 from fedpace.errors import CorruptionError, UnavailableError
 from fedpace.ledger.records import Extent, VersionEntry
 from fedpace.ledger.updates import Outcome
-from fedpace.server.missing_segments import MissingSegments
-from fedpace.server.replica import Replica
-from fedpace.server.summation import Summation
+from fedpace.server.publication.missing_segments import MissingSegments
+from fedpace.server.publication.summation import Summation
+from fedpace.server.replication.replica import Replica
 from fedpace.storage.checkpoints import read_checkpoint, write_weights
 from fedpace.storage.extents.store import ExtentStore
 from fedpace.storage.failpoints import reach_failpoint

@@ -1,0 +1,1 @@
+"""The device, administration and status endpoints."""

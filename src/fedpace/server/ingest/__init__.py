@@ -1,0 +1,1 @@
+"""From an upload request to a durable segment and its receipt."""
