@@ -6,7 +6,12 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from fedpace.cli.options import InstallationArgument, YesOption, confirm_action
+from fedpace.cli.options import (
+    InstallationArgument,
+    YesOption,
+    confirm_action,
+    validate_output_path,
+)
 from fedpace.errors import InputError
 from fedpace.protocol.tokens import Role, derive_role_key
 
@@ -62,6 +67,7 @@ def enroll_devices(
 
     if output.exists():
         raise InputError(f"{output} already exists; name a new file")
+    validate_output_path(output)
     device_ids = read_device_ids(devices, column)
     write_tokens(output, _load_issuer(directory, refresh), device_ids)
     typer.echo(f"Wrote the tokens of {len(device_ids):,} devices to {output}")
@@ -76,11 +82,11 @@ def revoke_credentials(
     yes: YesOption = False,
 ) -> None:
     """Invalidate every token issued so far for these names."""
-    from fedpace.deployment.connection import load_connection
     from fedpace.deployment.enrollment import read_device_ids
     from fedpace.deployment.revocation import revoke_tokens
+    from fedpace.deployment.sources import load_and_probe_connection
 
-    connection = load_connection(directory)
+    connection = load_and_probe_connection(directory)
     names = [*(names or []), *([] if devices is None else read_device_ids(devices, column))]
     if not names:
         raise InputError("name the credentials to revoke, or pass --file")
@@ -98,10 +104,10 @@ def rotate_fleet_key(
     yes: YesOption = False,
 ) -> None:
     """Issue device and gateway tokens under a new key. Old ones work until --retire."""
-    from fedpace.deployment.connection import load_connection
     from fedpace.deployment.revocation import retire_keys, rotate_key
+    from fedpace.deployment.sources import load_and_probe_connection
 
-    connection = load_connection(directory)
+    connection = load_and_probe_connection(directory)
     if retire:
         confirm_action("Refuse every device and gateway that has a token of an earlier key?", yes)
         state = asyncio.run(retire_keys(connection))

@@ -172,7 +172,7 @@ def start_cluster(
         with cluster:
             _print_urls(cluster.connection.node_urls)
             quoted_directory = shlex.quote(str(directory))
-            typer.echo(f"Ready. Ctrl-C stops all. Next: fedpace fleet {quoted_directory}")
+            typer.echo(f"Ready. Ctrl-C stops all. Next: fedpace status {quoted_directory}")
             while True:
                 time.sleep(0.5)
                 for name, status in cluster.remove_exited_nodes().items():

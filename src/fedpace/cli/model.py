@@ -31,11 +31,11 @@ def export_model(
     """Write a published version to a file."""
     from fedpace.client.device import DeviceClient, WeightsKind
     from fedpace.client.retry import RetryPolicy
-    from fedpace.deployment.connection import load_connection
+    from fedpace.deployment.sources import load_and_probe_connection
     from fedpace.model.files import save_model, validate_export_path
 
     validate_export_path(output)
-    connection = load_connection(directory)
+    connection = load_and_probe_connection(directory)
     kind: WeightsKind = "training" if training else "inference"
     with DeviceClient(
         connection.urls,

@@ -31,12 +31,12 @@ def add_member(
     node_assignments: NodeAssignmentsOption = None,
 ) -> None:
     """Add a node that ingests and stores updates. The number of voters stays three."""
-    from fedpace.deployment.connection import load_connection
     from fedpace.deployment.layout import Layout
     from fedpace.deployment.membership import add_node
+    from fedpace.deployment.sources import load_and_probe_connection
 
     layout = Layout(base_port=base_port, tls=tls, node_assignments=node_assignments or [])
-    connection = load_connection(directory)
+    connection = load_and_probe_connection(directory)
     node = asyncio.run(
         add_node(connection, name, host, failure_domain=failure_domain, layout=layout)
     )
@@ -52,10 +52,10 @@ def remove_member(
     yes: YesOption = False,
 ) -> None:
     """Remove a node that is not a voter. The others restore its copies."""
-    from fedpace.deployment.connection import load_connection
     from fedpace.deployment.membership import remove_node
+    from fedpace.deployment.sources import load_and_probe_connection
 
-    connection = load_connection(directory)
+    connection = load_and_probe_connection(directory)
     confirm_action(f"Remove {name} from the cluster?", yes)
     asyncio.run(remove_node(connection, name, force=force))
     typer.echo(f"Removed {name}. Stop it, and keep its disk until `fedpace node wait` succeeds.")
@@ -72,11 +72,11 @@ def replace_member(
 
     It keeps the settings in DIRECTORY/NAME/node.toml; --tls applies only if that file is absent.
     """
-    from fedpace.deployment.connection import load_connection
     from fedpace.deployment.layout import Layout
     from fedpace.deployment.membership import replace_node
+    from fedpace.deployment.sources import load_and_probe_connection
 
-    connection = load_connection(directory)
+    connection = load_and_probe_connection(directory)
     confirm_action(f"Replace {name}? Its old machine must never start it again.", yes)
     node, changed_nodes = asyncio.run(
         replace_node(connection, name, host=host, layout=Layout(tls=tls))
@@ -91,13 +91,13 @@ def wait_for_members(
     timeout: Annotated[float, typer.Option(min=0, help="Fail after this many seconds.")] = 3600,
 ) -> None:
     """Wait until any one node may stop: all serve, vote and hold their copies."""
-    from fedpace.deployment.connection import load_connection
     from fedpace.deployment.readiness import wait_for_redundancy
+    from fedpace.deployment.sources import load_and_probe_connection
 
     def show_problems(problems: list[str]) -> None:
         typer.echo(f"Waiting: {'; '.join(problems)}", err=True)
 
-    asyncio.run(wait_for_redundancy(load_connection(directory), timeout, show_problems))
+    asyncio.run(wait_for_redundancy(load_and_probe_connection(directory), timeout, show_problems))
     typer.echo("Every node is ready.")
 
 

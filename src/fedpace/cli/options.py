@@ -5,6 +5,8 @@ from typing import Annotated
 
 import typer
 
+from fedpace.errors import InputError
+
 InstallationArgument = Annotated[
     Path, typer.Argument(metavar="DIRECTORY", help="The directory that `fedpace init` wrote.")
 ]
@@ -21,3 +23,8 @@ def confirm_action(question: str, is_confirmed: bool) -> None:
 def split_list(text: str) -> list[str]:
     """Return the items of a comma-separated option."""
     return [item.strip() for item in text.split(",") if item.strip()]
+
+
+def validate_output_path(path: Path) -> None:
+    if path.is_dir() or not path.parent.is_dir():
+        raise InputError(f"the output must be a file in an existing directory, got {path}")

@@ -1,7 +1,10 @@
 """An installation's `admin/` directory: where its nodes are, and how to authenticate to them."""
 
+import contextlib
 import http.client
+import socket
 import ssl
+import urllib.parse
 import urllib.request
 from dataclasses import dataclass
 from functools import cached_property
@@ -20,6 +23,7 @@ from fedpace.storage.tls import TlsFiles
 
 ADMIN_DIRECTORY_NAME = "admin"
 _CONNECTION_FILE_NAME = "connection.toml"
+_PROBE_TIMEOUT_SECONDS = 0.5
 
 _Url = Annotated[str, msgspec.Meta(pattern=r"^https?://[^\s/@?#]+$")]
 
@@ -86,6 +90,14 @@ class Connection:
             return False
         return True
 
+    def is_any_node_listening(self) -> bool:
+        for url in map(urllib.parse.urlsplit, self.urls):
+            with contextlib.suppress(OSError, ValueError):
+                address = (url.hostname, url.port or (443 if url.scheme == "https" else 80))
+                socket.create_connection(address, _PROBE_TIMEOUT_SECONDS).close()
+                return True
+        return False
+
     def save_file(self) -> None:
         content = {"model_name": self.model_name, "nodes": self.node_urls}
         write_private_file(self.admin_directory / _CONNECTION_FILE_NAME, tomli_w.dumps(content))
@@ -104,7 +116,17 @@ def load_connection(directory: Path) -> Connection:
         if (path := admin_directory / _CONNECTION_FILE_NAME).is_file():
             content = read_toml(path, _ConnectionFile)
             return Connection(admin_directory, content.model_name, content.nodes)
-    raise InputError(
-        f"{directory} has no {ADMIN_DIRECTORY_NAME}/{_CONNECTION_FILE_NAME}; "
-        f"create an installation with `fedpace init {directory}`"
+    raise create_directory_error(directory, f"{ADMIN_DIRECTORY_NAME}/{_CONNECTION_FILE_NAME}")
+
+
+def create_directory_error(directory: Path, file_name: str) -> InputError:
+    """Return the error for a `directory` without `file_name`, with any installation nearby."""
+    if not directory.is_dir():
+        return InputError(f"{directory} is not a directory; name one that `fedpace init` wrote")
+    pattern = f"{ADMIN_DIRECTORY_NAME}/{_CONNECTION_FILE_NAME}"
+    paths = [*directory.resolve().parent.glob(pattern), *sorted(directory.glob(f"*/{pattern}"))]
+    suggestion = " or ".join(str(path.parent.parent) for path in paths[:3])
+    return InputError(
+        f"{directory} has no {file_name}; name a directory that `fedpace init` wrote"
+        + (f", such as {suggestion}" if paths else "")
     )

@@ -7,6 +7,7 @@ import msgspec
 import tomli_w
 
 from fedpace.deployment.certificates import load_authority
+from fedpace.deployment.connection import create_directory_error
 from fedpace.deployment.credentials import write_root_secret
 from fedpace.deployment.private_files import write_private_file
 from fedpace.errors import InputError
@@ -55,7 +56,7 @@ def find_node_directory(path: Path) -> NodeDirectory:
         return NodeDirectory(path)
     directories = list_node_directories(path)
     if not directories:
-        raise InputError(f"{path} has no node.toml; create one with `fedpace init {path}`")
+        raise create_directory_error(path, "node.toml")
     if len(directories) > 1:
         raise InputError(
             f"{path} holds {len(directories)} nodes; name one, such as {directories[0].root}, "

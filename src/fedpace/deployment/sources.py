@@ -1,6 +1,7 @@
 """Reaches what a directory stands for: a running installation, or an export."""
 
 import asyncio
+import sys
 from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import asynccontextmanager
 from pathlib import Path
@@ -21,13 +22,26 @@ def create_admin_client(connection: Connection, *, read_only: bool = False) -> A
     )
 
 
+def load_and_probe_connection(directory: Path) -> Connection:
+    """Warn at once if no node listens. Requests still retry, because a node may be starting."""
+    connection = load_connection(directory)
+    if not connection.is_any_node_listening():
+        print(
+            f"No node is listening at {', '.join(connection.urls)}. Start the nodes with "
+            "`fedpace serve` or `fedpace cluster up`. Retrying; Ctrl-C stops.",
+            file=sys.stderr,
+        )
+    return connection
+
+
 def call_admin_api(
     directory: Path, call: Callable[[AdminClient], Awaitable[_Result]], *, read_only: bool = False
 ) -> _Result:
     """Block on `call`. With `read_only`, the directory needs only the monitor token."""
+    connection = load_and_probe_connection(directory)
 
     async def run_call() -> _Result:
-        async with create_admin_client(load_connection(directory), read_only=read_only) as client:
+        async with create_admin_client(connection, read_only=read_only) as client:
             return await call(client)
 
     return asyncio.run(run_call())
@@ -38,5 +52,5 @@ async def open_history(directory: Path) -> AsyncIterator[HistorySource]:
     if is_export(directory):
         yield open_export(directory)
         return
-    async with create_admin_client(load_connection(directory)) as client:
+    async with create_admin_client(load_and_probe_connection(directory)) as client:
         yield await client.open_history()
