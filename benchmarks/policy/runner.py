@@ -18,7 +18,7 @@ from fedpace.simulation.tasks.registry import create_task
 from fedpace.simulation.virtual.engine import run_simulation
 from fedpace.simulation.virtual.results import SimulationResult
 
-_PRETRAINING_STEP_COUNT, _PRETRAINING_JOB_COUNT, _PRETRAINING_RATE = 3000, 8, 0.004
+_PRETRAINING_JOB_COUNT, _PRETRAINING_RATE = 8, 0.004
 # Pretraining draws from other devices than the fleet's.
 _PRETRAINING_DEVICES = range(1_000_000, 1_002_000)
 
@@ -26,7 +26,7 @@ _PRETRAINING_DEVICES = range(1_000_000, 1_002_000)
 class Run(msgspec.Struct, frozen=True):
     scenario: Scenario
     stop_seconds: float = math.inf
-    is_pretrained: bool = False
+    pretraining_step_count: int = 0
     evaluate_training: bool = False
 
 
@@ -47,13 +47,13 @@ class Runner:
         return self._futures[key]
 
 
-def pretrain_model(task: Task, seed: int) -> Vector:
+def pretrain_model(task: Task, seed: int, step_count: int) -> Vector:
     """Return weights trained without staleness, by Adam with a rate that falls linearly to 0."""
     generator, weights = np.random.default_rng(seed), task.create_weights()
     shares = [data_class.share for data_class in task.classes]
     classes = generator.choice(len(shares), len(_PRETRAINING_DEVICES), p=shares).tolist()
     first_moment = second_moment = np.zeros_like(weights)
-    for step in range(_PRETRAINING_STEP_COUNT):
+    for step in range(step_count):
         jobs = [
             TrainingJob(weights, _PRETRAINING_DEVICES[index], classes[index], step)
             for index in generator.integers(len(classes), size=_PRETRAINING_JOB_COUNT)
@@ -61,7 +61,7 @@ def pretrain_model(task: Task, seed: int) -> Vector:
         mean_update = np.mean([update.delta for update in task.train(jobs)], axis=0)
         first_moment = 0.9 * first_moment + 0.1 * mean_update
         second_moment = 0.99 * second_moment + 0.01 * mean_update * mean_update
-        rate = _PRETRAINING_RATE * (1 - step / _PRETRAINING_STEP_COUNT)
+        rate = _PRETRAINING_RATE * (1 - step / step_count)
         weights = weights + rate * first_moment / (np.sqrt(second_moment) + 1e-12)
     return weights
 
@@ -71,7 +71,7 @@ def _execute_run(run: Run, path: Path | None) -> SimulationResult:
         return msgspec.msgpack.decode(path.read_bytes(), type=SimulationResult)
     task = create_task(run.scenario.task, run.scenario.seed)
     with threadpool_limits(1):
-        weights = pretrain_model(task, run.scenario.seed) if run.is_pretrained else None
+        weights = pretrain_model(task, run.scenario.seed, run.pretraining_step_count)
     result = run_simulation(
         run.scenario,
         task=task,

@@ -32,8 +32,10 @@ def measure_warm_starts(runner: Runner, seeds: Sequence[int]) -> PendingReport:
         scenarios = [
             case.create_scenario(seed, "evaluation_interval_seconds=120") for seed in seeds
         ]
+        # Longer pretraining overfits Fashion-MNIST, and a poor start would be easy to keep.
+        step_count = 3000 if case.task == "fashion" else 15000
         runs[case.name] = [
-            runner.submit_run(Run(item, 8 * _HOUR, True, True)) for item in scenarios
+            runner.submit_run(Run(item, 8 * _HOUR, step_count, True)) for item in scenarios
         ]
 
     def collect_case(results: Results) -> Report:
@@ -42,6 +44,7 @@ def measure_warm_starts(runner: Runner, seeds: Sequence[int]) -> PendingReport:
             for weights in ("inference", "training")
         )
         return {
+            "initial_loss": np.median(inference[:, 0]),
             "inference_peak_ratio": (inference / inference[:, :1]).max(),
             "training_peak_ratio": (training / training[:, :1]).max(),
             "final_ratio": (inference[:, -1] / inference[:, 0]).max(),
@@ -110,21 +113,24 @@ def create_burst_scenario(seed: int, *, max_staleness: int, has_fresh_updates: b
     ]
     names = tuple(item.name for item in isolated)
     outage = Interruption(3 * _HOUR, 6 * _HOUR, cohorts=names)
-    reboots: tuple[Interruption, ...] = ()
+    reboots = []
     if not has_fresh_updates:
         outage = replace(outage, reconnect_seconds=1)
-        reboots = (
-            Interruption(BURST_SECONDS - 120, _HOUR, cohorts=tuple(item.name for item in others)),
-            Interruption(BURST_SECONDS + 2, _HOUR, cohorts=names),
+        reboots.append(
+            Interruption(BURST_SECONDS - 120, _HOUR, cohorts=tuple(item.name for item in others))
         )
-    return replace(scenario, cohorts=(*others, *isolated), outages=(outage,), reboots=reboots)
+    # The devices leave again after their upload, so that only the burst itself has an effect.
+    reboots.append(Interruption(BURST_SECONDS + outage.reconnect_seconds, _HOUR, cohorts=names))
+    return replace(
+        scenario, cohorts=(*others, *isolated), outages=(outage,), reboots=tuple(reboots)
+    )
 
 
 def measure_bursts(runner: Runner, seeds: Sequence[int]) -> PendingReport:
     """Losses in the 20 minutes after the burst, over those before it.
 
     With fresh updates, the training weights' loss fluctuates by itself, so it is compared with
-    the 20 minutes before: peak with peak, and mean with mean.
+    the 20 minutes before: peak with peak, and mean with mean. `no_burst` shows that fluctuation.
     """
     runs = {}
     for (name, bound), has_fresh in product(_BURST_BOUNDS.items(), (True, False)):
@@ -134,6 +140,18 @@ def measure_bursts(runner: Runner, seeds: Sequence[int]) -> PendingReport:
         ]
         results = [runner.submit_run(Run(item, evaluate_training=True)) for item in scenarios]
         runs[name if has_fresh else f"{name}_alone"] = (results, has_fresh)
+
+    controls = [
+        create_burst_scenario(seed, max_staleness=5000, has_fresh_updates=True) for seed in seeds
+    ]
+    controls = [
+        replace(item, outages=(replace(item.outages[0], duration_seconds=_DAY),))
+        for item in controls
+    ]
+    runs["no_burst"] = (
+        [runner.submit_run(Run(item, evaluate_training=True)) for item in controls],
+        True,
+    )
 
     def collect_seed(result: SimulationResult, has_fresh_updates: bool) -> Report:
         times, inference = result.get_times(), result.get_losses()

@@ -6,6 +6,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import ArrayLike
 
+from fedpace.model.arithmetic import sum_rows
 from fedpace.model.schema import Shape
 from fedpace.policy.interface import PolicySpec, StepContext, StepResult, UpdateBatch
 from fedpace.policy.registry import create_policy
@@ -48,7 +49,7 @@ class PolicyDriver:
             "device_index": np.arange(len(matrix)),
             "staleness": staleness,
             "sample_count": 1,
-            "norm": np.linalg.norm(matrix, axis=1),
+            "norm": np.sqrt(sum_rows(np.square(matrix).T)),
             "training_loss": np.nan,
             "delay_seconds": (np.asarray(staleness) + 0.5) * elapsed_seconds,
             "gap_seconds": np.nan,
@@ -64,7 +65,7 @@ class PolicyDriver:
         for array in (self.parameters, *self.state.values()):
             array.setflags(write=False)
         self.weights = self.policy.compute_weights(self.state, context, batch)
-        sums = (self.weights @ matrix).astype(np.float32)
+        sums = np.array([sum_rows(row[:, None] * matrix) for row in self.weights], np.float32)
         result = self.policy.apply_step(self.state, context, batch, self.weights, sums)
         self.state = {name: np.asarray(array) for name, array in result.state.items()}
         self.parameters = result.parameters

@@ -18,8 +18,10 @@ LATEST_SHARE = 0.55
 # Typical of the weight norm over the update norm when training starts.
 WEIGHT_TO_UPDATE_RATIO = 14.0
 
+# Muon's Newton-Schulz polynomial.
 _LINEAR, _CUBIC, _QUINTIC = 3.4445, -4.775, 2.0315
 _ITERATION_COUNT = 5
+# A block's scale is at least this share of the median block's, and its current size over the ratio.
 _MIN_RELATIVE_SCALE = 0.3
 _MAX_GROWTH_RATIO = 4.0
 _WEIGHT_DECAY = 0.3

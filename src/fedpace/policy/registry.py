@@ -25,7 +25,7 @@ def create_policy(spec: PolicySpec) -> Policy:
         if ":" in spec.name:
             policy: Policy = pkgutil.resolve_name(spec.name)(**spec.options)
             return policy
-    except (ImportError, AttributeError, TypeError, ValueError) as error:
+    except Exception as error:  # A user's module or constructor can raise anything.
         raise InputError(f"cannot create policy {spec.name!r}: {error}") from error
     raise InputError(
         f"policy must be one of {sorted(BUILT_IN_POLICIES)} or 'module:attribute', "

@@ -15,6 +15,7 @@ from fedpace.model.arithmetic import (
     compute_norm,
     compute_power,
     multiply_matrices,
+    sum_rows,
     sum_values,
 )
 from fedpace.model.schema import Vector
@@ -23,12 +24,16 @@ from fedpace.policy.averaging import MovingAverages
 from fedpace.policy.blocks import MAX_FACTOR_SIZE, Block
 from fedpace.policy.orthogonalization import WEIGHT_TO_UPDATE_RATIO
 
+# Covariance samples per version. Each weighs an update by (weight * age)^_SAMPLE_EXPONENT.
 _SAMPLE_COUNT = 2
 _SAMPLE_EXPONENT = 0.65
 _FACTOR_WINDOW = 11
+# Relative to the mean eigenvalue, for directions that no recent sample covers.
 _INPUT_RIDGE, _OUTPUT_RIDGE = 0.01, 0.03
+# The root is the most expensive part, and changes slowly.
 _ROOT_PERIOD = 32
 _ROOT_ITERATION_COUNT = 14
+# The regression compares how the stale mean update and its base deviate from their recent means.
 _REGRESSION_AGE_EXPONENT = 1.75
 _TREND_WINDOW, _REGRESSION_WINDOW = 7, 200
 # Errors in A and B bias the regression toward zero. Too little compensation oscillates, and more so
@@ -38,12 +43,14 @@ _MAX_CORRECTION_RATIO = 5.0  # Of the correction's norm to an update's.
 
 
 def compute_sample_weights(weighting: Weighting) -> Float64Array:
-    """Return rows of alternating sign. The mean cancels, so each sum samples the covariance."""
+    """Return rows of mixed sign that add up to 0, so that each sum samples the covariance."""
     sizes = compute_power(weighting.unclipped * weighting.ages, _SAMPLE_EXPONENT)
     sizes *= weighting.inverse_norms > 0
-    turns, rows = np.divmod(np.arange(len(sizes)), _SAMPLE_COUNT)
-    signs = (rows == np.arange(_SAMPLE_COUNT)[:, None]) * (1 - 2 * (turns % 2))
-    return np.asarray(signs * (sizes / (compute_norm(sizes) or 1.0) * weighting.inverse_norms))
+    signs = 1.0 - 2 * (np.arange(len(sizes)) >> np.arange(_SAMPLE_COUNT)[:, None] & 1)
+    if np.count_nonzero(sizes) > 1:
+        signs -= sum_rows((signs * sizes).T)[:, None] / sum_values(sizes)
+    rows = signs * sizes
+    return rows * (weighting.inverse_norms / (compute_norm(rows) or 1.0))
 
 
 def compute_regression_weights(weighting: Weighting) -> Float64Array:

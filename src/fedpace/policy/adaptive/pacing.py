@@ -13,6 +13,7 @@ from fedpace.policy.averaging import MovingAverages
 from fedpace.policy.interface import Pace, PolicyState, StepContext, UpdateBatch
 
 BUFFER_SIZE = 9
+# The interval is q10^0.4 * q90^0.6 / 40, for those percentiles of the delay.
 _VERSIONS_PER_DELAY = 40
 _FAST_DELAY_EXPONENT = 0.4
 # A partial buffer waits for this many intervals.

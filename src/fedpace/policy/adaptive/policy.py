@@ -36,7 +36,7 @@ _TYPICAL_INVERSE_ROOT_AGE = 0.4
 # (count / (count + _HALF_STEP_COUNT))^_COUNT_EXPONENT for the effective update count.
 _MAX_FRESHNESS, _FRESHNESS_EXPONENT = 1.2, 1.45
 _HALF_STEP_COUNT, _COUNT_EXPONENT = 4, 0.7
-# The inference weights average over a fraction of the schedule's age, plus part of the staleness.
+# The inference weights average over a fraction of the progress age, plus part of the staleness.
 _AVERAGING_FRACTION, _AVERAGING_AGE_RATIO, _MAX_AVERAGING_WINDOW = 0.085, 0.4, 1000
 
 
@@ -75,7 +75,7 @@ class AdaptivePolicy(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
             [
                 factors.clipped,
                 curvature.compute_regression_weights(factors),
-                weighting.compute_group_weights(factors) * factors.inverse_norms,
+                weighting.compute_group_weights(factors, batch),
                 curvature.compute_sample_weights(factors),
             ]
         )
@@ -92,7 +92,7 @@ class AdaptivePolicy(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         averages = MovingAverages(state, sum_values(factors.trust) / len(batch.norm))
         weighting.update_statistics(averages, batch, factors)
         share = weighting.estimate_parameter_share(batch, factors, sums[_MEAN], sums[_SAMPLES])
-        weighting.update_heterogeneity(averages, factors, sums[_GROUPS] / np.float32(share))
+        weighting.update_heterogeneity(averages, batch, factors, sums[_GROUPS] / np.float32(share))
         norm = max(share * factors.typical_norm, weighting.MIN_NORM)
         if sums.any():
             averages.state["scales"] = complete_scales(state["scales"], norm, sums.shape[1])
@@ -101,7 +101,7 @@ class AdaptivePolicy(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         shares = np.array([row / sum_values(row) for row in weights[[_MEAN, _STALE]]])
         offsets = sum_base_offsets(state, context, batch.staleness, shares)
         direction = _compute_direction(averages, context, factors, sums, offsets, norm, summary)
-        relative_rate = rate.update_rate(
+        relative_rate, progress_age = rate.update_rate(
             averages,
             batch,
             factors,
@@ -114,7 +114,8 @@ class AdaptivePolicy(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         step = parameters - context.parameters
         averages.state["offset"] = averages.state["offset"] - _TRANSPORT_SHARE * step
 
-        window = _compute_averaging_window(relative_rate, summary)
+        window = _AVERAGING_FRACTION * progress_age + _AVERAGING_AGE_RATIO * summary.mean_age
+        window = min(window, _MAX_AVERAGING_WINDOW)
         inference = averages.accumulate("inference", parameters, window)
         pace = pacing.update_pace(averages, context, batch, factors, self.admitted_delay_seconds)
         if self.update_budget:
@@ -167,10 +168,3 @@ def _compute_direction(
         freshness=summary.freshness,
     )
     return direction
-
-
-def _compute_averaging_window(relative_rate: float, summary: _Summary) -> float:
-    # About the number of versions after which the schedule reaches this rate.
-    schedule_age = rate.DECAY_VERSIONS / (relative_rate * relative_rate)
-    window = _AVERAGING_FRACTION * schedule_age + _AVERAGING_AGE_RATIO * summary.mean_age
-    return min(window, _MAX_AVERAGING_WINDOW)

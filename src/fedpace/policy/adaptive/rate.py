@@ -7,6 +7,7 @@ strength of the mean update cannot restart the schedule alone: an overshoot also
 """
 
 import math
+from typing import NamedTuple
 
 import numpy as np
 
@@ -24,21 +25,32 @@ from fedpace.policy.averaging import MovingAverages
 from fedpace.policy.blocks import create_blocks
 from fedpace.policy.interface import PolicyState, StepContext, UpdateBatch
 
-# The scheduled rate is 1 / sqrt(1 + versions / DECAY_VERSIONS) after a full restart.
-DECAY_VERSIONS = 80
+# The scheduled rate is 1 / sqrt(1 + versions / _DECAY_VERSIONS) after a full restart.
+_DECAY_VERSIONS = 80
 _MIN_RATE = 0.0003
+# The signal, the mean cosine between updates, is measured over at least this much.
 _MIN_SIGNAL_WINDOW, _MIN_SIGNAL_UPDATE_COUNT = 16, 100
 # Subtracting this multiple of the expected noise makes a false signal rare.
 _NOISE_MARGIN = 2.5
+# The signal that restarts an untrained model, confirms a norm jump, and speeds up the feedback.
 _UNTRAINED_SIGNAL, _DRIFT_SIGNAL, _STRONG_SIGNAL = 0.03, 0.005, 0.1
+# Between these jumps, the schedule restarts at a rate from 0 to 1.
 _MIN_NORM_JUMP, _FULL_NORM_JUMP = 1.4, 1.8
 _MAX_LOG_NORM_DEVIATION = 1.5
+# Movement is measured from the mean base model of this many versions.
 _REFERENCE_WINDOW = 200
+# Without a signal, the feedback rate takes at least this long to grow by a factor of e.
 _MIN_GROWTH_VERSIONS = 150
+# Its limit rises with the signal. Updates also confirm a movement that only overfits.
 _MAX_FEEDBACK_RATE, _FEEDBACK_RATE_PER_SIGNAL = 0.025, 3.0
 # Random matrices score about 0 +- 3 on `_measure_concentration`, and trained ones 50 or more.
 _MAX_RANDOM_CONCENTRATION = 12.0
 _MIN_TESTED_SIDE = 8
+
+
+class Rate(NamedTuple):
+    relative_rate: float  # Between _MIN_RATE and 1.
+    progress_age: float  # About the versions since the model last improved fast.
 
 
 def initialize_rate(context: StepContext) -> PolicyState:
@@ -60,9 +72,13 @@ def update_rate(
     relative_update: Vector,
     mean_base: Vector,
     effective_count: float,
-) -> float:
-    """Return a rate between _MIN_RATE and 1, given the mean update over the typical norm."""
-    window = max(_MIN_SIGNAL_WINDOW, _MIN_SIGNAL_UPDATE_COUNT / effective_count)
+) -> Rate:
+    """Return this version's rate, given the mean update over the typical norm."""
+    window = (
+        max(  # The signal, the mean cosine between updates, is measured over at least this much.
+            _MIN_SIGNAL_WINDOW, _MIN_SIGNAL_UPDATE_COUNT / effective_count
+        )
+    )
     signal = _measure_signal(averages, batch, weighting, relative_update, window)
     norm_jump = _measure_norm_jump(averages, batch, weighting, window)
     movement = mean_base - averages.advance("reference", mean_base, _REFERENCE_WINDOW)
@@ -70,7 +86,7 @@ def update_rate(
 
     state, share = averages.state, averages.trusted_share
     scheduled = float(state["scheduled_rate"])
-    scheduled /= math.sqrt(1 + scheduled * scheduled * share / DECAY_VERSIONS)
+    scheduled /= math.sqrt(1 + scheduled * scheduled * share / _DECAY_VERSIONS)
     if state["is_untrained"] and signal > _UNTRAINED_SIGNAL:
         scheduled = 1.0
     if scheduled or averages.step_count > 3 * window:
@@ -91,8 +107,13 @@ def update_rate(
     limit = min(1.0, _MAX_FEEDBACK_RATE + _FEEDBACK_RATE_PER_SIGNAL * signal)
     feedback = min(max(feedback, _MIN_RATE), limit)
     state["scheduled_rate"], state["feedback_rate"] = np.array(scheduled), np.array(feedback)
-    state["relative_rate"] = np.array(max(scheduled, feedback))
-    return max(scheduled, feedback)
+    rate = max(scheduled, feedback)
+    # A strong confirmed signal means that older models are worse, even if the rate is low.
+    progress = max(rate, strength * strength) if agreement > 0 else rate
+    age = float(state.get("progress_age", math.inf)) + share
+    age = min(age, _DECAY_VERSIONS / (progress * progress))
+    state["relative_rate"], state["progress_age"] = np.array(rate), np.array(age)
+    return Rate(rate, age)
 
 
 def _measure_signal(

@@ -24,14 +24,18 @@ from fedpace.policy.adaptive.quantiles import add_to_histogram, get_quantile
 from fedpace.policy.averaging import MovingAverages
 from fedpace.policy.interface import PolicyState, UpdateBatch
 
+# The minimum keeps the weight strictly decreasing in staleness.
 _MIN_EXPONENT, _EXPONENT_RANGE = 0.02, 0.75
 # At the full rate, this heterogeneity leaves half of _EXPONENT_RANGE.
-_HETEROGENEITY_SCALE, _MIN_HETEROGENEITY_RATE = 0.03, 0.04
+_HETEROGENEITY_SCALE, _MIN_HETEROGENEITY_RATE = 0.04, 0.04
 _HETEROGENEITY_WINDOW = 100
+# Participation is (gap ratio + offset)^exponent. The ratio is the time since the device's previous
+# job over the typical such time. An exponent of 1 would remove the bias but add too much noise.
 _PARTICIPATION_EXPONENT = 0.6
 _GAP_RATIO_OFFSET, _FIRST_GAP_RATIO, _MAX_GAP_RATIO = 0.2, 3.0, 4.0
 _MIN_GAP_SECONDS = 1e-3
-_CLIP_RATIO = 1.1
+# Multiples of the typical norm, to which an update is clipped in the step and in the statistics.
+_CLIP_RATIO, _MAX_NORM_RATIO = 1.1, 3.0
 # A version carries at most this many times the usual total weight.
 _MAX_TOTAL_RATIO = 2.0
 # Smaller norms count as zero, so that their inverses fit in float32 with room to spare.
@@ -87,10 +91,13 @@ def get_exponent(state: PolicyState) -> float:
     return _MIN_EXPONENT + _EXPONENT_RANGE / (1 + ratio * ratio)
 
 
-def compute_group_weights(weighting: Weighting) -> Float64Array:
-    """Return each update's membership of the fresh group (row 0) and the stale group (row 1)."""
-    ages = weighting.ages
-    return np.array([1 / np.sqrt(ages), ages * ages]) * weighting.trust
+def compute_group_weights(weighting: Weighting, batch: UpdateBatch) -> Float64Array:
+    """Return rows that sum the fresh and the stale updates, in units of the typical norm.
+
+    Clipping is loose, because the updates of poorly fitted data are the large ones.
+    """
+    divisors = np.maximum(weighting.typical_norm, batch.norm / _MAX_NORM_RATIO)
+    return _compute_memberships(weighting) / divisors
 
 
 def estimate_parameter_share(
@@ -112,28 +119,39 @@ def update_statistics(averages: MovingAverages, batch: UpdateBatch, weighting: W
     add_to_histogram(averages.state, "age_histogram", weighting.ages, weighting.participation)
     averages.advance_scalar("typical_total", sum_values(weighting.unclipped), 20)
     if len(norms := batch.norm[weighting.inverse_norms > 0]):
-        limited = np.minimum(norms, 3 * weighting.typical_norm)
+        limited = np.minimum(norms, _MAX_NORM_RATIO * weighting.typical_norm)
         averages.advance_scalar("typical_norm", sum_values(limited) / len(limited), 10)
     if len(gaps := batch.gap_seconds[~np.isnan(batch.gap_seconds)]):
         logarithms = compute_logarithm(np.maximum(gaps, _MIN_GAP_SECONDS))
         averages.advance_scalar("log_gap", sum_values(logarithms) / len(gaps), 50)
 
 
-def update_heterogeneity(averages: MovingAverages, weighting: Weighting, sums: Vector) -> None:
-    """Estimate the squared distance between the two groups' mean unit-length updates.
+def update_heterogeneity(
+    averages: MovingAverages, batch: UpdateBatch, weighting: Weighting, sums: Vector
+) -> None:
+    """Estimate the squared distance between the two groups' mean updates.
 
     `sums` has one row per group. Sampling noise is subtracted, so equal groups give about 0.
     """
-    groups, window = compute_group_weights(weighting), _HETEROGENEITY_WINDOW
-    totals = averages.accumulate("group_totals", sum_rows(groups.T), window)
+    window = _HETEROGENEITY_WINDOW
+    totals = averages.accumulate(
+        "group_totals", sum_rows(_compute_memberships(weighting).T), window
+    )
     fresh, stale = averages.accumulate("group_sums", sums, window) / totals[:, None]
-    products = sum_rows(groups.T[:, :, None] * groups.T[:, None, :])
+    lengths = (compute_group_weights(weighting, batch) * batch.norm).T
+    products = sum_rows(lengths[:, :, None] * lengths[:, None, :])
     covariance = averages.accumulate_variance("group_variance", products, window)
     signed_inverses = np.array([1, -1]) / totals
     noise = compute_dot(covariance, signed_inverses[:, None] * signed_inverses)
     difference = fresh - stale
     heterogeneity = max(0.0, compute_dot(difference, difference) - noise)
     averages.state["heterogeneity"] = np.array(heterogeneity)
+
+
+def _compute_memberships(weighting: Weighting) -> Float64Array:
+    """Return how much each update counts as fresh (row 0) and as stale (row 1)."""
+    ages = weighting.ages
+    return np.array([1 / np.sqrt(ages), ages * ages]) * weighting.trust
 
 
 def _compute_participation(state: PolicyState, gap_seconds: Float64Array) -> Float64Array:
