@@ -177,7 +177,8 @@ def test_alert_rules_use_only_exported_metrics(start_cluster):
 
 
 def test_every_problem_code_has_a_runbook():
-    source = "".join(path.read_text() for path in (REPOSITORY / "src/fedpace/server").glob("*.py"))
+    paths = (REPOSITORY / "src/fedpace/server").rglob("*.py")
+    source = "".join(path.read_text() for path in paths)
     codes = set(re.findall(r'Problem\(\s*"(\w+)"', source))
     headings = re.findall(r"^## `(\w+)`", (REPOSITORY / "docs/runbooks.md").read_text(), re.M)
     assert codes == set(headings)
