@@ -49,7 +49,7 @@ def test_column_option_selects_another_column(tmp_path):
 @pytest.mark.parametrize(
     ("content", "expected"),
     [
-        (b"meter-1\nmeter-2\n", "no header row has a column named device_id"),
+        (b"meter-1\nmeter-2\n", "no header row has a column named device_id .*; set --column"),
         (b"device_id\n", "no rows"),
         (b"device_id,site\na,1\n,2\n", "line 3: device_id must have 1 to 128 bytes, got 0"),
         (b"device_id\n" + b"x" * 129, "line 2: .* got 129"),

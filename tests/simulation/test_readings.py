@@ -80,13 +80,20 @@ def test_finer_readings_are_averaged(tmp_path: Path) -> None:
         ("id,time,kwh\na,2026-03-01,1\n", "no meter has a day with 90% of readings_per_day=24"),
         ("id,v1,v2,v3\na,1,2,3\n", "3 reading columns, which is not a multiple"),
         ("id,site\na,north\n", "set time_column"),
-        ("serial,start,kwh\n", "no header row"),
+        ("serial,start,kwh\n", "no header row .*; set meter_column or time_column"),
+        ("id,time,kwh\na,2026-03-01 01:00,1\na,2026-03-01 02:00,1\n", "the fullest day has 2"),
+        ("id,time\na,2026-03-01\n", "no column besides the meter and the time"),
         ("serial,time,kwh\n17,2026-03-01,1\n", "set meter_column"),
     ],
 )
 def test_unusable_file_names_the_cause(tmp_path: Path, text: str, message: str) -> None:
     with pytest.raises(InputError, match=message):
         read_text(tmp_path, text)
+
+
+@pytest.mark.parametrize("layout", ["long", "meter_per_column"])
+def test_total_row_without_a_time_is_skipped(tmp_path: Path, layout: str) -> None:
+    assert read_text(tmp_path, format_rows([*LAYOUTS[layout], ["Total", "", 9]])) == SERIES
 
 
 def test_classes_follow_night_load_and_held_out_meters_never_train() -> None:

@@ -23,6 +23,18 @@ def plan_all_jobs(device: DeviceModel, gap_seconds: float = 0) -> dict[float, Jo
     return plans
 
 
+def test_new_task_or_policy_name_drops_the_options_of_the_file(tmp_path) -> None:
+    (path := tmp_path / "scenario.toml").write_text(
+        "task.options.code_size = 4\n"
+        "coordinator.policy = { name = 'fedbuff', options = { buffer_size = 7 } }\n"
+    )
+    scenario = load_scenario(path, ["task.options.local_steps=2", "task.name=forecaster"])
+    assert scenario.task.options == {"local_steps": 2}
+    assert scenario.coordinator.policy.options == {"buffer_size": 7}
+    scenario = load_scenario(path, ["coordinator.policy.name=fedasync"])
+    assert (scenario.task.options, scenario.coordinator.policy.options) == ({"code_size": 4}, {})
+
+
 @pytest.mark.parametrize("name", list_scenarios())
 def test_shipped_scenario_is_valid(name: str) -> None:
     scenario = load_scenario(name)

@@ -32,6 +32,18 @@ def test_simulate_saves_a_model_that_starts_the_next_run(scenario_path: Path) ->
     assert "the task's float32" in run_fedpace(*arguments, *other_size, expected_status=1).stderr
 
 
+@pytest.mark.parametrize("command", ["simulate", "compare"])
+def test_policy_that_always_fails_reports_its_error(scenario_path: Path, command: str) -> None:
+    options = ["--policy", "tests.support.core:MeanPolicy"]
+    options += ["--set", "coordinator.policy.options.gain=high"]
+    if command == "compare":
+        options += ["--baselines=fedasync", "--trials=1", "--seeds=1", "--processes=1"]
+        options += [f"--cache={scenario_path}.cache", f"--output={scenario_path}.html"]
+    result = run_fedpace(command, scenario_path, *options, expected_status=1)
+    assert "no update was applied" in result.stderr
+    assert "could not convert string to float: 'high'" in result.stderr
+
+
 def test_compare_writes_a_report_with_escaped_names(scenario_path: Path, tmp_path: Path) -> None:
     report_path = tmp_path / "report.html"
     result = run_fedpace(
@@ -41,6 +53,7 @@ def test_compare_writes_a_report_with_escaped_names(scenario_path: Path, tmp_pat
     summary, page = json.loads(result.stdout), report_path.read_text()
     own, baseline = summary["horizons"]["final"]["scores"]
     assert summary["seeds"] == [1]
+    assert "Tuning: 1 of 1" in result.stderr
     assert (baseline["name"], baseline["speedup"]) == ("fedbuff_adam", 1)
     assert f"<td>{own['held_loss']:.4g}</td>" in page
     assert page.count('src="data:image/png;base64,') == 2
@@ -53,6 +66,7 @@ def test_compare_writes_a_report_with_escaped_names(scenario_path: Path, tmp_pat
     [
         (("simulate", "missing.toml"), "scenario must be a file or one of"),
         (("compare", "correlated", "--baselines", "fedbuff_orthogonal"), "include one of"),
+        (("simulate", "correlated", "--set", "task.name=absent:Task"), "on PYTHONPATH"),
         (("compare", "correlated", "--policy", "unknown"), "policy must be one of"),
         (("compare", "correlated", "--output", "missing/report.html"), "existing directory"),
     ],

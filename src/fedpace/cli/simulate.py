@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from fedpace.cli.options import JsonOption, split_list
+from fedpace.cli.options import JsonOption, split_list, validate_output_path
 from fedpace.errors import InputError
 
 if TYPE_CHECKING:
@@ -69,7 +69,7 @@ def run_simulate_command(
         raise InputError(f"{model} must have the task's float32 tensors, in this order: {tensors}")
     if output_model:
         validate_export_path(output_model)
-        _validate_output_path(output_model)
+        validate_output_path(output_model)
     if workers is None:
         useful_count = scenario.device_count * schema.size // _VALUES_PER_WORKER
         workers = min(useful_count, get_core_count() - 1, _MAX_DEFAULT_WORKER_COUNT)
@@ -86,6 +86,7 @@ def run_simulate_command(
     result = run_simulation(
         scenario, task=task, initial_weights=weights, worker_count=workers, observer=show_sample
     )
+    _report_failed_steps(result)
     if output_model:
         save_model(output_model, schema, weights, version=result.samples[-1].version)
     if as_json:
@@ -118,7 +119,7 @@ def run_compare_command(
 
     scenario = load_scenario(source, _prepend_policy(policy, assignments))
     family_names = list(dict.fromkeys(split_list(baselines) or FAMILIES))
-    _validate_output_path(output)
+    validate_output_path(output)
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     with _show_progress() as report_progress:
         comparison = compare_policies(
@@ -130,6 +131,8 @@ def run_compare_command(
             cache_directory=cache,
             report_progress=report_progress,
         )
+    for result in comparison.rankings[-1].entries[0].results:  # The scenario's own policy.
+        _report_failed_steps(result)
     report.write_report(output, comparison)
     if as_json:
         _print_json(report.summarize_comparison(comparison) | {"report_path": str(output)})
@@ -149,8 +152,11 @@ def _show_progress() -> Iterator[Callable[[str, int, int], None]]:
     from rich.console import Console
     from rich.progress import BarColumn, MofNCompleteColumn, Progress, TimeElapsedColumn
 
+    if not (console := Console(stderr=True)).is_terminal:
+        yield lambda stage, count, total: typer.echo(f"{stage}: {count} of {total}", err=True)
+        return
     columns = ("{task.description}", BarColumn(), MofNCompleteColumn(), TimeElapsedColumn())
-    with Progress(*columns, console=Console(stderr=True), transient=True) as progress:
+    with Progress(*columns, console=console, transient=True) as progress:
         task_id = progress.add_task("Starting", total=None)
         yield lambda stage, count, total: progress.update(
             task_id, description=stage, completed=count, total=total
@@ -162,9 +168,14 @@ def _prepend_policy(policy: str | None, assignments: list[str] | None) -> list[s
     return [*(selection if policy else []), *(assignments or [])]
 
 
-def _validate_output_path(path: Path) -> None:
-    if path.is_dir() or not path.parent.is_dir():
-        raise InputError(f"the output must be a file in an existing directory, got {path}")
+def _report_failed_steps(result: "SimulationResult") -> None:
+    """Warn about failed steps, and raise InputError if no step succeeded."""
+    if not result.failed_step_count:
+        return
+    message = f"{result.failed_step_count} steps failed; first, {result.first_step_error}"
+    if not result.samples[-1].sum_cohorts().applied_count:
+        raise InputError(f"no update was applied: {message}")
+    typer.echo(f"warning: {message}", err=True)
 
 
 def _print_json(value: object) -> None:

@@ -32,7 +32,7 @@ _ESCAPED_PREFIXES = ("=", "+", "-", "@", "'")
 def read_device_ids(path: Path, column: str | None = None) -> list[str]:
     """Return the distinct identifiers in file order, as text."""
     device_ids: dict[str, None] = {}
-    with open_csv(path, ID_COLUMNS if column is None else [column]) as table:
+    with open_csv(path, ID_COLUMNS if column is None else [column], "--column") as table:
         for line_number, cells in table.rows:
             device_id = cells[table.key_index]
             try:

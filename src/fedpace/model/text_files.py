@@ -86,20 +86,26 @@ def normalize_column_name(name: str) -> str:
 
 
 @contextmanager
-def open_csv(path: Path, key_columns: Sequence[str]) -> Iterator[CsvTable]:
+def open_csv(path: Path, key_columns: Sequence[str], column_option: str = "") -> Iterator[CsvTable]:
     """Stream a CSV file, which may be compressed as .gz or .xz.
 
     The header is the first line with a column named as one of `key_columns`, which are in order
-    of preference. Lines above it and blank rows are skipped.
+    of preference. Lines above it and blank rows are skipped. If there is no header, the error
+    names `column_option`, with which the user selects another column.
     """
     key_names = [normalize_column_name(name) for name in key_columns]
     with _open_text(path) as file:
         with _report_read_failure(path):
             table = _find_table(path, _read_lines(file, path), key_names)
+        if table is None:
+            raise InputError(
+                f"{path}: no header row has a column named {' or '.join(key_names)}"
+                + (f"; set {column_option} to the column's name" if column_option else "")
+            )
         yield table
 
 
-def _find_table(path: Path, lines: Iterator[str], key_names: Sequence[str]) -> CsvTable:
+def _find_table(path: Path, lines: Iterator[str], key_names: Sequence[str]) -> CsvTable | None:
     for line_number, line in enumerate(lines, 1):
         cells = [
             normalize_column_name(cell.strip().strip('"'))
@@ -107,7 +113,7 @@ def _find_table(path: Path, lines: Iterator[str], key_names: Sequence[str]) -> C
         ]
         if key_name := next((name for name in key_names if name in cells), None):
             return _create_table(path, line, lines, line_number, key_name)
-    raise InputError(f"{path}: no header row has a column named {' or '.join(key_names)}")
+    return None
 
 
 def _create_table(

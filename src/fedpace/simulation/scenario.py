@@ -133,10 +133,19 @@ def list_scenarios() -> list[str]:
 
 
 def load_scenario(source: str | Path, assignments: Sequence[str] = ()) -> Scenario:
-    """Return a shipped scenario by name or a file by path, after `dotted.key=value` assignments."""
+    """Return a shipped scenario by name or a file by path, after `dotted.key=value` assignments.
+
+    A change of the task's or the policy's name drops the options that the file gives it.
+    """
     path = Path(source)
     if source in list_scenarios():
         path = SCENARIO_DIRECTORY / f"{source}.toml"
     elif not path.exists():
         raise InputError(f"scenario must be a file or one of {list_scenarios()}, got '{source}'")
-    return apply_assignments(read_toml(path, Scenario), assignments)
+    scenario = read_toml(path, Scenario)
+    changed, resets = apply_assignments(scenario, assignments), []
+    if changed.task.name != scenario.task.name:
+        resets.append("task.options={}")
+    if changed.coordinator.policy.name != scenario.coordinator.policy.name:
+        resets.append("coordinator.policy.options={}")
+    return apply_assignments(scenario, [*resets, *assignments]) if resets else changed

@@ -51,7 +51,7 @@ def read_readings(options: ReadingsOptions) -> dict[str, Array]:
     meter_names = [options.meter_column] if options.meter_column else _METER_COLUMNS
     time_names = [options.time_column] if options.time_column else _TIME_COLUMNS
     key_names = meter_names if options.meter_column else [*meter_names, *time_names]
-    with open_csv(path, key_names) as table:
+    with open_csv(path, key_names, "meter_column or time_column") as table:
         reader = _ReadingsReader(table, options)
         meter_index, time_index = reader.find_column(meter_names), reader.find_column(time_names)
         if meter_index is not None and reader.has_reading_columns():
@@ -70,9 +70,11 @@ def read_readings(options: ReadingsOptions) -> dict[str, Array]:
     }
     meters = {meter: rows for meter, rows in meters.items() if len(rows)}
     if not meters:
+        counts = [np.isfinite(rows).sum(axis=1).max() for rows in days.values()]
         raise InputError(
             f"{path}: no meter has a day with {1 - MAX_MISSING_SHARE:.0%} of "
-            f"readings_per_day={options.readings_per_day} readings"
+            f"readings_per_day={options.readings_per_day} readings; the fullest day has "
+            f"{max(counts, default=0)}. Set readings_per_day to the file's resolution"
         )
     return meters
 
@@ -101,7 +103,7 @@ class _ReadingsReader:
         if len(indexes) % width:
             raise InputError(
                 f"{self._options.path}: found {len(indexes)} reading columns, which is "
-                f"not a multiple of readings_per_day={width}"
+                f"not a multiple of readings_per_day={width}; set it to the file's resolution"
             )
         values: dict[str, array[float]] = defaultdict(lambda: array("f"))
         for line_number, cells in self._table.rows:
@@ -139,6 +141,8 @@ class _ReadingsReader:
             # A long file, whose meter column would otherwise be read as one meter's values.
             raise InputError(f"{self._options.path}: set meter_column to one of {columns}")
         for line_number, cells in self._table.rows:
+            if cells[0].casefold() in _TOTAL_NAMES:
+                continue
             text = " ".join(cells[index] for index in time_indexes)
             try:
                 slot = self._parse_slot(text)
@@ -146,7 +150,7 @@ class _ReadingsReader:
                 raise self._create_error(
                     line_number,
                     f"time {text!r} does not match {self._options.time_format or 'ISO 8601'}; "
-                    "set time_format, for example to '%d.%m.%Y %H:%M'",
+                    "set time_format, for example to '%d.%m.%Y %H:%M' or '%m/%d/%Y %H:%M'",
                 ) from error
             for index in value_indexes:
                 meter = columns[index] if meter_index is None else cells[meter_index]
@@ -155,6 +159,8 @@ class _ReadingsReader:
 
     def _choose_value_column(self, indexes: list[int]) -> int:
         name = self._options.value_column
+        if not indexes:
+            raise InputError(f"{self._options.path}: no column besides the meter and the time")
         if not name and len(indexes) == 1:
             return indexes[0]
         index = self.find_column([name] if name else _VALUE_COLUMNS)

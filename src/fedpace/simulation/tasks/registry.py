@@ -31,7 +31,9 @@ def create_task(spec: TaskSpec, seed: int = 0) -> Task:
     try:
         task: Task = pkgutil.resolve_name(spec.name)(seed=seed, **spec.options)
     except (ImportError, AttributeError, TypeError, ValueError) as error:
-        raise InputError(f"cannot create task {spec.name!r}: {error}") from error
+        is_missing = isinstance(error, ModuleNotFoundError)
+        advice = "; install it, or put its directory on PYTHONPATH" if is_missing else ""
+        raise InputError(f"cannot create task {spec.name!r}: {error}{advice}") from error
     if missing := [name for name in _TASK_MEMBERS if not hasattr(task, name)]:
         raise InputError(f"task {spec.name!r} lacks {missing} of the Task protocol")
     return task

@@ -47,6 +47,7 @@ class VirtualCoordinator:
         )
         self.checkpoint = Checkpoint(weights, weights)
         self.failed_step_count = 0
+        self.first_step_error: str | None = None
         self._trainer = trainer
         self._append_record(records.StartRecord(_NODE))
         self._incarnation = self.state.metadata.incarnations[_NODE]
@@ -104,8 +105,9 @@ class VirtualCoordinator:
             try:
                 plan = plan_step(selection, self.checkpoint)
                 return finish_step(plan, self._trainer.sum_updates(is_applied, plan.fixed_point))
-            except StepFailedError:
+            except StepFailedError as error:
                 self.failed_step_count += 1
+                self.first_step_error = self.first_step_error or str(error)
         return skip_step(selection, self.checkpoint)
 
     def _append_record(self, record: records.Record) -> None:

@@ -67,7 +67,13 @@ def run_simulation(
             if observer and observer(samples[-1], coordinator.checkpoint.inference):
                 break
     digest = compute_digest(coordinator.checkpoint.inference.tobytes()).hex()
-    return SimulationResult(list(task.classes), samples, coordinator.failed_step_count, digest)
+    return SimulationResult(
+        list(task.classes),
+        samples,
+        coordinator.failed_step_count,
+        digest,
+        coordinator.first_step_error,
+    )
 
 
 class _Engine:

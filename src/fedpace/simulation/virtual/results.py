@@ -44,6 +44,7 @@ class SimulationResult(msgspec.Struct, frozen=True):
     samples: list[Sample]  # At time 0, after each evaluation interval, and at the end.
     failed_step_count: int
     inference_digest: str  # The SHA-256 of the last inference weights.
+    first_step_error: str | None = None
 
     def get_times(self) -> Float64Array:
         return np.array([sample.time_seconds for sample in self.samples])
