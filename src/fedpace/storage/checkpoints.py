@@ -6,7 +6,7 @@ from fedpace.ledger.records import Extent, StoredWeights
 from fedpace.model.encoding import compute_digest, decode_vector, encode_vector
 from fedpace.model.schema import ModelSchema, Vector
 from fedpace.storage.extents.store import ExtentStore
-from fedpace.storage.history import ExtentReader
+from fedpace.storage.history import ReadExtentFunction
 
 
 async def write_weights(store: ExtentStore, schema: ModelSchema, vector: Vector) -> StoredWeights:
@@ -14,7 +14,7 @@ async def write_weights(store: ExtentStore, schema: ModelSchema, vector: Vector)
     return StoredWeights(compute_digest(data), await store.append("model", [data]))
 
 
-async def read_weights(read_extent: ExtentReader, weights: StoredWeights) -> bytes:
+async def read_weights(read_extent: ReadExtentFunction, weights: StoredWeights) -> bytes:
     data = bytes(await read_extent(weights.extent))
     if compute_digest(data) != weights.digest:
         raise CorruptionError(
@@ -24,7 +24,7 @@ async def read_weights(read_extent: ExtentReader, weights: StoredWeights) -> byt
 
 
 async def read_checkpoint(
-    read_extent: ExtentReader,
+    read_extent: ReadExtentFunction,
     schema: ModelSchema,
     training: StoredWeights,
     inference: StoredWeights,

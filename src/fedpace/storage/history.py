@@ -18,7 +18,7 @@ _GROUP_BYTES = 8 << 20
 _Item = TypeVar("_Item")
 
 # Returns verified bytes, or raises UnavailableError or CorruptionError.
-ExtentReader = Callable[[Extent], Awaitable[bytes | memoryview]]
+ReadExtentFunction = Callable[[Extent], Awaitable[bytes | memoryview]]
 # Valid records only, as (sequence, stored form).
 EncodedRecords = list[tuple[int, bytes]]
 
@@ -134,12 +134,12 @@ def capture_history(state: LedgerState, unsealed_records: EncodedRecords) -> His
 
 
 async def read_sealed_records(
-    read_extent: ExtentReader, seal: Seal
+    read_extent: ReadExtentFunction, seal: Seal
 ) -> Iterator[tuple[int, Record]]:
     return _decode_records(decode_value(await read_extent(seal.records), EncodedRecords))
 
 
-async def read_sealed_state(read_extent: ExtentReader, seal: Seal) -> LedgerState:
+async def read_sealed_state(read_extent: ReadExtentFunction, seal: Seal) -> LedgerState:
     """Return the state after `seal.sequence`, with the seal itself added."""
     state = decode_snapshot(await read_extent(seal.snapshot))
     add_seal(state, seal)

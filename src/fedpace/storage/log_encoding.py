@@ -11,13 +11,13 @@ _CHECKSUM_BYTES = 8
 _SEQUENCE = struct.Struct("<Q")
 
 
-def encode_value(data: bytes, *, seed: int = 0) -> bytes:
+def add_checksum(data: bytes, *, seed: int = 0) -> bytes:
     """Return `data` behind its checksum. A `seed` binds the value to its sequence number."""
     return xxhash.xxh3_64_digest(data, seed) + data
 
 
-def decode_value(value: object, description: str, *, seed: int = 0) -> bytes:
-    """Return the data of an encoded value. A corrupt SQLite row can hold a value of any type."""
+def verify_checksum(value: object, description: str, *, seed: int = 0) -> bytes:
+    """Return the data behind the checksum. A corrupt SQLite row can hold a value of any type."""
     if isinstance(value, bytes):
         data = value[_CHECKSUM_BYTES:]
         if xxhash.xxh3_64_digest(data, seed) == value[:_CHECKSUM_BYTES]:
@@ -26,11 +26,11 @@ def decode_value(value: object, description: str, *, seed: int = 0) -> bytes:
 
 
 def encode_manifest(manifest: Manifest) -> bytes:
-    return encode_value(_SEQUENCE.pack(manifest.sequence) + manifest.data)
+    return add_checksum(_SEQUENCE.pack(manifest.sequence) + manifest.data)
 
 
 def decode_manifest(value: object) -> Manifest:
-    data = decode_value(value, "the ledger's manifest")
+    data = verify_checksum(value, "the ledger's manifest")
     return Manifest(_SEQUENCE.unpack_from(data)[0], data[_SEQUENCE.size :])
 
 

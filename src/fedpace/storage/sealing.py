@@ -21,7 +21,7 @@ from fedpace.ledger.state import LedgerState
 from fedpace.ledger.updates import RECEIPT_FIELDS
 from fedpace.storage.extents.checksum import compute_checksum
 from fedpace.storage.extents.store import ExtentStore
-from fedpace.storage.history import EncodedRecords, ExtentReader
+from fedpace.storage.history import EncodedRecords, ReadExtentFunction
 from fedpace.storage.ledger_log import Manifest
 
 RECEIPT_DTYPE = np.dtype(RECEIPT_FIELDS)
@@ -126,7 +126,7 @@ def _encode_receipts(updates: Rows) -> tuple[bytes, _BucketIndex]:
 class SealReader:
     """Lookups in sealed history, with a bounded cache of indexes."""
 
-    def __init__(self, read_extent: ExtentReader) -> None:
+    def __init__(self, read_extent: ReadExtentFunction) -> None:
         self._read_extent = read_extent
         self._get_index = alru_cache(_CACHED_INDEX_COUNT)(self._read_index)
         self._get_versions = alru_cache(1)(self._read_versions)

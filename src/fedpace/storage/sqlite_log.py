@@ -17,11 +17,11 @@ from typing import TypeVar
 from fedpace.errors import CorruptionError, FedpaceError, InvariantError, UnavailableError
 from fedpace.storage.ledger_log import LedgerLog, Manifest, TrimmedError
 from fedpace.storage.log_encoding import (
+    add_checksum,
     decode_manifest,
-    decode_value,
     encode_manifest,
-    encode_value,
     validate_record_size,
+    verify_checksum,
 )
 
 _Result = TypeVar("_Result")
@@ -74,7 +74,7 @@ class _Database:
         head = None if manifest is None else max(manifest.sequence, last or 0)
         try:
             value = os.pread(self._head_descriptor, 64, 0)
-            committed_head = int.from_bytes(decode_value(value, str(self._head_path)), "little")
+            committed_head = int.from_bytes(verify_checksum(value, str(self._head_path)), "little")
         except CorruptionError:
             committed_head = 0  # Empty, or torn by a power loss.
         if (head or 0) < committed_head:
@@ -113,14 +113,14 @@ class _Database:
         first_sequence = self.head + 1
         parameters: list[int | bytes] = []
         for sequence, record in enumerate(records, first_sequence):
-            parameters += (sequence, encode_value(record, seed=sequence))
+            parameters += (sequence, add_checksum(record, seed=sequence))
         # One statement is one transaction. Each further statement would release the GIL several
         # times, and wait for a busy event loop to return it.
         connection.execute(
             "INSERT INTO records VALUES " + ",".join(["(?,?)"] * len(records)), parameters
         )
         self.head += len(records)
-        os.pwrite(self._head_descriptor, encode_value(self.head.to_bytes(8, "little")), 0)
+        os.pwrite(self._head_descriptor, add_checksum(self.head.to_bytes(8, "little")), 0)
         return first_sequence
 
     def read_records(self, first_sequence: int) -> list[bytes]:
@@ -135,7 +135,7 @@ class _Database:
         with closing(cursor):
             for sequence, (value,) in enumerate(cursor, first_sequence):
                 description = f"record {sequence} of {self._path}"
-                records.append(decode_value(value, description, seed=sequence))
+                records.append(verify_checksum(value, description, seed=sequence))
                 byte_count += len(value)
                 if byte_count >= _MAX_READ_BYTES:
                     break

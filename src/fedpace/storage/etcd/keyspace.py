@@ -20,10 +20,10 @@ from fedpace.storage.etcd.gateway import (
 )
 from fedpace.storage.ledger_log import Manifest
 from fedpace.storage.log_encoding import (
+    add_checksum,
     decode_manifest,
-    decode_value,
     encode_manifest,
-    encode_value,
+    verify_checksum,
 )
 
 HEAD_KEY = b"fedpace/head"
@@ -65,7 +65,7 @@ def get_position(value: KeyValue) -> Position:
 
 
 def decode_record(value: KeyValue, voter: Member) -> bytes:
-    return decode_value(value.value, f"etcd revision {value.mod_revision} on node={voter.name}")
+    return verify_checksum(value.value, f"etcd revision {value.mod_revision} on node={voter.name}")
 
 
 async def commit_barrier(gateway: Gateway, voter: Member) -> None:
@@ -89,7 +89,7 @@ async def replace_manifest(gateway: Gateway, voter: Member, root: Root, manifest
 
 
 async def append_value(gateway: Gateway, voter: Member, record: bytes) -> Position:
-    put = {"request_put": {"key": HEAD_KEY, "value": encode_value(record)}}
+    put = {"request_put": {"key": HEAD_KEY, "value": add_checksum(record)}}
     return _parse_head(await _run_transaction(gateway, voter, {"success": [put, _READ_HEAD]}))
 
 

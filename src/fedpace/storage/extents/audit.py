@@ -15,11 +15,11 @@ import structlog
 
 from fedpace.errors import CorruptionError, FedpaceError
 from fedpace.ledger.records import Extent, Seal
+from fedpace.storage.extents.bandwidth import BandwidthLimiter
 from fedpace.storage.extents.buffers import CHUNK_BYTES
 from fedpace.storage.extents.garbage import GarbageCollector
 from fedpace.storage.extents.local import describe_extent
 from fedpace.storage.extents.names import has_kind
-from fedpace.storage.extents.repair import RateLimiter
 from fedpace.storage.extents.retention import (
     RetainedSet,
     Retention,
@@ -51,7 +51,7 @@ class Auditor:
     ) -> None:
         self._store, self._ledger = store, ledger
         self._retention, self._collector = retention, collector
-        self._scrub_rate = RateLimiter(store.config.scrub_bytes_per_second)
+        self._scrub_limiter = BandwidthLimiter(store.config.scrub_bytes_per_second)
         # The next walk reads these files' extents instead of only checking that they exist.
         self._suspect_files: set[str] = set()
         # Of the last walk: whether every source answered that it has no good copy.
@@ -107,7 +107,7 @@ class Auditor:
         seals = seals[first_index:] + seals[:first_index]
         async for seal_count, extents in self._iterate_held_extents(retained, seals, []):
             status.scrub_progress = seal_count / (len(seals) + 1)
-            await self._scrub_rate.consume_bytes(sum(map(_get_read_cost, extents)))
+            await self._scrub_limiter.consume_bytes(sum(map(_get_read_cost, extents)))
             extents = [extent for extent in extents if not self._is_obsolete(extent)]
             damaged = await self._store.repairer.find_damaged(extents, reads_data=True)
             await self._repair_or_request_walk(damaged)

@@ -9,6 +9,7 @@ import structlog
 
 from fedpace.errors import FedpaceError
 from fedpace.ledger.records import Extent
+from fedpace.storage.extents.bandwidth import BandwidthLimiter
 from fedpace.storage.extents.local import describe_extent
 from fedpace.storage.extents.reader import ExtentReader, split_into_reads
 from fedpace.storage.extents.status import StorageStatus
@@ -21,18 +22,6 @@ MAX_QUEUE_LENGTH = 50_000
 # The third copy usually arrives just after its record, and then needs no repair.
 _QUEUE_DELAY_SECONDS = 1.0
 _CONCURRENT_REPAIR_COUNT = 4
-
-
-class RateLimiter:
-    def __init__(self, bytes_per_second: int) -> None:
-        self._bytes_per_second, self._next_time = bytes_per_second, 0.0
-
-    async def consume_bytes(self, byte_count: int) -> None:
-        """Wait until the bytes of earlier calls are within the rate."""
-        now = time.monotonic()
-        start_time = max(self._next_time, now - 0.1)
-        self._next_time = start_time + byte_count / self._bytes_per_second
-        await asyncio.sleep(max(0.0, start_time - now))
 
 
 class RepairQueue:
@@ -83,7 +72,7 @@ class Repairer:
         self, topology: Topology, reader: ExtentReader, status: StorageStatus, bytes_per_second: int
     ) -> None:
         self._disk, self._reader, self._status = topology.disk, reader, status
-        self._rate_limiter = RateLimiter(bytes_per_second)
+        self._rate_limiter = BandwidthLimiter(bytes_per_second)
         self._semaphore = asyncio.Semaphore(_CONCURRENT_REPAIR_COUNT)
         self._reported_extents: set[Extent] = set()  # Corrupt, and not repaired yet.
 
