@@ -7,8 +7,9 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from fedpace.errors import InputError
-from fedpace.model import text_files
-from fedpace.model.text_files import apply_assignments, open_csv, read_toml
+from fedpace.model import toml_files
+from fedpace.model.csv_files import open_csv
+from fedpace.model.toml_files import apply_assignments, read_toml
 
 
 class Section(msgspec.Struct, forbid_unknown_fields=True):
@@ -81,7 +82,7 @@ def test_toml_with_byte_order_mark_and_crlf_is_read(tmp_path: Path) -> None:
         ("name = ", "invalid TOML"),
         ("", "has no keys"),
         ("name = " + "[" * 5000, "invalid TOML"),
-        ("#" * (text_files.MAX_TOML_CHARACTERS + 1), "characters at most"),
+        ("#" * (toml_files.MAX_TOML_CHARACTERS + 1), "characters at most"),
     ],
     ids=["unknown", "syntax", "empty", "nesting", "size"],
 )

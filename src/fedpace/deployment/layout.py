@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from fedpace.deployment.ports import find_free_ports
 from fedpace.errors import InputError
 from fedpace.ledger.records import Member
-from fedpace.model.text_files import apply_assignments
+from fedpace.model.toml_files import apply_assignments
 from fedpace.server.config import VOTER_COUNT, NodeConfig, TlsMode
 
 DEFAULT_HOST = "127.0.0.1"

@@ -11,7 +11,7 @@ from fedpace.deployment.connection import create_directory_error
 from fedpace.deployment.credentials import write_root_secret
 from fedpace.deployment.private_files import write_private_file
 from fedpace.errors import InputError
-from fedpace.model.text_files import read_toml
+from fedpace.model.toml_files import read_toml
 from fedpace.server.authentication import read_root_secret
 from fedpace.server.config import NodeConfig, NodeDirectory, is_valid_host
 

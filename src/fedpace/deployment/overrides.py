@@ -5,7 +5,7 @@ from collections.abc import Sequence
 import msgspec
 
 from fedpace.ledger.settings import Settings
-from fedpace.model.text_files import apply_assignments
+from fedpace.model.toml_files import apply_assignments
 from fedpace.server.settings_check import validate_settings
 
 

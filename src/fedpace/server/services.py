@@ -14,7 +14,7 @@ from fedpace.server.replication.replica import Replica
 from fedpace.server.replication.versions import VersionCatalog
 from fedpace.storage.etcd.supervisor import EtcdSupervisor
 from fedpace.storage.extents.store import ExtentStore
-from fedpace.storage.sealing import SealReader
+from fedpace.storage.seal_reader import SealReader
 
 
 @dataclass(frozen=True)

@@ -15,6 +15,7 @@ from fedpace.server.ingest.segment_writer import SegmentWriter
 from fedpace.server.ingest.spool import Spool
 from fedpace.server.ingest.uploads import Ingest
 from fedpace.server.publication.evaluation import Evaluator
+from fedpace.server.publication.hook_process import HookProcess
 from fedpace.server.publication.leadership import Leadership
 from fedpace.server.publication.missing_segments import MissingSegments
 from fedpace.server.publication.publisher import Publisher
@@ -31,7 +32,7 @@ from fedpace.storage.extents.maintenance import run_maintenance
 from fedpace.storage.extents.store import ExtentStore
 from fedpace.storage.ledger_log import LedgerLog
 from fedpace.storage.peers import PeerClient, PeerServer
-from fedpace.storage.sealing import SealReader
+from fedpace.storage.seal_reader import SealReader
 from fedpace.storage.sqlite_log import SqliteLog
 from fedpace.storage.tls import TlsFiles
 
@@ -127,8 +128,9 @@ def start_services(
     group.create_task(segment_writer.run())
     group.create_task(run_maintenance(store, replica))
     if replica.is_embedded or config.get_own_member().is_voter:
-        sealer, evaluator = Sealer(replica, store, monitor), Evaluator(replica, versions)
-        stack.callback(evaluator.stop_worker)
+        sealer, hook_process = Sealer(replica, store, monitor), HookProcess()
+        evaluator = Evaluator(replica, versions, hook_process)
+        stack.callback(hook_process.stop_worker)
         group.create_task(monitor.run())
         group.create_task(leadership.run())
         for duty in (

@@ -1,35 +1,31 @@
-"""Writes a seal, and looks up the receipts and versions that seals hold.
+"""Writes a seal: the records, receipts, versions and snapshot that replace a part of the log.
 
 Receipts are bucketed by device index. Each bucket has its own checksum, so a lookup reads and
 verifies about 64 KiB, from whichever node or archive has it.
 """
 
 import asyncio
-from bisect import bisect_left, bisect_right
-from collections.abc import Sequence
 from dataclasses import dataclass
 from itertools import pairwise
 
 import msgspec
 import numpy as np
-from async_lru import alru_cache
 
-from fedpace.ledger.records import Extent, Member, Seal, VersionEntry, decode_value, encode_value
+from fedpace.ledger.records import Member, Seal, VersionEntry, encode_value
 from fedpace.ledger.rows import Rows
 from fedpace.ledger.snapshot import encode_snapshot
 from fedpace.ledger.state import LedgerState
 from fedpace.ledger.updates import RECEIPT_FIELDS
 from fedpace.storage.extents.checksum import compute_checksum
 from fedpace.storage.extents.store import ExtentStore
-from fedpace.storage.history import EncodedRecords, ReadExtentFunction
+from fedpace.storage.history import EncodedRecords
 from fedpace.storage.ledger_log import Manifest
 
 RECEIPT_DTYPE = np.dtype(RECEIPT_FIELDS)
 _RECEIPTS_PER_BUCKET = 1024
-_CACHED_INDEX_COUNT = 64
 
 # The offset within the receipts extent, the length and the checksum of each bucket.
-_BucketIndex = list[tuple[int, int, int]]
+BucketIndex = list[tuple[int, int, int]]
 
 
 class Root(msgspec.Struct, frozen=True):
@@ -106,7 +102,7 @@ async def write_seal(
     )
 
 
-def _encode_receipts(updates: Rows) -> tuple[bytes, _BucketIndex]:
+def _encode_receipts(updates: Rows) -> tuple[bytes, BucketIndex]:
     bucket_count = len(updates) // _RECEIPTS_PER_BUCKET + 1
     buckets = updates["device_index"] % bucket_count
     order = np.argsort(buckets, kind="stable")
@@ -121,51 +117,3 @@ def _encode_receipts(updates: Rows) -> tuple[bytes, _BucketIndex]:
     ]
     # The final byte keeps the extent non-empty.
     return data + b"\0", index
-
-
-class SealReader:
-    """Lookups in sealed history, with a bounded cache of indexes."""
-
-    def __init__(self, read_extent: ReadExtentFunction) -> None:
-        self._read_extent = read_extent
-        self._get_index = alru_cache(_CACHED_INDEX_COUNT)(self._read_index)
-        self._get_versions = alru_cache(1)(self._read_versions)
-
-    async def find_receipt(
-        self, seals: Sequence[Seal], device_index: int, base_version: int
-    ) -> np.void | None:
-        for seal in seals:
-            if not seal.base_version_range[0] <= base_version <= seal.base_version_range[1]:
-                continue
-            index = await self._get_index(seal.index)
-            offset, length, checksum = index[device_index % len(index)]
-            if length == 0:
-                continue
-            bucket = msgspec.structs.replace(
-                seal.receipts,
-                offset=seal.receipts.offset + offset,
-                length=length,
-                checksum=checksum,
-            )
-            rows = np.frombuffer(await self._read_extent(bucket), RECEIPT_DTYPE)
-            is_match = (rows["device_index"] == device_index) & (
-                rows["base_version"] == base_version
-            )
-            if is_match.any():
-                receipt: np.void = rows[is_match][0]
-                return receipt
-        return None
-
-    async def find_version_at_or_before(self, seals: Sequence[Seal], version: int) -> VersionEntry:
-        """`version` must be from 0 to that of the last seal."""
-        seal_index = bisect_left(seals, version, key=lambda seal: seal.version)
-        entries = await self._get_versions(seals[seal_index].versions)
-        if entry_count := bisect_right(entries, version, key=lambda entry: entry.version):
-            return entries[entry_count - 1]
-        return await self.find_version_at_or_before(seals, seals[seal_index - 1].version)
-
-    async def _read_index(self, extent: Extent) -> _BucketIndex:
-        return decode_value(await self._read_extent(extent), _BucketIndex)
-
-    async def _read_versions(self, extent: Extent) -> list[VersionEntry]:
-        return decode_value(await self._read_extent(extent), list[VersionEntry])

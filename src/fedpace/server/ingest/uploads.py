@@ -15,7 +15,7 @@ from fedpace.server.ingest.upload_request import UploadRequest
 from fedpace.server.replication.receipts import build_receipt, find_update
 from fedpace.server.replication.replica import Replica
 from fedpace.storage.extents.store import ExtentStore
-from fedpace.storage.sealing import SealReader
+from fedpace.storage.seal_reader import SealReader
 
 # Twice the largest seal_bytes. A full etcd would refuse even the seal record that could free it.
 _MAX_UNSEALED_BYTES = 512 << 20

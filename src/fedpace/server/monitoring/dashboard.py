@@ -11,7 +11,7 @@ from fedpace.client.admin_messages import DELAY_BUCKETS, ClusterStatus
 from fedpace.ledger.records import EvaluationRecord
 from fedpace.ledger.rows import Rows
 from fedpace.server.activity import Activity
-from fedpace.server.publication.evaluation import LOSS_NAME
+from fedpace.server.publication.hook_process import LOSS_NAME
 
 CONTENT_SECURITY_POLICY = "default-src 'none'; style-src 'unsafe-inline'"
 

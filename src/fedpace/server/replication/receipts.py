@@ -8,7 +8,7 @@ from fedpace.ledger.devices import Device
 from fedpace.ledger.state import LedgerState
 from fedpace.ledger.updates import Outcome
 from fedpace.protocol.messages import Receipt
-from fedpace.storage.sealing import SealReader
+from fedpace.storage.seal_reader import SealReader
 
 
 async def find_update(

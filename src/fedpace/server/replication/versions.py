@@ -10,7 +10,7 @@ from fedpace.protocol.reasons import Reason, RefusedError
 from fedpace.server.replication.replica import Replica
 from fedpace.storage.checkpoints import read_weights
 from fedpace.storage.extents.store import ExtentStore
-from fedpace.storage.sealing import SealReader
+from fedpace.storage.seal_reader import SealReader
 
 # Enough for the versions published during an 80-second download, and two of the largest models.
 _CACHE_BYTES = 16 << 20

@@ -19,7 +19,7 @@ import msgspec
 import numpy as np
 
 from fedpace.errors import InputError
-from fedpace.model.text_files import CsvTable, normalize_column_name, open_csv
+from fedpace.model.csv_files import CsvTable, normalize_column_name, open_csv
 from fedpace.simulation.tasks.networks import Array
 
 _METER_COLUMNS = ("meter_id", "device_id", "meter", "device", "household", "vid", "lclid", "id")

@@ -3,7 +3,7 @@
 import pkgutil
 
 from fedpace.errors import InputError
-from fedpace.model.text_files import convert_value
+from fedpace.model.toml_files import convert_value
 from fedpace.simulation.scenario import TaskSpec
 from fedpace.simulation.tasks.fashion import FashionOptions
 from fedpace.simulation.tasks.interface import Task

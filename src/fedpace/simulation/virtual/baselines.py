@@ -14,7 +14,7 @@ import numpy as np
 from fedpace.ledger.settings import Settings
 from fedpace.model.arithmetic import Float64Array, sum_values
 from fedpace.model.schema import Vector
-from fedpace.model.text_files import convert_value
+from fedpace.model.toml_files import convert_value
 from fedpace.policy.fedbuff import FedBuff
 from fedpace.policy.interface import PolicySpec, PolicyState, StepContext, StepResult, UpdateBatch
 from fedpace.simulation.scenario import Scenario
