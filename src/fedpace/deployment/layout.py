@@ -5,9 +5,9 @@ from dataclasses import dataclass
 
 from fedpace.deployment.ports import find_free_ports
 from fedpace.errors import InputError
-from fedpace.ledger.records import Member
+from fedpace.ledger.records import VOTER_COUNT, Member
 from fedpace.model.toml_files import apply_assignments
-from fedpace.server.config import VOTER_COUNT, NodeConfig, TlsMode
+from fedpace.server.config import NodeConfig, TlsMode
 
 DEFAULT_HOST = "127.0.0.1"
 DEFAULT_BASE_PORT = 8700

@@ -4,7 +4,7 @@ import asyncio
 import time
 from collections.abc import Callable
 
-from fedpace.client.admin_messages import ClusterStatus, NodeStatus
+from fedpace.client.admin_messages import NodeStatus
 from fedpace.deployment.connection import Connection
 from fedpace.deployment.sources import create_admin_client
 from fedpace.errors import UnavailableError
@@ -16,7 +16,7 @@ async def find_problems(connection: Connection, ignored_name: str | None = None)
     """Return why any member but `ignored_name` is not a full replica."""
     try:
         async with create_admin_client(connection) as client:
-            status = await client.request_json("GET", "status", ClusterStatus)
+            status = await client.get_status()
     except UnavailableError as error:
         return [str(error)]
     return [

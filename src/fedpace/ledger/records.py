@@ -15,6 +15,7 @@ from fedpace.policy.interface import Pace
 # Covers records, snapshots, seals and checkpoints. It is the first byte of each.
 FORMAT_VERSION = 1
 ALL_NODES = "*"
+VOTER_COUNT = 3
 
 _Value = TypeVar("_Value")
 

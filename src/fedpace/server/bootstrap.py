@@ -7,7 +7,7 @@ import time
 from collections.abc import AsyncIterator, Sequence
 from contextlib import asynccontextmanager
 
-from fedpace.errors import CorruptionError, UnavailableError
+from fedpace.errors import CorruptionError
 from fedpace.ledger.machine import add_seal
 from fedpace.ledger.records import Member, VersionEntry, decode_value, encode_value
 from fedpace.ledger.settings import Settings
@@ -22,6 +22,7 @@ from fedpace.storage.extents.local import LocalFiles, sync_path
 from fedpace.storage.extents.store import ExtentStore
 from fedpace.storage.history import EncodedRecords
 from fedpace.storage.ledger_log import LedgerLog, Manifest
+from fedpace.storage.retries import retry_until_available
 from fedpace.storage.sealing import build_manifest, capture_seal_contents, write_seal
 
 
@@ -104,11 +105,6 @@ async def consume_bootstrap(directory: NodeDirectory, log: LedgerLog, *, is_embe
             )
         return
     manifest = decode_value(directory.bootstrap_path.read_bytes(), Manifest)
-    while True:
-        try:
-            await log.initialize_log(manifest)
-            break
-        except UnavailableError:
-            await asyncio.sleep(RETRY_SECONDS)
+    await retry_until_available(lambda: log.initialize_log(manifest), RETRY_SECONDS)
     directory.bootstrap_path.unlink()
     sync_path(directory.data_directory)

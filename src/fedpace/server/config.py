@@ -7,18 +7,14 @@ import ipaddress
 import re
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Annotated, Literal
+from typing import Literal
 
 import msgspec
 
-from fedpace.ledger.records import Member
-from fedpace.storage.config import StorageConfig
-
-_Positive = Annotated[float, msgspec.Meta(gt=0)]
-_PositiveInteger = Annotated[int, msgspec.Meta(gt=0)]
+from fedpace.ledger.records import VOTER_COUNT, Member
+from fedpace.storage.config import PositiveFloat, PositiveInteger, StorageConfig
 
 TlsMode = Literal["auto", "on", "proxy"]
-VOTER_COUNT = 3
 _NODE_NAME_PATTERN = re.compile(r"[a-z0-9][a-z0-9-]{0,31}")
 # getaddrinfo raises UnicodeError, not OSError, for an empty label or one above 63 characters.
 _LABEL = r"[A-Za-z0-9_][A-Za-z0-9_-]{0,62}"
@@ -27,17 +23,17 @@ _HOST_NAME_PATTERN = re.compile(rf"(?=.{{1,253}}\Z)(?:{_LABEL}\.)*{_LABEL}\.?")
 
 class Limits(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     # Upload bodies in memory: 640 of 200 KB. Slower and further bodies are spooled to disk.
-    upload_memory_bytes: _PositiveInteger = 128 << 20
+    upload_memory_bytes: PositiveInteger = 128 << 20
     # Spooled bodies and resumable partial uploads: a burst of 15,000 is 3 GB.
-    upload_spool_bytes: _PositiveInteger = 4 << 30
-    body_idle_timeout_seconds: _Positive = 60.0
+    upload_spool_bytes: PositiveInteger = 4 << 30
+    body_idle_timeout_seconds: PositiveFloat = 60.0
     # A partial upload can be resumed for this long after its last byte.
-    partial_upload_seconds: _Positive = 6 * 3600.0
+    partial_upload_seconds: PositiveFloat = 6 * 3600.0
     # Uploads are refused while this many updates wait for publication.
-    max_pending_updates: _PositiveInteger = 1_000_000
+    max_pending_updates: PositiveInteger = 1_000_000
     # Per device and node. A 200 KB download in 2 KB ranges is 100 requests.
-    device_requests_per_second: _Positive = 200.0
-    device_request_burst: _PositiveInteger = 1000
+    device_requests_per_second: PositiveFloat = 200.0
+    device_request_burst: PositiveInteger = 1000
 
 
 class NodeConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):

@@ -36,7 +36,7 @@ from fedpace.storage.seal_reader import SealReader
 from fedpace.storage.sqlite_log import SqliteLog
 from fedpace.storage.tls import TlsFiles
 
-_DUTY_RETRY_SECONDS = 2.0
+_JOB_RETRY_SECONDS = 2.0
 
 
 @dataclass(frozen=True)
@@ -133,13 +133,13 @@ def start_services(
         stack.callback(hook_process.stop_worker)
         group.create_task(monitor.run())
         group.create_task(leadership.run())
-        for duty in (
+        for job in (
             sealer.seal_if_due,
             sealer.trim_if_due,
             evaluator.evaluate_if_due,
             missing.search_segments,
         ):
-            group.create_task(leadership.repeat_duty(duty, retry_seconds=_DUTY_RETRY_SECONDS))
+            group.create_task(leadership.repeat_job(job, retry_seconds=_JOB_RETRY_SECONDS))
     return Services(
         config=config,
         authenticator=authenticator,

@@ -4,20 +4,20 @@ from typing import Annotated
 
 import msgspec
 
-_Positive = Annotated[float, msgspec.Meta(gt=0)]
-_PositiveInteger = Annotated[int, msgspec.Meta(gt=0)]
+PositiveFloat = Annotated[float, msgspec.Meta(gt=0)]
+PositiveInteger = Annotated[int, msgspec.Meta(gt=0)]
 
 
 class StorageConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     # Uploads are refused below this much free space, which is left to the ledger and checkpoints.
     reserved_disk_bytes: Annotated[int, msgspec.Meta(ge=0)] = 1 << 30
     # A writer starts a new file at this size or age. Space is reclaimed in whole files.
-    max_file_bytes: _PositiveInteger = 128 << 20
-    max_file_age_seconds: _Positive = 600.0
+    max_file_bytes: PositiveInteger = 128 << 20
+    max_file_age_seconds: PositiveFloat = 600.0
     # Woodmere writes 13 MB/s, so repair makes up for an hour of downtime in 12 minutes.
-    repair_bytes_per_second: _PositiveInteger = 64 << 20
-    scrub_bytes_per_second: _PositiveInteger = 16 << 20
+    repair_bytes_per_second: PositiveInteger = 64 << 20
+    scrub_bytes_per_second: PositiveInteger = 16 << 20
     # The longest pause between two scrubs. Small histories are scrubbed more often.
-    max_scrub_interval_seconds: _Positive = 86400.0
+    max_scrub_interval_seconds: PositiveFloat = 86400.0
     # A node archives another node's share of a seal when that share is this late.
-    archive_takeover_seconds: _Positive = 30.0
+    archive_takeover_seconds: PositiveFloat = 30.0

@@ -38,9 +38,7 @@ class StatusApi:
 
     async def _get_health(self, request: Request) -> Response:
         """200 if uploads can also become versions. It needs no token, so it names only codes."""
-        collector = self._collector
-        node = collector.build_node_status(has_quorum=await collector.check_quorum())
-        problems = [*node.problems, *collector.find_ledger_problems()]
+        _, problems = await self._collector.collect_node_status()
         if codes := sorted({problem.code for problem in problems} & BLOCKING_CODES):
             return build_json_response({"status": "unhealthy", "problems": codes}, 503)
         return build_json_response({"status": "ok"})
@@ -51,10 +49,10 @@ class StatusApi:
 
     async def _get_metrics(self, request: Request) -> Response:
         self._authorize_request(request)
-        collector = self._collector
-        node = collector.build_node_status(has_quorum=await collector.check_quorum())
-        problems = [*node.problems, *collector.find_ledger_problems()]
-        content = render_metrics(self._services, node, problems, collector.summarize_staleness())
+        node, problems = await self._collector.collect_node_status()
+        content = render_metrics(
+            self._services, node, problems, self._collector.summarize_staleness()
+        )
         return build_response(CONTENT_TYPE_LATEST, content)
 
     async def _get_dashboard(self, request: Request) -> Response:

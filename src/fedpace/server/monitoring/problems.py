@@ -38,7 +38,7 @@ def find_ledger_problems(state: LedgerState, now_seconds: float) -> Iterator[Pro
         )
     if metadata.is_paused:
         yield Problem("paused", "uploads are refused until `fedpace resume`")
-    if is_inference_held_back(state):
+    if _is_inference_held_back(state):
         evaluation = metadata.evaluations[-1]
         cause = f"scored {evaluation.scores}" if evaluation.scores else "could not be evaluated"
         yield Problem(
@@ -48,7 +48,7 @@ def find_ledger_problems(state: LedgerState, now_seconds: float) -> Iterator[Pro
         )
 
 
-def is_inference_held_back(state: LedgerState) -> bool:
+def _is_inference_held_back(state: LedgerState) -> bool:
     metadata = state.metadata
     return bool(metadata.evaluations) and (
         metadata.evaluations[-1].version > metadata.inference_version

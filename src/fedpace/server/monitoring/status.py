@@ -21,13 +21,13 @@ class StatusCollector:
             "status", self._answer_query, type(None), NodeStatus
         )
 
-    async def check_quorum(self) -> bool:
+    async def _check_quorum(self) -> bool:
         with suppress(UnavailableError, TimeoutError):
             await asyncio.wait_for(self._replica.synchronize(), _QUORUM_TIMEOUT_SECONDS)
             return True
         return False
 
-    def build_node_status(self, *, has_quorum: bool) -> NodeStatus:
+    def _build_node_status(self, *, has_quorum: bool) -> NodeStatus:
         services, metadata = self._services, self._replica.state.metadata
         storage = services.store.get_status()
         problems = list(
@@ -55,13 +55,18 @@ class StatusCollector:
             storage=storage,
         )
 
-    def find_ledger_problems(self) -> list[Problem]:
+    def _find_ledger_problems(self) -> list[Problem]:
         return list(find_ledger_problems(self._replica.state, self._replica.clock.get_time()))
+
+    async def collect_node_status(self) -> tuple[NodeStatus, list[Problem]]:
+        """Return this node's status, and its problems together with those of the ledger."""
+        node = await self._answer_query(None)
+        return node, [*node.problems, *self._find_ledger_problems()]
 
     async def collect_cluster_status(self) -> ClusterStatus:
         nodes = await self._query_nodes(None)
         state, own_status = self._replica.state, nodes.get(self._replica.node_name)
-        metadata, problems = state.metadata, self.find_ledger_problems()
+        metadata, problems = state.metadata, self._find_ledger_problems()
         refusal_counts = sum(
             (Counter(node.refusal_counts) for node in nodes.values() if node), Counter()
         )
@@ -101,4 +106,4 @@ class StatusCollector:
         return StalenessSummary(*map(int, np.percentile(staleness, [50, 99, 100])))
 
     async def _answer_query(self, _: None) -> NodeStatus:
-        return self.build_node_status(has_quorum=await self.check_quorum())
+        return self._build_node_status(has_quorum=await self._check_quorum())

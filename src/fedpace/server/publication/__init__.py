@@ -1,1 +1,1 @@
-"""The publisher's duties: versions, seals and evaluation."""
+"""The publisher's jobs: versions, seals and evaluation."""

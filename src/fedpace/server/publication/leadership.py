@@ -1,4 +1,4 @@
-"""Decides when this voter acts as the publisher, and runs the publisher's duties."""
+"""Decides when this voter acts as the publisher, and runs the publisher's jobs."""
 
 import asyncio
 import random
@@ -64,17 +64,17 @@ class Leadership:
                 self._failure = replica.state.metadata.version, str(error)
                 await asyncio.sleep(RETRY_SECONDS)
 
-    async def repeat_duty(
-        self, duty: Callable[[], Awaitable[None]], *, retry_seconds: float
+    async def repeat_job(
+        self, job: Callable[[], Awaitable[None]], *, retry_seconds: float
     ) -> NoReturn:
-        """Call `duty` several times a second whenever this node is the publisher."""
+        """Call `job` several times a second whenever this node is the publisher."""
         while True:
             await asyncio.sleep(_POLL_SECONDS)
             try:
                 if self.is_publisher():
-                    await duty()
+                    await job()
             except FedpaceError as error:
-                _logger.warning("duty failed", duty=duty.__name__, cause=str(error))
+                _logger.warning("job failed", job=job.__name__, cause=str(error))
                 await asyncio.sleep(retry_seconds)
 
     def _get_seconds_until_due(self) -> float:
@@ -96,13 +96,13 @@ class Leadership:
                 healthy_time = now
             if self._get_seconds_until_due() > 0:
                 idle_time = now
-                if self._monitor.is_reachable(publisher) or not self._reaches_majority():
+                if self._monitor.is_reachable(publisher) or not self._is_majority_reachable():
                     continue
             if now - healthy_time > takeover_seconds or now - idle_time > _STALL_SECONDS:
                 if await replica.commit(ClaimRecord(replica.node_name, publisher)):
                     _logger.info("took over publication", previous_publisher=publisher)
                 return
 
-    def _reaches_majority(self) -> bool:
+    def _is_majority_reachable(self) -> bool:
         members = self._replica.state.metadata.members.values()
         return sum(self._monitor.is_reachable(item.name) for item in members if item.is_voter) >= 2

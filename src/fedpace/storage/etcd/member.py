@@ -13,23 +13,15 @@ from fedpace.storage.etcd.gateway import Gateway, get_peer_url
 from fedpace.storage.etcd.process import EtcdProcess, InitialCluster, build_command
 from fedpace.storage.etcd.verification import verify_records
 from fedpace.storage.failpoints import reach_failpoint
+from fedpace.storage.retries import retry_until_available
 from fedpace.storage.tls import TlsFiles
 
 _Result = TypeVar("_Result")
 
-_RETRY_SECONDS = 0.05
 # How long a learner that has caught up may take to serve clients before it is restarted.
 _ANNOUNCEMENT_SECONDS = 0.5
 # One crash may have any cause. The second from the same files marks them as corrupt.
 _MAX_CRASH_COUNT = 2
-
-
-async def retry_until_available(operation: Callable[[], Awaitable[_Result]]) -> _Result:
-    while True:
-        try:
-            return await operation()
-        except UnavailableError:
-            await asyncio.sleep(_RETRY_SECONDS)
 
 
 async def run_to_completion(function: Callable[[], _Result]) -> _Result:

@@ -21,7 +21,7 @@ import msgspec
 import structlog
 
 from fedpace.errors import FedpaceError, InputError, UnavailableError
-from fedpace.ledger.records import Member
+from fedpace.ledger.records import VOTER_COUNT, Member
 from fedpace.storage.etcd import keyspace
 from fedpace.storage.etcd.cold_start import POLL_SECONDS, ColdStartCoordinator
 from fedpace.storage.etcd.directory import MemberDirectory
@@ -51,7 +51,6 @@ __all__ = ["EtcdSupervisor", "SupervisorStatus", "find_etcd", "prepare_bootstrap
 
 _logger = structlog.get_logger()
 
-VOTER_COUNT = 3
 # The limit for passing the gate doubles after each timeout, so that any database size passes.
 _START_TIMEOUT_SECONDS = 30.0
 _MAX_RETRY_SECONDS = 5.0
