@@ -140,11 +140,13 @@ class AsyncDeviceClient:
 
     async def download_model(self, check_in: CheckIn) -> Model:
         """Return the training weights. Raises OutdatedVersionError instead of going back."""
-        return await self._install("training", check_in.version, check_in.digest, check_in.length)
+        return await self._install_model(
+            "training", check_in.version, check_in.digest, check_in.length
+        )
 
     async def download_inference_model(self, check_in: CheckIn) -> Model:
         """Return the weights to predict with. Raises OutdatedVersionError instead of going back."""
-        return await self._install(
+        return await self._install_model(
             "inference", check_in.inference_version, check_in.inference_digest, check_in.length
         )
 
@@ -160,17 +162,21 @@ class AsyncDeviceClient:
         path = self._get_version_path(kind, version)
         headers = (await self._transport.run_with_retries(attempt_first_byte)).response_headers
         digest, length = headers.get("etag", "").strip('"'), 4 * (await self.get_schema()).size
-        return await self._download(kind, version, digest, length)
+        return await self._download_weights(kind, version, digest, length)
 
-    async def _install(self, kind: WeightsKind, version: int, digest: str, length: int) -> Model:
+    async def _install_model(
+        self, kind: WeightsKind, version: int, digest: str, length: int
+    ) -> Model:
         self._validate_version(kind, version)
-        model = await self._download(kind, version, digest, length)
+        model = await self._download_weights(kind, version, digest, length)
         # A concurrent download of a newer version may have finished first.
         self._validate_version(kind, version)
         self._installed_versions[kind] = version
         return model
 
-    async def _download(self, kind: WeightsKind, version: int, digest: str, length: int) -> Model:
+    async def _download_weights(
+        self, kind: WeightsKind, version: int, digest: str, length: int
+    ) -> Model:
         download = Download(
             self._transport,
             self._get_version_path(kind, version),

@@ -309,14 +309,16 @@ def encode_value(value: object) -> bytes:
 
 
 def decode_value(data: bytes | memoryview, value_type: type[_Value]) -> _Value:
-    return _decode(data, msgspec.msgpack.Decoder(value_type))
+    return _decode_stored_form(data, msgspec.msgpack.Decoder(value_type))
 
 
 def decode_record(data: bytes | memoryview) -> Record:
-    return _decode(data, _RECORD_DECODER)
+    return _decode_stored_form(data, _RECORD_DECODER)
 
 
-def _decode(data: bytes | memoryview, decoder: "msgspec.msgpack.Decoder[_Value]") -> _Value:
+def _decode_stored_form(
+    data: bytes | memoryview, decoder: "msgspec.msgpack.Decoder[_Value]"
+) -> _Value:
     if data[:1] != _FORMAT_PREFIX:
         raise CorruptionError(
             f"stored data has format_version={list(data[:1])}, "

@@ -23,7 +23,7 @@ _PARAMETERS = {
 
 
 async def release_memory_periodically() -> NoReturn:
-    """Return free pages to the kernel now and then, or the process would stay at its peak."""
+    """Return free pages to the kernel periodically, or the process would stay at its peak."""
     while True:
         await asyncio.sleep(_RELEASE_INTERVAL_SECONDS)
         if _IS_GLIBC:

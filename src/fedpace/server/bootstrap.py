@@ -1,4 +1,4 @@
-"""The first seal of an installation, which takes the place of a genesis record."""
+"""The first seal of an installation, which holds the initial state."""
 
 import asyncio
 import secrets

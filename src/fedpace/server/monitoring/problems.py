@@ -1,4 +1,4 @@
-"""What an operator must know about, each with a code that names its runbook."""
+"""Conditions that need an operator, each with a code that names its runbook."""
 
 import math
 from collections.abc import Iterator

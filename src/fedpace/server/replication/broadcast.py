@@ -1,4 +1,4 @@
-"""Asks every member the same question, and tolerates those that do not answer."""
+"""Sends one query to every member, and tolerates those that do not answer."""
 
 import asyncio
 from collections.abc import Awaitable, Callable

@@ -1,4 +1,4 @@
-"""Which members answer, as a hint for choosing who works. Safety never depends on it."""
+"""Which members answer, as a hint for assigning work. Safety never depends on it."""
 
 import asyncio
 from collections.abc import Callable
@@ -48,10 +48,12 @@ class HeartbeatMonitor:
                 for name, member in self._replica.state.metadata.members.items():
                     is_idle = name not in probes or probes[name].done()
                     if name != self._replica.node_name and self._peer_client and is_idle:
-                        probes[name] = group.create_task(self._probe(self._peer_client, member))
+                        probes[name] = group.create_task(
+                            self._probe_member(self._peer_client, member)
+                        )
                 await asyncio.sleep(INTERVAL_SECONDS)
 
-    async def _probe(self, peer_client: PeerClient, member: Member) -> None:
+    async def _probe_member(self, peer_client: PeerClient, member: Member) -> None:
         try:
             reply = await peer_client.call(
                 member, _HANDLER_NAME, b"", timeout_seconds=_TIMEOUT_SECONDS

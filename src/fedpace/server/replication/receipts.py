@@ -1,4 +1,4 @@
-"""Finds what became of an update, in memory or in sealed history."""
+"""Finds the outcome of an update, in memory or in sealed history."""
 
 from typing import Any
 

@@ -108,7 +108,7 @@ class Failover:
         loop = asyncio.get_running_loop()
         start_time = loop.time()
         while not has_succeeded.is_set() and loop.time() - start_time < TIMEOUT_SECONDS:
-            # The losers run to their end. Cancelling them would discard their TLS connections.
+            # Slower probes run to completion. Cancelling them would discard their TLS connections.
             for voter in self.voters:
                 barrier = start_task(probe_member(voter))
                 self._barriers.add(barrier)

@@ -19,7 +19,7 @@ from fedpace.storage.ledger_log import TrimmedError
 _WATCH_GRACE_SECONDS = 0.03
 # How long it may do so before it is reopened, on the member that currently answers requests.
 _WATCH_TIMEOUT_SECONDS = 0.3
-# Without news for this long, a barrier tells an idle log from a silent member.
+# After this long without an event, a barrier distinguishes an idle log from a silent member.
 _IDLE_SECONDS = 0.5
 _MAX_BUFFER_BYTES = 8 << 20
 RETRY_SECONDS = 0.1

@@ -42,7 +42,9 @@ class GateClient:
         return [voter for name, voter in self.voters.items() if name != self.node_name]
 
     async def read_status(self, name: str) -> SupervisorStatus:
-        return await self._call(name, STATUS_CALL, None, SupervisorStatus, _STATUS_TIMEOUT_SECONDS)
+        return await self._call_voter(
+            name, STATUS_CALL, None, SupervisorStatus, _STATUS_TIMEOUT_SECONDS
+        )
 
     async def read_statuses(self) -> dict[str, SupervisorStatus]:
         """Return the status of each voter that answers."""
@@ -58,18 +60,25 @@ class GateClient:
         return {name: status for name, status in zip(names, statuses, strict=True) if status}
 
     async def stop_member(self, name: str) -> StopReport:
-        return await self._call(name, STOP_CALL, None, StopReport, _COMMAND_TIMEOUT_SECONDS)
+        return await self._call_voter(name, STOP_CALL, None, StopReport, _COMMAND_TIMEOUT_SECONDS)
 
     async def start_member(self, name: str, command: StartCommand) -> None:
-        await self._call(name, START_CALL, command, SupervisorStatus, _COMMAND_TIMEOUT_SECONDS)
+        await self._call_voter(
+            name, START_CALL, command, SupervisorStatus, _COMMAND_TIMEOUT_SECONDS
+        )
 
-    async def _call(
-        self, name: str, call: str, request: object, response_type: type[_Message], timeout: float
+    async def _call_voter(
+        self,
+        name: str,
+        call: str,
+        request: object,
+        response_type: type[_Message],
+        timeout_seconds: float,
     ) -> _Message:
         body = msgspec.msgpack.encode(request)
         if name == self.node_name:
             data = await self._own_handlers[call](body)
         else:
             voter = self.voters[name]
-            data = await self._peer_client.call(voter, call, body, timeout_seconds=timeout)
+            data = await self._peer_client.call(voter, call, body, timeout_seconds=timeout_seconds)
         return msgspec.msgpack.decode(data, type=response_type)

@@ -1,4 +1,4 @@
-"""What the three supervisors tell each other."""
+"""The messages between the three supervisors."""
 
 from typing import Literal
 

@@ -45,7 +45,7 @@ class HealthMonitor:
             else:
                 failed_count = 0
                 with contextlib.suppress(UnavailableError):
-                    await self._reclaim_space([a for a in alarms if a.alarm == "NOSPACE"])
+                    await self._reclaim_space([item for item in alarms if item.alarm == "NOSPACE"])
                     if check_count % CHECKS_PER_VERIFICATION == 0:
                         await self._member.verify_copy(self._get_others())
             await asyncio.sleep(CHECK_INTERVAL_SECONDS)

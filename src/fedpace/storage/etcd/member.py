@@ -124,7 +124,7 @@ class LocalMember:
         self._crash_count = 0
 
     async def transfer_leadership(self) -> None:
-        """Spare the other members an election timeout, if this one leads them."""
+        """If this member is the leader, transfer that role to avoid an election timeout."""
         status = await membership.read_member_status(self._gateway, self.voter)
         if status.leader != status.header.member_id:
             return
@@ -149,7 +149,7 @@ class LocalMember:
         # etcd compares its `--initial-cluster` with the list of either peer.
         await asyncio.gather(*(keyspace.commit_barrier(self._gateway, other) for other in others))
         members = await membership.list_members(self._gateway, others[0])
-        learners = [m for m in members if m.is_learner and m.belongs_to(self.voter)]
+        learners = [item for item in members if item.is_learner and item.belongs_to(self.voter)]
         if not learners:
             raise UnavailableError(f"the learner of node={self.voter.name} was removed again")
         peer_urls = membership.map_peer_urls(members, [self.voter, *others])
@@ -216,8 +216,8 @@ class LocalMember:
         """Return the members that are not `others`: this node's, at any of its addresses."""
         await keyspace.commit_barrier(self._gateway, others[0])
         members = await membership.list_members(self._gateway, others[0])
-        own_members = [m for m in members if not any(map(m.belongs_to, others))]
-        other_count = sum(not m.is_learner for m in members if m not in own_members)
+        own_members = [item for item in members if not any(map(item.belongs_to, others))]
+        other_count = sum(not item.is_learner for item in members if item not in own_members)
         if other_count != len(others):
             raise UnavailableError(f"etcd has {other_count} other voters, expected {len(others)}")
         for url in (url for member in own_members for url in member.peer_urls):

@@ -46,7 +46,9 @@ def rank_logs(reports: Mapping[str, StopReport], attempt_count: int) -> dict[str
     if disk_count == 1 and len(cluster_ids) > 1:
         raise DataLossError("the disks belong to different clusters")
     names = sorted(
-        n for n in logs if logs[n].cluster_id == cluster_id and not reports[n].is_corrupt
+        name
+        for name, log in logs.items()
+        if log.cluster_id == cluster_id and not reports[name].is_corrupt
     )
     names = _rotate_names(names, attempt_count)
     names.sort(key=lambda name: logs[name].position, reverse=True)
@@ -65,7 +67,9 @@ def validate_first_log(name: str, log: WalState, reports: Mapping[str, StopRepor
 
 
 def is_voting_member(log: WalState | None, members: Sequence[EtcdMember]) -> bool:
-    return log is not None and any(m.id == log.member_id and not m.is_learner for m in members)
+    return log is not None and any(
+        member.id == log.member_id and not member.is_learner for member in members
+    )
 
 
 def choose_second_member(

@@ -110,7 +110,7 @@ class EtcdSupervisor:
     def set_voters(self, voters: Sequence[Member]) -> None:
         """Use new addresses for the other voters. Their names never change."""
         other_names = {voter.name for voter in self._client.get_other_voters()}
-        self._client.voters.update({v.name: v for v in voters if v.name in other_names})
+        self._client.voters.update({item.name: item for item in voters if item.name in other_names})
 
     def get_status(self) -> SupervisorStatus:
         process = self._member.process
@@ -156,7 +156,7 @@ class EtcdSupervisor:
     async def _rejoin_when_possible(self) -> None:
         while True:
             nonce = self._nonce
-            if self._phase == "waiting" and await self._have_others_quorum():
+            if self._phase == "waiting" and await self._check_quorum_of_others():
                 async with self._lock:
                     if nonce == self._nonce:
                         others = self._client.get_other_voters()
@@ -169,7 +169,7 @@ class EtcdSupervisor:
                 min(_MAX_RETRY_SECONDS, POLL_SECONDS * (1 + self._failure_count**2))
             )
 
-    async def _have_others_quorum(self) -> bool:
+    async def _check_quorum_of_others(self) -> bool:
         statuses = await self._client.read_statuses()
         coordinator_status = statuses.get(self._coordinator_name)
         self._reported_failure = coordinator_status.cold_start_failure if coordinator_status else ""

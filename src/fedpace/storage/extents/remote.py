@@ -38,23 +38,23 @@ class RemoteDisks:
         self, member: Member, file_name: str, offset: int, blocks: memoryview
     ) -> None:
         trailer = file_name.encode() + _TRAILER_FORMAT.pack(offset, len(blocks))
-        await self._call(member, "extent.write", [blocks, trailer], len(blocks))
+        await self._call_member(member, "extent.write", [blocks, trailer], len(blocks))
 
     async def read_range(
         self, member: Member, extent: Extent, start: int, length: int
     ) -> memoryview:
         """Return unverified bytes, or none if the member has no good copy."""
         body = encode_value(_ReadRequest(extent, start, length))
-        return await self._call(member, "extent.read", [body], length)
+        return await self._call_member(member, "extent.read", [body], length)
 
     async def verify_copy(self, member: Member, extent: Extent) -> None:
         """Have the member read its copy back, after repairing it if necessary."""
-        await self._call(member, "extent.verify", [encode_value(extent)], extent.length)
+        await self._call_member(member, "extent.verify", [encode_value(extent)], extent.length)
 
     async def check_writable(self, member: Member) -> None:
-        await self._call(member, "extent.probe", [], 0)
+        await self._call_member(member, "extent.probe", [], 0)
 
-    async def _call(
+    async def _call_member(
         self, member: Member, name: str, parts: list[ByteBuffer], byte_count: int
     ) -> memoryview:
         if self._client is None:
