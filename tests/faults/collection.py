@@ -89,6 +89,7 @@ def replay_export(export_directory: Path, environment: dict[str, str]) -> Replay
 
 def collect_evidence(directory: Path, installation: Path, run: Run, replay_count: int) -> Evidence:
     """Export the ledger from the running nodes, replay it, and recompute a sample of steps."""
+    write_run(directory, run)  # The export can take minutes, and may be interrupted.
     try:
         run_fedpace("export", installation, directory / "export", timeout_seconds=3600)
         for environment in REPLAY_ENVIRONMENTS[:replay_count]:

@@ -163,6 +163,14 @@ DEFAULT_SCENARIOS = {
         workloads=(Workload(sessions_per_second=100, device_count=3, new_device_fraction=0),),
         faults=[faults.kill_node, sequences.change_settings_during_publication],
     ),
+    # The export lacks the pruned history, so only the checks that need none of it apply.
+    "pruning": replace(
+        _BASE,
+        has_archive=False,
+        settings=(*FAST_SETTINGS, "retention.prune_after_versions=20"),
+        faults=[faults.kill_node, faults.kill_all_nodes, *disk_faults.DATA_LOSS_FAULTS],
+        guarantees=(3, 4, 10, 15, 16),
+    ),
     "failover": _FAILOVER,
     "memory": _MEMORY,
 }
@@ -170,5 +178,10 @@ SCENARIOS = DEFAULT_SCENARIOS | {
     "old_disk_hard_case": replace(
         _BASE, has_archive=False, faults=[sequences.run_old_disk_hard_case], round_count=20
     ),
-    "long_history": replace(_MEMORY, settings=("minimum_interval_seconds=0",)),
+    # The cheapest policy and a lighter load, to publish 100,000 versions in under an hour.
+    "long_history": replace(
+        _MEMORY,
+        settings=("minimum_interval_seconds=0", "policy.name=fedbuff"),
+        workloads=(Workload(sessions_per_second=90, device_count=500, new_device_fraction=0),),
+    ),
 }

@@ -3,13 +3,15 @@
 import asyncio
 import io
 import random
+import time
 from pathlib import Path
 
 import msgspec
 import pytest
 
+from tests.faults.checks.evidence import Evidence
 from tests.faults.collection import record_load
-from tests.faults.history import Request, read_lines
+from tests.faults.history import History, Request, read_lines
 from tests.faults.injection.operator import run_fedpace
 from tests.faults.recording.client import RecordingClient
 from tests.faults.recording.devices import Workload
@@ -50,6 +52,43 @@ def test_corrupt_file_is_reported_and_never_served(file_kind: str, tmp_path: Pat
     served = {r.version: r.response.digest for r in downloads if r.http_status == 200}
     assert len(served) == (5 if file_kind == "model" else 6)
     assert all(digest == published.get(version, digest) for version, digest in served.items())
+
+
+def test_update_with_lost_payload_is_rejected_at_the_deadline(tmp_path: Path) -> None:
+    settings = ("minimum_interval_seconds=3600", "payload_deadline_seconds=1")
+    scenario = Scenario(faults=[], node_count=1, settings=settings, maximum_interval_seconds=3600)
+    cluster = create_cluster(scenario, tmp_path, seed=1)
+    [node], operator = cluster.nodes, cluster.operator
+    try:
+        node.start()
+        with record_load(tmp_path, operator.directory, cluster.run, [Workload()], seed=1):
+            wait_until(lambda: operator.get_any_status().get("pending_count", 0) >= 20)
+            node.stop()
+            for path in (node.data_directory / "files").glob("payload-*"):
+                path.unlink()
+            lost_time = time.monotonic()
+            node.start()
+            wait_until(operator.get_any_status)
+            run_fedpace(
+                "config",
+                "set",
+                operator.directory,
+                "minimum_interval_seconds=0",
+                "maximum_interval_seconds=1",
+                "--yes",
+            )
+    finally:
+        cluster.stop_nodes()
+    assert cluster.run.errors == []
+    evidence = Evidence(
+        History(cluster.run, read_lines(tmp_path / "requests-0.jsonl", Request), [], [])
+    )
+    reasons = [
+        evidence.final_receipts[request.identity].response.reason
+        for request in evidence.acknowledgements.values()
+        if request.end < lost_time
+    ]
+    assert set(reasons) == {"payload_unavailable"}
 
 
 async def download_versions(installation: Path, versions: range) -> list[Request]:

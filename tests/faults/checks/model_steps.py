@@ -16,7 +16,9 @@ def get_linear_versions(evidence: Evidence) -> list[int]:
     return [
         version
         for version, row in evidence.versions.items()
-        if row.policy.name == "fedbuff" and version in evidence.applied_rows
+        if row.policy.name == "fedbuff"
+        and version in evidence.applied_rows
+        and version - 1 in evidence.versions
     ]
 
 
