@@ -5,7 +5,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from fedpace.cli.options import InstallationArgument, JsonOption, YesOption, confirm_action
-from fedpace.cli.tables import print_json
+from fedpace.cli.output import print_json
 
 if TYPE_CHECKING:
     from fedpace.ledger.settings import Settings

@@ -79,7 +79,7 @@ def revoke_credentials(
     devices: Annotated[Path | None, typer.Option("--file", help="A CSV file of names.")] = None,
     column: _ColumnOption = None,
     role: _RoleOption = Role.DEVICE,
-    yes: YesOption = False,
+    is_confirmed: YesOption = False,
 ) -> None:
     """Invalidate every token issued so far for these names."""
     from fedpace.deployment.enrollment import read_device_ids
@@ -91,7 +91,7 @@ def revoke_credentials(
     if not names:
         raise InputError("name the credentials to revoke, or pass --file")
     described = f"{role} {names[0]!r}" if len(names) == 1 else f"{len(names):,} {role}s"
-    confirm_action(f"Revoke the tokens of {described}?", yes)
+    confirm_action(f"Revoke the tokens of {described}?", is_confirmed)
     asyncio.run(revoke_tokens(connection, role, names))
     typer.echo(f"Revoked the tokens of {described}. `fedpace token` now issues new ones.")
 
@@ -101,7 +101,7 @@ def rotate_fleet_key(
     retire: Annotated[
         bool, typer.Option("--retire", help="Finish a rotation: invalidate the earlier keys.")
     ] = False,
-    yes: YesOption = False,
+    is_confirmed: YesOption = False,
 ) -> None:
     """Issue device and gateway tokens under a new key. Old ones work until --retire."""
     from fedpace.deployment.revocation import retire_keys, rotate_key
@@ -109,7 +109,9 @@ def rotate_fleet_key(
 
     connection = load_and_probe_connection(directory)
     if retire:
-        confirm_action("Refuse every device and gateway that has a token of an earlier key?", yes)
+        confirm_action(
+            "Refuse every device and gateway that has a token of an earlier key?", is_confirmed
+        )
         state = asyncio.run(retire_keys(connection))
         typer.echo(f"Only key {state.minimum_key_id} is valid.")
     else:

@@ -3,29 +3,23 @@
 import contextlib
 import json
 import shlex
-import signal
 import tempfile
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Any
 
 import typer
 
-from fedpace.cli.options import InstallationArgument, JsonOption
+from fedpace.cli.fleet_display import FleetDisplay
+from fedpace.cli.interrupts import interrupt_on_sigterm
+from fedpace.cli.options import InstallationArgument, JsonOption, ScenarioAssignmentsOption
 from fedpace.errors import CorruptionError
 
 if TYPE_CHECKING:
-    from fedpace.simulation.fleet.reports import FleetResult, Sample
+    from fedpace.simulation.fleet.reports import FleetResult
 
 _ScenarioOption = Annotated[
     str, typer.Option("--scenario", help="A TOML file, or a shipped scenario such as woodmere.")
 ]
-_AssignmentsOption = Annotated[
-    list[str] | None,
-    typer.Option("--set", metavar="KEY=VALUE", help="Change the scenario, as in seed=1."),
-]
-_MAX_ROW_COUNT = 20
-# A run whose devices were this late did not follow its scenario.
-_LAG_WARNING_SECONDS = 5.0
 
 
 def register_commands(app: typer.Typer) -> None:
@@ -39,7 +33,7 @@ def run_demo_command(
     ] = 1,
     output: Annotated[Path, typer.Option(help="For the plot and the data.")] = Path("fedpace-demo"),
     keep: Annotated[bool, typer.Option("--keep", help="Keep the installation.")] = False,
-    assignments: _AssignmentsOption = None,
+    assignments: ScenarioAssignmentsOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Train an anomaly detector on 1,000 simulated meters, through an outage, in a minute."""
@@ -47,9 +41,9 @@ def run_demo_command(
     from fedpace.simulation.scenario import load_scenario
 
     scenario = load_scenario("demo", assignments or [])
-    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    interrupt_on_sigterm()
     output.mkdir(parents=True, exist_ok=True)
-    display = _Display(scenario.duration_seconds, as_json)
+    display = FleetDisplay(scenario.duration_seconds, as_json)
     prefix = "installation-"
     with (
         contextlib.nullcontext(tempfile.mkdtemp(prefix=prefix, dir=output))
@@ -90,7 +84,7 @@ def run_fleet_command(
     time_scale: Annotated[
         float | None, typer.Option(help="Fleet seconds per second. Default: the scenario's.")
     ] = None,
-    assignments: _AssignmentsOption = None,
+    assignments: ScenarioAssignmentsOption = None,
     plot: Annotated[Path | None, typer.Option(help="Write a plot to this PNG file.")] = None,
     as_json: JsonOption = False,
 ) -> None:
@@ -107,8 +101,8 @@ def run_fleet_command(
         processes = min(max(get_core_count() // 2, 1), scenario.device_count)
     if plot is not None and (plot.suffix.lower() != ".png" or not plot.parent.is_dir()):
         raise typer.BadParameter(f"--plot must be a .png file in an existing directory, got {plot}")
-    signal.signal(signal.SIGTERM, signal.default_int_handler)
-    display = _Display(scenario.duration_seconds, as_json)
+    interrupt_on_sigterm()
+    display = FleetDisplay(scenario.duration_seconds, as_json)
     result = run_fleet(load_connection(directory), scenario, processes, display)
     display.show_result(result)
     if plot is not None:
@@ -130,57 +124,3 @@ def _finish_run(result: "FleetResult", as_json: bool, **fields: Any) -> None:
             f"acknowledged updates have no receipt or another one: "
             f"lost_count={result.lost_count}, altered_count={result.altered_count}"
         )
-
-
-class _Display:
-    """Prints a row per twentieth of the run. With --json, standard output has only the JSON."""
-
-    def __init__(self, duration_seconds: float, use_stderr: bool) -> None:
-        self._row_seconds, self._use_stderr = duration_seconds / _MAX_ROW_COUNT, use_stderr
-        self._row_index = -1
-        self._max_staleness: int | None = None
-
-    def show_message(self, message: str) -> None:
-        typer.echo(message, err=self._use_stderr)
-
-    def show_sample(self, sample: "Sample") -> None:
-        if sample.max_staleness is not None:
-            self._max_staleness = max(self._max_staleness or 0, sample.max_staleness)
-        if (row_index := int(sample.time_seconds / self._row_seconds + 1e-9)) == self._row_index:
-            return
-        if self._row_index < 0:
-            header = (
-                "  fleet time  version   updates  staleness (median/max)      loss  worst class"
-            )
-            self.show_message(typer.style(header, bold=True))
-        hours, minutes = divmod(int(sample.time_seconds / 60), 60)
-        median = "-" if sample.median_staleness is None else sample.median_staleness
-        staleness = f"{median} / {'-' if self._max_staleness is None else self._max_staleness}"
-        self.show_message(
-            f"{hours:9}:{minutes:02}{sample.version:9,}{sample.acknowledged_count:10,}"
-            f"{staleness:>24}{sample.evaluation.loss:10.4f}"
-            f"{sample.evaluation.worst_class_loss:13.4f}"
-        )
-        self._row_index, self._max_staleness = row_index, None
-
-    def show_result(self, result: "FleetResult") -> None:
-        refusals = [f"{count:,} {reason}" for reason, count in result.refusal_counts.items()]
-        self.show_message(
-            f"\nUpdates:  {result.acknowledged_count:,} acknowledged = {result.applied_count:,} "
-            f"applied + {result.rejected_count:,} rejected + {result.pending_count:,} pending; "
-            f"{result.lost_count:,} lost\n"
-            f"Requests: {result.retry_count:,} retried; refused: {', '.join(refusals) or 'none'}\n"
-            f"Loss:     {result.initial_loss:.4f} to {result.final_loss:.4f} on held-out data\n"
-            f"Fleet:    {result.mean_process_memory_mib:.0f} MiB of private memory per process"
-        )
-        if recalls := result.samples[-1].evaluation.class_recalls:
-            first_recalls = result.samples[0].evaluation.class_recalls
-            self.show_message(
-                f"Recall:   {sum(first_recalls) / len(recalls):.0%} to "
-                f"{sum(recalls) / len(recalls):.0%}, as the mean over {len(recalls)} classes"
-            )
-        if result.max_lag_seconds > _LAG_WARNING_SECONDS:
-            self.show_message(
-                f"Warning:  devices ran up to {result.max_lag_seconds:.0f} s late and skipped "
-                f"check-ins; time_scale={result.time_scale:g} is too high for this machine"
-            )

@@ -10,8 +10,17 @@ from typing import Annotated
 import typer
 from rich.console import Console
 
-from fedpace.cli.installation import BasePortOption, HostsOption, NodeAssignmentsOption, TlsOption
-from fedpace.cli.options import JsonOption, split_list
+from fedpace.cli.options import (
+    BasePortOption,
+    HostsOption,
+    JsonOption,
+    NodeAssignmentsOption,
+    NodeCountOption,
+    TlsOption,
+    split_list,
+)
+from fedpace.cli.output import print_json
+from fedpace.protocol.messages import DEFAULT_PORT
 
 _SourceArgument = Annotated[
     Path, typer.Argument(metavar="DIRECTORY", help="A running installation, or an export.")
@@ -72,7 +81,6 @@ def export_directory(
     as_json: JsonOption = False,
 ) -> None:
     """Copy the ledger, payloads and models into a directory that needs no coordinator."""
-    import msgspec
 
     from fedpace.deployment.offline import open_stopped_node
     from fedpace.deployment.sources import open_history
@@ -91,7 +99,7 @@ def export_directory(
 
     report = asyncio.run(export_source())
     if as_json:
-        typer.echo(msgspec.json.encode(report))
+        print_json(report)
     else:
         typer.echo(
             f"Exported {report.update_count:,} updates through version {report.version} "
@@ -109,11 +117,9 @@ def export_directory(
 def import_directory(
     export: Annotated[Path, typer.Argument(help="The directory that `fedpace export` wrote.")],
     directory: Annotated[Path, typer.Argument(help="An absent or empty directory.")],
-    nodes: Annotated[
-        int | None, typer.Option(help="1 (embedded), or 3 and more. Default: one per host.")
-    ] = None,
+    nodes: NodeCountOption = None,
     hosts: HostsOption = "",
-    base_port: BasePortOption = 8700,
+    base_port: BasePortOption = DEFAULT_PORT,
     tls: TlsOption = "auto",
     credentials_from: Annotated[
         Path | None, typer.Option(help="The old installation, so that its tokens stay valid.")

@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from fedpace.cli.options import InstallationArgument, JsonOption
-from fedpace.cli.tables import format_time, print_json, print_table
+from fedpace.cli.output import format_time, print_json, print_table
 
 if TYPE_CHECKING:
     from fedpace.client.admin_messages import ClusterStatus

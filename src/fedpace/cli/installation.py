@@ -1,32 +1,25 @@
 """`fedpace init`, `serve` and `cluster up`."""
 
 import shlex
-import signal
 import time
 from pathlib import Path
 from typing import Annotated, Literal
 
 import typer
 
-from fedpace.cli.options import split_list
+from fedpace.cli.interrupts import interrupt_on_sigterm
+from fedpace.cli.options import (
+    BasePortOption,
+    HostsOption,
+    NodeAssignmentsOption,
+    NodeCountOption,
+    TlsOption,
+    split_list,
+)
 from fedpace.errors import InputError
+from fedpace.protocol.messages import DEFAULT_PORT
 
 _DEFAULT_TASK = "autoencoder"
-
-HostsOption = Annotated[
-    str, typer.Option(help="Each node's host name or address, comma-separated. Default: loopback.")
-]
-BasePortOption = Annotated[
-    int, typer.Option(min=0, max=65532, help="The first of a node's four ports. 0: free ports.")
-]
-TlsOption = Annotated[
-    Literal["auto", "on", "proxy"],
-    typer.Option(help="auto: serve TLS except on loopback. proxy: a proxy terminates TLS."),
-]
-NodeAssignmentsOption = Annotated[
-    list[str] | None,
-    typer.Option("--node-set", metavar="KEY=VALUE", help="Set a key of every node.toml."),
-]
 
 
 def register_commands(app: typer.Typer) -> None:
@@ -39,14 +32,12 @@ def register_commands(app: typer.Typer) -> None:
 
 def initialize_directory(
     directory: Annotated[Path, typer.Argument(help="An absent or empty directory.")],
-    nodes: Annotated[
-        int | None, typer.Option(help="1 (embedded), or 3 and more. Default: one per host.")
-    ] = None,
+    nodes: NodeCountOption = None,
     hosts: HostsOption = "",
     failure_domains: Annotated[
         str, typer.Option(help="Each node's rack or zone, comma-separated.")
     ] = "",
-    base_port: BasePortOption = 8700,
+    base_port: BasePortOption = DEFAULT_PORT,
     tls: TlsOption = "auto",
     name: Annotated[str, typer.Option(help="The model's name in URLs.")] = "default",
     model: Annotated[Path | None, typer.Option(help="A .safetensors or .npz file.")] = None,
@@ -153,7 +144,7 @@ def start_cluster(
         Path, typer.Argument(help="An installation. If it is absent, one is created.")
     ] = Path("fedpace-cluster"),
     nodes: Annotated[int | None, typer.Option(help="For a new installation. Default: 3.")] = None,
-    base_port: BasePortOption = 8700,
+    base_port: BasePortOption = DEFAULT_PORT,
 ) -> None:
     """Start every node and etcd member on this machine. Ctrl-C stops them all."""
     from fedpace.deployment.launcher import LocalCluster
@@ -166,7 +157,7 @@ def start_cluster(
     cluster = LocalCluster(directory)
     if nodes not in (None, node_count := len(cluster.connection.urls)):
         raise InputError(f"{directory} already holds {node_count} nodes, but --nodes is {nodes}")
-    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    interrupt_on_sigterm()
     typer.echo(f"Starting {node_count} nodes; logs are in {directory / 'logs'}")
     try:
         with cluster:

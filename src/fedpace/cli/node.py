@@ -5,8 +5,16 @@ from typing import Annotated
 
 import typer
 
-from fedpace.cli.installation import BasePortOption, NodeAssignmentsOption, TlsOption
-from fedpace.cli.options import InstallationArgument, YesOption, confirm_action, split_list
+from fedpace.cli.options import (
+    BasePortOption,
+    InstallationArgument,
+    NodeAssignmentsOption,
+    TlsOption,
+    YesOption,
+    confirm_action,
+    split_list,
+)
+from fedpace.protocol.messages import DEFAULT_PORT
 
 _NameArgument = Annotated[str, typer.Argument(help="The node's name, such as node4.")]
 
@@ -26,7 +34,7 @@ def add_member(
     name: _NameArgument,
     host: Annotated[str, typer.Option(help="Its host name or address.")] = "127.0.0.1",
     failure_domain: Annotated[str, typer.Option(help="Its rack or zone.")] = "",
-    base_port: BasePortOption = 8700,
+    base_port: BasePortOption = DEFAULT_PORT,
     tls: TlsOption = "auto",
     node_assignments: NodeAssignmentsOption = None,
 ) -> None:
@@ -49,14 +57,14 @@ def remove_member(
     force: Annotated[
         bool, typer.Option("--force", help="Even if other nodes are down or lack copies.")
     ] = False,
-    yes: YesOption = False,
+    is_confirmed: YesOption = False,
 ) -> None:
     """Remove a node that is not a voter. The others restore its copies."""
     from fedpace.deployment.membership import remove_node
     from fedpace.deployment.sources import load_and_probe_connection
 
     connection = load_and_probe_connection(directory)
-    confirm_action(f"Remove {name} from the cluster?", yes)
+    confirm_action(f"Remove {name} from the cluster?", is_confirmed)
     asyncio.run(remove_node(connection, name, force=force))
     typer.echo(f"Removed {name}. Stop it, and keep its disk until `fedpace node wait` succeeds.")
 
@@ -66,7 +74,7 @@ def replace_member(
     name: _NameArgument,
     host: Annotated[str | None, typer.Option(help="Its new host. Default: the old one.")] = None,
     tls: TlsOption = "auto",
-    yes: YesOption = False,
+    is_confirmed: YesOption = False,
 ) -> None:
     """Give a stopped node an empty directory, from which it catches up under the same name.
 
@@ -77,7 +85,7 @@ def replace_member(
     from fedpace.deployment.sources import load_and_probe_connection
 
     connection = load_and_probe_connection(directory)
-    confirm_action(f"Replace {name}? Its old machine must never start it again.", yes)
+    confirm_action(f"Replace {name}? Its old machine must never start it again.", is_confirmed)
     node, changed_nodes = asyncio.run(
         replace_node(connection, name, host=host, layout=Layout(tls=tls))
     )

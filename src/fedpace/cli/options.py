@@ -1,7 +1,7 @@
 """Arguments and options that several commands share."""
 
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Literal
 
 import typer
 
@@ -12,6 +12,27 @@ InstallationArgument = Annotated[
 ]
 JsonOption = Annotated[bool, typer.Option("--json", help="Print JSON.")]
 YesOption = Annotated[bool, typer.Option("--yes", "-y", help="Do not ask for confirmation.")]
+ScenarioAssignmentsOption = Annotated[
+    list[str] | None,
+    typer.Option("--set", metavar="KEY=VALUE", help="Change the scenario, as in device_count=500."),
+]
+NodeCountOption = Annotated[
+    int | None, typer.Option(help="1 (embedded), or 3 and more. Default: one per host.")
+]
+HostsOption = Annotated[
+    str, typer.Option(help="Each node's host name or address, comma-separated. Default: loopback.")
+]
+BasePortOption = Annotated[
+    int, typer.Option(min=0, max=65532, help="The first of a node's four ports. 0: free ports.")
+]
+TlsOption = Annotated[
+    Literal["auto", "on", "proxy"],
+    typer.Option(help="auto: serve TLS except on loopback. proxy: a proxy terminates TLS."),
+]
+NodeAssignmentsOption = Annotated[
+    list[str] | None,
+    typer.Option("--node-set", metavar="KEY=VALUE", help="Set a key of every node.toml."),
+]
 
 
 def confirm_action(question: str, is_confirmed: bool) -> None:

@@ -1,6 +1,5 @@
 """`fedpace simulate` and `fedpace compare`."""
 
-import signal
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -8,7 +7,14 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from fedpace.cli.options import JsonOption, split_list, validate_output_path
+from fedpace.cli.interrupts import interrupt_on_sigterm
+from fedpace.cli.options import (
+    JsonOption,
+    ScenarioAssignmentsOption,
+    split_list,
+    validate_output_path,
+)
+from fedpace.cli.output import print_json
 from fedpace.errors import InputError
 
 if TYPE_CHECKING:
@@ -20,10 +26,6 @@ _ScenarioArgument = Annotated[
     typer.Argument(
         metavar="SCENARIO", help="A TOML file, or a shipped scenario such as correlated."
     ),
-]
-_AssignmentsOption = Annotated[
-    list[str] | None,
-    typer.Option("--set", metavar="KEY=VALUE", help="Change the scenario, such as device_count."),
 ]
 _PolicyOption = Annotated[
     str | None, typer.Option(help="A policy's name or import path. Default: the scenario's.")
@@ -42,7 +44,7 @@ def register_commands(app: typer.Typer) -> None:
 
 def run_simulate_command(
     source: _ScenarioArgument,
-    assignments: _AssignmentsOption = None,
+    assignments: ScenarioAssignmentsOption = None,
     policy: _PolicyOption = None,
     model: Annotated[Path | None, typer.Option(help="Start from this model file.")] = None,
     output_model: Annotated[
@@ -82,7 +84,7 @@ def run_simulate_command(
             typer.echo(_format_sample(sample), err=as_json)
             next_row_seconds = (sample.time_seconds // row_seconds + 1) * row_seconds
 
-    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    interrupt_on_sigterm()
     result = run_simulation(
         scenario, task=task, initial_weights=weights, worker_count=workers, observer=show_sample
     )
@@ -90,14 +92,14 @@ def run_simulate_command(
     if output_model:
         save_model(output_model, schema, weights, version=result.samples[-1].version)
     if as_json:
-        _print_json(result)
+        print_json(result)
     else:
         typer.echo(_format_result(result))
 
 
 def run_compare_command(
     source: _ScenarioArgument,
-    assignments: _AssignmentsOption = None,
+    assignments: ScenarioAssignmentsOption = None,
     policy: _PolicyOption = None,
     baselines: Annotated[str, typer.Option(help="Comma-separated families. Default: all.")] = "",
     seeds: Annotated[int, typer.Option(min=1, max=100, help="Seeds to report on.")] = 5,
@@ -120,7 +122,7 @@ def run_compare_command(
     scenario = load_scenario(source, _prepend_policy(policy, assignments))
     family_names = list(dict.fromkeys(split_list(baselines) or FAMILIES))
     validate_output_path(output)
-    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    interrupt_on_sigterm()
     with _show_progress() as report_progress:
         comparison = compare_policies(
             scenario,
@@ -135,7 +137,7 @@ def run_compare_command(
         _report_failed_steps(result)
     report.write_report(output, comparison)
     if as_json:
-        _print_json(report.summarize_comparison(comparison) | {"report_path": str(output)})
+        print_json(report.summarize_comparison(comparison) | {"report_path": str(output)})
         return
     console = Console(markup=False, highlight=False, emoji=False, width=110)
     for ranking in comparison.rankings:
@@ -176,12 +178,6 @@ def _report_failed_steps(result: "SimulationResult") -> None:
     if not result.samples[-1].sum_cohorts().applied_count:
         raise InputError(f"no update was applied: {message}")
     typer.echo(f"warning: {message}", err=True)
-
-
-def _print_json(value: object) -> None:
-    import msgspec
-
-    typer.echo(msgspec.json.encode(value).decode())
 
 
 def _format_sample(sample: "Sample") -> str:

@@ -7,10 +7,10 @@ from fedpace.deployment.ports import find_free_ports
 from fedpace.errors import InputError
 from fedpace.ledger.records import VOTER_COUNT, Member
 from fedpace.model.toml_files import apply_assignments
+from fedpace.protocol.messages import DEFAULT_PORT
 from fedpace.server.config import NodeConfig, TlsMode
 
 DEFAULT_HOST = "127.0.0.1"
-DEFAULT_BASE_PORT = 8700
 MAX_NODE_COUNT = 256
 # A node uses four ports: its API, its peer API, and on a voter etcd's client and peer ports.
 _PORT_COUNT = 4
@@ -24,7 +24,7 @@ class Layout:
     node_count: int | None = None
     hosts: Sequence[str] = ()
     failure_domains: Sequence[str] = ()
-    base_port: int = DEFAULT_BASE_PORT
+    base_port: int = DEFAULT_PORT
     tls: TlsMode = "auto"
     # `key=value` assignments to every node's NodeConfig.
     node_assignments: Sequence[str] = ()

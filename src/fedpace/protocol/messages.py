@@ -18,6 +18,8 @@ import msgspec
 
 from fedpace.protocol.reasons import Reason, RefusedError
 
+DEFAULT_PORT = 8700
+
 # Upload headers. Digests are SHA-256 in hexadecimal.
 DIGEST_HEADER = "fedpace-digest"
 BASE_DIGEST_HEADER = "fedpace-base-digest"
