@@ -120,23 +120,9 @@ def serve_node(
     stop_with_parent: Annotated[bool, typer.Option(hidden=True)] = False,
 ) -> None:
     """Run one node. SIGTERM or Ctrl-C finishes the requests in progress, then stops it."""
-    from threadpoolctl import threadpool_limits
+    from fedpace.deployment.node_process import run_node_process
 
-    from fedpace.deployment import launcher
-    from fedpace.deployment.limits import raise_open_file_limit
-    from fedpace.deployment.logs import configure_logging
-    from fedpace.deployment.node_files import find_node_directory, load_node_config
-    from fedpace.server.node import run_node
-
-    node_directory = find_node_directory(directory)
-    config = load_node_config(node_directory)
-    configure_logging(config.name, log_level)
-    raise_open_file_limit()
-    if stop_with_parent:
-        launcher.stop_with_parent()
-    # Idle BLAS threads spin, and would take cores from ingest.
-    with threadpool_limits(1):
-        run_node(node_directory, config)
+    run_node_process(directory, log_level=log_level, stop_with_parent=stop_with_parent)
 
 
 def start_cluster(

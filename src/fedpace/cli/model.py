@@ -1,15 +1,11 @@
 """`fedpace model export`."""
 
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Literal
 
 import typer
 
 from fedpace.cli.options import InstallationArgument
-
-# A check-in names a device, but stores nothing for it.
-_DEVICE_ID = "fedpace-model-export"
-_DEADLINE_SECONDS = 15.0
 
 
 def register_commands(app: typer.Typer) -> None:
@@ -29,25 +25,8 @@ def export_model(
     ] = False,
 ) -> None:
     """Write a published version to a file."""
-    from fedpace.client.device import DeviceClient, WeightsKind
-    from fedpace.client.retry import RetryPolicy
-    from fedpace.deployment.sources import load_and_probe_connection
-    from fedpace.model.files import save_model, validate_export_path
+    from fedpace.deployment.model_export import export_version
 
-    validate_export_path(output)
-    connection = load_and_probe_connection(directory)
-    kind: WeightsKind = "training" if training else "inference"
-    with DeviceClient(
-        connection.urls,
-        connection.model_name,
-        _DEVICE_ID,
-        connection.gateway_token,
-        ssl_context=connection.ssl_context,
-        retry_policy=RetryPolicy(deadline_seconds=_DEADLINE_SECONDS),
-    ) as client:
-        if version is None:
-            check_in = client.check_in()
-            version = check_in.version if training else check_in.inference_version
-        model = client.download_version(version, kind)
-        save_model(output, client.get_schema(), model.weights, version=version)
+    kind: Literal["training", "inference"] = "training" if training else "inference"
+    version = export_version(directory, output, version, kind)
     typer.echo(f"Wrote the {kind} weights of version {version} to {output}")

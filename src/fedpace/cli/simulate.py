@@ -31,10 +31,6 @@ _PolicyOption = Annotated[
     str | None, typer.Option(help="A policy's name or import path. Default: the scenario's.")
 ]
 _ROW_COUNT = 14
-# In smaller simulations, messages to workers cost more than the training that they take over.
-_VALUES_PER_WORKER = 150_000_000
-# About 12 workers keep up with the event loop, and the main process adds up the sums of each.
-_MAX_DEFAULT_WORKER_COUNT = 16
 
 
 def register_commands(app: typer.Typer) -> None:
@@ -57,24 +53,21 @@ def run_simulate_command(
     as_json: JsonOption = False,
 ) -> None:
     """Run a scenario on a virtual clock, through the coordinator's own ledger and policy."""
-    from fedpace.model.files import load_model, save_model, validate_export_path
+    from fedpace.model.files import save_model, validate_export_path
     from fedpace.simulation.fleet.capacity import get_core_count
     from fedpace.simulation.scenario import load_scenario
-    from fedpace.simulation.tasks.registry import create_task
+    from fedpace.simulation.tasks.registry import create_task, load_task_weights
     from fedpace.simulation.virtual.engine import run_simulation
+    from fedpace.simulation.virtual.worker_pool import choose_worker_count
 
     scenario = load_scenario(source, _prepend_policy(policy, assignments))
     task = create_task(scenario.task, scenario.seed)
-    schema, weights = load_model(model) if model else (task.schema, task.create_weights())
-    if schema.tensors != task.schema.tensors:
-        tensors = {tensor.name: tensor.shape for tensor in task.schema.tensors}
-        raise InputError(f"{model} must have the task's float32 tensors, in this order: {tensors}")
+    weights = load_task_weights(task, model) if model else task.create_weights()
     if output_model:
         validate_export_path(output_model)
         validate_output_path(output_model)
     if workers is None:
-        useful_count = scenario.device_count * schema.size // _VALUES_PER_WORKER
-        workers = min(useful_count, get_core_count() - 1, _MAX_DEFAULT_WORKER_COUNT)
+        workers = choose_worker_count(scenario.device_count, task.schema.size, get_core_count())
     row_seconds, next_row_seconds = scenario.duration_seconds / _ROW_COUNT, 0.0
 
     def show_sample(sample: "Sample", inference_weights: "Vector") -> None:
@@ -90,7 +83,7 @@ def run_simulate_command(
     )
     _report_failed_steps(result)
     if output_model:
-        save_model(output_model, schema, weights, version=result.samples[-1].version)
+        save_model(output_model, task.schema, weights, version=result.samples[-1].version)
     if as_json:
         print_json(result)
     else:

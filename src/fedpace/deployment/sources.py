@@ -1,4 +1,4 @@
-"""Reaches what a directory stands for: a running installation, or an export."""
+"""Opens the clients and the history of a directory: a running installation, or an export."""
 
 import asyncio
 import sys
@@ -8,6 +8,8 @@ from pathlib import Path
 from typing import TypeVar
 
 from fedpace.client.admin import AdminClient
+from fedpace.client.device import DeviceClient
+from fedpace.client.retry import RetryPolicy
 from fedpace.deployment.connection import Connection, load_connection
 from fedpace.storage.export import is_export, open_export
 from fedpace.storage.history import HistorySource
@@ -19,6 +21,20 @@ def create_admin_client(connection: Connection, *, read_only: bool = False) -> A
     token = connection.monitor_token if read_only else connection.admin_token
     return AdminClient(
         connection.urls, connection.model_name, token, ssl_context=connection.ssl_context
+    )
+
+
+def create_gateway_client(
+    connection: Connection, device_id: str, *, deadline_seconds: float
+) -> DeviceClient:
+    """Return a client for a tool that only reads. A check-in stores nothing for `device_id`."""
+    return DeviceClient(
+        connection.urls,
+        connection.model_name,
+        device_id,
+        connection.gateway_token,
+        ssl_context=connection.ssl_context,
+        retry_policy=RetryPolicy(deadline_seconds=deadline_seconds),
     )
 
 

@@ -10,9 +10,9 @@ from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import Protocol
 
-from fedpace.client.device import AsyncDeviceClient, DeviceClient
-from fedpace.client.retry import RetryPolicy
+from fedpace.client.device import AsyncDeviceClient
 from fedpace.deployment.connection import Connection
+from fedpace.deployment.sources import create_gateway_client
 from fedpace.errors import InputError, UnavailableError
 from fedpace.simulation.fleet.capacity import check_capacity
 from fedpace.simulation.fleet.device import FleetClock
@@ -79,14 +79,7 @@ def run_fleet(
 
 
 def _check_schema(connection: Connection, scenario: Scenario, task: Task) -> None:
-    with DeviceClient(
-        connection.urls,
-        connection.model_name,
-        _MONITOR_DEVICE_ID,
-        connection.gateway_token,
-        ssl_context=connection.ssl_context,
-        retry_policy=RetryPolicy(deadline_seconds=10.0),
-    ) as client:
+    with create_gateway_client(connection, _MONITOR_DEVICE_ID, deadline_seconds=10.0) as client:
         schema = client.get_schema()
     if schema != task.schema:
         raise InputError(

@@ -1,8 +1,11 @@
 """Builds a task from a scenario's specification."""
 
 import pkgutil
+from pathlib import Path
 
 from fedpace.errors import InputError
+from fedpace.model.files import load_model
+from fedpace.model.schema import Vector
 from fedpace.model.toml_files import convert_value
 from fedpace.simulation.scenario import TaskSpec
 from fedpace.simulation.tasks.fashion import FashionOptions
@@ -37,3 +40,12 @@ def create_task(spec: TaskSpec, seed: int = 0) -> Task:
     if missing := [name for name in _TASK_MEMBERS if not hasattr(task, name)]:
         raise InputError(f"task {spec.name!r} lacks {missing} of the Task protocol")
     return task
+
+
+def load_task_weights(task: Task, path: Path) -> Vector:
+    """Return the weights in the model file at `path`, which must have the tensors of `task`."""
+    schema, weights = load_model(path)
+    if schema.tensors != task.schema.tensors:
+        tensors = {tensor.name: tensor.shape for tensor in task.schema.tensors}
+        raise InputError(f"{path} must have the task's float32 tensors, in this order: {tensors}")
+    return weights

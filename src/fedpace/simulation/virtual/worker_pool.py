@@ -31,6 +31,10 @@ from fedpace.simulation.virtual.trainer import LocalTrainer
 # Longer messages cost less to send, but leave more training for the wait before each version.
 _JOBS_PER_MESSAGE = 8
 _MODELS_PER_FILE = 64
+# In smaller simulations, messages to workers cost more than the training that they take over.
+_VALUES_PER_WORKER = 150_000_000
+# About 12 workers keep up with the event loop, and the main process adds up the sums of each.
+_MAX_DEFAULT_WORKER_COUNT = 16
 
 
 class WorkerError(FedpaceError):
@@ -141,6 +145,11 @@ class WorkerPool:
 
 def _release_slot(slots: dict[int, int], free_slots: list[int], identity: int) -> None:
     free_slots.append(slots.pop(identity))
+
+
+def choose_worker_count(device_count: int, model_size: int, core_count: int) -> int:
+    useful_count = device_count * model_size // _VALUES_PER_WORKER
+    return min(useful_count, core_count - 1, _MAX_DEFAULT_WORKER_COUNT)
 
 
 @contextmanager

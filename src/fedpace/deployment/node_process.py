@@ -1,0 +1,38 @@
+"""Prepares this process to be a node, and runs the node."""
+
+import os
+import signal
+import sys
+import threading
+from pathlib import Path
+
+from threadpoolctl import threadpool_limits
+
+from fedpace.deployment.limits import raise_open_file_limit
+from fedpace.deployment.logs import configure_logging
+from fedpace.deployment.node_files import find_node_directory, load_node_config
+from fedpace.server.node import run_node
+
+
+def run_node_process(path: Path, *, log_level: str, stop_with_parent: bool) -> None:
+    """Serve the node at `path` until SIGTERM or SIGINT."""
+    directory = find_node_directory(path)
+    config = load_node_config(directory)
+    configure_logging(config.name, log_level)
+    raise_open_file_limit()
+    if stop_with_parent:
+        _watch_parent()
+    # Idle BLAS threads spin, and would take cores from ingest.
+    with threadpool_limits(1):
+        run_node(directory, config)
+
+
+def _watch_parent() -> None:
+    """Send SIGTERM to this process when standard input, a pipe from the parent, is closed."""
+
+    def wait_for_parent() -> None:
+        while os.read(sys.stdin.fileno(), 4096):
+            pass
+        os.kill(os.getpid(), signal.SIGTERM)
+
+    threading.Thread(target=wait_for_parent, daemon=True).start()
