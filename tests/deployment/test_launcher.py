@@ -9,9 +9,10 @@ import psutil
 import pytest
 
 from fedpace.deployment.connection import load_connection
-from fedpace.deployment.launcher import LocalCluster, is_running
+from fedpace.deployment.launcher import LocalCluster
 from fedpace.deployment.node_files import find_node_directory, load_node_config
 from fedpace.errors import UnavailableError
+from fedpace.storage.etcd.process import has_terminated
 from tests.support.installations import create_test_installation, run_fedpace
 from tests.support.traffic import upload_and_resolve
 from tests.support.waiting import wait_until
@@ -31,7 +32,7 @@ def test_cluster_up_leaves_no_process(tmp_path, node_count, stop_signal):
             assert process.wait() == (0 if stop_signal == signal.SIGINT else -stop_signal)
         finally:
             process.kill()
-    wait_until(lambda: not any(map(is_running, children)))
+    wait_until(lambda: all(map(has_terminated, children)))
 
 
 def test_cluster_up_without_etcd_says_how_to_install_it(tmp_path, monkeypatch):

@@ -12,7 +12,6 @@ import psutil
 import pytest
 
 from fedpace.client.device import Model
-from fedpace.deployment.launcher import is_running
 from fedpace.errors import InputError
 from fedpace.protocol.messages import CheckIn, Receipt
 from fedpace.simulation.devices import create_devices
@@ -22,6 +21,7 @@ from fedpace.simulation.fleet.model_cache import ModelCache
 from fedpace.simulation.fleet.reports import compute_median
 from fedpace.simulation.scenario import Cohort, Scenario, TaskSpec
 from fedpace.simulation.tasks.registry import create_task
+from fedpace.storage.etcd.process import has_terminated
 from tests.support.installations import run_fedpace
 from tests.support.traffic import call_admin, run_json
 from tests.support.waiting import wait_until
@@ -81,7 +81,7 @@ def test_workers_end_with_the_supervisor(cluster, stop_signal, tmp_path, monkeyp
         finally:
             process.kill()
     assert len(children) >= 3
-    wait_until(lambda: not any(map(is_running, children)))
+    wait_until(lambda: all(map(has_terminated, children)))
 
 
 def test_fleet_too_large_for_the_machine_is_refused():

@@ -134,7 +134,7 @@ def start_cluster(
 ) -> None:
     """Start every node and etcd member on this machine. Ctrl-C stops them all."""
     from fedpace.deployment.launcher import LocalCluster
-    from fedpace.storage.etcd.supervisor import find_etcd
+    from fedpace.storage.etcd.process import find_etcd
 
     if not directory.exists() or not any(directory.iterdir()):
         if nodes != 1:

@@ -16,7 +16,7 @@ from fedpace.deployment.connection import Connection, load_connection
 from fedpace.deployment.node_files import list_node_directories, load_node_config
 from fedpace.errors import InputError, UnavailableError
 from fedpace.server.http.server import check_port_is_free
-from fedpace.storage.etcd.supervisor import find_etcd
+from fedpace.storage.etcd.process import find_etcd, has_terminated
 
 _POLL_INTERVAL_SECONDS = 0.1
 _LOG_TAIL_LINE_COUNT = 8
@@ -97,7 +97,7 @@ class LocalCluster:
                 child.kill()
         process.communicate()
         for child in children:
-            while is_running(child):
+            while not has_terminated(child):
                 time.sleep(0.01)
 
     def stop_nodes(self, names: Iterable[str] | None = None, timeout_seconds: float = 30.0) -> None:
@@ -153,11 +153,3 @@ class LocalCluster:
         log_path = self.get_log_path(name)
         lines = log_path.read_text(errors="replace").splitlines()[-_LOG_TAIL_LINE_COUNT:]
         return UnavailableError("\n  ".join([f"{name} {problem}. The end of {log_path}:", *lines]))
-
-
-def is_running(process: psutil.Process) -> bool:
-    """An orphan stays a zombie in a container whose first process reaps none."""
-    try:
-        return process.is_running() and process.status() != psutil.STATUS_ZOMBIE
-    except psutil.NoSuchProcess:
-        return False

@@ -1,6 +1,6 @@
 """Adds, removes and replaces the nodes of a running cluster.
 
-The three voters keep their names for good; further nodes only store and ingest. Each operation
+The three voters never change their names; further nodes only store and ingest. Each operation
 can be repeated after a failure at any step.
 """
 

@@ -9,8 +9,7 @@ import sys
 import pytest
 
 from fedpace.errors import InputError
-from fedpace.storage.etcd.process import has_terminated
-from fedpace.storage.etcd.supervisor import find_etcd
+from fedpace.storage.etcd.process import find_etcd, has_terminated
 from tests.support.etcd_cluster import NAMES, EtcdCluster, create_voter, replace_bytes
 from tests.support.waiting import wait_until
 

@@ -19,7 +19,7 @@ from fedpace.simulation.fleet.supervisor import FleetObserver, run_fleet
 from fedpace.simulation.scenario import Scenario
 from fedpace.simulation.tasks.registry import create_task
 from fedpace.storage.config import StorageConfig
-from fedpace.storage.etcd.supervisor import find_etcd
+from fedpace.storage.etcd.process import find_etcd
 from fedpace.storage.verification import VerificationReport, verify_history
 
 # As shares of the scenario's duration.
