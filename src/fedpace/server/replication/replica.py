@@ -56,7 +56,8 @@ class Replica:
         self._barriers: Batcher[None] = Batcher(
             self._run_barrier,
             max_batch_size=sys.maxsize,
-            max_concurrent_batches=4,
+            # A busy node then shares each barrier among more requests.
+            max_concurrent_batches=1,
             get_interval_seconds=lambda: (
                 _BARRIER_INTERVAL_SECONDS_PER_NODE * len(self.state.metadata.members)
             ),
