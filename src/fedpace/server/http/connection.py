@@ -203,6 +203,9 @@ class HttpConnection:
         head = _format_head(status, tuple(headers), len(body), is_kept_alive, int(time.time()))
         parts = [head, b"" if method == "HEAD" else body]
         timeout_seconds = _RESPONSE_TIMEOUT_SECONDS + len(body) / _MINIMUM_BYTES_PER_SECOND
+        # The responses of one iteration then leave together, which wakes a local proxy less often.
+        self._stream.is_sending = True
+        await asyncio.sleep(0)
         await self._stream.send_parts(parts, self._get_time() + timeout_seconds)
 
     async def _discard_input(self) -> None:
