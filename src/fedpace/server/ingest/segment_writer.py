@@ -21,7 +21,7 @@ from fedpace.model.schema import ModelSchema
 from fedpace.protocol.reasons import RefusedError
 from fedpace.server.activity import Activity
 from fedpace.server.ingest.upload_request import UploadRequest, validate_payload
-from fedpace.server.replication.batching import Batcher
+from fedpace.server.replication.batching import Batcher, compute_batch_interval
 from fedpace.server.replication.replica import Replica
 from fedpace.storage.extents.store import ExtentStore
 from fedpace.storage.failpoints import reach_failpoint
@@ -34,8 +34,6 @@ _MAX_CONCURRENT_SEGMENTS = 3
 # Hashing releases the GIL. For less than this, a switch of threads costs more than it frees.
 _INLINE_BYTES = 512 << 10
 _VALIDATION_THREAD_COUNT = 2
-# Every node applies every record, so all nodes together append at most about 300 per second.
-_INTERVAL_SECONDS_PER_NODE = 0.003
 
 
 @dataclass(slots=True)
@@ -55,8 +53,8 @@ class SegmentWriter:
             self._write_segment,
             max_batch_size=min(max(_SEGMENT_BYTES // max_payload_length, 1), _MAX_HEADER_COUNT),
             max_concurrent_batches=_MAX_CONCURRENT_SEGMENTS,
-            get_interval_seconds=lambda: (
-                _INTERVAL_SECONDS_PER_NODE * len(replica.state.metadata.members)
+            get_interval_seconds=lambda: compute_batch_interval(
+                len(replica.state.metadata.members)
             ),
         )
 

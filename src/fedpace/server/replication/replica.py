@@ -13,7 +13,7 @@ from fedpace.ledger.machine import apply_record, decode_resolutions
 from fedpace.ledger.records import Record, decode_record, decode_value, encode_value
 from fedpace.ledger.state import LedgerState
 from fedpace.server.activity import Activity
-from fedpace.server.replication.batching import Batcher
+from fedpace.server.replication.batching import Batcher, compute_batch_interval
 from fedpace.server.replication.clock import LedgerClock
 from fedpace.storage.extents.store import ExtentStore
 from fedpace.storage.history import EncodedRecords, read_sealed_state
@@ -22,8 +22,6 @@ from fedpace.storage.sealing import Root
 
 RETRY_SECONDS = 0.2
 _APPLY_TIMEOUT_SECONDS = 5.0
-# Every barrier is a Raft write, so all nodes together start at most about 300 per second.
-_BARRIER_INTERVAL_SECONDS_PER_NODE = 0.003
 
 _logger = structlog.get_logger()
 
@@ -58,9 +56,7 @@ class Replica:
             max_batch_size=sys.maxsize,
             # A busy node then shares each barrier among more requests.
             max_concurrent_batches=1,
-            get_interval_seconds=lambda: (
-                _BARRIER_INTERVAL_SECONDS_PER_NODE * len(self.state.metadata.members)
-            ),
+            get_interval_seconds=lambda: compute_batch_interval(len(self.state.metadata.members)),
         )
 
     def get_unsealed_records(self) -> EncodedRecords:
