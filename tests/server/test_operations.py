@@ -114,6 +114,8 @@ def test_smaller_buffer_takes_effect_before_the_next_version(start_cluster):
 def test_invalid_setting_is_refused_and_destructive_one_is_confirmed(start_cluster):
     directory = start_cluster().directory
     before = run_json("config", "show", directory)
+    # A later release with other defaults must replay this ledger with these.
+    assert "learning_rate" in before["policy"]["options"]
     for assignment, expected in [
         ("max_stalenes=3", "max_stalenes"),
         ("evaluation.hook=absent:score", "absent:score"),

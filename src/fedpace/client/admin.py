@@ -4,6 +4,8 @@ import asyncio
 import ssl
 import time
 from collections.abc import Callable, Sequence
+from contextlib import suppress
+from functools import partial
 from typing import Any, Self, TypeVar
 from urllib.parse import quote
 
@@ -37,6 +39,7 @@ _Result = TypeVar("_Result")
 _DEADLINE_SECONDS = 20.0
 _MAX_CONTROL_ATTEMPTS = 10
 _POLL_SECONDS = 0.1
+_EXTRA_READ_COUNT = 3
 
 
 class _CommitResult(msgspec.Struct):
@@ -124,7 +127,7 @@ class AdminClient:
         """`change` must be idempotent: it is applied again to see whether it took effect."""
 
         def build_record(metadata: Metadata) -> Record | None:
-            if (settings := change(metadata.settings)) == metadata.settings:
+            if (settings := change(metadata.settings).resolve_defaults()) == metadata.settings:
                 return None
             return SettingsRecord(metadata.control_epoch, settings)
 
@@ -147,8 +150,12 @@ class AdminClient:
         return HistorySource(history, self._read_extents)
 
     async def _read_extents(self, extents: Sequence[Extent]) -> list[memoryview | None]:
-        content = await self._request_bytes("POST", "extents", encode_value(extents))
-        return decode_value(content, list[memoryview | None])
+        """One stalled attempt can use up the deadline, and must not end a long export."""
+        read_content = partial(self._request_bytes, "POST", "extents", encode_value(extents))
+        for _ in range(_EXTRA_READ_COUNT):
+            with suppress(UnavailableError):
+                return decode_value(await read_content(), list[memoryview | None])
+        return decode_value(await read_content(), list[memoryview | None])
 
     async def _request_bytes(self, method: str, endpoint: str, body: bytes = b"") -> memoryview:
         async def attempt_request(url: str) -> memoryview:

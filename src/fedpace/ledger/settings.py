@@ -7,6 +7,7 @@ from typing import Annotated
 import msgspec
 
 from fedpace.policy.interface import Pace, PolicySpec
+from fedpace.policy.registry import resolve_options
 
 _Positive = Annotated[float, msgspec.Meta(gt=0, le=sys.float_info.max)]
 _NonNegative = Annotated[float, msgspec.Meta(ge=0, le=sys.float_info.max)]
@@ -54,6 +55,10 @@ class Settings(_Section, frozen=True):
                 f"minimum_interval_seconds={self.minimum_interval_seconds} exceeds "
                 f"maximum_interval_seconds={self.maximum_interval_seconds}"
             )
+
+    def resolve_defaults(self) -> "Settings":
+        """Return the settings as the ledger logs them, with every policy option spelled out."""
+        return msgspec.structs.replace(self, policy=resolve_options(self.policy))
 
     def list_irreversible_effects(self, changed: "Settings") -> list[str]:
         """Describe what replacing these settings with `changed` destroys."""

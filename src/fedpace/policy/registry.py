@@ -31,3 +31,13 @@ def create_policy(spec: PolicySpec) -> Policy:
         f"policy must be one of {sorted(BUILT_IN_POLICIES)} or 'module:attribute', "
         f"got {spec.name!r}"
     )
+
+
+def resolve_options(spec: PolicySpec) -> PolicySpec:
+    """Return `spec` with a built-in policy's defaults, which later releases may then change."""
+    if spec.name not in BUILT_IN_POLICIES:
+        return spec
+    options = msgspec.to_builtins(create_policy(spec))
+    return PolicySpec(
+        spec.name, {key: value for key, value in options.items() if value is not None}
+    )

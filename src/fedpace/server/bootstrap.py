@@ -45,7 +45,7 @@ def write_initial_state(
                 installation_id=secrets.token_hex(16),
                 model_name=model_name,
                 schema=schema,
-                settings=settings,
+                settings=settings.resolve_defaults(),
                 members=members,
                 entry=VersionEntry(0, time.time(), stored, stored, None, pace),
             )

@@ -65,7 +65,9 @@ class AdminApi:
         record = await request.read_json(_CONTROL_RECORD_TYPE, MAX_RECORD_BYTES)
         if isinstance(record, records.SettingsRecord):
             pace = validate_settings(record.settings)
-            record = msgspec.structs.replace(record, initial_pace=pace)
+            record = msgspec.structs.replace(
+                record, settings=record.settings.resolve_defaults(), initial_pace=pace
+            )
         elif isinstance(record, records.MemberRecord) and record.member is not None:
             _validate_new_member(record.name, record.member)
         return build_json_response({"is_valid": await self._replica.commit(record)})
