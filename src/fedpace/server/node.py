@@ -8,6 +8,7 @@ import asyncio
 import gc
 import signal
 from contextlib import AbstractContextManager, AsyncExitStack, suppress
+from typing import Any
 
 import filelock
 import structlog
@@ -68,6 +69,7 @@ def lock_directory(directory: NodeDirectory) -> AbstractContextManager[object]:
 async def _run_until_signal(directory: NodeDirectory, config: NodeConfig) -> None:
     stop_requested, activity = asyncio.Event(), Activity()
     router = Router(activity)
+    asyncio.get_running_loop().set_exception_handler(_handle_loop_error)
     for signal_number in (signal.SIGTERM, signal.SIGINT):
         asyncio.get_running_loop().add_signal_handler(signal_number, stop_requested.set)
     async with asyncio.TaskGroup() as group:
@@ -77,6 +79,13 @@ async def _run_until_signal(directory: NodeDirectory, config: NodeConfig) -> Non
         with suppress(TimeoutError):
             await asyncio.wait_for(router.drain_requests(), _DRAIN_SECONDS)
         node.cancel()
+
+
+def _handle_loop_error(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
+    # uvloop reports data that arrives on a closed TLS connection as fatal. Its request has failed
+    # in the ordinary way by then.
+    if "the handler is closed" not in str(context.get("exception")):
+        loop.default_exception_handler(context)
 
 
 async def _serve_node(

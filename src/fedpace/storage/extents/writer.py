@@ -174,9 +174,10 @@ async def _wait_for_quorum(
             while stored_count < required_count <= stored_count + len(pending):
                 done, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
                 stored_count += sum(task.result() is None for task in done)
-    if stored_count >= required_count:
-        return
+    # Counted again: after a pause of this process, the timeout fires along with the answers.
     errors = {name: task.result() for name, task in tasks.items() if task.done()}
+    if (stored_count := sum(error is None for error in errors.values())) >= required_count:
+        return
     causes = "; ".join(f"{name}: {errors.get(name, 'no answer') or 'stored'}" for name in tasks)
     is_full = any(isinstance(error, DiskFullError) for error in errors.values())
     raise (DiskFullError if is_full else UnavailableError)(
