@@ -197,7 +197,7 @@ def measure_spiral(runner: Runner, seeds: Sequence[int]) -> PendingReport:
             ),
             "slow_weight_share": median(item.compute_weight_shares()["slow"] for item in samples),
             "losses_every_two_hours": np.median(losses, axis=0).tolist(),
-            "is_loss_falling": bool((np.diff(losses) < 0).all()),
+            "largest_two_hour_loss_ratio": max((row[1:] / row[:-1]).max() for row in losses),
         }
 
     return collect_report

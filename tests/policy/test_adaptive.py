@@ -177,4 +177,4 @@ def test_result_has_same_bits_on_every_machine():
     fleet.slow_shift = 0.3
     fleet.train(100, gap_seconds=100.0 + MIXED_STALENESS)
     digest = hashlib.sha256(fleet.result.inference_parameters.tobytes()).hexdigest()
-    assert digest[:16] == "e84a1f13b9591b39"
+    assert digest[:16] == "f05bc82abf8fa3fb"

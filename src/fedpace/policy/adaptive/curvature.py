@@ -38,7 +38,7 @@ _REGRESSION_AGE_EXPONENT = 1.75
 _TREND_WINDOW, _REGRESSION_WINDOW = 7, 200
 # Errors in A and B bias the regression toward zero. Too little compensation oscillates, and more so
 # with fewer fresh updates, so the fitted gain is multiplied by this over the freshness.
-_GAIN_RATIO = 1.4
+_GAIN_RATIO = 1.25
 _MAX_CORRECTION_RATIO = 5.0  # Of the correction's norm to an update's.
 
 

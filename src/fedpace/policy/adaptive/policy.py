@@ -37,7 +37,7 @@ _TYPICAL_INVERSE_ROOT_AGE = 0.4
 _MAX_FRESHNESS, _FRESHNESS_EXPONENT = 1.2, 1.45
 _HALF_STEP_COUNT, _COUNT_EXPONENT = 4, 0.7
 # The inference weights average over a fraction of the progress age, plus part of the staleness.
-_AVERAGING_FRACTION, _AVERAGING_AGE_RATIO, _MAX_AVERAGING_WINDOW = 0.085, 0.4, 1000
+_AVERAGING_FRACTION, _AVERAGING_AGE_RATIO, _MAX_AVERAGING_WINDOW = 0.08, 0.4, 1000
 
 
 class _Summary(NamedTuple):
@@ -50,7 +50,7 @@ class _Summary(NamedTuple):
 
 class AdaptivePolicy(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     # The step at the full rate, relative to the weights, for typical delays and a large fleet.
-    learning_rate: Annotated[float, msgspec.Meta(gt=0, le=1)] = 0.082
+    learning_rate: Annotated[float, msgspec.Meta(gt=0, le=1)] = 0.1
     # The pace keeps a job of this length within the staleness bound before any has been seen.
     admitted_delay_seconds: Annotated[float, msgspec.Meta(ge=0, le=1e12)] = 5400.0
     # Check-in admits only enough devices for `target_update_count` updates per version.

@@ -26,7 +26,7 @@ from fedpace.policy.blocks import create_blocks
 from fedpace.policy.interface import PolicyState, StepContext, UpdateBatch
 
 # The scheduled rate is 1 / sqrt(1 + versions / _DECAY_VERSIONS) after a full restart.
-_DECAY_VERSIONS = 80
+_DECAY_VERSIONS = 90
 _MIN_RATE = 0.0003
 # The signal, the mean cosine between updates, is measured over at least this much.
 _MIN_SIGNAL_WINDOW, _MIN_SIGNAL_UPDATE_COUNT = 16, 100
@@ -42,14 +42,16 @@ _REFERENCE_WINDOW = 200
 # Without a signal, the feedback rate takes at least this long to grow by a factor of e.
 _MIN_GROWTH_VERSIONS = 150
 # Its limit rises with the signal. Updates also confirm a movement that only overfits.
-_MAX_FEEDBACK_RATE, _FEEDBACK_RATE_PER_SIGNAL = 0.025, 3.0
+_MAX_FEEDBACK_RATE, _FEEDBACK_RATE_PER_SIGNAL = 0.02, 3.0
+# The rate is multiplied by (recent norm / peak norm)^exponent. The first versions are too noisy.
+_NORM_EXPONENT, _MIN_NORM_FACTOR, _FIRST_PEAK_STEP = 0.4, 0.3, 4
 # Random matrices score about 0 +- 3 on `_measure_concentration`, and trained ones 50 or more.
 _MAX_RANDOM_CONCENTRATION = 12.0
 _MIN_TESTED_SIDE = 8
 
 
 class Rate(NamedTuple):
-    relative_rate: float  # Between _MIN_RATE and 1.
+    relative_rate: float  # Above 0, and at most 1.
     progress_age: float  # About the versions since the model last improved fast.
 
 
@@ -113,7 +115,7 @@ def update_rate(
     age = float(state.get("progress_age", math.inf)) + share
     age = min(age, _DECAY_VERSIONS / (progress * progress))
     state["relative_rate"], state["progress_age"] = np.array(rate), np.array(age)
-    return Rate(rate, age)
+    return Rate(rate * _update_norm_factor(averages), age)
 
 
 def _measure_signal(
@@ -145,6 +147,17 @@ def _measure_norm_jump(
     mean = weighting.compute_mean(limited)
     recent = averages.advance_scalar("recent_log_norm", mean, window / 2)
     return float(compute_exponential(recent - averages.advance("old_log_norm", mean, 4 * window)))
+
+
+def _update_norm_factor(averages: MovingAverages) -> float:
+    """Return a factor that falls with the update norms, as a closer fit needs finer steps."""
+    state = averages.state
+    if "recent_log_norm" not in state or averages.step_count < _FIRST_PEAK_STEP:
+        return 1.0
+    recent = state["recent_log_norm"]
+    state["peak_log_norm"] = np.array(max(recent, state.get("peak_log_norm", recent)))
+    factor = compute_exponential(_NORM_EXPONENT * (recent - state["peak_log_norm"]))
+    return max(float(factor), _MIN_NORM_FACTOR)
 
 
 def _measure_concentration(matrix: Vector) -> float:
