@@ -260,7 +260,8 @@ def run_meter(program_directory, directory, connection, meter_index, update_coun
             reboot_count += 1
     assert process.returncode == 0
     drop_count = sum(proxy.drop_count for proxy in proxies)
-    print(f"{device_id}: {drop_count=} {reboot_count=} bytes={sum(p.byte_count for p in proxies)}")
+    byte_count = sum(proxy.byte_count for proxy in proxies)
+    print(f"{device_id}: {drop_count=} {reboot_count=} {byte_count=}")
     assert drop_count > reboot_count > 0
     return device_id, output
 

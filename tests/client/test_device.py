@@ -27,6 +27,7 @@ from tests.support.protocol_vectors import (
     format_response,
     format_vector,
 )
+from tests.support.waiting import wait_until_async
 
 QUICK_RETRIES = RetryPolicy(deadline_seconds=30, initial_backoff_seconds=0.001)
 OFFER = CheckIn("train", 0, BASE_VERSION, DIGEST, len(PAYLOAD), BASE_VERSION, DIGEST)
@@ -83,12 +84,6 @@ async def create_client(nodes):
             return client
 
         yield create
-
-
-async def wait_for_condition(is_met):
-    async with asyncio.timeout(60):
-        while not is_met():
-            await asyncio.sleep(0.005)
 
 
 @pytest.mark.parametrize("name", RESPONSES)
@@ -159,7 +154,7 @@ async def test_silent_ready_node_keeps_the_request(nodes, create_client):
     answer = asyncio.Future()
     client = create_client(answer, retry_policy=RetryPolicy(failover_seconds=1))
     task = asyncio.create_task(client.check_in())
-    await wait_for_condition(lambda: nodes.probe_count == 2)
+    await wait_until_async(lambda: nodes.probe_count == 2)
     answer.set_result(format_vector("train"))
     assert (await task).version == 7
     assert len(nodes.requests) == 1
@@ -176,7 +171,7 @@ async def test_delayed_check_in_is_discarded(nodes, create_client, lowered_field
     delayed = asyncio.Future()
     client = create_client(delayed, format_vector("train"), format_vector("train", version=8))
     first_call = asyncio.create_task(client.check_in())
-    await wait_for_condition(lambda: nodes.requests)
+    await wait_until_async(lambda: nodes.requests)
     assert (await client.check_in()).version == 7
     delayed.set_result(format_vector("train", **{lowered_field: 5}))
     assert (await first_call).version == 8
@@ -187,7 +182,7 @@ async def test_delayed_download_of_an_older_version_is_not_returned(nodes, creat
     delayed = asyncio.Future()
     download = getattr(create_client(delayed, format_response(200, PAYLOAD)), method)
     older_call = asyncio.create_task(download(OFFER))
-    await wait_for_condition(lambda: nodes.requests)
+    await wait_until_async(lambda: nodes.requests)
     await download(msgspec.structs.replace(OFFER, version=8, inference_version=8))
     delayed.set_result(format_response(200, PAYLOAD))
     with pytest.raises(OutdatedVersionError, match="version 7 is older than installed version 8"):

@@ -13,7 +13,13 @@ import pytest
 from fedpace.deployment.connection import load_connection
 from fedpace.deployment.readiness import wait_for_redundancy
 from tests.support.installations import run_fedpace
-from tests.support.traffic import FAST_SETTINGS, open_device, run_json, upload_and_resolve
+from tests.support.traffic import (
+    FAST_SETTINGS,
+    open_device,
+    run_json,
+    upload_and_resolve,
+    upload_constant,
+)
 
 SETTINGS = [*FAST_SETTINGS, "minimum_interval_seconds=0.2", "seal_bytes=8192"]
 
@@ -26,10 +32,8 @@ def upload_continuously(connection):
     def upload_until_stopped():
         receipts = {}
         for index in itertools.count():
-            with open_device(connection, f"load-{index}") as device:
-                check_in = device.check_in()
-                delta = np.full(check_in.length // 4, 0.01, np.float32)
-                receipts[device.device_id] = device.upload_update(check_in, delta, sample_count=1)
+            device_id = f"load-{index}"
+            receipts[device_id] = upload_constant(connection, device_id)
             if is_stopped.wait(0.1):
                 return receipts
 

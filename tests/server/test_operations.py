@@ -1,9 +1,7 @@
 """The operator's commands and endpoints, against real nodes."""
 
 import re
-from pathlib import Path
 
-import numpy as np
 import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
@@ -12,16 +10,18 @@ from fedpace.protocol.reasons import Reason, RefusedError
 from fedpace.protocol.tokens import format_subject, verify_token
 from fedpace.server.authentication import read_root_secret
 from tests.support.installations import run_fedpace, send_request
+from tests.support.protocol_vectors import REPOSITORY_DIRECTORY
 from tests.support.traffic import (
     FAST_SETTINGS,
     call_admin,
+    get_status,
     open_device,
     run_json,
     upload_and_resolve,
+    upload_constant,
 )
 from tests.support.waiting import wait_until
 
-REPOSITORY = Path(__file__).parents[2]
 HELD_BUFFER = [
     "policy.options.buffer_size=100",
     "minimum_interval_seconds=300",
@@ -43,18 +43,12 @@ ADMIN_ENDPOINTS = [
 READ_ONLY_COUNT = 6
 
 
-def get_status(connection):
-    return call_admin(connection, lambda client: client.get_status())
-
-
 def get_problem_codes(connection):
     return {problem.code for problem in get_status(connection).problems}
 
 
 def upload_update(connection, device_id, check_in=None):
-    with open_device(connection, device_id) as device:
-        delta = np.ones(64, np.float32)
-        return device.upload_update(check_in or device.check_in(), delta, sample_count=1)
+    return upload_constant(connection, device_id, 1.0, check_in)
 
 
 def test_rollback_restores_weights_under_a_new_version(start_cluster):
@@ -127,7 +121,7 @@ def test_invalid_setting_is_refused_and_destructive_one_is_confirmed(start_clust
 
 
 def test_regressed_version_is_not_offered_for_inference(start_cluster, monkeypatch):
-    monkeypatch.setenv("PYTHONPATH", str(REPOSITORY), prepend=":")
+    monkeypatch.setenv("PYTHONPATH", str(REPOSITORY_DIRECTORY), prepend=":")
     hook = "evaluation.hook=tests.support.hooks:measure_distance"
     connection = start_cluster(settings=[*FAST_SETTINGS, hook]).connection
     # The first weight becomes 1, 1.04, 1.08, 100, 1000 and 1. Two small regressions add up.
@@ -173,16 +167,20 @@ def test_alert_rules_use_only_exported_metrics(start_cluster):
     }
     assert samples["fedpace_version",] == samples["fedpace_updates_total", "applied"] == 1
     names = {key[0] for key in samples} | {family.name for family in families}
-    used_names = set(re.findall(r"fedpace_\w+", (REPOSITORY / "deploy/alerts.yml").read_text()))
+    used_names = set(
+        re.findall(r"fedpace_\w+", (REPOSITORY_DIRECTORY / "deploy/alerts.yml").read_text())
+    )
     assert used_names
     assert used_names <= names
 
 
 def test_every_problem_code_has_a_runbook():
-    paths = (REPOSITORY / "src/fedpace/server").rglob("*.py")
+    paths = (REPOSITORY_DIRECTORY / "src/fedpace/server").rglob("*.py")
     source = "".join(path.read_text() for path in paths)
     codes = set(re.findall(r'Problem\(\s*"(\w+)"', source))
-    headings = re.findall(r"^## `(\w+)`", (REPOSITORY / "docs/runbooks.md").read_text(), re.M)
+    headings = re.findall(
+        r"^## `(\w+)`", (REPOSITORY_DIRECTORY / "docs/runbooks.md").read_text(), re.M
+    )
     assert codes == set(headings)
 
 

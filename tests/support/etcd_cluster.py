@@ -7,16 +7,14 @@ import multiprocessing
 import os
 import shutil
 import signal
-from collections.abc import Awaitable, Callable
+from collections.abc import Callable
 from multiprocessing.process import BaseProcess
 from pathlib import Path
-from typing import TypeVar
 
 import psutil
 
 from fedpace.deployment.certificates import create_authority
 from fedpace.deployment.ports import find_free_ports
-from fedpace.errors import UnavailableError
 from fedpace.ledger.records import Member
 from fedpace.storage.etcd import membership
 from fedpace.storage.etcd.directory import MemberDirectory
@@ -29,25 +27,12 @@ from fedpace.storage.etcd.supervisor import prepare_bootstrap
 from fedpace.storage.ledger_log import LedgerLog, Manifest
 from fedpace.storage.peers import PeerClient
 from tests.support.etcd_voter import run_voter
-from tests.support.waiting import wait_until
-
-_Value = TypeVar("_Value")
+from tests.support.waiting import TIMEOUT_SECONDS, poll_until, wait_until
 
 NAMES = ("node1", "node2", "node3")
-TIMEOUT_SECONDS = 120.0
 # The tests start over a hundred processes. Forking spares each the imports.
 _CONTEXT = multiprocessing.get_context("forkserver")
 _CONTEXT.set_forkserver_preload(["pytest", run_voter.__module__])
-
-
-async def poll_until(get_value: Callable[[], Awaitable[_Value | None]]) -> _Value:
-    """Return the first true result of `get_value`, ignoring UnavailableError."""
-    async with asyncio.timeout(TIMEOUT_SECONDS):
-        while True:
-            with contextlib.suppress(UnavailableError):
-                if value := await get_value():
-                    return value
-            await asyncio.sleep(0.05)
 
 
 async def read_records(log: LedgerLog, after_sequence: int, record_count: int) -> list[bytes]:

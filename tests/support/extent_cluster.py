@@ -18,12 +18,6 @@ from fedpace.storage.peers import BufferHandler, PeerClient, PeerServer
 VOTERS = ["node1", "node2", "node3"]
 
 
-async def wait_until_async(get_value: Callable[[], object], timeout_seconds: float = 120.0) -> None:
-    async with asyncio.timeout(timeout_seconds):
-        while not get_value():
-            await asyncio.sleep(0.05)
-
-
 class PausableServer(PeerServer):
     """While `is_running` is clear, it accepts calls and does not answer them."""
 

@@ -27,7 +27,8 @@ from fedpace.storage.extents.maintenance import advance_retention, run_maintenan
 from fedpace.storage.extents.retention import Retention
 from fedpace.storage.sealing import build_manifest, capture_seal_contents, write_seal
 from fedpace.storage.sqlite_log import SqliteLog
-from tests.support.extent_cluster import ExtentCluster, wait_until_async
+from tests.support.extent_cluster import ExtentCluster
+from tests.support.waiting import wait_until_async
 
 
 @dataclass

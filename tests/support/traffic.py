@@ -24,14 +24,20 @@ def open_device(connection, device_id, urls=None):
     return DeviceClient(urls or connection.urls, connection.model_name, device_id, token)
 
 
+def upload_constant(connection, device_id, value=0.01, base=None):
+    """Upload a constant update on `base`, by default the current version. Return its receipt."""
+    with open_device(connection, device_id) as device:
+        base = base or device.check_in()
+        delta = np.full(base.length // 4, value, np.float32)
+        return device.upload_update(base, delta, sample_count=1)
+
+
 def upload_and_resolve(connection, device_id, value=0.01):
     """Upload a constant update on the current version, and return its final receipt."""
+    base_version = upload_constant(connection, device_id, value).base_version
     with open_device(connection, device_id) as device:
-        check_in = device.check_in()
-        delta = np.full(check_in.length // 4, value, np.float32)
-        device.upload_update(check_in, delta, sample_count=1)
-        wait_until(lambda: device.get_receipt(check_in.version).status != "pending")
-        return device.get_receipt(check_in.version)
+        wait_until(lambda: device.get_receipt(base_version).status != "pending")
+        return device.get_receipt(base_version)
 
 
 def call_admin(connection, call):
@@ -42,6 +48,10 @@ def call_admin(connection, call):
             return await call(client)
 
     return asyncio.run(run_call())
+
+
+def get_status(connection):
+    return call_admin(connection, lambda client: client.get_status())
 
 
 def run_json(*arguments):

@@ -14,7 +14,8 @@ from fedpace.storage.etcd import keyspace, membership
 from fedpace.storage.etcd.gateway import Gateway, NoSpaceError, WatchResponse
 from fedpace.storage.etcd.verification import verify_records
 from fedpace.storage.ledger_log import Manifest
-from tests.support.etcd_cluster import NAMES, EtcdCluster, poll_until, read_records, replace_bytes
+from tests.support.etcd_cluster import NAMES, EtcdCluster, read_records, replace_bytes
+from tests.support.waiting import poll_until
 
 
 async def test_clients_leave_paused_leader_and_read_no_stale_head(cluster: EtcdCluster):

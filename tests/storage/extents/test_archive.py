@@ -7,8 +7,9 @@ from fedpace.errors import CorruptionError, InputError, UnavailableError
 from fedpace.ledger.records import ALL_NODES, ArchiveRecord
 from fedpace.ledger.settings import RetentionSettings
 from fedpace.storage.extents.archive import Archive, validate_archive_url
-from tests.support.extent_cluster import VOTERS, wait_until_async
+from tests.support.extent_cluster import VOTERS
 from tests.support.maintained_cluster import StartMaintained
+from tests.support.waiting import wait_until_async
 
 
 @pytest.fixture

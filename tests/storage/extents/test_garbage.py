@@ -5,8 +5,9 @@ from fedpace.ledger import records
 from fedpace.ledger.records import Seal
 from fedpace.ledger.settings import EvaluationSettings, RetentionSettings
 from fedpace.storage.extents import allocation
-from tests.support.extent_cluster import VOTERS, wait_until_async
+from tests.support.extent_cluster import VOTERS
 from tests.support.maintained_cluster import MaintainedCluster, StartMaintained
+from tests.support.waiting import wait_until_async
 
 
 async def _prune_at(cluster: MaintainedCluster, seal: Seal) -> None:

@@ -5,7 +5,12 @@ from pathlib import Path
 
 import pytest
 
-from tests.support.traffic import FAST_SETTINGS, call_admin, run_json, upload_and_resolve
+from tests.support.traffic import (
+    FAST_SETTINGS,
+    get_status,
+    run_json,
+    upload_and_resolve,
+)
 from tests.support.waiting import wait_until
 
 _SMALL_FILES = ["storage.max_file_bytes=1", "storage.archive_takeover_seconds=0.5"]
@@ -16,7 +21,7 @@ def _list_payload_files(cluster, name: str) -> list[Path]:
 
 
 def _get_storage(cluster, name: str):
-    return call_admin(cluster.connection, lambda client: client.get_status()).nodes[name].storage
+    return get_status(cluster.connection).nodes[name].storage
 
 
 @pytest.mark.parametrize(

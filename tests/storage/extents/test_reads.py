@@ -8,7 +8,8 @@ from fedpace.errors import CorruptionError, UnavailableError
 from fedpace.ledger.records import Extent
 from fedpace.storage.extents.buffers import CHUNK_BYTES
 from fedpace.storage.extents.checksum import compute_checksum
-from tests.support.extent_cluster import StartStores, wait_until_async
+from tests.support.extent_cluster import StartStores
+from tests.support.waiting import wait_until_async
 
 _DATA = os.urandom(10_000)
 

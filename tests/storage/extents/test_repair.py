@@ -5,8 +5,9 @@ import pytest
 
 from fedpace.ledger.records import Extent, MemberRecord
 from fedpace.storage.extents import audit, repair
-from tests.support.extent_cluster import VOTERS, StartStores, wait_until_async
+from tests.support.extent_cluster import VOTERS, StartStores
 from tests.support.maintained_cluster import MaintainedCluster, StartMaintained
+from tests.support.waiting import wait_until_async
 
 
 async def _write_history(cluster: MaintainedCluster) -> list[Extent]:

@@ -12,7 +12,8 @@ from fedpace.storage.config import StorageConfig
 from fedpace.storage.extents import remote
 from fedpace.storage.extents.buffers import CHUNK_BYTES
 from fedpace.storage.extents.store import DiskFullError
-from tests.support.extent_cluster import VOTERS, StartStores, wait_until_async
+from tests.support.extent_cluster import VOTERS, StartStores
+from tests.support.waiting import wait_until_async
 
 _DATA = os.urandom(10_000)
 _FULL_DISK = StorageConfig(reserved_disk_bytes=1 << 62)
