@@ -18,10 +18,10 @@ def create_coordinator(gain, **options):
 
 def test_stale_update_is_applied_with_its_logged_weight():
     coordinator = MemoryCoordinator()
-    coordinator.upload(("fast", 0, 1.0))
-    coordinator.publish()
-    coordinator.upload(("fast", 1, 2.0), ("slow", 0, 8.0))
-    coordinator.publish()
+    coordinator.upload_updates(("fast", 0, 1.0))
+    coordinator.publish_version()
+    coordinator.upload_updates(("fast", 1, 2.0), ("slow", 0, 8.0))
+    coordinator.publish_version()
     # 1 + (2 / 1 + 8 / 2) / 2
     assert coordinator.read_checkpoint().training.tolist() == [4.0] * 4
     assert coordinator.get_update("slow", 0)["weight"] == 0.25
@@ -29,8 +29,8 @@ def test_stale_update_is_applied_with_its_logged_weight():
 
 def test_non_finite_step_rejects_the_buffer_and_advances_the_version():
     coordinator = create_coordinator(1e38)
-    coordinator.upload(("a", 0, 100.0))
-    coordinator.publish()
+    coordinator.upload_updates(("a", 0, 100.0))
+    coordinator.publish_version()
     assert coordinator.get_outcome("a", 0) is Outcome.STEP_FAILED
     assert coordinator.state.metadata.version == 1
     assert coordinator.read_checkpoint().training.tolist() == [0.0] * 4
@@ -38,7 +38,7 @@ def test_non_finite_step_rejects_the_buffer_and_advances_the_version():
 
 def test_policy_that_cannot_be_imported_rejects_nothing():
     coordinator = MemoryCoordinator(Settings(policy=PolicySpec("missing_module:Policy")))
-    coordinator.upload(("a", 0, 1.0))
+    coordinator.upload_updates(("a", 0, 1.0))
     with pytest.raises(InputError, match="missing_module"):
         coordinator.prepare_publication()
 
@@ -47,16 +47,18 @@ def test_statistics_and_constants_bypass_the_policy():
     roles = ["constant", "parameter", "statistic", "variance"]
     schema = ModelSchema(tuple(TensorSpec(role, (1,), role) for role in roles))
     coordinator = create_coordinator(10.0, schema=schema, weights=np.ones(4, np.float32))
-    coordinator.upload(("a", 0, [5.0, 1.0, -3.0, -3.0]))
-    coordinator.publish()
+    coordinator.upload_updates(("a", 0, [5.0, 1.0, -3.0, -3.0]))
+    coordinator.publish_version()
     assert coordinator.read_checkpoint().training.tolist() == [1.0, 11.0, -2.0, 0.0]
 
 
 def test_one_faulty_update_has_a_bounded_effect_on_statistics():
     schema = ModelSchema((TensorSpec("weight", (1,)), TensorSpec("mean", (1,), "statistic")))
     coordinator = create_coordinator(1.0, schema=schema)
-    coordinator.upload(*((name, 0, [0.0, 1.0]) for name in "abc"), ("faulty", 0, [0.0, 1e5]))
-    coordinator.publish()
+    coordinator.upload_updates(
+        *((name, 0, [0.0, 1.0]) for name in "abc"), ("faulty", 0, [0.0, 1e5])
+    )
+    coordinator.publish_version()
     # The faulty update counts as ten times the median norm of 1.
     assert coordinator.read_checkpoint().training[1] == pytest.approx((3 + 10) / 4)
 
@@ -65,7 +67,7 @@ def test_one_faulty_update_has_a_bounded_effect_on_statistics():
 async def test_replay_detects_a_changed_history(change):
     coordinator = MemoryCoordinator()
     segment = coordinator.prepare_segment([("a", 0, 1.0)])
-    coordinator.apply(segment)
+    coordinator.apply_record(segment)
     record = coordinator.prepare_publication()
     if change == "payload":
         coordinator.contents[segment.extent] = np.float32([1, 1, 1, 0.5]).tobytes()

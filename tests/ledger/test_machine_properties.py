@@ -43,7 +43,7 @@ class LedgerMachine(RuleBasedStateMachine):
 
     def apply_record(self, record):
         version, bound = self.metadata.version, self.metadata.settings.max_staleness
-        is_valid = self.coordinator.apply(record)
+        is_valid = self.coordinator.apply_record(record)
         assert self.metadata.version in (version, version + 1)
         for row in self.coordinator.state.updates.get_range(0, 10**6):
             if row["version"] == version + 1 and row["outcome"] != Outcome.ROLLED_BACK:

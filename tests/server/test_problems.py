@@ -12,6 +12,6 @@ def test_idle_fleet_is_not_a_stall():
 
 def test_stall_is_measured_from_the_arrival_that_made_a_version_due():
     coordinator = MemoryCoordinator()
-    coordinator.upload(("a", 0, 1.0))  # It arrives at 2 s.
+    coordinator.upload_updates(("a", 0, 1.0))  # It arrives at 2 s.
     assert get_codes(coordinator, 61.5) == []
     assert get_codes(coordinator, 62.5) == ["publication_stalled"]

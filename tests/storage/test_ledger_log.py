@@ -79,7 +79,7 @@ async def test_concurrent_appends_return_their_own_sequences(log: LedgerLog):
     head = await log.read_head()
     records = [b"record %d" % index for index in range(300)]
     live_follower = asyncio.create_task(read_records(log, head, len(records)))
-    chunks = await asyncio.gather(*(append_records(log, records[i::10]) for i in range(10)))
+    chunks = await asyncio.gather(*(append_records(log, records[start::10]) for start in range(10)))
     record_count = await log.read_head() - head
     stored = await read_records(log, head, record_count)
     for index, sequences in enumerate(chunks):

@@ -68,12 +68,12 @@ class MemoryCoordinator:
         }
         self.state = self.create_initial_state()
         for name in NODE_NAMES:
-            self.apply(records.StartRecord(name))
+            self.apply_record(records.StartRecord(name))
 
     def create_initial_state(self):
         return create_state(**self._initial)
 
-    def apply(self, record):
+    def apply_record(self, record):
         record = records.decode_record(records.encode_value(record))
         self.log.append(record)
         return apply_record(self.state, len(self.log), record)
@@ -146,11 +146,11 @@ class MemoryCoordinator:
             metadata.control_epoch,
         )
 
-    def upload(self, *uploads):
-        assert self.apply(self.prepare_segment(uploads))
+    def upload_updates(self, *uploads):
+        assert self.apply_record(self.prepare_segment(uploads))
 
-    def publish(self, **options):
-        assert self.apply(self.prepare_publication(**options))
+    def publish_version(self, **options):
+        assert self.apply_record(self.prepare_publication(**options))
 
     def get_update(self, device_id, base_version):
         device = self.state.find_device(device_id)

@@ -158,7 +158,7 @@ class EtcdCluster:
 
         return await poll_until(read_leader)
 
-    async def initialize(self, **environment: str) -> None:
+    async def initialize_log(self, **environment: str) -> None:
         self.start_nodes(*(name for name in NAMES if name not in self.processes), **environment)
         await self.wait_until_running()
         await self.log.initialize_log(Manifest(0, b"first"))

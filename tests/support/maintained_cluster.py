@@ -105,7 +105,7 @@ class MaintainedCluster:
             name, self.get_replica(name).incarnation, 0.0, extent, [header]
         )
 
-    async def upload(self, name: str = "node1") -> Extent:
+    async def upload_update(self, name: str = "node1") -> Extent:
         record = await self.write_segment(name)
         assert await self.commit(record)
         return record.extent
@@ -134,8 +134,8 @@ class MaintainedCluster:
             resolutions=resolutions.tobytes(),
         )
 
-    async def publish(self, kept_count: int = 0) -> VersionEntry:
-        await self.upload()
+    async def publish_version(self, kept_count: int = 0) -> VersionEntry:
+        await self.upload_update()
         record = await self.write_publication(kept_count)
         assert await self.commit(record)
         return record.entry
@@ -151,7 +151,7 @@ class MaintainedCluster:
             control_epoch=self.metadata.control_epoch,
         )
 
-    async def seal(self, *, trims: bool = True) -> Seal:
+    async def seal_history(self, *, trims: bool = True) -> Seal:
         replica = self.get_replica()
         contents = capture_seal_contents(replica.state, replica.get_unsealed_records())
         seal = await write_seal(contents, b"policy state", self.stores["node1"])
@@ -204,9 +204,9 @@ class MaintainedCluster:
         """Archive two seals, wait until the payloads leave the disks, and read them everywhere."""
         extents = []
         for _ in range(2):
-            extents += [await self.upload(name) for name in 3 * list(self._nodes)]
-            await self.publish()
-            seal = await self.seal()
+            extents += [await self.upload_update(name) for name in 3 * list(self._nodes)]
+            await self.publish_version()
+            seal = await self.seal_history()
         expected = [bytes(await self.stores["node1"].read(extent)) for extent in extents]
         await self.wait_for_archive(seal, url)
         await self.wait_for_copies(extents[: len(extents) // 2], [])

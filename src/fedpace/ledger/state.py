@@ -1,7 +1,7 @@
 """The state that every node derives from the ledger, and read-only queries of it.
 
 Only `fedpace.ledger.machine` changes it. Its size depends on the devices, the staleness bound and
-the records since the last seal, plus a few hundred bytes per seal.
+the records since the last seal, plus about 2 KB per seal.
 """
 
 import math

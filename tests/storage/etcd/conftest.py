@@ -15,6 +15,6 @@ async def new_cluster(tmp_path: Path) -> AsyncIterator[EtcdCluster]:
 
 @pytest.fixture
 async def cluster(new_cluster: EtcdCluster) -> EtcdCluster:
-    await new_cluster.initialize()
+    await new_cluster.initialize_log()
     await new_cluster.append_records(10)
     return new_cluster

@@ -56,7 +56,9 @@ async def test_lost_watch_events_are_read_by_range(
         gateway: Gateway, voter: Member, key: bytes
     ) -> AsyncGenerator[WatchResponse, None]:
         async for response in watch_key(gateway, voter, key):
-            dropped_versions.extend(e.kv.version for e in response.events if e.kv.version % 3 == 0)
+            dropped_versions.extend(
+                event.kv.version for event in response.events if event.kv.version % 3 == 0
+            )
             response.events = [event for event in response.events if event.kv.version % 3]
             yield response
 
@@ -90,7 +92,7 @@ async def test_corrupt_copy_is_read_from_another_member(cluster: EtcdCluster):
 
 async def test_database_stays_bounded_and_recovers_from_quota(new_cluster: EtcdCluster):
     cluster, log, quota_bytes = new_cluster, new_cluster.log, 8 << 20
-    await cluster.initialize(TEST_QUOTA_BYTES=str(quota_bytes))
+    await cluster.initialize_log(TEST_QUOTA_BYTES=str(quota_bytes))
     voter = cluster.voters["node1"]
 
     # Barriers create no revision.

@@ -46,7 +46,7 @@ async def test_lagging_survivor_is_not_elected_by_old_disk(cluster: EtcdCluster)
 async def test_old_disk_with_bootstrap_marker_creates_no_cluster(new_cluster: EtcdCluster):
     cluster = new_cluster
     cluster.save_disk("node1")
-    await cluster.initialize()
+    await cluster.initialize_log()
     cluster.kill_nodes("node3")
     await cluster.append_records(10)
     cluster.kill_nodes("node1", "node2")

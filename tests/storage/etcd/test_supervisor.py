@@ -50,7 +50,7 @@ async def test_bootstrap_and_cold_start_survive_coordinator_crashes(new_cluster:
     cluster = new_cluster
     cluster.start_nodes("node2", "node3")
     await cluster.crash_at_failpoint("node1", "gate.during_bootstrap:2")
-    await cluster.initialize()
+    await cluster.initialize_log()
     cluster.kill_nodes("node1")
     await cluster.append_records(10)
     cluster.kill_nodes("node2")
@@ -95,7 +95,7 @@ async def test_etcd_is_restarted_and_ends_with_its_node(cluster: EtcdCluster):
 
 async def test_running_member_is_replaced_when_corrupt_or_hung(new_cluster: EtcdCluster):
     cluster = new_cluster
-    await cluster.initialize(TEST_FREQUENT_CHECKS="1")
+    await cluster.initialize_log(TEST_FREQUENT_CHECKS="1")
     await cluster.append_records(10)
     record = cluster.acknowledged[5]
     # The link keeps naming this database after the member has been replaced.

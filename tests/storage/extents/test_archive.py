@@ -29,10 +29,10 @@ async def test_pending_and_current_data_stays_local(
     start_maintained: StartMaintained, archive_directory: Path
 ) -> None:
     cluster = await start_maintained()
-    applied = await cluster.upload("node2")
-    current = await cluster.publish()
-    pending = await cluster.upload("node2")
-    seal = await cluster.seal()
+    applied = await cluster.upload_update("node2")
+    current = await cluster.publish_version()
+    pending = await cluster.upload_update("node2")
+    seal = await cluster.seal_history()
     await cluster.set_retention(RetentionSettings(str(archive_directory)))
     await cluster.wait_for_copies([applied], [])
     await cluster.collect_garbage()
@@ -44,10 +44,10 @@ async def test_share_of_a_dead_node_is_taken_over(
     start_maintained: StartMaintained, archive_directory: Path
 ) -> None:
     cluster = await start_maintained(archive_takeover_seconds=0.2)
-    extent = await cluster.upload("node3")
+    extent = await cluster.upload_update("node3")
     await cluster.stop_node("node3")
-    await cluster.publish()
-    await cluster.wait_for_archive(await cluster.seal(), str(archive_directory))
+    await cluster.publish_version()
+    await cluster.wait_for_archive(await cluster.seal_history(), str(archive_directory))
     assert await Archive(str(archive_directory)).read_extent(extent) is not None
 
 
@@ -55,10 +55,10 @@ async def test_nothing_is_deleted_or_pruned_until_the_archive_works(
     start_maintained: StartMaintained, tmp_path: Path
 ) -> None:
     cluster = await start_maintained(1)
-    store, extent = cluster.stores["node1"], await cluster.upload()
-    await cluster.publish()
-    seal = await cluster.seal()
-    await cluster.publish()
+    store, extent = cluster.stores["node1"], await cluster.upload_update()
+    await cluster.publish_version()
+    seal = await cluster.seal_history()
+    await cluster.publish_version()
     await cluster.set_retention(RetentionSettings(str(tmp_path / "mount"), prune_after_versions=1))
     await wait_until_async(lambda: "mount" in store.get_status().errors.get("archive", ""))
     await cluster.collect_garbage()
@@ -76,10 +76,12 @@ async def test_directory_that_the_nodes_do_not_share_is_not_trusted(
     for name, writer in zip(VOTERS, writers, strict=True):
         (tmp_path / f"archive-{name}").mkdir()
         archive = cluster.stores[name].topology.archives[url] = Archive(f"{url}-{name}")
-        await archive.read_extent(await cluster.upload(writer))  # Opens the node's own directory.
+        await archive.read_extent(
+            await cluster.upload_update(writer)
+        )  # Opens the node's own directory.
         archive.url = url
-    await cluster.publish()
-    await cluster.seal()
+    await cluster.publish_version()
+    await cluster.seal_history()
     await cluster.set_retention(RetentionSettings(url))
     await wait_until_async(
         lambda: (
@@ -97,12 +99,12 @@ async def test_earlier_archive_is_still_read_after_a_change_of_url(
     start_maintained: StartMaintained, archive_directory: Path, tmp_path: Path
 ) -> None:
     cluster = await start_maintained(1)
-    extent = await cluster.upload()
-    await cluster.publish()
-    await cluster.wait_for_archive(await cluster.seal(), str(archive_directory))
+    extent = await cluster.upload_update()
+    await cluster.publish_version()
+    await cluster.wait_for_archive(await cluster.seal_history(), str(archive_directory))
     await cluster.wait_for_copies([extent], [])
     (tmp_path / "second").mkdir()
-    await cluster.wait_for_archive(await cluster.seal(), str(tmp_path / "second"))
+    await cluster.wait_for_archive(await cluster.seal_history(), str(tmp_path / "second"))
     assert not await cluster.commit(ArchiveRecord(ALL_NODES, 10**6, str(archive_directory)))
     await cluster.stop_node("node1")
     await cluster.start_node("node1")
@@ -118,12 +120,12 @@ async def test_archive_can_be_moved(
     start_maintained: StartMaintained, archive_directory: Path, tmp_path: Path
 ) -> None:
     cluster = await start_maintained(1)
-    extent = await cluster.upload()
-    await cluster.publish()
-    await cluster.wait_for_archive(await cluster.seal(), str(archive_directory))
+    extent = await cluster.upload_update()
+    await cluster.publish_version()
+    await cluster.wait_for_archive(await cluster.seal_history(), str(archive_directory))
     await cluster.wait_for_copies([extent], [])
     archive_directory.rename(tmp_path / "moved")
-    await cluster.wait_for_archive(await cluster.seal(), str(tmp_path / "moved"))
+    await cluster.wait_for_archive(await cluster.seal_history(), str(tmp_path / "moved"))
     assert len(await cluster.stores["node1"].read(extent)) == extent.length
 
 
@@ -133,7 +135,7 @@ async def test_archive_outage_does_not_hide_a_lost_policy_state(
     """The publisher continues without a lost state, but waits for an unavailable one."""
     cluster = await start_maintained(1)
     await cluster.set_retention(RetentionSettings(str(tmp_path / "missing")))
-    extent = (await cluster.publish()).policy_state
+    extent = (await cluster.publish_version()).policy_state
     assert extent is not None
     cluster.stores.corrupt_copy("node1", extent)
     with pytest.raises(CorruptionError):

@@ -11,7 +11,7 @@ from tests.support.waiting import wait_until_async
 
 
 async def _prune_at(cluster: MaintainedCluster, seal: Seal) -> None:
-    await cluster.publish()
+    await cluster.publish_version()
     await cluster.set_retention(RetentionSettings(prune_after_versions=1))
     await wait_until_async(
         lambda: all(
@@ -25,8 +25,11 @@ async def test_by_default_nothing_referenced_is_deleted(start_maintained: StartM
     cluster = await start_maintained()
     extents = [cluster.metadata.inference.extent, *cluster.metadata.seals[0].get_extents()]
     for _ in range(3):
-        extents += [await cluster.upload("node2"), (await cluster.publish()).training.extent]
-        extents += (await cluster.seal()).get_extents()
+        extents += [
+            await cluster.upload_update("node2"),
+            (await cluster.publish_version()).training.extent,
+        ]
+        extents += (await cluster.seal_history()).get_extents()
     for name in VOTERS:
         await cluster.stop_node(name)
         await cluster.start_node(name)
@@ -40,7 +43,7 @@ async def test_uncommitted_data_is_deleted_only_after_the_fence(
     start_maintained: StartMaintained,
 ) -> None:
     cluster = await start_maintained()
-    await cluster.publish()
+    await cluster.publish_version()
     segment, store = await cluster.write_segment(), cluster.stores["node1"]
     extents = [segment.extent, *(await cluster.write_publication()).get_extents()]
     extents += [await store.append("snapshot", [b"a"]), await store.append("ledger", [b"b"])]
@@ -62,7 +65,7 @@ async def test_lagging_node_keeps_files_of_an_incarnation_that_it_has_not_seen(
     cluster = await start_maintained()
     cluster.stop_following("node3")
     await cluster.get_replica().start_incarnation()
-    extents = [await cluster.upload(), *(await cluster.publish()).get_extents()]
+    extents = [await cluster.upload_update(), *(await cluster.publish_version()).get_extents()]
     await cluster.wait_for_copies(extents, VOTERS)
     await cluster.collect_garbage()
     assert all(cluster.stores.list_copies(extent) == VOTERS for extent in extents)
@@ -70,9 +73,9 @@ async def test_lagging_node_keeps_files_of_an_incarnation_that_it_has_not_seen(
 
 async def test_unreadable_seal_stops_all_deletion(start_maintained: StartMaintained) -> None:
     cluster = await start_maintained(1)
-    extent = await cluster.upload()
-    await cluster.publish()
-    cluster.stores.corrupt_copy("node1", (await cluster.seal()).records)
+    extent = await cluster.upload_update()
+    await cluster.publish_version()
+    cluster.stores.corrupt_copy("node1", (await cluster.seal_history()).records)
     await cluster.stop_node("node1")
     await cluster.start_node("node1")
     await wait_until_async(lambda: "garbage" in cluster.stores["node1"].get_status().errors)
@@ -91,8 +94,8 @@ async def test_unknown_files_are_left_alone(start_maintained: StartMaintained) -
 
 async def test_only_superseded_policy_states_are_deleted(start_maintained: StartMaintained) -> None:
     cluster = await start_maintained()
-    entries = [await cluster.publish() for _ in range(3)]
-    await cluster.upload()
+    entries = [await cluster.publish_version() for _ in range(3)]
+    await cluster.upload_update()
     entries.append((await cluster.write_publication()).entry)
     states = [entry.policy_state for entry in entries if entry.policy_state]
     await cluster.wait_for_copies(states[:2], [])
@@ -106,13 +109,19 @@ async def test_pruning_keeps_what_replay_and_receipts_need(
     cluster = await start_maintained()
     offered = cluster.metadata.inference.extent
     await cluster.change_settings(evaluation=EvaluationSettings(hook="module:function"))
-    pruned = [await cluster.upload("node2"), (await cluster.publish()).training.extent]
-    old_seal = await cluster.seal()
+    pruned = [
+        await cluster.upload_update("node2"),
+        (await cluster.publish_version()).training.extent,
+    ]
+    old_seal = await cluster.seal_history()
     pruned.append(old_seal.snapshot)
-    pending_at_seal = await cluster.upload("node3")
-    current_at_seal = await cluster.publish(kept_count=1)
-    seal = await cluster.seal()
-    later = [await cluster.upload("node2"), (await cluster.publish()).training.extent]
+    pending_at_seal = await cluster.upload_update("node3")
+    current_at_seal = await cluster.publish_version(kept_count=1)
+    seal = await cluster.seal_history()
+    later = [
+        await cluster.upload_update("node2"),
+        (await cluster.publish_version()).training.extent,
+    ]
     accepted = records.EvaluationRecord(3, cluster.metadata.versions[3].inference, {}, True)
     assert await cluster.commit(accepted)
     await _prune_at(cluster, seal)
@@ -134,8 +143,8 @@ async def test_pruning_keeps_what_replay_and_receipts_need(
 
 async def test_model_of_a_rollback_outlives_its_version(start_maintained: StartMaintained) -> None:
     cluster = await start_maintained()
-    restored, other, _ = [await cluster.publish() for _ in range(3)]
-    seal = await cluster.seal()
+    restored, other, _ = [await cluster.publish_version() for _ in range(3)]
+    seal = await cluster.seal_history()
     assert await cluster.commit(cluster.build_rollback(restored))
     await _prune_at(cluster, seal)
     await cluster.wait_for_copies([other.training.extent], [])
@@ -149,8 +158,8 @@ async def test_late_evaluation_cannot_offer_a_pruned_model(
 ) -> None:
     cluster = await start_maintained()
     await cluster.change_settings(evaluation=EvaluationSettings(hook="module:function"))
-    evaluated, _ = [await cluster.publish() for _ in range(2)]
-    await _prune_at(cluster, await cluster.seal())
+    evaluated, _ = [await cluster.publish_version() for _ in range(2)]
+    await _prune_at(cluster, await cluster.seal_history())
     record = records.EvaluationRecord(evaluated.version, evaluated.inference, {}, True)
     assert not await cluster.commit(record)
 
@@ -159,10 +168,10 @@ async def test_snapshot_that_the_manifest_names_is_not_pruned(
     start_maintained: StartMaintained,
 ) -> None:
     cluster = await start_maintained()
-    await cluster.publish()
-    manifest_seal = await cluster.seal()
-    await cluster.publish()
-    await _prune_at(cluster, await cluster.seal(trims=False))
+    await cluster.publish_version()
+    manifest_seal = await cluster.seal_history()
+    await cluster.publish_version()
+    await _prune_at(cluster, await cluster.seal_history(trims=False))
     await cluster.collect_garbage()
     assert cluster.stores.list_copies(manifest_seal.snapshot) == VOTERS
 
@@ -172,10 +181,10 @@ async def test_segment_of_a_paused_writer_is_refused_once_its_file_is_closed(
 ) -> None:
     monkeypatch.setattr(allocation, "COMMIT_TIMEOUT_SECONDS", 3600.0)
     cluster = await start_maintained()
-    committed = await cluster.upload("node2")
+    committed = await cluster.upload_update("node2")
     late_record = await cluster.write_segment("node2")
-    await cluster.publish()
-    await _prune_at(cluster, await cluster.seal())
+    await cluster.publish_version()
+    await _prune_at(cluster, await cluster.seal_history())
     await cluster.wait_for_copies([committed], [])
     await cluster.collect_garbage()
     assert cluster.stores.list_copies(late_record.extent) == VOTERS
@@ -187,9 +196,9 @@ async def test_segment_of_a_paused_writer_is_refused_once_its_file_is_closed(
 
 async def test_file_that_is_still_written_is_not_pruned(start_maintained: StartMaintained) -> None:
     cluster = await start_maintained(max_file_bytes=1 << 20)
-    await cluster.upload("node2")
-    await cluster.publish()
-    await _prune_at(cluster, await cluster.seal())
+    await cluster.upload_update("node2")
+    await cluster.publish_version()
+    await _prune_at(cluster, await cluster.seal_history())
     record = await cluster.write_segment("node2")
     await cluster.collect_garbage()
     assert await cluster.commit(record)

@@ -36,7 +36,7 @@ class _Driver:
             case "commit_late" if self._late_records:
                 await self._commit(self._late_records.pop(0), may_be_late=False)
             case "seal":
-                await cluster.seal(trims=choose([True, False]))
+                await cluster.seal_history(trims=choose([True, False]))
             case "roll_back":
                 await self._commit(cluster.build_rollback(choose(self._entries)))
             case "restart":
@@ -75,7 +75,8 @@ class _Driver:
         self._entries.append(state.get_current_entry())
         numbers = state.updates.get_pending_numbers()
         remaining = [
-            state.metadata.segments[n] for n in state.updates.copy_rows(numbers)["segment"]
+            state.metadata.segments[sequence]
+            for sequence in state.updates.copy_rows(numbers)["segment"]
         ]
         version = state.metadata.version
         self._applied += [(version, item) for item in self._pending if item not in remaining]

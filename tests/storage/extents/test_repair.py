@@ -12,11 +12,11 @@ from tests.support.waiting import wait_until_async
 
 async def _write_history(cluster: MaintainedCluster) -> list[Extent]:
     """Return sealed and trimmed extents, unsealed ones, and the current policy state."""
-    extents = [cluster.metadata.inference.extent, await cluster.upload("node2")]
-    extents.append((await cluster.publish()).training.extent)
-    extents += (await cluster.seal()).get_extents()
-    extents += (await cluster.publish()).get_extents()
-    return [*extents, await cluster.upload("node2")]
+    extents = [cluster.metadata.inference.extent, await cluster.upload_update("node2")]
+    extents.append((await cluster.publish_version()).training.extent)
+    extents += (await cluster.seal_history()).get_extents()
+    extents += (await cluster.publish_version()).get_extents()
+    return [*extents, await cluster.upload_update("node2")]
 
 
 async def test_node_repairs_what_was_written_while_it_was_down(
@@ -36,7 +36,7 @@ async def test_empty_or_old_disk_is_refilled_after_a_trim(
 ) -> None:
     cluster = await start_maintained(max_file_bytes=1 << 20)
     root = cluster.stores.root
-    await cluster.wait_for_copies([await cluster.upload("node2")], VOTERS)
+    await cluster.wait_for_copies([await cluster.upload_update("node2")], VOTERS)
     shutil.copytree(root / "node3", root / "backup")
     extents = await _write_history(cluster)
     await cluster.stop_node("node3")
@@ -69,10 +69,10 @@ async def test_holder_that_lost_its_copy_before_the_commit_repairs_it(
 
 async def test_copies_of_a_removed_member_are_made_again(start_maintained: StartMaintained) -> None:
     cluster = await start_maintained(4)
-    sealed = await cluster.upload("node4")
-    await cluster.publish()
-    await cluster.seal()
-    extents = [sealed, await cluster.upload("node3")]
+    sealed = await cluster.upload_update("node4")
+    await cluster.publish_version()
+    await cluster.seal_history()
+    extents = [sealed, await cluster.upload_update("node3")]
     await cluster.stop_node("node4")
     cluster.stores.erase_disk("node4")
     assert await cluster.commit(MemberRecord(cluster.metadata.control_epoch, "node4", None))
@@ -95,8 +95,8 @@ async def test_only_copy_that_is_corrupt_is_reported_and_kept(
     start_maintained: StartMaintained,
 ) -> None:
     cluster = await start_maintained(1, max_scrub_interval_seconds=0.1)
-    store, extent = cluster.stores["node1"], await cluster.upload()
-    await cluster.publish()
+    store, extent = cluster.stores["node1"], await cluster.upload_update()
+    await cluster.publish_version()
     cluster.stores.corrupt_copy("node1", extent)
     await wait_until_async(lambda: store.get_status().lost_count == 1)
     await cluster.collect_garbage()
@@ -115,7 +115,7 @@ async def test_zeros_that_became_a_hole_are_a_good_copy(start_stores: StartStore
 async def test_repair_waits_for_the_only_good_copy(start_maintained: StartMaintained) -> None:
     cluster = await start_maintained()
     await cluster.stop_node("node3")
-    extent = await cluster.upload()
+    extent = await cluster.upload_update()
     cluster.stores.corrupt_copy("node1", extent)
     await cluster.stop_node("node2")
     await cluster.start_node("node3")
@@ -131,7 +131,7 @@ async def test_copies_count_for_a_trim_only_after_a_read_back(
     """Otherwise one empty disk and one corrupt file would lose trimmed records."""
     cluster = await start_maintained()
     await cluster.stop_node("node3")
-    seal = await cluster.seal(trims=False)
+    seal = await cluster.seal_history(trims=False)
     cluster.stores.corrupt_copy("node2", seal.records)
     assert await cluster.stores["node1"].verify_copies(seal.get_extents()) == 2
     assert cluster.stores.list_copies(seal.records) == ["node1", "node2"]
@@ -151,9 +151,9 @@ async def test_running_node_repairs_what_it_skipped_behind_a_trim(
     cluster = await start_maintained()
     await wait_until_async(lambda: not cluster.stores["node3"].get_status().is_repairing)
     cluster.stop_following("node3")
-    await cluster.wait_for_copies([extent := await cluster.upload("node2")], VOTERS)
+    await cluster.wait_for_copies([extent := await cluster.upload_update("node2")], VOTERS)
     (cluster.stores.root / "node3" / extent.file_name).unlink()
-    await cluster.publish()
-    await cluster.seal()
+    await cluster.publish_version()
+    await cluster.seal_history()
     await cluster.get_replica("node3").load_state()
     await cluster.wait_for_copies([extent], VOTERS)

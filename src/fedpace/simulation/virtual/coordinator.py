@@ -56,7 +56,7 @@ class VirtualCoordinator:
         """Return the seconds that the device should wait; 0 means train now."""
         return self.state.compute_check_in_wait(self.state.find_device(device_id), now_seconds)
 
-    def upload(
+    def upload_update(
         self, device_id: str, base_version: int, job: TrainingJob, now_seconds: float
     ) -> bool:
         """Return whether the update was accepted. A refused job is never trained."""

@@ -156,7 +156,9 @@ class _Engine:
             totals.lost_count += 1
             return device.advance_to_check_in(now_seconds)
         totals.upload_count += 1
-        if self._coordinator.upload(device.device_id, base_version, job, now_seconds / time_scale):
+        if self._coordinator.upload_update(
+            device.device_id, base_version, job, now_seconds / time_scale
+        ):
             self._pending_cohorts.append(totals)
             due_seconds = self._coordinator.state.get_publication_time() * time_scale
             self._publication_seconds = max(now_seconds, due_seconds)
