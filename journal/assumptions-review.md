@@ -1,6 +1,6 @@
 # Review of assumptions, defaults and failure sequences
 
-A model that wrote none of the code read `ledger`, `aggregation`, `server`, `storage`, `client` and `deployment` against the promises. Each finding below was reproduced before it was fixed, except that for the spool only the missing expiry was; its effect on a full disk is from reading.
+A model that wrote none of the code read `ledger`, `aggregation`, `server`, `storage`, `client` and `deployment` against the guarantees. Each finding below was reproduced before it was fixed, except that for the spool only the missing expiry was; its effect on a full disk is from reading.
 
 ## Defects
 
@@ -35,7 +35,7 @@ Left as they are, since each is an explicit choice that the docs state: `tls = "
 |---|---|---|
 | aiohttp's own retry | `client.py` and `payload.py` of 3.14.5, the retry clause of six earlier releases, and aio-libs/aiohttp pull request 13330 | **Mismatch.** Before 3.14.4 it repeats a PUT with the consumed body iterator. The client tests hang on 3.12.15, 3.13.2 and 3.14.0. Now `>=3.14.4` |
 | The other lower bounds | The server, deployment, policy, ledger, model and extent tests, with the other direct dependencies, except yarl, at their lowest allowed versions | **Two mismatches.** typer 0.15 has no `Literal` options, so every command failed. msgspec 0.19 decodes a `memoryview` with the wrong length, and before 0.21 its `ValidationError` is no `ValueError`. The simulator's tests were not run this way |
-| `Expect`, RFC 9110 10.1.1 | Quotations in public repositories; the RFC itself was not reachable | **Mismatch.** aiohttp waits for the 100 without limit, and a 417 ended the upload. The client now repeats it without `Expect` |
+| `Expect`, RFC 9110 10.1.1 | Quotations in public repositories, not the RFC itself | **Mismatch.** aiohttp waits for the 100 without limit, and a 417 ended the upload. The client now repeats it without `Expect` |
 | Preconditions and ranges, RFC 9110 13 and 14 | Quotations and a section-by-section summary | **Mismatch.** `If-Match` was ignored; now 412. Ranges, `If-Range` and `If-None-Match` agree |
 | HTTP/1.1 framing and httptools 0.9.0 | 24 raw requests to a node: pipelining, conflicting lengths, transfer codings, bare LF, folding, HTTP/1.0, absolute form | **Mismatch.** httptools skips the body of a request with `Upgrade`, so a chunked upload that offered h2c got `wrong_length`. Fixed. A request without `Host` is still served, although RFC 9112 asks for 400; nothing reads that header |
 | etcd | `etcdserver/v3_server.go` at commit 00a36b4 | Agrees. A delete in the failure branch sends a transaction through Raft, `DeleteRange` always goes through it, and a transaction of serializable ranges needs no quorum. The WAL reader was read, but not compared with etcd's source |
@@ -49,4 +49,4 @@ Left as they are, since each is an explicit choice that the docs state: `tls = "
 
 ## Known and unchanged
 
-The list of seals grows for good, in memory and in each snapshot. At Woodmere's rate that is about 200 KB a day. Pruning writes a seal every `prune_after_versions / 2` versions, so a very small value makes it grow much faster.
+The list of seals grows without bound, in memory and in each snapshot. At Woodmere's rate that is about 200 KB a day in its stored form. Pruning writes a seal every `prune_after_versions / 2` versions, so a very small value makes it grow much faster.

@@ -14,7 +14,7 @@ One device must not upload or read receipts as another, for 10 million devices w
 | A keyed BLAKE2b | 0.6 µs for the hash | None | Rejected: it saves 0.9 µs, and provisioning systems have HMAC-SHA256 |
 | HMAC-SHA256 | 1.5 µs for the hash, 4.4 µs for the whole check | None, until it is revoked | Chosen |
 
-These are minima of five to nine `timeit` runs on one core of a busy machine. Three checks are about 1.3% of a cycle, so verified tokens are not cached: a cache would hold secrets, and need invalidation. A device token has 62 characters for a 13-character identifier. Enrolling 120,000 devices takes 1.2 s.
+These are minima of five to nine `timeit` runs on one core of a busy machine. Three checks are about 1.3% of a cycle. A node also caches its last 4,096 valid signatures, since a download in ranges repeats one token; revocation is checked on every request. A device token has 62 characters for a 13-character identifier. Enrolling 120,000 devices takes 1.2 s.
 
 ## Details
 
@@ -23,7 +23,7 @@ These are minima of five to nine `timeit` runs on one core of a busy machine. Th
 - **Rotation skips administrators and monitors.** Otherwise retiring a key locks out the operator who does it. For the same reason, revoking the directory's own administrator token writes the next generation to disk first: it is valid before and after the record.
 - **`key_id` has no upper bound.** A node that had not yet applied a rotation would answer 401, which devices treat as permanent. Nobody can sign for a future key without the root secret, so the bound protected nothing.
 - **The operator's copy of the revocations only grows.** It first mirrored the ledger. Importing an older export would then have erased the last record of later revocations; now both sides are raised to their maximum.
-- **Basic authentication cannot change anything.** It was first accepted everywhere. A review showed that a browser in which an operator had typed the administrator's token sent it with another site's form, which paused the cluster.
+- **Basic authentication cannot change anything.** It was first accepted everywhere. But a browser in which an operator had typed the administrator's token sent it with another site's form, which paused the cluster.
 
 ## Limit
 

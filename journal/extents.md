@@ -58,7 +58,7 @@ Failing a write when a holder's queue is full would turn overload into errors. W
 copy would let one paused peer stop all uploads. So a copy waits for its queue only until two others
 have finished, and is then dropped. Its holder notices when it applies the record, and fetches it.
 
-That check also covers a sequence from the design review: B fsyncs for a paused writer, loses its disk
+That check also covers this sequence: B fsyncs for a paused writer, loses its disk
 and finishes repair; the writer then commits with one real copy. A holder trusts only writes that its
 own process made, and reads any other.
 

@@ -6,7 +6,7 @@ Every upload crosses the network twice more, to its second and third holder. The
 per 200 KB upload for everything on all three nodes. The prototype replicated in 0.7 CPU-ms, but
 without TLS.
 
-The first version used aiohttp with mutual TLS, so that we would write no framing. I guessed that it
+The first version used aiohttp with mutual TLS, so that we would write no framing. We guessed that it
 would add 0.1 ms per hop. It used the whole budget by itself.
 
 ## Measurements

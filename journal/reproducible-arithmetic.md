@@ -14,7 +14,7 @@ Every version must be reproducible from the log, on another CPU, while the summa
 
 The chosen form scales each update by a power of two taken from its logged norm, so that its values are integers below 2^24. Weights become 24-bit integers. Thirty-two such products stay below 2^53, so a float64 matrix product of a block is exact whatever the kernel does, and blocks add in int64. The mean of 640 unit-variance updates differed from NumPy's by at most 7e-7.
 
-The design review had found that one shared scale lets an outlier of norm 1e12 give the other updates 1.8% error, and 1e18 erase them. Here the scale of a sum comes from weight × norm, so a policy that clips through the weight keeps full precision for the rest; a test covers norm 1e18 beside norm 1e-3. An all-zero update has no exponent of its own, and is left out of the scale.
+In prototype measurements, one shared scale let an outlier of norm 1e12 give the other updates 1.8% error, and 1e18 erase them. Here the scale of a sum comes from weight × norm, so a policy that clips through the weight keeps full precision for the rest; a test covers norm 1e18 beside norm 1e-3. An all-zero update has no exponent of its own, and is left out of the scale.
 
 A wrong guess: we expected relative precision at any magnitude. The scale factor is a float32, so rounding is never finer than 2^-127, and updates near 1e-36 keep only two digits. That is the bottom of float32's own range, so we left it.
 

@@ -30,7 +30,7 @@ months:
 | Wait some minutes before deleting | A pause has no bound, and at 1 GB/s the minutes fill the disk |
 | Punch holes for exactly the dead extents | Not in Python's `os`, Linux only; files are never removed |
 | The writer reports files whose extents all committed | One timed-out append pins a file until the next restart; a repeated record can still arrive later |
-| The writer fences itself now and then | Invalidates every upload in flight |
+| The writer fences itself periodically | Invalidates every upload in flight |
 | **A record that closes the writer's files below a number** | One small record per file, only with retention on |
 
 Models, policy states and snapshots need no such record. A node publishes and seals one at a time, so
