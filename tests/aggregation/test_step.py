@@ -8,6 +8,7 @@ from fedpace.ledger.settings import Settings
 from fedpace.ledger.updates import Outcome
 from fedpace.model.schema import ModelSchema, TensorSpec
 from fedpace.policy.interface import PolicySpec
+from fedpace.policy.registry import create_policy
 from tests.support.core import MEAN_POLICY, MemoryCoordinator
 
 
@@ -41,6 +42,11 @@ def test_policy_that_cannot_be_imported_rejects_nothing():
     coordinator.upload_updates(("a", 0, 1.0))
     with pytest.raises(InputError, match="missing_module"):
         coordinator.prepare_publication()
+
+
+def test_class_without_the_policy_methods_is_refused():
+    with pytest.raises(InputError, match="lacks a method"):
+        create_policy(PolicySpec("builtins:object"))
 
 
 def test_statistics_and_constants_bypass_the_policy():

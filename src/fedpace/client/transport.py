@@ -169,6 +169,8 @@ class Transport:
             raise TransientError(f"no data for {idle_seconds:.1f} s") from None
         except aiohttp.ClientConnectorCertificateError as error:
             raise _CertificateError(str(error.certificate_error)) from None
+        except aiohttp.ClientConnectorError as error:
+            raise TransientError(f"cannot connect: {error.os_error}") from None
         except (aiohttp.ClientError, OSError) as error:
             # Not repr(error), which can include the Authorization header.
             raise TransientError(f"{type(error).__name__}: {error}") from None

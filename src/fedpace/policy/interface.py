@@ -7,7 +7,7 @@ reductions, matrix products and transcendental functions from `fedpace.model.ari
 """
 
 from dataclasses import dataclass
-from typing import Any, Protocol
+from typing import Any, Protocol, runtime_checkable
 
 import msgspec
 import numpy as np
@@ -73,6 +73,7 @@ class StepResult:
     inference_share: float = 1.0
 
 
+@runtime_checkable
 class Policy(Protocol):
     def initialize_state(self, context: StepContext) -> PolicyState:
         """Return the state before the first step, and after a rollback or a change of policy."""

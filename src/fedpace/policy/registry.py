@@ -23,10 +23,13 @@ def create_policy(spec: PolicySpec) -> Policy:
         if spec.name in BUILT_IN_POLICIES:
             return msgspec.convert(spec.options, BUILT_IN_POLICIES[spec.name])
         if ":" in spec.name:
-            policy: Policy = pkgutil.resolve_name(spec.name)(**spec.options)
+            policy = pkgutil.resolve_name(spec.name)(**spec.options)
+            if not isinstance(policy, Policy):
+                raise TypeError("it lacks a method of fedpace.policy.interface.Policy")
             return policy
     except Exception as error:  # A user's module or constructor can raise anything.
-        raise InputError(f"cannot create policy {spec.name!r}: {error}") from error
+        advice = "; check PYTHONPATH" if isinstance(error, ModuleNotFoundError) else ""
+        raise InputError(f"cannot create policy {spec.name!r}: {error}{advice}") from error
     raise InputError(
         f"policy must be one of {sorted(BUILT_IN_POLICIES)} or 'module:attribute', "
         f"got {spec.name!r}"
