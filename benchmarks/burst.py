@@ -59,7 +59,7 @@ def measure_burst(
         base = msgspec.convert(installation.fetch_json(connection, "check-in/benchmark"), CheckIn)
         # Other devices advance the version while those of the burst are offline.
         ordinary_count = _run_ordinary_traffic(cluster, first_index=device_count)
-        victim = _make_publisher_leader(cluster) if kind is BurstKind.FAILOVER else None
+        killed_name = _make_publisher_leader(cluster) if kind is BurstKind.FAILOVER else None
         workload = Burst(
             base,
             device_count,
@@ -75,11 +75,11 @@ def measure_burst(
         with create_memory_sampler(lambda: installation.get_process_ids(cluster)) as memory:
             try:
                 run = LoadRun(plan)
-                if victim is not None:
+                if killed_name is not None:
                     plan.sleep_until(0)
                     _wait_for_accepted_count(cluster, ordinary_count + device_count // 4)
                     kill_seconds = time.time() - start_time
-                    cluster.kill_node(victim)
+                    cluster.kill_node(killed_name)
                 result = run.wait_for_result()
             finally:
                 stop_path.touch()
@@ -91,7 +91,7 @@ def measure_burst(
     report = summarize_counts(result) | verification
     report |= _summarize_probes(probe_result, max(result.latencies["upload"]) + 1, kill_seconds)
     report |= {
-        "kill_seconds": None if victim is None else round(kill_seconds, 2),
+        "kill_seconds": None if killed_name is None else round(kill_seconds, 2),
         "p50_seconds": uploads.compute_percentile(50),
         "p99_seconds": uploads.compute_percentile(99),
         "max_seconds": uploads.compute_percentile(100),

@@ -107,7 +107,7 @@ class MaintainedCluster:
 
     async def upload_update(self, name: str = "node1") -> Extent:
         record = await self.write_segment(name)
-        assert await self.commit(record)
+        assert await self.commit_record(record)
         return record.extent
 
     async def write_publication(self, kept_count: int = 0) -> records.PublicationRecord:
@@ -137,7 +137,7 @@ class MaintainedCluster:
     async def publish_version(self, kept_count: int = 0) -> VersionEntry:
         await self.upload_update()
         record = await self.write_publication(kept_count)
-        assert await self.commit(record)
+        assert await self.commit_record(record)
         return record.entry
 
     def build_rollback(self, entry: VersionEntry) -> records.RollbackRecord:
@@ -155,7 +155,7 @@ class MaintainedCluster:
         replica = self.get_replica()
         contents = capture_seal_contents(replica.state, replica.get_unsealed_records())
         seal = await write_seal(contents, b"policy state", self.stores["node1"])
-        assert await self.commit(records.SealRecord("node1", replica.incarnation, seal))
+        assert await self.commit_record(records.SealRecord("node1", replica.incarnation, seal))
         if trims:
             await self._log.trim_records(build_manifest(replica.state))
         return seal
@@ -165,10 +165,12 @@ class MaintainedCluster:
 
     async def change_settings(self, **changes: object) -> None:
         settings = msgspec.structs.replace(self.metadata.settings, **changes)
-        assert await self.commit(records.SettingsRecord(self.metadata.control_epoch, settings))
+        assert await self.commit_record(
+            records.SettingsRecord(self.metadata.control_epoch, settings)
+        )
 
-    async def commit(self, record: records.Record) -> bool:
-        is_valid = await self.get_replica().commit(record)
+    async def commit_record(self, record: records.Record) -> bool:
+        is_valid = await self.get_replica().commit_record(record)
         for node in self._nodes.values():
             if not node.tasks[0].done():
                 await node.replica.synchronize()

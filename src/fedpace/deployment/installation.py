@@ -20,8 +20,8 @@ from fedpace.ledger.settings import Settings
 from fedpace.model.schema import ModelSchema, TensorSpec, Vector
 from fedpace.server.bootstrap import write_initial_state
 from fedpace.server.config import NodeDirectory
+from fedpace.storage.durability import sync_path
 from fedpace.storage.etcd.supervisor import prepare_bootstrap
-from fedpace.storage.extents.local import sync_path
 
 DEFAULT_MODEL_NAME = "default"
 _MODEL_NAME_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9_.-]{0,63}")

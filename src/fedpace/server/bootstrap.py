@@ -18,7 +18,8 @@ from fedpace.server.replication.replica import RETRY_SECONDS
 from fedpace.server.settings_check import validate_settings
 from fedpace.storage.checkpoints import write_weights
 from fedpace.storage.config import StorageConfig
-from fedpace.storage.extents.local import LocalFiles, sync_path
+from fedpace.storage.durability import sync_path
+from fedpace.storage.extents.local import LocalFiles
 from fedpace.storage.extents.store import ExtentStore
 from fedpace.storage.history import EncodedRecords
 from fedpace.storage.ledger_log import LedgerLog, Manifest
@@ -90,7 +91,7 @@ async def write_bootstrap(
             shutil.copytree(
                 directories[0].files_directory, directory.files_directory, dirs_exist_ok=True
             )
-        LocalFiles(directory.files_directory).sync()
+        LocalFiles(directory.files_directory).sync_all_files()
         directory.bootstrap_path.write_bytes(encode_value(build_manifest(state)))
         sync_path(directory.bootstrap_path)
         sync_path(directory.data_directory)

@@ -29,7 +29,7 @@ from fedpace.server.http.routing import Router
 from fedpace.server.http.server import check_port_is_free, serve_http
 from fedpace.server.replication.replica import Replica
 from fedpace.server.wiring import open_storage, start_services
-from fedpace.storage.extents.local import create_directory
+from fedpace.storage.durability import create_directory
 from fedpace.storage.tls import TlsFiles
 
 _DRAIN_SECONDS = 10.0

@@ -17,7 +17,8 @@ from fedpace.errors import CorruptionError, InputError
 from fedpace.ledger import records
 from fedpace.ledger.records import Extent, Record, Seal, decode_value, encode_value
 from fedpace.model.encoding import compute_digest
-from fedpace.storage.extents.local import LocalFiles, sync_path
+from fedpace.storage.durability import sync_path
+from fedpace.storage.extents.local import LocalFiles
 from fedpace.storage.history import History, HistorySource, group_extents, read_sealed_state
 from fedpace.storage.lineage import trace_lineage
 

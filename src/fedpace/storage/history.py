@@ -30,7 +30,7 @@ class LedgerView(Protocol):
     def state(self) -> LedgerState:
         """The object is replaced when the node falls behind a trim, so do not keep it."""
 
-    async def commit(self, record: Record) -> bool:
+    async def commit_record(self, record: Record) -> bool:
         """Append `record` and apply the log through it. Return whether it was valid.
 
         After UnavailableError the record may still take effect.

@@ -127,12 +127,12 @@ class StreamServer:
         try:
             with suppress(OSError):
                 if self._context is not None:
-                    await self._shake_hands(stream, self._context)
+                    await self._perform_handshake(stream, self._context)
                 await self._serve_stream(stream)
         except Exception:
             _logger.exception("connection failed")
 
-    async def _shake_hands(self, stream: SocketStream, context: ssl.SSLContext) -> None:
+    async def _perform_handshake(self, stream: SocketStream, context: ssl.SSLContext) -> None:
         deadline = asyncio.get_running_loop().time() + _HANDSHAKE_TIMEOUT_SECONDS
         await stream.wait_for_input(deadline)
         async with self._handshake_slots.hold_slot(deadline):

@@ -105,7 +105,7 @@ async def test_earlier_archive_is_still_read_after_a_change_of_url(
     await cluster.wait_for_copies([extent], [])
     (tmp_path / "second").mkdir()
     await cluster.wait_for_archive(await cluster.seal_history(), str(tmp_path / "second"))
-    assert not await cluster.commit(ArchiveRecord(ALL_NODES, 10**6, str(archive_directory)))
+    assert not await cluster.commit_record(ArchiveRecord(ALL_NODES, 10**6, str(archive_directory)))
     await cluster.stop_node("node1")
     await cluster.start_node("node1")
     assert len(await cluster.stores["node1"].read(extent)) == extent.length

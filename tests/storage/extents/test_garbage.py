@@ -33,7 +33,7 @@ async def test_by_default_nothing_referenced_is_deleted(start_maintained: StartM
     for name in VOTERS:
         await cluster.stop_node(name)
         await cluster.start_node(name)
-    await cluster.commit(records.ClaimRecord("node1", None))
+    await cluster.commit_record(records.ClaimRecord("node1", None))
     await cluster.wait_for_copies(extents, VOTERS)
     await cluster.collect_garbage()
     assert all(cluster.stores.list_copies(extent) == VOTERS for extent in extents)
@@ -56,7 +56,7 @@ async def test_uncommitted_data_is_deleted_only_after_the_fence(
     await cluster.wait_for_copies(extents, ["node3"])
     await cluster.collect_garbage()
     assert all(cluster.stores.list_copies(extent) == ["node3"] for extent in extents)
-    assert not await cluster.commit(segment)
+    assert not await cluster.commit_record(segment)
 
 
 async def test_lagging_node_keeps_files_of_an_incarnation_that_it_has_not_seen(
@@ -123,7 +123,7 @@ async def test_pruning_keeps_what_replay_and_receipts_need(
         (await cluster.publish_version()).training.extent,
     ]
     accepted = records.EvaluationRecord(3, cluster.metadata.versions[3].inference, {}, True)
-    assert await cluster.commit(accepted)
+    assert await cluster.commit_record(accepted)
     await _prune_at(cluster, seal)
 
     await cluster.wait_for_copies(pruned, [])
@@ -145,12 +145,12 @@ async def test_model_of_a_rollback_outlives_its_version(start_maintained: StartM
     cluster = await start_maintained()
     restored, other, _ = [await cluster.publish_version() for _ in range(3)]
     seal = await cluster.seal_history()
-    assert await cluster.commit(cluster.build_rollback(restored))
+    assert await cluster.commit_record(cluster.build_rollback(restored))
     await _prune_at(cluster, seal)
     await cluster.wait_for_copies([other.training.extent], [])
     await cluster.collect_garbage()
     assert cluster.stores.list_copies(restored.training.extent) == VOTERS
-    assert not await cluster.commit(cluster.build_rollback(other))
+    assert not await cluster.commit_record(cluster.build_rollback(other))
 
 
 async def test_late_evaluation_cannot_offer_a_pruned_model(
@@ -161,7 +161,7 @@ async def test_late_evaluation_cannot_offer_a_pruned_model(
     evaluated, _ = [await cluster.publish_version() for _ in range(2)]
     await _prune_at(cluster, await cluster.seal_history())
     record = records.EvaluationRecord(evaluated.version, evaluated.inference, {}, True)
-    assert not await cluster.commit(record)
+    assert not await cluster.commit_record(record)
 
 
 async def test_snapshot_that_the_manifest_names_is_not_pruned(
@@ -191,7 +191,7 @@ async def test_segment_of_a_paused_writer_is_refused_once_its_file_is_closed(
 
     monkeypatch.setattr(allocation, "COMMIT_TIMEOUT_SECONDS", 0.0)
     await cluster.wait_for_copies([late_record.extent], [])
-    assert not await cluster.commit(late_record)
+    assert not await cluster.commit_record(late_record)
 
 
 async def test_file_that_is_still_written_is_not_pruned(start_maintained: StartMaintained) -> None:
@@ -201,5 +201,5 @@ async def test_file_that_is_still_written_is_not_pruned(start_maintained: StartM
     await _prune_at(cluster, await cluster.seal_history())
     record = await cluster.write_segment("node2")
     await cluster.collect_garbage()
-    assert await cluster.commit(record)
+    assert await cluster.commit_record(record)
     assert len(cluster.stores.list_copies(record.extent)) >= 2

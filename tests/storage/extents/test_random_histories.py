@@ -67,7 +67,7 @@ class _Driver:
             return
         state = self._cluster.get_replica().state
         update_count = state.updates.next_number
-        if not await self._cluster.commit(record):
+        if not await self._cluster.commit_record(record):
             return
         if isinstance(record, records.SegmentRecord):
             self._pending += [record.extent] * (state.updates.next_number - update_count)

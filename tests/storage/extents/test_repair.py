@@ -63,7 +63,7 @@ async def test_holder_that_lost_its_copy_before_the_commit_repairs_it(
     await wait_until_async(
         lambda: not any(cluster.stores[name].get_status().is_repairing for name in VOTERS)
     )
-    assert await cluster.commit(record)
+    assert await cluster.commit_record(record)
     await cluster.wait_for_copies([record.extent], VOTERS)
 
 
@@ -75,7 +75,7 @@ async def test_copies_of_a_removed_member_are_made_again(start_maintained: Start
     extents = [sealed, await cluster.upload_update("node3")]
     await cluster.stop_node("node4")
     cluster.stores.erase_disk("node4")
-    assert await cluster.commit(MemberRecord(cluster.metadata.control_epoch, "node4", None))
+    assert await cluster.commit_record(MemberRecord(cluster.metadata.control_epoch, "node4", None))
     await cluster.wait_for_copies(extents, VOTERS)
 
 

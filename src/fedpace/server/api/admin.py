@@ -70,7 +70,7 @@ class AdminApi:
             )
         elif isinstance(record, records.MemberRecord) and record.member is not None:
             _validate_new_member(record.name, record.member)
-        return build_json_response({"is_valid": await self._replica.commit(record)})
+        return build_json_response({"is_valid": await self._replica.commit_record(record)})
 
     async def _get_history(self, request: Request) -> Response:
         await authorize_administrator(self._services, request)

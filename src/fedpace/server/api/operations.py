@@ -95,7 +95,7 @@ class OperationsApi:
             raise RefusedError(Reason.PRUNED, f"version={entry.version} was pruned")
         for weights in (entry.training, entry.inference):
             await self._services.versions.read_weights(entry.version, weights)
-        await replica.commit(
+        await replica.commit_record(
             RollbackRecord(
                 node=replica.node_name,
                 incarnation=replica.incarnation,

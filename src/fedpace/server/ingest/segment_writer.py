@@ -98,7 +98,7 @@ class SegmentWriter:
         extent = await self._store.append("payload", payloads)
         reach_failpoint("upload.after_segment")
         now = replica.clock.get_time()
-        if not await replica.commit(
+        if not await replica.commit_record(
             SegmentRecord(replica.node_name, incarnation, now, extent, headers)
         ):
             raise UnavailableError(f"this node's incarnation={incarnation} was fenced")

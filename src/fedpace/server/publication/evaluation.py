@@ -40,7 +40,7 @@ class Evaluator:
         except HookError as error:
             _logger.error("evaluation failed", version=entry.version, cause=str(error))
             scores, is_accepted = {}, False
-        await self._replica.commit(
+        await self._replica.commit_record(
             EvaluationRecord(entry.version, entry.inference, scores, is_accepted)
         )
 

@@ -50,7 +50,7 @@ class Leadership:
             wait_seconds = self._get_seconds_until_due()
             try:
                 if replica.state.metadata.publisher is None:
-                    await replica.commit(ClaimRecord(replica.node_name, None))
+                    await replica.commit_record(ClaimRecord(replica.node_name, None))
                 elif not self.is_publisher():
                     await self._watch_publisher()
                 elif wait_seconds > 0:
@@ -99,7 +99,7 @@ class Leadership:
                 if self._monitor.is_reachable(publisher) or not self._is_majority_reachable():
                     continue
             if now - healthy_time > takeover_seconds or now - idle_time > _STALL_SECONDS:
-                if await replica.commit(ClaimRecord(replica.node_name, publisher)):
+                if await replica.commit_record(ClaimRecord(replica.node_name, publisher)):
                     _logger.info("took over publication", previous_publisher=publisher)
                 return
 

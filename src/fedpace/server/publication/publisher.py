@@ -62,7 +62,7 @@ class Publisher:
             policy_state=policy_state,
             is_policy_reset=parent.policy is None and selection.parent.policy_state is not None,
         )
-        is_valid = await replica.commit(record)
+        is_valid = await replica.commit_record(record)
         reach_failpoint("publication.after_append")
         if is_valid:
             entry = record.entry

@@ -46,7 +46,7 @@ class Sealer:
         policy_state = None if extent is None else await self._store.read(extent)
         seal = await write_seal(contents, policy_state, self._store)
         reach_failpoint("seal.after_files")
-        if await replica.commit(SealRecord(replica.node_name, incarnation, seal)):
+        if await replica.commit_record(SealRecord(replica.node_name, incarnation, seal)):
             _logger.info("sealed", sequence=seal.sequence, version=seal.version)
         reach_failpoint("seal.after_append")
 

@@ -18,6 +18,7 @@ from fedpace.server.replication.clock import LedgerClock
 from fedpace.storage.extents.store import ExtentStore
 from fedpace.storage.history import EncodedRecords, read_sealed_state
 from fedpace.storage.ledger_log import MAX_RECORD_BYTES, LedgerLog, Manifest, TrimmedError
+from fedpace.storage.retries import retry_until_available
 from fedpace.storage.sealing import Root
 
 RETRY_SECONDS = 0.2
@@ -91,13 +92,11 @@ class Replica:
 
     async def start_incarnation(self) -> None:
         """Catch up, fence this node's earlier writes, and allow new ones."""
-        while True:
-            try:
-                is_valid = await self.commit(records.StartRecord(self.node_name))
-                break
-            except UnavailableError as error:
-                _logger.warning("catching up with the ledger", cause=str(error))
-                await asyncio.sleep(RETRY_SECONDS)
+        is_valid = await retry_until_available(
+            lambda: self.commit_record(records.StartRecord(self.node_name)),
+            RETRY_SECONDS,
+            lambda error: _logger.warning("catching up with the ledger", cause=str(error)),
+        )
         incarnation = self.state.metadata.incarnations.get(self.node_name)
         if not is_valid or incarnation is None:
             raise FedpaceError(
@@ -110,7 +109,7 @@ class Replica:
     def is_fenced(self) -> bool:
         return self.state.metadata.incarnations.get(self.node_name) != self.incarnation
 
-    async def commit(self, record: Record) -> bool:
+    async def commit_record(self, record: Record) -> bool:
         data = encode_value(record)
         if len(data) > MAX_RECORD_BYTES:
             raise FedpaceError(f"a record has at most {MAX_RECORD_BYTES} bytes, got {len(data)}")

@@ -4,7 +4,7 @@ import shutil
 from pathlib import Path
 
 from fedpace.errors import UnavailableError
-from fedpace.storage.extents.local import sync_path
+from fedpace.storage.durability import sync_path
 
 _MAX_REPLACED_COUNT = 2
 # etcd preallocates two WAL files of 64 MB, and then receives the database.

@@ -19,8 +19,8 @@ from obstore.store import LocalStore, S3Store
 
 from fedpace.errors import InputError, UnavailableError
 from fedpace.ledger.records import Extent
+from fedpace.storage.durability import sync_path
 from fedpace.storage.extents.checksum import compute_checksum, matches_checksum
-from fedpace.storage.extents.local import sync_path
 from fedpace.storage.failpoints import reach_failpoint
 
 if TYPE_CHECKING:

@@ -60,7 +60,7 @@ class Archiver:
                     archive, node_name, min(extents, key=lambda item: item.length)
                 )
             await self._check_markers(archive)
-            await self._ledger.commit(ArchiveRecord(ALL_NODES, seal.sequence, url))
+            await self._ledger.commit_record(ArchiveRecord(ALL_NODES, seal.sequence, url))
             reach_failpoint("archive.after_record")
         return 0.0
 
@@ -92,7 +92,9 @@ class Archiver:
                 await self._archive_run(archive, run)
             else:
                 reach_failpoint("archive.before_record")
-                await self._ledger.commit(ArchiveRecord(node_name, seal.sequence, archive.url))
+                await self._ledger.commit_record(
+                    ArchiveRecord(node_name, seal.sequence, archive.url)
+                )
                 taken_over.add(node_name)
         self._absent_nodes = taken_over - {self._store.topology.node_name}
 

@@ -14,6 +14,7 @@ from pathlib import Path
 from fedpace.errors import CorruptionError
 from fedpace.ledger.records import Extent
 from fedpace.model.encoding import ByteBuffer
+from fedpace.storage.durability import create_directory, sync_path
 from fedpace.storage.extents.buffers import (
     BLOCK_BYTES,
     CHUNK_BYTES,
@@ -113,7 +114,7 @@ class LocalFiles:
             return 0
         return freed_bytes
 
-    def sync(self) -> None:
+    def sync_all_files(self) -> None:
         """Make durable the files that were copied into the directory by other means."""
         for file_name in self.list_files():
             sync_path(self.directory / file_name)
@@ -167,20 +168,3 @@ class LocalFiles:
 
 def describe_extent(extent: Extent) -> str:
     return f"file={extent.file_name} offset={extent.offset} length={extent.length}"
-
-
-def sync_path(path: Path) -> None:
-    """Make a file's contents, or a directory's entries, durable."""
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
-
-
-def create_directory(directory: Path) -> None:
-    """Create `directory` and its missing parents durably."""
-    if not directory.is_dir():
-        create_directory(directory.parent)
-        directory.mkdir(exist_ok=True)
-        sync_path(directory.parent)

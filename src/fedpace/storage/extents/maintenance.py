@@ -86,7 +86,7 @@ async def _close_payload_files(store: ExtentStore, ledger: LedgerView) -> None:
         return
     file_number = allocator.close_payload_files()
     if file_number > metadata.closed_file_numbers.get(node_name, 0):
-        await ledger.commit(CloseRecord(node_name, allocator.incarnation, file_number))
+        await ledger.commit_record(CloseRecord(node_name, allocator.incarnation, file_number))
 
 
 async def _prune_history(store: ExtentStore, ledger: LedgerView) -> None:
@@ -95,4 +95,4 @@ async def _prune_history(store: ExtentStore, ledger: LedgerView) -> None:
     if metadata.publisher in (None, store.topology.node_name) and (
         seal := find_prunable_seal(metadata, metadata.sequence)
     ):
-        await ledger.commit(PruneRecord(seal.sequence))
+        await ledger.commit_record(PruneRecord(seal.sequence))
