@@ -171,6 +171,18 @@ def test_clock_jump_barely_changes_interval():
     assert fleet.result.pace.minimum_interval_seconds < 3 * interval
 
 
+def test_step_shrinks_when_settings_slow_pace():
+    def measure_step(update_count):
+        fleet = QuadraticFleet(create_random_weights(0), create_random_weights(1))
+        fleet.train(60, np.resize(MIXED_STALENESS, update_count), elapsed_seconds=20.0)
+        before = fleet.result.parameters
+        fleet.publish_version(np.resize(MIXED_STALENESS, update_count), elapsed_seconds=20.0)
+        return np.linalg.norm(fleet.result.parameters - before)
+
+    # The policy asks for a version every 3 s or so. With 10 updates, one version is all it can get.
+    assert measure_step(100) < 0.7 * measure_step(10)
+
+
 def test_result_has_same_bits_on_every_machine():
     """Published histories replay only while this digest holds: changed formulas need a new name."""
     fleet = QuadraticFleet(create_random_weights(0), create_random_weights(1))

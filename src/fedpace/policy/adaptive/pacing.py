@@ -4,6 +4,8 @@ The interval is a fixed fraction of the measured delays, so staleness does not d
 upload rate and no spiral can form.
 """
 
+import math
+
 import numpy as np
 
 from fedpace.model.arithmetic import compute_power
@@ -26,6 +28,8 @@ _MIN_BOUND = 24
 _MIN_INTERVAL_SECONDS, _MAX_FIRST_INTERVAL_SECONDS = 1e-3, 60.0
 _MAX_INTERVAL_JUMP = 4.0
 _MIN_ADMISSION_SHARE = 1e-4
+# A smaller slowdown is ordinary publication latency.
+_MIN_SLOWDOWN = 1.5
 
 
 def update_pace(
@@ -46,7 +50,7 @@ def update_pace(
     add_to_histogram(averages.state, "delay_histogram", delays, weighting.participation)
 
     histogram = averages.state["delay_histogram"]
-    fast, slow, slowest = (get_quantile(histogram, p) for p in (0.1, 0.9, 0.98))
+    fast, slow, slowest = (get_quantile(histogram, level) for level in (0.1, 0.9, 0.98))
     typical = slow * float(compute_power(fast / slow, _FAST_DELAY_EXPONENT))
     # A refused update is never measured, so the bound must also cover delays not seen yet. None
     # of them can exceed the training time so far.
@@ -55,7 +59,15 @@ def update_pace(
     covered_seconds = max(_DELAY_MARGIN * slowest, min(2 * age_seconds, admitted_delay_seconds))
     bound = max(context.max_staleness, _MIN_BOUND)
     interval = max(typical / _VERSIONS_PER_DELAY, covered_seconds / bound)
+    averages.state["requested_interval"] = np.array(interval)
     return Pace(BUFFER_SIZE, interval, _MAX_INTERVAL_RATIO * interval)
+
+
+def measure_slowdown(state: PolicyState, context: StepContext, update_count: int) -> float:
+    """Return how many requested versions this one replaces, if settings or load slow the pace."""
+    interval_count = context.elapsed_seconds / float(state.get("requested_interval", math.inf))
+    slowdown = min(interval_count, update_count / BUFFER_SIZE)
+    return slowdown if slowdown > _MIN_SLOWDOWN else 1.0
 
 
 def add_budget(state: PolicyState, context: StepContext, pace: Pace, count_ratio: float) -> Pace:

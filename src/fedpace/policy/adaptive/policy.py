@@ -96,7 +96,8 @@ class AdaptivePolicy(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         norm = max(share * factors.typical_norm, weighting.MIN_NORM)
         if sums.any():
             averages.state["scales"] = complete_scales(state["scales"], norm, sums.shape[1])
-        summary = _summarize_updates(averages, factors)
+        slowdown = pacing.measure_slowdown(state, context, len(batch.norm))
+        summary = _summarize_updates(averages, factors, slowdown)
 
         shares = np.array([row / sum_values(row) for row in weights[[_MEAN, _STALE]]])
         offsets = sum_base_offsets(state, context, batch.staleness, shares)
@@ -133,11 +134,15 @@ class AdaptivePolicy(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         return float(self.learning_rate * delay_factor * count_factor)
 
 
-def _summarize_updates(averages: MovingAverages, factors: weighting.Weighting) -> _Summary:
+def _summarize_updates(
+    averages: MovingAverages, factors: weighting.Weighting, slowdown: float
+) -> _Summary:
+    """A slower pace lowers the staleness but not the delay, so freshness uses the requested one."""
     shares = factors.unclipped / sum_values(factors.unclipped)
     latest = _Summary(
         effective_count=1 / compute_dot(shares, shares),
-        freshness=compute_dot(shares, 1 / np.sqrt(factors.ages)) / _TYPICAL_INVERSE_ROOT_AGE,
+        freshness=compute_dot(shares, 1 / np.sqrt(slowdown * factors.ages))
+        / _TYPICAL_INVERSE_ROOT_AGE,
         mean_age=compute_dot(shares, factors.ages),
     )
     return _Summary(*averages.advance("update_summary", latest, _SUMMARY_WINDOW).tolist())

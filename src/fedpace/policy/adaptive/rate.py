@@ -57,7 +57,11 @@ class Rate(NamedTuple):
 
 def initialize_rate(context: StepContext) -> PolicyState:
     matrices = [context.parameters[block] for block in create_blocks(context.shapes)]
-    scores = [_measure_concentration(m) for m in matrices if min(m.shape) >= _MIN_TESTED_SIDE]
+    scores = [
+        _measure_concentration(matrix)
+        for matrix in matrices
+        if min(matrix.shape) >= _MIN_TESTED_SIDE
+    ]
     is_random = max(scores, default=math.inf) < _MAX_RANDOM_CONCENTRATION
     return {
         "is_untrained": np.array(is_random or not context.parameters.any()),
@@ -99,7 +103,7 @@ def update_rate(
 
     # The rate must not outrun its feedback: that of the slowest devices, or of the fastest ones
     # where the signal is too strong to come from missing the slow ones.
-    fast_age, slow_age = (get_quantile(state["age_histogram"], p) for p in (0.1, 0.98))
+    fast_age, slow_age = (get_quantile(state["age_histogram"], level) for level in (0.1, 0.98))
     strength = min(1.0, signal / _STRONG_SIGNAL)
     growth = 1 / max(_MIN_GROWTH_VERSIONS, 1.5 * slow_age) + strength * strength / (
         6 + 2 * fast_age
