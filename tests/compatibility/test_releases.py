@@ -1,0 +1,44 @@
+"""What a released version stored must open and replay in this one.
+
+A failure after a change to a built-in policy means that the change needs a new policy name.
+"""
+
+import shutil
+import tarfile
+
+import msgspec
+import pytest
+
+from fedpace.deployment.launcher import LocalCluster
+from fedpace.protocol.messages import Receipt
+from tests.compatibility.create_fixture import RELEASES_DIRECTORY
+from tests.support.installations import create_test_installation, run_fedpace
+from tests.support.traffic import open_device, run_json, upload_and_resolve
+
+RELEASES = ["0.1.0"]
+
+
+@pytest.mark.parametrize("source", ["data", "export"])
+@pytest.mark.parametrize("release", RELEASES)
+def test_release_opens_with_its_receipts_and_replays(tmp_path, release, source):
+    with tarfile.open(RELEASES_DIRECTORY / f"{release}.tar.xz") as archive:
+        archive.extractall(tmp_path, filter="data")
+    content = (tmp_path / "receipts.json").read_bytes()
+    receipts = msgspec.json.decode(content, type=list[tuple[str, Receipt]])
+    last_version, installation = receipts[0][1].current_version, tmp_path / "installation"
+    if source == "data":
+        create_test_installation(installation)
+        shutil.rmtree(installation / "node1" / "data")
+        shutil.move(tmp_path / "data", installation / "node1")
+    else:
+        run_fedpace("import", tmp_path / "export", installation, "--base-port", 0, "--keep-version")
+
+    with LocalCluster(installation) as cluster:
+        for device_id, expected in receipts:
+            with open_device(cluster.connection, device_id) as device:
+                assert device.get_receipt(expected.base_version) == expected
+        run_fedpace("resume", installation)
+        assert upload_and_resolve(cluster.connection, "new meter").version == last_version + 1
+        report = run_json("verify", installation)
+    assert report["verified_version_count"] == last_version + 2
+    assert report["update_count"] == 1 + sum(item.status == "applied" for _, item in receipts)
