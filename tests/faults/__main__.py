@@ -22,6 +22,7 @@ from tests.faults.report import Report, format_report
 from tests.faults.scenario import run_scenario
 from tests.faults.suite import DEFAULT_SCENARIOS, SCENARIOS
 
+_CPU_COUNT = os.cpu_count() or 1
 _TIME_LIMIT_SECONDS = 880.0
 # What a scenario needs besides its load: start, last fault, receipts, export, replay and checks.
 _OVERHEAD_SECONDS, _OVERHEAD_RATIO = 40.0, 0.3
@@ -32,7 +33,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("scenarios", nargs="*", help=f"any of: {', '.join(SCENARIOS)}")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--seconds", type=float, help="load per scenario; default: fit 15 minutes")
-    parser.add_argument("--jobs", type=int, default=min(max((os.cpu_count() or 2) // 3, 1), 4))
+    parser.add_argument("--jobs", type=int, default=min(max(_CPU_COUNT // 3, 1), 4))
     parser.add_argument("--output-directory", type=Path, help="for histories and node logs")
     parser.add_argument("--in-process", action="store_true", help=argparse.SUPPRESS)
     arguments = parser.parse_args()
@@ -68,34 +69,60 @@ def run_in_subprocess(
     return report
 
 
-def run_suite(arguments: argparse.Namespace) -> int:
-    names = arguments.scenarios or list(DEFAULT_SCENARIOS)
-    skipped = [n for n in names if SCENARIOS[n].is_isolated and not is_isolation_available()]
-    names = [name for name in names if name not in skipped]
-    directory = arguments.output_directory or Path(tempfile.mkdtemp(prefix="fedpace-faults-"))
-    seconds, deadline = arguments.seconds, None
-    if seconds is None:
-        slot_seconds = _TIME_LIMIT_SECONDS / max(math.ceil(len(names) / arguments.jobs), 1)
-        seconds = (slot_seconds - _OVERHEAD_SECONDS) / (1 + _OVERHEAD_RATIO)
-        deadline = time.monotonic() + _TIME_LIMIT_SECONDS
-    print(f"seed {arguments.seed}, {seconds:.0f} s per scenario, output in {directory}", flush=True)
-    if skipped:
-        print(f"skipped, for lack of root, namespaces or loop devices: {skipped}", flush=True)
+def is_supported(name: str) -> bool:
+    scenario = SCENARIOS[name]
+    return scenario.minimum_cpu_count <= _CPU_COUNT and (
+        not scenario.is_isolated or is_isolation_available()
+    )
 
-    def run_named_scenario(name: str) -> Report | None:
-        output_directory = directory.resolve() / f"{name}-{arguments.seed}"
-        return run_in_subprocess(name, output_directory, arguments.seed, seconds, deadline)
+
+def allocate_seconds(name: str, slot_count: int, deadline: float) -> float | None:
+    """Return the scenario's share of the time that is left, or None if its minimum does not fit."""
+    remaining_seconds = deadline - time.monotonic()
+    share_seconds, available_seconds = (
+        (seconds - _OVERHEAD_SECONDS) / (1 + _OVERHEAD_RATIO)
+        for seconds in (remaining_seconds / slot_count, remaining_seconds)
+    )
+    seconds = max(share_seconds, SCENARIOS[name].minimum_seconds)
+    return seconds if seconds <= available_seconds else None
+
+
+def run_suite(arguments: argparse.Namespace) -> int:
+    requested = arguments.scenarios or list(DEFAULT_SCENARIOS)
+    names = list(filter(is_supported, requested))
+    directory = arguments.output_directory or Path(tempfile.mkdtemp(prefix="fedpace-faults-"))
+    deadline = None if arguments.seconds else time.monotonic() + _TIME_LIMIT_SECONDS
+    print(f"seed {arguments.seed}, output in {directory}", flush=True)
+    results: dict[str, Report | None] = {}
+
+    def run_named_scenario(index: int, name: str) -> None:
+        slot_count = math.ceil((len(names) - index) / arguments.jobs)
+        if (
+            seconds := allocate_seconds(name, slot_count, deadline)
+            if deadline
+            else arguments.seconds
+        ):
+            output_directory = directory.resolve() / f"{name}-{arguments.seed}"
+            results[name] = run_in_subprocess(
+                name, output_directory, arguments.seed, seconds, deadline
+            )
 
     with ThreadPoolExecutor(arguments.jobs) as executor:
-        results = list(executor.map(run_named_scenario, names))
-    reports = [report for report in results if report]
+        list(executor.map(run_named_scenario, range(len(names)), names))
+    if skipped := [name for name in requested if name not in results]:
+        print(f"skipped, for lack of root, namespaces, cores or time: {skipped}", flush=True)
+    reports = [report for report in results.values() if report]
     kinds = sum((Counter(report.event_counts) for report in reports), Counter[str]())
     totals = {
         "fault_count": sum(report.fault_count for report in reports),
         "acknowledged_count": sum(report.acknowledged_count for report in reports),
-        "violation_count": sum(report.violation_count for report in reports) + results.count(None),
+        "violation_count": sum(report.violation_count for report in reports)
+        + len(results)
+        - len(reports),
         "skipped_scenarios": skipped,
-        "unreached_failpoints": [n for n in find_failpoints() if f"crash_at:{n}" not in kinds],
+        "unreached_failpoints": [
+            name for name in find_failpoints() if f"crash_at:{name}" not in kinds
+        ],
     }
     print(json.dumps(totals))
     return int(bool(totals["violation_count"]) or not reports)

@@ -43,6 +43,7 @@ def record_run(arguments: argparse.Namespace) -> int:
         sessions_per_second=arguments.sessions_per_second / arguments.processes,
         device_count=arguments.device_count // arguments.processes,
         timeout_seconds=arguments.timeout_seconds,
+        tls_curve="",
     )
     workloads, seed = [workload] * arguments.processes, arguments.seed
     with contextlib.ExitStack() as stack:

@@ -66,7 +66,9 @@ def measure_stalls(evidence: Evidence) -> dict[str, Stalls]:
         later_starts = [other.start for other in evidence.faults if other.start > fault.start]
         start = fault.start
         end = min(fault.end + _WINDOW_AFTER_SECONDS, evidence.run.load_end, *later_starts)
-        recovery_time = max(evidence.get_recovery_time(fault, i) for i in fault.node_indexes)
+        recovery_time = max(
+            evidence.get_recovery_time(fault, index) for index in fault.node_indexes
+        )
         entry = stalls[fault.kind]
         entry.acknowledgement_seconds.append(
             round(measure_acknowledgement_stall(fault, start, end), 2)
@@ -92,7 +94,8 @@ def create_report(name: str, evidence: Evidence) -> Report:
         name=name,
         fault_count=len(evidence.faults),
         acknowledged_count=acknowledged_count,
-        violation_count=len(run.errors) + sum(len(v.violations) for v in verdicts.values()),
+        violation_count=len(run.errors)
+        + sum(len(verdict.violations) for verdict in verdicts.values()),
         version_count=len(evidence.versions),
         acknowledgements_per_second=round(
             acknowledged_count / (run.load_end - run.load_start or 1)

@@ -50,6 +50,9 @@ class Scenario:
     guarantees: tuple[int, ...] = COMMON_GUARANTEES
     deadline_margin_seconds: float = DEADLINE_MARGIN_SECONDS
     replay_count: int = 1
+    # With less than this, `make fault-test` skips the scenario and says so.
+    minimum_seconds: float = 15.0
+    minimum_cpu_count: int = 1
     # Returns further violations, such as a missed failover time.
     check_report: Callable[[Report], list[str]] = lambda report: []
 

@@ -88,8 +88,12 @@ _FAILOVER = Scenario(
     has_operator=False,
     maximum_interval_seconds=_INTERVAL_SECONDS,
     # About 90% of the sessions end in an acknowledged update.
-    workloads=(Workload(sessions_per_second=230, device_count=60_000, timeout_seconds=1),) * 2,
+    workloads=(
+        Workload(sessions_per_second=230, device_count=60_000, timeout_seconds=1, tls_curve=""),
+    )
+    * 2,
     guarantees=_WITH_PARTITIONS,
+    minimum_cpu_count=6,
     check_report=check_failover_times,
 )
 _MEMORY = Scenario(
@@ -101,10 +105,12 @@ _MEMORY = Scenario(
     # Memory may grow with the number of devices, so this fleet is fixed.
     workloads=(Workload(sessions_per_second=150, device_count=500, new_device_fraction=0),),
     guarantees=(*COMMON_GUARANTEES, 17),
+    minimum_seconds=150,
     check_report=check_restart_times,
 )
 
 DEFAULT_SCENARIOS = {
+    "memory": _MEMORY,
     "embedded": replace(_BASE, node_count=1, faults=faults.PROCESS_FAULTS + _CRASHES),
     "embedded_disk": replace(
         _BASE, node_count=1, is_isolated=True, faults=disk_faults.DEVICE_FAULTS
@@ -172,7 +178,6 @@ DEFAULT_SCENARIOS = {
         guarantees=(3, 4, 10, 15, 16),
     ),
     "failover": _FAILOVER,
-    "memory": _MEMORY,
 }
 SCENARIOS = DEFAULT_SCENARIOS | {
     "old_disk_hard_case": replace(

@@ -24,7 +24,7 @@ def get_row(history: History, device_id: str) -> LedgerUpdate:
 
 def get_request(history: History, kind: str, time: float, device_id: str = "o") -> Request:
     key = kind, time, device_id
-    return next(r for r in history.requests if (r.kind, r.start, r.device_id) == key)
+    return next(item for item in history.requests if (item.kind, item.start, item.device_id) == key)
 
 
 def set_fields(target: object, **fields: object) -> None:
@@ -89,7 +89,7 @@ DOCTORED_HISTORIES: list[tuple[int, str, Change]] = [
     (1, "lost update", remove_row("a")),
     (1, "applied and rejected", add_row("a", status="rejected", reason="too_stale")),
     (1, "pending forever", change_row("a", status="pending", version=None)),
-    (1, "no final receipt", remove_requests(lambda r: r.kind == "final_receipt")),
+    (1, "no final receipt", remove_requests(lambda item: item.kind == "final_receipt")),
     (1, "wrong count", change_version(1, applied_count=3)),
     (2, "applied twice", add_row("a", version=2)),
     (2, "too stale but applied", add_row("d", device_id="f", digest="late")),
@@ -110,7 +110,11 @@ DOCTORED_HISTORIES: list[tuple[int, str, Change]] = [
     (6, "lost version", lambda history: history.versions.pop()),
     (6, "rollback to another model", change_version(4, restored_version=2)),
     (7, "no replay", change_run(replays=[])),
-    (7, "partial replay", lambda h: set_fields(h.run.replays[0], verified_version_count=3)),
+    (
+        7,
+        "partial replay",
+        lambda history: set_fields(history.run.replays[0], verified_version_count=3),
+    ),
     (7, "other bytes", change_response("download", 15, digest="other")),
     (7, "deleted version", change_response("download", 15, "o", 410, reason="pruned")),
     (8, "never submitted", change_row("a", digest="unsent")),
@@ -143,10 +147,14 @@ DOCTORED_HISTORIES: list[tuple[int, str, Change]] = [
     (14, "lost after healing", remove_row("c")),
     (15, "only timeouts", change_response("upload", 22, "f", 0)),
     (15, "only temporary refusals", change_response("upload", 22, "f", 503)),
-    (16, "stall", remove_requests(lambda r: r.kind == "check_in" and 20 <= r.start < 25)),
-    (16, "no recovery", remove_requests(lambda r: r.node_index == 2 and r.start > 10)),
+    (16, "stall", remove_requests(lambda item: item.kind == "check_in" and 20 <= item.start < 25)),
+    (16, "no recovery", remove_requests(lambda item: item.node_index == 2 and item.start > 10)),
     (17, "growth", lambda history: set_fields(history.run.samples[-1], resident_bytes=1101)),
-    (17, "etcd growth", lambda h: set_fields(h.run.samples[-1], etcd_database_bytes=1500)),
+    (
+        17,
+        "etcd growth",
+        lambda history: set_fields(history.run.samples[-1], etcd_database_bytes=1500),
+    ),
     (17, "no samples", change_run(samples=[])),
 ]
 

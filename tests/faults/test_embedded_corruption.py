@@ -39,17 +39,18 @@ def test_corrupt_file_is_reported_and_never_served(file_kind: str, tmp_path: Pat
         def get_problem_codes() -> list[str]:
             return [problem["code"] for problem in operator.get_any_status().get("problems", [])]
 
-        wait_until(get_problem_codes, timeout_seconds=120)
+        wait_until(lambda: "data_lost" in get_problem_codes(), timeout_seconds=120)
         with pytest.raises(RuntimeError, match=r"failed: .*error: "):
             run_fedpace("verify", operator.directory)
-        assert "data_lost" in get_problem_codes()
         downloads = asyncio.run(download_versions(operator.directory, range(6)))
     finally:
         cluster.stop_nodes()
     assert cluster.run.errors == []
     requests = read_lines(tmp_path / "requests-0.jsonl", Request)
-    published = {r.response.version: r.response.digest for r in requests if r.kind == "check_in"}
-    served = {r.version: r.response.digest for r in downloads if r.http_status == 200}
+    published = {
+        item.response.version: item.response.digest for item in requests if item.kind == "check_in"
+    }
+    served = {item.version: item.response.digest for item in downloads if item.http_status == 200}
     assert len(served) == (5 if file_kind == "model" else 6)
     assert all(digest == published.get(version, digest) for version, digest in served.items())
 

@@ -76,10 +76,12 @@ class Evidence:
             if (version := request.get_current_version()) is not None
         ]
         self._observation_ends = [end for _, end, _ in observations]
-        self._highest_versions = list(itertools.accumulate((o[2] for o in observations), max))
+        self._highest_versions = list(itertools.accumulate((item[2] for item in observations), max))
         observations.sort(reverse=True)
         self._observation_starts = [start for start, _, _ in reversed(observations)]
-        self._lowest_versions = list(itertools.accumulate((o[2] for o in observations), min))[::-1]
+        self._lowest_versions = list(itertools.accumulate((item[2] for item in observations), min))[
+            ::-1
+        ]
 
     @cached_property
     def submissions(self) -> dict[tuple[Identity, str], tuple[float, Update]]:

@@ -44,7 +44,7 @@ def check_replay(evidence: Evidence) -> Verdict:
     verdict = Verdict()
     downloads = [request for request in evidence.requests if request.kind == "download"]
     verdict.require(evidence.run.replays, "the export was not replayed", evidence.run.errors)
-    verdict.require(any(r.http_status == 200 for r in downloads), "no download succeeded")
+    verdict.require(any(item.http_status == 200 for item in downloads), "no download succeeded")
     # The initial version has no step to replay.
     step_count = len(evidence.versions) - 1
     for replay in evidence.run.replays:

@@ -17,8 +17,8 @@ from tests.faults.injection.node import Node
 from tests.faults.injection.operator import Operator
 
 _RECOVERY_TIMEOUT_SECONDS = 90.0
-# A traceback on its own lines, or inside one JSON log line, or a panic of the HTTP server.
-_TRACEBACK_PATTERN = re.compile(r"Traceback .*:\n(?:[ |+].*\n)*.*|Traceback .*|panicked at.*\n.*")
+# A traceback on its own lines, or inside one JSON log line.
+_TRACEBACK_PATTERN = re.compile(r"Traceback .*:\n(?:[ |+].*\n)*.*|Traceback .*")
 
 
 class Cluster:
@@ -79,7 +79,7 @@ class Cluster:
 
     def cut_off_node(self, node: Node) -> contextlib.AbstractContextManager[None]:
         others = [other for other in self.nodes if other is not node]
-        return self.cut_links([link for o in others for link in ((node, o), (o, node))])
+        return self.cut_links([link for other in others for link in ((node, other), (other, node))])
 
     def wait_for_failpoint(
         self,

@@ -38,7 +38,11 @@ def damage_file(cluster: Cluster, directory: Path, pattern: str) -> str | None:
     """Overwrite, truncate or delete a part of one file, and return what was done."""
     generator = cluster.generator
     with contextlib.suppress(FileNotFoundError):  # The node may delete a file meanwhile.
-        paths = [p for p in sorted(directory.glob(pattern)) if p.is_file() and p.stat().st_size]
+        paths = [
+            path
+            for path in sorted(directory.glob(pattern))
+            if path.is_file() and path.stat().st_size
+        ]
         if not paths:
             return None
         path = generator.choice(paths)

@@ -91,13 +91,21 @@ def partition_network(cluster: Cluster, shape: str) -> None:
     """Devices still reach every node, so a node without a quorum has to refuse them."""
     node = cluster.choose_node()
     others = [other for other in cluster.shuffle_voters() if other is not node]
-    outbound, inbound = [(node, o) for o in others], [(o, node) for o in others]
+    outbound, inbound = [(node, other) for other in others], [(other, node) for other in others]
     links, nodes = {
         "node": (outbound + inbound, [node]),
         "outbound": (outbound, [node]),
         "inbound": (inbound, [node]),
         "link": ([outbound[0], inbound[0]], [node]),
-        "all": ([(a, b) for a in cluster.nodes for b in cluster.nodes if a != b], cluster.nodes),
+        "all": (
+            [
+                (source, target)
+                for source in cluster.nodes
+                for target in cluster.nodes
+                if source != target
+            ],
+            cluster.nodes,
+        ),
     }[shape]
     with cluster.record_fault(f"partition_{shape}", *nodes), cluster.cut_links(links):
         cluster.supervise_nodes(0.5, 6)

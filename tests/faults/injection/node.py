@@ -12,6 +12,7 @@ from typing import Literal
 
 import psutil
 
+from fedpace.storage.etcd.process import has_terminated
 from tests.faults.injection.isolation import Disk
 
 Part = Literal["server", "etcd", "all"]
@@ -67,7 +68,7 @@ class Node:
             self.process.wait(timeout=60)
         self.process = None
         deadline = time.monotonic() + 10
-        while any(map(_is_running, processes)):
+        while not all(map(has_terminated, processes)):
             if time.monotonic() > deadline:
                 raise TimeoutError(f"node {self.index} left processes running: {processes}")
             time.sleep(0.02)
@@ -94,13 +95,6 @@ class Node:
     def restore_old_disk(self) -> None:
         self.erase_disk()
         _copy_directory(self._backup_directory, self.data_directory)
-
-
-def _is_running(process: psutil.Process) -> bool:
-    try:
-        return process.status() != psutil.STATUS_ZOMBIE or process.num_threads() > 1
-    except psutil.NoSuchProcess:
-        return False
 
 
 def _copy_directory(source: Path, destination: Path) -> None:

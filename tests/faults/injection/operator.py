@@ -52,10 +52,7 @@ class Operator:
             f"{url}/v1/models/{connection.model_name}/admin/status",
             headers={"Authorization": f"Bearer {connection.admin_token}"},
         )
-        opener = urllib.request.build_opener(
-            urllib.request.ProxyHandler({}),
-            urllib.request.HTTPSHandler(context=connection.ssl_context),
-        )
+        opener = connection.create_url_opener()
         with contextlib.suppress(OSError):
             opener.open(f"{url}/ready", timeout=2).close()
             with opener.open(request, timeout=2) as response:

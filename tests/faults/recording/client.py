@@ -25,10 +25,17 @@ _AVOIDANCE_SECONDS = 1.0
 
 class RecordingClient:
     def __init__(
-        self, directory: Path, output: BinaryIO, generator: random.Random, timeout_seconds: float
+        self,
+        directory: Path,
+        output: BinaryIO,
+        generator: random.Random,
+        timeout_seconds: float,
+        tls_curve: str = "",
     ) -> None:
         self._connection = load_connection(directory)
         ssl_context = ssl.create_default_context(cafile=self._connection.authority_path)
+        if tls_curve:
+            ssl_context.set_ecdh_curve(tls_curve)
         self._endpoints = [Endpoint(url, ssl_context) for url in self._connection.urls]
         self._failure_times = [-math.inf] * len(self._endpoints)
         self._prefix = f"/v1/models/{self._connection.model_name}"

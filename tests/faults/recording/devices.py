@@ -36,6 +36,8 @@ class Workload(msgspec.Struct, frozen=True, kw_only=True):
     # Stale updates are based on one of this many latest versions that the recorder has seen.
     stale_version_count: int = 30
     timeout_seconds: float = 3.0
+    # Empty: the system's preference, which may cost 4 ms per handshake and so limit the load.
+    tls_curve: str = "prime256v1"
 
 
 class Fleet:

@@ -35,7 +35,9 @@ async def record_history(config: RecorderConfig) -> None:
     generator = random.Random(f"{config.seed} {config.name}")
     with open(config.output_path, "wb", buffering=1 << 20) as output:
         directory, workload = Path(config.deployment_directory), config.workload
-        client = RecordingClient(directory, output, generator, workload.timeout_seconds)
+        client = RecordingClient(
+            directory, output, generator, workload.timeout_seconds, workload.tls_curve
+        )
         await client.load_schema()
         fleet = Fleet(client, workload, config.name, generator)
         print(sum(client.tensor_sizes), flush=True)
