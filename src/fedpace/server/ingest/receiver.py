@@ -27,9 +27,9 @@ _SLOW_BODY_SECONDS = 0.25
 _FAST_BYTES_PER_SECOND = 10e6
 _MAX_SLOT_COUNT = 8192
 # A spooled body is written when it has this many new bytes, or after this long. A burst of 15,000
-# occupies 240 MiB, over all nodes.
-_SPOOL_BUFFER_BYTES = 16 << 10
-_SPOOL_FLUSH_SECONDS = 2.0
+# occupies 470 MiB, over all nodes.
+_SPOOL_BUFFER_BYTES = 32 << 10
+_SPOOL_FLUSH_SECONDS = 4.0
 
 
 class Receiver:

@@ -4,6 +4,7 @@ Nothing here is acknowledged, so nothing is fsynced and a restart discards it al
 the payload's digest, so concurrent writers of one key write the same bytes.
 """
 
+import errno
 import os
 import shutil
 import time
@@ -85,9 +86,11 @@ class Spool:
             if length == 0:
                 self._directory.mkdir(exist_ok=True)
             descriptor = os.open(f"{self._directory}/{key}", os.O_WRONLY | os.O_CREAT, 0o600)
-            with open(descriptor, "wb") as file:
-                file.seek(offset)
-                file.write(data)
+            try:
+                if os.pwrite(descriptor, data, offset) < len(data):
+                    raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+            finally:
+                os.close(descriptor)
         except OSError as error:
             self.discard_entry(key)
             raise UnavailableError(f"cannot spool the upload: {error.strerror}") from error
