@@ -102,7 +102,9 @@ async def test_database_stays_bounded_and_recovers_from_quota(new_cluster: EtcdC
     assert (await membership.read_member_status(cluster.gateway, voter)).header.revision == revision
 
     # A crash between the manifest and the compaction leaves covered records that fill the quota.
-    for _ in range(20):
+    # Records are counted, not calls, because a slow append is retried and stored twice.
+    sequence = first_sequence = await log.read_head()
+    while sequence < first_sequence + 20:
         sequence = await log.append_record(os.urandom(1 << 18))
     root = await keyspace.read_root(cluster.gateway, voter)
     await keyspace.replace_manifest(cluster.gateway, voter, root, Manifest(sequence, b"sealed"))
