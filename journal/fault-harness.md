@@ -45,7 +45,7 @@ No run lost, duplicated or changed an acknowledged update. The findings were abo
 | A history failed `verify` at version 1 under a commit made minutes later | The ledger logged the policy's name with empty options, and a default had changed | `c31c283`: every option is logged. A change of the policy's code still needs the stored-export test |
 | `fedpace export` ended when its node was paused or cut off | One attempt's idle timeout of 30 s exceeded the deadline of 20 s, so no other node was tried | `c31c283` |
 | "0 of 2 copies were stored" beside two that were, and uvloop tracebacks for reset connections | A stale count at the timeout; uvloop's own report | `e1f67d4` |
-| The deployment guide used `rsync` and `fedpace` without installing them on every machine | Found by following it on three new machines | Reported for the guide |
+| The deployment guide used `rsync` and `fedpace` without installing them on every machine | Found by following it on three new machines | The guide now installs both |
 
 ## Faults of the harness itself
 
@@ -58,3 +58,4 @@ No run lost, duplicated or changed an acknowledged update. The findings were abo
 | The next fault waited 20 to 45 s | It waited for `missing_count` to be 0, which under load it rarely was | It waits for `is_repairing` |
 | On contended cores, TLS scenarios acknowledged 20 to 30 times fewer updates | The recorder's own P-384 handshakes | It offers P-256, except in `failover` and on separate machines, which keep the costlier default that found the stall |
 | `data_lost` was once absent right after `verify` had failed | The test read the status once, but a background job sets that code | It waits for the code |
+| On contended cores, `failover` acknowledged 509 updates in a minute, with stalls of 15 s | Each of two recorder processes had up to 460 sessions to reconnect within a 1 s timeout, at 4 ms each | Six processes with the same total load, timeout and curve. It then passed on the same cores |

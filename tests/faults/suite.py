@@ -87,13 +87,14 @@ _FAILOVER = Scenario(
     is_isolated=True,
     has_operator=False,
     maximum_interval_seconds=_INTERVAL_SECONDS,
-    # About 90% of the sessions end in an acknowledged update.
+    # About 90% of the sessions end in an acknowledged update. Six processes, so that each can
+    # reconnect all of its sessions within the timeout.
     workloads=(
-        Workload(sessions_per_second=230, device_count=60_000, timeout_seconds=1, tls_curve=""),
+        Workload(sessions_per_second=77, device_count=20_000, timeout_seconds=1, tls_curve=""),
     )
-    * 2,
+    * 6,
     guarantees=_WITH_PARTITIONS,
-    minimum_cpu_count=6,
+    minimum_cpu_count=8,
     check_report=check_failover_times,
 )
 _MEMORY = Scenario(
