@@ -18,7 +18,13 @@ _OUTPUT_DIRECTORY = Path(__file__).parents[2] / "docs" / "images"
 _SPIRAL_BOUND = 300
 _BURST_POLICY = PolicySpec(
     "fedbuff",
-    {"buffer_size": 40, "learning_rate": 0.5, "discount": "constant", "averaging_fraction": 0.06},
+    {
+        "optimizer": "adam",
+        "buffer_size": 40,
+        "learning_rate": 0.0003,
+        "decay_per_hour": 2,
+        "averaging_fraction": 0.06,
+    },
 )
 _SPIRAL_POLICY = PolicySpec(
     "fedbuff",
@@ -49,13 +55,15 @@ def draw_plots(runner: Runner, seeds: Sequence[int]) -> PendingReport:
 
 
 def _replace_policy(scenario: Scenario, policy: PolicySpec) -> Scenario:
-    return replace(scenario, coordinator=replace(scenario.coordinator, policy=policy))
+    """As published, FedBuff makes a version of every full buffer, with no minimum interval."""
+    settings = replace(scenario.coordinator, policy=policy, minimum_interval_seconds=0.0)
+    return replace(scenario, coordinator=settings)
 
 
 def _draw_burst(results: list[SimulationResult]) -> Figure:
     figure = Figure(figsize=(10, 3.6), layout="constrained")
     figure.suptitle("15,000 six-hour-old updates are admitted at minute 0")
-    labels = ("FedBuff, no discount", "default policy")
+    labels = ("FedBuff with Adam, 40 updates per version", "default policy")
     training_axes, inference_axes = figure.subplots(1, 2, sharey=True)
     for weights in ("training", "inference"):
         axes = training_axes if weights == "training" else inference_axes
