@@ -45,3 +45,13 @@ Wall-clock times in records would let a jump of an hour trigger or stall publica
 ## Found by the property test
 
 The stateful test first failed as flaky. `get_range` sliced the table's backing array and not its filled part, so a range past the end showed rows left in reused memory by an earlier example. No caller in the product passed such a range, but it now stops at the last row.
+
+## Memory over many versions
+
+The first long run broke the flat-memory promise: 110 MB per node at the start, and 270 to 300 MB at version 43,000. Memory rose at each seal and never fell. A seal of 8 MiB of tiny records held about 10,000 versions, every node decoded it in several background jobs, and glibc kept each new peak. Two changes went in together, so we do not know the share of each: a seal at 1,000 versions, and `malloc_trim` every five seconds. The same run then held 109 to 119 MB at version 43,000.
+
+What still grows is the list of seal descriptors, an estimated 2 KB per seal, which is also part of every snapshot. Paging it into the sealed files would bound it, but receipts, repair, garbage collection and export all walk that list, and we left it as a stated limit.
+
+## Options in the log
+
+The ledger first logged a built-in policy by name alone. A history written 10 minutes before a default changed then failed to verify at version 1. Every option is now written into the settings record. A change to the formulas still breaks replay, so a stored history of each release is a test fixture, and such a change needs a new policy name.
