@@ -30,7 +30,10 @@ What is left, from `perf` at 16 uploads per segment: kernel 36%, libcrypto 28%, 
 (copies inside OpenSSL's memory buffers) 15%, XXH3 2%. The cipher runs at 3.5 GB/s here, and AES-128
 is no faster, so two encryptions and two decryptions cost at least 0.23 ms.
 
-## Not tried
+Later, the sender moved to one TLS write per segment in a thread, and the allocator was tuned after
+all; see [ingest performance](ingest-performance.md). Only reads are limited to a record per call.
+
+## Not tried at that time
 
 - Blocking TLS sockets in threads would save the memory buffers. Python's `ssl` returns one 16 KB
   record per call, and each call would have to win the GIL back from the event loop.

@@ -1,0 +1,63 @@
+# Making ingest fast
+
+## Problem
+
+The `baseline` tag spent over 4 CPU-ms per cycle on three nodes, against a budget of 1.5. A burst of 15,000 uploads took 26 s and 1.7 GiB. The arithmetic that cannot be avoided is about 0.2 ms (SHA-256 128 µs, one sum 64 µs), plus 0.23 ms of encryption for two replicas.
+
+## Total against `baseline`
+
+See [performance](../docs/performance.md) for the current figures.
+
+## Each change by itself
+
+One otherwise idle 32-core VM. All variants ran as live servers, and took turns under load for 2 s after a warm-up, three rounds. Receipts and downloads were checked; these short runs were not replayed. Each row includes those above it, and a few unrelated commits. Runs differ by about 15%, so only the bold steps are outside the previous row's range.
+
+| Commit | Change | Embedded, 2 cores: cycles/s | CPU-ms (median) |
+|---|---|---|---|
+| 948ca84 | Before, with the default policy | 745, 806, 787 | 1.73 |
+| 0578c19 | glibc keeps freed buffers | 873, 1018, 749 | 1.62 |
+| b451d86 | [Own HTTP server](http-server.md) | 781, 968, 907 | 1.32 |
+| 30dc387 | Validation in a thread (**a loss**) | 840, 824, 803 | 1.57 |
+| 94a7687 | Sums over runs of payloads | 801, 885, 895 | 1.47 |
+| 4c7f032 | **Only SHA-256 in the thread** | 997, 928, 971 | 1.33 |
+| 1d2f636 | Bounded requests per iteration (for overload) | 815, 1012, 912 | 1.42 |
+| c2bf9fd | Norm in float32 | 941, 931, 1071 | 1.22 |
+| 979d689 | **Signature cache, one `sendmsg`, direct receipt** | 1122, 1237, 1237 | 1.09 |
+| c60fc8d | Cached heads, keys and model | 1257, 1105, 1324 | 1.08 |
+| 1407b52 | Fewer concurrent batches | 1168, 1207, 1319 | 1.12 |
+| 99f17ca | Responses leave together | 1027, 1107, 1498 | 1.26 |
+
+| Commit | Change | Three nodes on one disk: cycles/s | CPU-ms |
+|---|---|---|---|
+| 948ca84 | Before | 1141, 1042, 1103 | 4.22, 4.59, 4.29 |
+| 0578c19 | glibc keeps freed buffers | 1067, 1047, 1274 | 4.43, 4.53, 3.69 |
+| b451d86 | Own HTTP server | 1211, 501*, 1252 | 3.48, 3.27, 3.43 |
+| 4c7f032 | The thread and the sums | 1220, 1027, 425* | 3.72, 3.92, 3.44 |
+| df936fd | Peers encrypt in threads | 1226, 1385, 478* | 4.08, 3.51, 3.48 |
+| df936fd | The same, second series | 1497, 1429, 326* | 3.23, 3.48, 4.74 |
+| c60fc8d | The per-request trims | 1635, 1613, 301* | 3.11, 3.24, 4.41 |
+| 99f17ca | Fewer batches; responses together | 1606, 1860, 377* | 2.76, 2.68, 5.51 |
+| 3a12ca0 | 15 ms between batches | 1902, 372*, 988* | 2.55, 3.76, 3.49 |
+
+\* Late in each series every variant slowed down, probably because the host's disk did. A third series separated two steps: 1407, 1526, 1635 before; 1549, 1788, 1685 with fewer batches; 1620, 1882, 1862 with responses together.
+
+Slow bodies were spooled 16 KB at a time, with a burst p99 of 11.0 s; with 32 KB and `pwrite` it was 7.0 s. The first figure shared its machine with a second benchmark, so the gain is not established.
+
+## What I got wrong
+
+- **"Threads are free if the work releases the GIL."** Validation in a thread made the node slower. Every NumPy or hash call in a thread must take the GIL back, and on these VMs each switch costs the event loop tens of microseconds; wake-ups and scheduling were 20% of the profile. What counts is the number of calls. Sums went from four calls per update to under one, with tiles too large for the L2 cache; alone, that is no faster (37 against 32 µs). Hashing in the loop instead is 9% slower on two cores, and up to 12% faster for three nodes; the thread stayed.
+- **"The cost is in the bytes."** A cycle with 1,000 parameters costs half as much as one with 50,000. Without any socket, a cycle was 540 Python calls and 320 µs; the caches brought that to about 250.
+- **"Waking the load generator distorts the result."** A generator that never sleeps changed little.
+- **"Allocator settings will be a large gain."** They cut an aiohttp transfer from 1,336 to 426 µs in isolation, but that transport was replaced first, and the gain in a node is within the noise.
+- Transparent huge pages, and Debian's optimized Python build: no gain that two runs could show.
+
+## The norm
+
+The design asked for float64, because float32 squares overflow. The float64 copy was 7% of the loop's time. The sum of squares now runs in float32 (6 µs against 20), and is repeated in float64 if it overflows or is tiny. Rounding is monotonic, so the norm still reaches every power of two that a value reaches, which is all that the fixed-point sums need.
+
+## What is still missed
+
+- **1.5 CPU-ms on three nodes.** The profile is flat: interpreter 30%, kernel 30%, libcrypto 19%. Receiving replicas is 21% of the loop, because Python's `ssl` returns one record per call. Kernel TLS was not available. The next step is a separate process for replica writes, or a compiled extension.
+- **p99 of 100 ms at 400 cycles/s on two surviving nodes.** At that rate a segment holds three uploads, and the fixed cost of appends and barriers keeps the loop 85 to 100% busy. A trial of 35 s with 9 ms between batches gave p50 61 ms and p99 148 ms. I then chose 15 ms without a second trial, and the 30 minutes gave 60 to 110 ms and 145 to 300 ms in their good stretches. So that change is not shown to help at this load, and may hurt. A node also tries to reconnect to the dead peer for every segment, which is 3 to 4% of its loop.
+- **`verify` over a network** reads from one node. Read-ahead across versions gave 456 updates/s on a history with 130 updates per version; before it, a different history with 12 per version gave 88 to 220.
+- Looking up all 181,000 sealed receipts of a 24-node run did not finish in 120 s, so the remote runs sample them.
