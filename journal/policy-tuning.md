@@ -40,3 +40,7 @@ The default policy averages over about 8% of the training time, and the baseline
 ## The full-scale baseline
 
 A 14-hour run with 120,000 devices and 49,664 parameters takes over half an hour, so FedBuff with Adam was tuned in the replica: 32 trials with 20,000 devices, then 5 at full scale. It needs a far smaller rate than with the small model, and several trials diverged. The best rate for the 12-hour target was the highest tried at its buffer size, and no other family was tuned, so that target may be somewhat loose.
+
+## What the figures were measured on
+
+The benchmark ran on commit `7bed36f`. The one later change to the formulas, the freshness under a slowed pace, does nothing unless settings or load hold back a full buffer. A 2,000-device run gave the same digest with and without it; the first minutes of the large fleets would differ slightly. CPU time limited the stress checks to two or three seeds.

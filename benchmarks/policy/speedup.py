@@ -223,5 +223,8 @@ def _submit_baseline(
 
 
 def _get_minority_mean(result: SimulationResult, field: str) -> float:
-    shares = [item.share * (item.group == MINORITY) for item in result.classes]
-    return float(np.average(getattr(result.samples[-1].inference, field), weights=shares))
+    rows = zip(result.classes, getattr(result.samples[-1].inference, field), strict=True)
+    values, shares = zip(
+        *((value, item.share) for item, value in rows if item.group == MINORITY), strict=True
+    )
+    return float(np.average(values, weights=shares))
