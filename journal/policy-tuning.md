@@ -2,7 +2,7 @@
 
 ## Method
 
-The simulator takes about 40 s per run of the default policy, too slow for a search. Experiments used a replica with the same tasks and devices, a C training kernel and plain BLAS (3 to 5 s per run), on seeds 0 to 2. The benchmark's seeds, from 1001, were first run after the constants were fixed. The same four tasks and six scenarios served for tuning and for the report, so only the seeds and the robustness variants are held out.
+The simulator takes about 40 s per run of the default policy, too slow for a search. Experiments used a replica with the same tasks and devices, a C training kernel and plain BLAS (3 to 5 s per run), on seeds 0 to 2. The benchmark's seeds, from 1001, were first run after the constants were fixed. The same four tasks and six scenarios served for tuning and for the report, so only the seeds are held out. Of the robustness variants, only small fleets influenced a constant.
 
 | Search | Outcome |
 |---|---|
