@@ -33,3 +33,5 @@ fedpace fleet DIR --scenario woodmere --processes 1000 --time-scale 3 --set dura
 In the check, all devices looked up their receipts at once, most of them sealed. The nodes did not answer within 120 s, and were still too busy for `status` 40 s after the fleet had exited. The check now has 128 look-ups in flight, or one per process; that change has not been run at this size.
 
 Both failures point to the same gap, which was not confirmed by a profile: a node accepts more requests than it can serve, and continues with those whose clients have left. Clients then probe `/ready`, time out and resend to another node, which adds load.
+
+After [request admission](http-server.md) was added, the same command ran to its end with the fleet on its own 8-core machine and each node on one of 4 cores, without pruning: 45,256 acknowledged = 45,242 applied + 14 pending, none lost, 345 versions verified. The nodes peaked at 383 MiB. Time scale 8 was not repeated.
