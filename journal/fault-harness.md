@@ -47,6 +47,10 @@ No run lost, duplicated or changed an acknowledged update. The findings were abo
 | "0 of 2 copies were stored" beside two that were, and uvloop tracebacks for reset connections | A stale count at the timeout; uvloop's own report | `e1f67d4` |
 | The deployment guide used `rsync` and `fedpace` without installing them on every machine | Found by following it on three new machines | The guide now installs both |
 
+## Still open
+
+Restoring a node is slow for histories of small updates. After the fix above, a replaced node repaired about 540 extents/s under 300 uploads/s on a busy machine, and missed the harness's 90 s once, with 130,000 updates of history. After 100,000 versions, the walk at a plain restart also took over 90 s with nothing missing. No data is at risk from one fault, but the time until the next disk may be lost, and that of a rolling restart, grows with the history that is neither archived nor pruned. The limit of 90 s was left as it is.
+
 ## Faults of the harness itself
 
 | Symptom | Cause | Change |
@@ -59,3 +63,5 @@ No run lost, duplicated or changed an acknowledged update. The findings were abo
 | On contended cores, TLS scenarios acknowledged 20 to 30 times fewer updates | The recorder's own P-384 handshakes | It offers P-256, except in `failover` and on separate machines, which keep the costlier default that found the stall |
 | `data_lost` was once absent right after `verify` had failed | The test read the status once, but a background job sets that code | It waits for the code |
 | On contended cores, `failover` acknowledged 509 updates in a minute, with stalls of 15 s | Each of two recorder processes had up to 460 sessions to reconnect within a 1 s timeout, at 4 ms each | Six processes with the same total load, timeout and curve. It then passed on the same cores |
+| The time limit ended `five_nodes` during its export | Receipts and the export took over 40% of the load's duration, and 30% plus 40 s was reserved | 80% plus 40 s. The whole suite has not been run since |
+| One history of 186,000 updates on separate machines could not be checked | The next faults were started during its export | It is not counted |

@@ -25,7 +25,7 @@ from tests.faults.suite import DEFAULT_SCENARIOS, SCENARIOS
 _CPU_COUNT = os.cpu_count() or 1
 _TIME_LIMIT_SECONDS = 880.0
 # What a scenario needs besides its load: start, last fault, receipts, export, replay and checks.
-_OVERHEAD_SECONDS, _OVERHEAD_RATIO = 40.0, 0.3
+_OVERHEAD_SECONDS, _OVERHEAD_RATIO = 40.0, 0.8
 
 
 def parse_arguments() -> argparse.Namespace:
