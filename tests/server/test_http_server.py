@@ -89,8 +89,8 @@ async def read_response(reader):
 
 async def test_pipelined_requests_are_answered_in_order(server):
     # The body looks like a request, and must not be served as one.
-    put = b"PUT /a%%20b?x=1 HTTP/1.1\r\nContent-Length: %d\r\n\r\n%s" % (len(GET), GET)
-    reader, _ = await server.connect(put + b"\r\nGET http://a/last HTTP/1.1\r\n\r\n")
+    put = b"PUT /a%%20b?x=1 HTTP/1.1\r\nHost: a\r\nContent-Length: %d\r\n\r\n%s" % (len(GET), GET)
+    reader, _ = await server.connect(put + b"\r\nGET http://a/last HTTP/1.1\r\nHost: a\r\n\r\n")
     assert await read_response(reader) == (200, ["/a b", "x=1", GET.decode()])
     assert await read_response(reader) == (200, ["/last", "", ""])
 
@@ -105,7 +105,7 @@ async def test_pipelined_requests_are_answered_in_order(server):
 )
 async def test_request_may_arrive_byte_by_byte(server, framing):
     reader, writer = await server.connect()
-    for byte in b"PUT /a HTTP/1.1\r\n" + framing:
+    for byte in b"PUT /a HTTP/1.1\r\nHost: a\r\n" + framing:
         writer.write(bytes([byte]))
         await asyncio.sleep(0.001)
     assert await read_response(reader) == (200, ["/a", "", "hello"])
@@ -116,12 +116,15 @@ async def test_request_may_arrive_byte_by_byte(server, framing):
     [
         b"\x16\x03\x01\x02\x00",
         b"GET / HTTP/1.1\nHost: a\n\n",
-        b"PUT / HTTP/1.1\r\nContent-Length: 1\r\nContent-Length: 2\r\n\r\nab",
-        b"PUT / HTTP/1.1\r\nContent-Length: -1\r\n\r\n",
-        b"PUT / HTTP/1.1\r\nContent-Length: 1\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n\r\n",
-        b"PUT / HTTP/1.1\r\nTransfer-Encoding: gzip\r\n\r\n",
-        b"PUT / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\nxyz\r\n",
-        b"PUT / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n0\r\nA: " + b"a" * 100_000,
+        b"GET / HTTP/1.1\r\n\r\n",
+        b"GET / HTTP/1.1\r\nHost: a\r\nhost: b\r\n\r\n",
+        b"PUT / HTTP/1.1\r\nHost: a\r\nContent-Length: 1\r\nContent-Length: 2\r\n\r\nab",
+        b"PUT / HTTP/1.1\r\nHost: a\r\nContent-Length: -1\r\n\r\n",
+        b"PUT / HTTP/1.1\r\nHost: a\r\nContent-Length: 1\r\n"
+        b"Transfer-Encoding: chunked\r\n\r\n0\r\n\r\n",
+        b"PUT / HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: gzip\r\n\r\n",
+        b"PUT / HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: chunked\r\n\r\nxyz\r\n",
+        b"PUT / HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: chunked\r\n\r\n0\r\nA: " + b"a" * 100_000,
     ],
     ids=lambda data: repr(data[:70]),
 )
@@ -133,12 +136,12 @@ async def test_invalid_request_is_refused_and_ends_the_connection(server, data):
 
 
 async def test_endless_head_is_refused(server):
-    reader, _ = await server.connect(b"GET / HTTP/1.1\r\nA: " + b"a" * 100_000)
+    reader, _ = await server.connect(b"GET / HTTP/1.1\r\nHost: a\r\nA: " + b"a" * 100_000)
     assert (await read_response(reader))[0] == 431
 
 
 async def test_continue_is_sent_only_when_the_handler_reads(server):
-    head = b"PUT /%s HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 2\r\n\r\n"
+    head = b"PUT /%s HTTP/1.1\r\nHost: a\r\nExpect: 100-continue\r\nContent-Length: 2\r\n\r\n"
     reader, writer = await server.connect(head % b"a")
     assert await read_head(reader) == (100, {})
     writer.write(b"ab" + head % b"refuse")
@@ -149,14 +152,16 @@ async def test_continue_is_sent_only_when_the_handler_reads(server):
 
 async def test_unread_body_is_not_served_and_does_not_destroy_the_response(server):
     body = GET * 20_000
-    head = b"PUT /refuse HTTP/1.1\r\nContent-Length: %d\r\n\r\n" % len(body)
+    head = b"PUT /refuse HTTP/1.1\r\nHost: a\r\nContent-Length: %d\r\n\r\n" % len(body)
     reader, _ = await server.connect(head + body)
     assert await read_response(reader) == (410, {})
     assert await reader.read() == b""
 
 
 async def test_large_response_waits_for_its_reader_and_head_has_no_body(server):
-    reader, _ = await server.connect(b"HEAD /large HTTP/1.1\r\n\r\nGET /large HTTP/1.0\r\n\r\n")
+    reader, _ = await server.connect(
+        b"HEAD /large HTTP/1.1\r\nHost: a\r\n\r\nGET /large HTTP/1.0\r\n\r\n"
+    )
     other_reader, _ = await server.connect(GET)
     assert (await read_response(other_reader))[0] == 200
     for _ in range(2):
@@ -165,7 +170,7 @@ async def test_large_response_waits_for_its_reader_and_head_has_no_body(server):
 
 
 async def test_closed_connection_interrupts_the_body(server):
-    _, writer = await server.connect(b"PUT / HTTP/1.1\r\nContent-Length: 9\r\n\r\nabc")
+    _, writer = await server.connect(b"PUT / HTTP/1.1\r\nHost: a\r\nContent-Length: 9\r\n\r\nabc")
     writer.close()
     await server.interrupted.wait()
 
@@ -182,7 +187,7 @@ async def test_stalled_download_times_out_and_frees_its_connection(monkeypatch):
     monkeypatch.setattr(http_connection, "_RESPONSE_TIMEOUT_SECONDS", 0.05)
     monkeypatch.setattr(http_connection, "_MINIMUM_BYTES_PER_SECOND", 1e12)
     async with run_server() as server:
-        stalled_reader, _ = await server.connect(b"GET /large HTTP/1.1\r\n\r\n")
+        stalled_reader, _ = await server.connect(b"GET /large HTTP/1.1\r\nHost: a\r\n\r\n")
         reader, _ = await server.connect(GET)
         assert (await read_response(reader))[0] == 200
         assert len(await stalled_reader.read()) < len(LARGE_BODY)

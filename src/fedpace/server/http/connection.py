@@ -52,6 +52,7 @@ class _Message:
         self.target = b""
         self.headers: dict[str, str] = {}
         self.decoded_body = bytearray()
+        self.host_count = 0
         self.is_head_complete = self.is_complete = False
 
     def on_url(self, fragment: bytes) -> None:
@@ -59,7 +60,10 @@ class _Message:
 
     def on_header(self, name: bytes, value: bytes) -> None:
         if not self.is_head_complete:
-            self.headers[name.decode("latin-1").lower()] = value.decode("latin-1").rstrip(" \t")
+            key = name.decode("latin-1").lower()
+            self.headers[key] = value.decode("latin-1").rstrip(" \t")
+            if key == "host":
+                self.host_count += 1
 
     def on_headers_complete(self) -> None:
         self.is_head_complete = True
@@ -138,6 +142,11 @@ class HttpConnection:
             if length > MAX_HEADER_BYTES or len(message.headers) > _MAX_HEADER_COUNT:
                 _check_head_size(message, length)
         headers, is_version_1_1 = message.headers, parser.get_http_version() == "1.1"
+        if message.host_count > 1 or (is_version_1_1 and not message.host_count):  # RFC 9112, 3.2.
+            raise RefusedError(
+                Reason.INVALID_REQUEST,
+                f"the request must have one Host header, got {message.host_count}",
+            )
         self._input, self._is_chunked = data[length:], "transfer-encoding" in headers
         self._unread_bytes = int(headers.get("content-length", "").lstrip("0") or 0)
         self._expects_continue = (
