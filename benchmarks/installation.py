@@ -67,9 +67,7 @@ def get_process_ids(cluster: LocalCluster) -> list[int]:
 
 def fetch_json(connection: Connection, path: str) -> Any:
     """Return the first node's answer to a GET of `path`, which follows the model's prefix."""
-    opener = urllib.request.build_opener(
-        urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=connection.ssl_context)
-    )
+    opener = connection.create_url_opener()
     headers, errors = {"Authorization": f"Bearer {connection.admin_token}"}, []
     for url in connection.urls:
         request = urllib.request.Request(

@@ -2,7 +2,6 @@
 
 import multiprocessing
 import os
-import resource
 import time
 from concurrent.futures import Future, ProcessPoolExecutor
 from dataclasses import dataclass
@@ -14,6 +13,7 @@ import uvloop
 from benchmarks.load.results import LoadResult, merge_results
 from benchmarks.load.session import LoadSession
 from benchmarks.load.workloads import Share, Workload
+from fedpace.deployment.limits import raise_open_file_limit
 
 # Time for the load processes to start and prepare their devices.
 START_DELAY_SECONDS = 3.0
@@ -59,11 +59,6 @@ class LoadRun:
     def wait_for_result(self) -> LoadResult:
         with self._executor:
             return merge_results([future.result() for future in self._futures])
-
-
-def raise_open_file_limit() -> None:
-    hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
-    resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
 
 
 def _run_process(plan: LoadPlan, process_index: int) -> LoadResult:
