@@ -1,12 +1,14 @@
 """Fleet time until a loss is reached and held, and the times at which targets are set."""
 
 import math
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
 
 from fedpace.model.arithmetic import Float64Array
 from fedpace.simulation.scenario import Scenario
+from fedpace.simulation.virtual.results import SimulationResult
 
 HOLD_SECONDS = 7200.0
 
@@ -22,6 +24,28 @@ class Horizon(NamedTuple):
     @property
     def end_seconds(self) -> float:
         return self.time_seconds + self.hold_seconds
+
+
+class RunScore(NamedTuple):
+    """One run against its seed's target. A missed target has infinite time and a speed-up of 0."""
+
+    target_loss: float
+    baseline_seconds: float
+    held_loss: float
+    seconds: float
+    speedup: float
+
+
+def score_run(
+    result: SimulationResult, baselines: Sequence[SimulationResult], horizon: Horizon
+) -> RunScore:
+    """The target is the lowest loss that one of `baselines` holds; the fastest to it counts."""
+    curve, *curves = [(item.get_times(), item.get_losses()) for item in (result, *baselines)]
+    target = min(compute_held_loss(*item, horizon) for item in curves)
+    baseline_seconds = min(compute_time_to_target(*item, target, horizon) for item in curves)
+    seconds = compute_time_to_target(*curve, target, horizon)
+    speedup = baseline_seconds / seconds if math.isfinite(seconds) else 0.0
+    return RunScore(target, baseline_seconds, compute_held_loss(*curve, horizon), seconds, speedup)
 
 
 def get_horizons(scenario: Scenario) -> tuple[Horizon, Horizon]:

@@ -1,6 +1,5 @@
 """Tunes the baselines on a scenario's seed, then runs every policy on seeds that follow it."""
 
-import math
 import multiprocessing
 import signal
 from collections.abc import Callable, Iterator, Sequence
@@ -16,12 +15,7 @@ from fedpace.errors import InputError
 from fedpace.ledger.settings import Settings
 from fedpace.policy.registry import create_policy
 from fedpace.simulation.comparison.families import FAMILIES
-from fedpace.simulation.comparison.metrics import (
-    Horizon,
-    compute_held_loss,
-    compute_time_to_target,
-    get_horizons,
-)
+from fedpace.simulation.comparison.metrics import Horizon, RunScore, get_horizons, score_run
 from fedpace.simulation.comparison.tuning import TunedBaseline, tune_family
 from fedpace.simulation.devices import create_devices
 from fedpace.simulation.scenario import Scenario
@@ -128,34 +122,28 @@ def compare_policies(
 
 def rank_entries(entries: Sequence[Entry], horizon: Horizon) -> Ranking:
     """Score each entry against the fastest published baseline to each seed's target."""
-    targets, baseline_times = [], []
-    for results in zip(*(entry.results for entry in entries if entry.sets_target), strict=True):
-        curves = [(result.get_times(), result.get_losses()) for result in results]
-        targets.append(min(compute_held_loss(*curve, horizon) for curve in curves))
-        baseline_times.append(
-            min(compute_time_to_target(*curve, targets[-1], horizon) for curve in curves)
-        )
-    scores = [_score_entry(entry, horizon, targets, baseline_times) for entry in entries]
-    return Ranking(horizon, targets, list(entries), scores)
+    by_seed = list(zip(*(entry.results for entry in entries if entry.sets_target), strict=True))
+    run_scores = [
+        [score_run(*pair, horizon) for pair in zip(entry.results, by_seed, strict=True)]
+        for entry in entries
+    ]
+    scores = [_score_entry(*pair, horizon) for pair in zip(entries, run_scores, strict=True)]
+    return Ranking(horizon, [run.target_loss for run in run_scores[0]], list(entries), scores)
 
 
-def _score_entry(
-    entry: Entry, horizon: Horizon, targets: list[float], baseline_times: list[float]
-) -> Score:
-    held_losses, times, speedups, samples = [], [], [], []
-    for result, target, baseline_time in zip(entry.results, targets, baseline_times, strict=True):
-        curve = (result.get_times(), result.get_losses())
-        held_losses.append(compute_held_loss(*curve, horizon))
-        times.append(compute_time_to_target(*curve, target, horizon))
-        speedups.append(baseline_time / times[-1] if math.isfinite(times[-1]) else 0.0)
-        samples.append(result.samples[int(curve[0].searchsorted(horizon.time_seconds))])
+def _score_entry(entry: Entry, runs: Sequence[RunScore], horizon: Horizon) -> Score:
+    samples = [
+        result.samples[int(result.get_times().searchsorted(horizon.time_seconds))]
+        for result in entry.results
+    ]
+    speedups = [run.speedup for run in runs]
     totals = [sample.sum_cohorts() for sample in samples]
     shares = [sample.compute_weight_shares() for sample in samples]
     return Score(
         name=entry.name,
-        held_loss=median(held_losses),
+        held_loss=median(run.held_loss for run in runs),
         worst_class_loss=median(sample.inference.worst_class_loss for sample in samples),
-        time_to_target_seconds=median(times),
+        time_to_target_seconds=median(run.seconds for run in runs),
         speedup=median(speedups),
         speedups=speedups,
         uploaded_bytes=median(sample.uploaded_bytes for sample in samples),
