@@ -1,6 +1,7 @@
 """The administrator's access to the ledger: its metadata, control records and raw history."""
 
 import asyncio
+from collections.abc import Mapping
 from typing import Any
 
 import msgspec
@@ -68,8 +69,8 @@ class AdminApi:
             record = msgspec.structs.replace(
                 record, settings=record.settings.resolve_defaults(), initial_pace=pace
             )
-        elif isinstance(record, records.MemberRecord) and record.member is not None:
-            _validate_new_member(record.name, record.member)
+        elif isinstance(record, records.MemberRecord):
+            _validate_member_record(record, self._replica.state.metadata.members)
         return build_json_response({"is_valid": await self._replica.commit_record(record)})
 
     async def _get_history(self, request: Request) -> Response:
@@ -91,8 +92,18 @@ class AdminApi:
         return build_response(_BINARY_TYPE, encode_value(contents))
 
 
-def _validate_new_member(name: str, member: records.Member) -> None:
-    """Every voter contacts a logged member at once, and again after each restart."""
+def _validate_member_record(
+    record: records.MemberRecord, members: Mapping[str, records.Member]
+) -> None:
+    """Every node acts on a logged change at once, and again after each restart."""
+    name, member = record.name, record.member
+    voter_names = sorted(item.name for item in members.values() if item.is_voter)
+    if not voter_names:
+        raise InputError("an embedded node has no membership to change")
+    if (name in voter_names) != (member is not None and member.is_voter):
+        raise InputError(f"the voters must stay {voter_names}, but name={name!r} would change them")
+    if member is None:
+        return
     if member.name != name:
         raise InputError(f"member.name must equal name={name!r}, got {member.name!r}")
     try:

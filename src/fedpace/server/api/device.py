@@ -7,6 +7,7 @@ version or says that something does not exist.
 from fedpace.client.admin_messages import RecentRefusal
 from fedpace.protocol.messages import CheckIn, UploadProgress, validate_device_id
 from fedpace.protocol.reasons import Reason, RefusedError
+from fedpace.protocol.tokens import Role, format_subject
 from fedpace.server.api.rate_limit import RateLimiter
 from fedpace.server.http.downloads import build_download_response
 from fedpace.server.http.messages import Request, Response, build_json_response, parse_integer
@@ -15,7 +16,7 @@ from fedpace.server.ingest.upload_request import parse_upload_request
 from fedpace.server.replication.receipts import build_receipt, find_update
 from fedpace.server.services import Services
 
-_DEVICE_SUBJECT_PREFIX = "device:"
+_DEVICE_SUBJECT_PREFIX = format_subject(Role.DEVICE, "")
 
 
 class DeviceApi:
