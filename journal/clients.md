@@ -36,7 +36,7 @@ The client keeps version numbers but no weights, since 120,000 simulated devices
 
 ## C
 
-The budget was 4 KB of RAM. The result on Cortex-M4 is 1,120 bytes of state, 616 of stack and 6,232 of flash.
+The budget was 4 KB of RAM. The result on Cortex-M4 is 1,120 bytes of state, 616 of stack and 6,252 of flash.
 
 - HTTP and JSON are parsed byte by byte from one 1 KB buffer, which also carries requests and flash reads. A tokenizer that needs the whole body would make the longest refusal message a RAM requirement.
 - A download is verified by reading flash back, not by hashing as it arrives. That costs one more read, but needs no hash state to survive a reboot, and it checks the flash too.

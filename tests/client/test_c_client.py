@@ -181,17 +181,17 @@ def test_upload_resumes_at_the_coordinator_offset(run_call):
     result = run_call("upload", script, piece_bytes=1, attempt_count=2)
     assert (result["result"], result["status"]) == ("ok", "pending")
     ranges = re.findall(rb"content-range: bytes (\S+)", result["requests"])
-    assert ranges == [b"0-27/28", b"*/28", b"10-27/28"]
+    assert ranges == [b"*/28", b"10-27/28"]  # The first request is a plain PUT.
     assert result["requests"].count(b"expect: 100-continue") == 1
     assert result["requests"].endswith(b"content-length: 18\r\n\r\n" + PAYLOAD[10:])
     assert float(re.search(rb"training-loss: (\S+)", result["requests"])[1]) == 0.25
 
 
-@pytest.mark.parametrize(("stored", "expected_range"), [(b"", b"0-27/28"), (PAYLOAD, b"*/28")])
-def test_answer_from_headers_saves_the_body(run_call, stored, expected_range):
+@pytest.mark.parametrize(("stored", "expected_ranges"), [(b"", []), (PAYLOAD, [b"*/28"])])
+def test_answer_from_headers_saves_the_body(run_call, stored, expected_ranges):
     result = run_call("upload", format_vector("applied"), stored=stored)
     assert (result["result"], result["status"]) == ("ok", "applied")
-    assert re.findall(rb"content-range: bytes (\S+)", result["requests"]) == [expected_range]
+    assert re.findall(rb"content-range: bytes (\S+)", result["requests"]) == expected_ranges
     assert PAYLOAD not in result["requests"]
 
 

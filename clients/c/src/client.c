@@ -110,11 +110,13 @@ fedpace_status fedpace_read_json_response(fedpace_client *client, fedpace_messag
     return fedpace_read_json_body(client, &response, message);
 }
 
-uint32_t fedpace_write_range(fedpace_client *client, uint32_t first, uint32_t length) {
+uint32_t fedpace_get_range_end(const fedpace_client *client, uint32_t first, uint32_t length) {
     const uint32_t chunk_bytes = client->config->chunk_bytes;
-    const uint32_t end = chunk_bytes ? first + get_minimum(chunk_bytes, length - first) : length;
+    return chunk_bytes ? first + get_minimum(chunk_bytes, length - first) : length;
+}
+
+void fedpace_write_range(fedpace_client *client, uint32_t first, uint32_t end) {
     fedpace_write_integer(client, first);
     fedpace_write_text(client, "-");
     fedpace_write_integer(client, end - 1);
-    return end;
 }

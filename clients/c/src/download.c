@@ -11,7 +11,7 @@ static fedpace_status download_range(fedpace_client *client, const fedpace_model
     fedpace_write_text(client, model->kind == FEDPACE_TRAINING ? "/training" : "/inference");
     fedpace_start_headers(client);
     fedpace_write_text(client, "\r\nrange: bytes=");
-    fedpace_write_range(client, first, model->length);
+    fedpace_write_range(client, first, fedpace_get_range_end(client, first, model->length));
     fedpace_finish_headers(client);
     if (!fedpace_read_head(client, &response, false)) return FEDPACE_UNAVAILABLE;
     if (client->refusal.http_status >= 300) {

@@ -105,7 +105,9 @@ bool fedpace_hash_storage(fedpace_client *client, const fedpace_storage *storage
 fedpace_status fedpace_read_json_body(fedpace_client *client, fedpace_response *response,
                                       fedpace_message *message);
 fedpace_status fedpace_read_json_response(fedpace_client *client, fedpace_message *message);
-/* Writes "FIRST-LAST" for the next range of a transfer, and returns the range's end. */
-uint32_t fedpace_write_range(fedpace_client *client, uint32_t first, uint32_t length);
+/* Returns the exclusive end of the range from `first` in a transfer of `length` bytes. */
+uint32_t fedpace_get_range_end(const fedpace_client *client, uint32_t first, uint32_t length);
+/* Writes "FIRST-LAST" for a non-empty range. */
+void fedpace_write_range(fedpace_client *client, uint32_t first, uint32_t end);
 
 #endif

@@ -42,7 +42,7 @@ typedef struct {
  * With first == update->length, the request only asks for the offset. */
 static uint32_t send_head(fedpace_client *client, const upload_state *state, uint32_t first) {
     const fedpace_update *update = state->update;
-    uint32_t end = first;
+    const uint32_t end = fedpace_get_range_end(client, first, update->length);
     start_update_request(client, "PUT", update->base.version);
     fedpace_write_text(client, "\r\nfedpace-digest: ");
     fedpace_write_digest(client, state->digest);
@@ -56,10 +56,13 @@ static uint32_t send_head(fedpace_client *client, const upload_state *state, uin
         fedpace_write_text(client, "\r\nfedpace-training-loss: ");
         fedpace_write_float(client, update->training_loss);
     }
-    fedpace_write_text(client, "\r\ncontent-range: bytes ");
-    if (first < update->length) end = fedpace_write_range(client, first, update->length);
-    fedpace_write_text(client, first < update->length ? "/" : "*/");
-    fedpace_write_integer(client, update->length);
+    /* A node writes every ranged body to its spool, so a whole payload is sent as a plain PUT. */
+    if (end - first < update->length) {
+        fedpace_write_text(client, "\r\ncontent-range: bytes ");
+        if (first < end) fedpace_write_range(client, first, end);
+        fedpace_write_text(client, first < end ? "/" : "*/");
+        fedpace_write_integer(client, update->length);
+    }
     fedpace_write_text(client, "\r\ncontent-length: ");
     fedpace_write_integer(client, end - first);
     if (state->is_first_request) fedpace_write_text(client, "\r\nexpect: 100-continue");
