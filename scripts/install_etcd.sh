@@ -1,13 +1,20 @@
 #!/bin/sh
 # Puts etcd and etcdctl into .tools/bin. It needs no root access and starts no service.
-# Sources, in order: PATH, Debian's or Ubuntu's packages, conda-forge.
+# Sources, in order: PATH, Debian's or Ubuntu's packages, conda-forge. The first with etcd 3.4 or
+# 3.5 is used; fedpace itself checks the patch number.
 set -eu
 
 tools_directory="$(cd "$(dirname "$0")/.." && pwd)/.tools"
 mkdir -p "$tools_directory/bin"
 
+is_supported() {
+    # etcd 3.4 prints no version on arm64 without the variable.
+    ETCD_UNSUPPORTED_ARCH=arm64 "$1" --version | grep -q '^etcd Version: 3\.[45]\.'
+}
+
 link_from_path() {
     etcd_path=$(command -v etcd) && etcdctl_path=$(command -v etcdctl) &&
+        is_supported "$etcd_path" &&
         ln -sf "$etcd_path" "$etcdctl_path" "$tools_directory/bin/"
 }
 
@@ -28,14 +35,15 @@ unpack_debian_packages() (
     for package in ./*.deb; do
         dpkg-deb --extract "$package" root || return 1
     done
+    is_supported root/usr/bin/etcd || return 1
     mv -f root/usr/bin/etcd root/usr/bin/etcdctl "$tools_directory/bin/"
 )
 
 if [ ! -x "$tools_directory/bin/etcd" ] || [ ! -x "$tools_directory/bin/etcdctl" ]; then
     link_from_path || unpack_debian_packages ||
         "$(dirname "$0")/install_conda_package.sh" etcd etcd etcdctl || {
-        echo "error: cannot install etcd. Put etcd and etcdctl (3.4 or newer) on PATH," \
-            "for example with 'brew install etcd', and run this again." >&2
+        echo "error: cannot install etcd. Put etcd and etcdctl (3.4 or 3.5) on PATH," \
+            "and run this again." >&2
         exit 1
     }
 fi

@@ -135,3 +135,27 @@ def test_missing_etcd_says_how_to_install(monkeypatch: pytest.MonkeyPatch):
     monkeypatch.setenv("FEDPACE_ETCD", "/nonexistent/etcd")
     with pytest.raises(InputError, match=r"/nonexistent/etcd.*apt-get install etcd-server"):
         find_etcd()
+
+
+@pytest.mark.parametrize(
+    ("output", "is_supported"),
+    [
+        ("etcd Version: 3.3.25", False),
+        ("etcd Version: 3.4.15", False),
+        ("etcd Version: 3.4.16", True),
+        ("etcd Version: 3.5.5", False),
+        ("etcd Version: 3.5.6", True),
+        ("etcd Version: 3.6.0", False),
+        ("another program", False),
+    ],
+)
+def test_only_supported_etcd_versions_are_used(tmp_path, monkeypatch, output, is_supported):
+    program = tmp_path / "etcd"
+    program.write_text(f"#!/bin/sh\necho '{output}'\n")
+    program.chmod(0o700)
+    monkeypatch.setenv("FEDPACE_ETCD", str(program))
+    if is_supported:
+        assert find_etcd() == program
+    else:
+        with pytest.raises(InputError, match=output):
+            find_etcd()

@@ -2,8 +2,10 @@
 
 import asyncio
 import contextlib
+import functools
 import logging
 import logging.handlers
+import math
 import os
 import platform
 import re
@@ -28,6 +30,15 @@ from fedpace.storage.tls import TlsFiles
 
 # etcd's suggested maximum. The log is trimmed long before, at a few tens of MB.
 QUOTA_BYTES = 8 << 30
+
+# The lowest patch number of each supported release. Before 3.5.6, a member that is killed can skip
+# or repeat entries, which renumbers its records. 3.6 can take promoted members for learners.
+_MINIMUM_PATCH_NUMBERS = {"3.4": 16, "3.5": 6}
+_VERSION_PATTERN = re.compile(r"etcd Version: ([0-9]+\.[0-9]+)\.([0-9]+)")
+_INSTALLATION_ADVICE = (
+    "Install it with `apt-get install etcd-server` or `conda install -c conda-forge etcd`, or set "
+    "FEDPACE_ETCD to its path"
+)
 
 _FIXED_FLAGS = {
     "heartbeat-interval": 40,
@@ -80,11 +91,29 @@ def find_etcd() -> Path:
     path = shutil.which(name)
     if path is None:
         raise InputError(
-            f"a cluster needs etcd 3.4 or 3.5, but the program {name!r} was not found. Install it "
-            "with `apt-get install etcd-server` or `conda install -c conda-forge etcd`, or set "
-            "FEDPACE_ETCD to its path"
+            f"a cluster needs etcd 3.4 or 3.5, but the program {name!r} was not found. "
+            + _INSTALLATION_ADVICE
         )
+    _check_version(path, os.stat(path).st_mtime_ns)
     return Path(path).absolute()
+
+
+@functools.cache
+def _check_version(path: str, modification_time: int) -> None:
+    """`modification_time` only keys the cache, so that a package upgrade is checked again."""
+    result = subprocess.run(
+        [path, "--version"], env=_build_environment(), capture_output=True, errors="replace"
+    )
+    match = _VERSION_PATTERN.search(result.stdout)
+    if match is None or int(match[2]) < _MINIMUM_PATCH_NUMBERS.get(match[1], math.inf):
+        supported = " or ".join(
+            f"{release} from {release}.{patch}" for release, patch in _MINIMUM_PATCH_NUMBERS.items()
+        )
+        reported = (result.stdout + result.stderr).partition("\n")[0][:200]
+        raise InputError(
+            f"a cluster needs etcd {supported}, but {path} reports {reported!r}. "
+            + _INSTALLATION_ADVICE
+        )
 
 
 def kill_orphans(directory: MemberDirectory) -> None:
