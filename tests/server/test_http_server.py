@@ -34,6 +34,8 @@ class Server:
     async def handle_request(self, request):
         if request.path == "/large":
             return Response(200, [], LARGE_BODY)
+        if request.path == "/header":
+            return build_json_response(request.headers["a"])
         if request.path == "/refuse":
             return Response(410, [], b"{}")
         try:
@@ -123,6 +125,7 @@ async def test_request_may_arrive_byte_by_byte(server, framing):
         b"PUT / HTTP/1.1\r\nHost: a\r\nContent-Length: 1\r\n"
         b"Transfer-Encoding: chunked\r\n\r\n0\r\n\r\n",
         b"PUT / HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: gzip\r\n\r\n",
+        b"PUT / HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: gzip, chunked\r\n\r\n0\r\n\r\n",
         b"PUT / HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: chunked\r\n\r\nxyz\r\n",
         b"PUT / HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: chunked\r\n\r\n0\r\nA: " + b"a" * 100_000,
     ],
@@ -133,6 +136,11 @@ async def test_invalid_request_is_refused_and_ends_the_connection(server, data):
     status, refusal = await read_response(reader)
     assert (status, refusal["reason"]) == (400, "invalid_request")
     assert await reader.read() == b""
+
+
+async def test_repeated_header_fields_are_combined(server):
+    reader, _ = await server.connect(b"GET /header HTTP/1.1\r\nA: 1\r\nHost: a\r\na: 3\r\n\r\n")
+    assert await read_response(reader) == (200, "1, 3")
 
 
 async def test_endless_head_is_refused(server):

@@ -52,7 +52,6 @@ class _Message:
         self.target = b""
         self.headers: dict[str, str] = {}
         self.decoded_body = bytearray()
-        self.host_count = 0
         self.is_head_complete = self.is_complete = False
 
     def on_url(self, fragment: bytes) -> None:
@@ -60,10 +59,9 @@ class _Message:
 
     def on_header(self, name: bytes, value: bytes) -> None:
         if not self.is_head_complete:
-            key = name.decode("latin-1").lower()
-            self.headers[key] = value.decode("latin-1").rstrip(" \t")
-            if key == "host":
-                self.host_count += 1
+            key, text = name.decode("latin-1").lower(), value.decode("latin-1").rstrip(" \t")
+            # RFC 9110 section 5.3. A repeated single value then fails to parse, as it is ambiguous.
+            self.headers[key] = f"{self.headers[key]}, {text}" if key in self.headers else text
 
     def on_headers_complete(self) -> None:
         self.is_head_complete = True
@@ -142,11 +140,7 @@ class HttpConnection:
             if length > MAX_HEADER_BYTES or len(message.headers) > _MAX_HEADER_COUNT:
                 _check_head_size(message, length)
         headers, is_version_1_1 = message.headers, parser.get_http_version() == "1.1"
-        if message.host_count > 1 or (is_version_1_1 and not message.host_count):  # RFC 9112, 3.2.
-            raise RefusedError(
-                Reason.INVALID_REQUEST,
-                f"the request must have one Host header, got {message.host_count}",
-            )
+        _check_head_fields(headers, is_version_1_1)
         self._input, self._is_chunked = data[length:], "transfer-encoding" in headers
         self._unread_bytes = int(headers.get("content-length", "").lstrip("0") or 0)
         self._expects_continue = (
@@ -226,6 +220,15 @@ class HttpConnection:
             while remaining_bytes > 0:
                 deadline = self._get_time() + _DISCARD_IDLE_SECONDS
                 remaining_bytes -= len(await self._stream.receive_bytes(_BODY_READ_BYTES, deadline))
+
+
+def _check_head_fields(headers: dict[str, str], is_version_1_1: bool) -> None:
+    """The rules of RFC 9112 sections 3.2 and 6.1 that llhttp leaves to its caller."""
+    if ", " in headers.get("host", "") or (is_version_1_1 and "host" not in headers):
+        raise RefusedError(Reason.INVALID_REQUEST, "the request must have exactly one Host header")
+    # llhttp accepts any list that ends in chunked, and leaves the other codings undecoded.
+    if headers.get("transfer-encoding", "chunked").lower() != "chunked":
+        raise RefusedError(Reason.INVALID_REQUEST, "transfer-encoding must be 'chunked' alone")
 
 
 def _check_head_size(message: _Message, received_bytes: int) -> None:
