@@ -174,6 +174,32 @@ async def test_port_that_makes_the_client_panic_is_an_outage(
         await archive.write_range("file", 0, memoryview(b"data"))
 
 
+async def test_environment_cannot_replace_the_endpoint(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("AWS_ACCESS_KEY_ID", "key")
+    monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "secret")
+    monkeypatch.setenv("AWS_ENDPOINT_URL_S3", "http://127.0.0.1:2")
+    monkeypatch.setattr("fedpace.storage.extents.archive.S3Store", None)
+    archive = Archive("s3://bucket?endpoint=http://127.0.0.1:1")
+    with pytest.raises(UnavailableError, match="AWS_ENDPOINT_URL_S3"):
+        await archive.write_range("file", 0, memoryview(b"data"))
+
+
+async def test_repeated_upload_replaces_an_object_only_with_durable_bytes(
+    archive_directory: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def fail_sync(path: Path) -> None:
+        raise OSError("the power failed")
+
+    archive = Archive(str(archive_directory))
+    await archive.write_range("file", 0, memoryview(b"data"))
+    (path,) = archive_directory.glob("file/*")
+    durable_inode = path.stat().st_ino
+    monkeypatch.setattr("fedpace.storage.extents.archive.sync_path", fail_sync)
+    with pytest.raises(UnavailableError, match="the power failed"):
+        await archive.write_range("file", 0, memoryview(b"data"))
+    assert [item.stat().st_ino for item in archive_directory.glob("file/*")] == [durable_inode]
+
+
 async def test_directory_that_disappears_is_not_created_again(archive_directory: Path) -> None:
     archive = Archive(str(archive_directory))
     await archive.write_range("file", 0, memoryview(b"data"))

@@ -8,6 +8,7 @@ import asyncio
 import contextlib
 import os
 import re
+import secrets
 from collections.abc import AsyncIterator, Callable
 from concurrent.futures import ThreadPoolExecutor
 from datetime import timedelta
@@ -85,12 +86,10 @@ class Archive:
         checksum = await self._run_blocking(compute_checksum, data)
         path = f"{file_name}/{start:012d}-{start + len(data):012d}-{checksum:016x}"
         async with self._open_store() as store:
-            await store.put_async(path, data)
             if isinstance(store, LocalStore):
-                # obstore renames the file into place without an fsync.
-                root = Path(store.prefix or self.url)
-                for synced_path in (root / path, root / file_name, root):
-                    await self._run_blocking(sync_path, synced_path)
+                await self._run_blocking(_replace_file, Path(store.prefix or self.url), path, data)
+            else:
+                await store.put_async(path, data)
             reach_failpoint("archive.after_upload")
             stored = await (await store.get_async(path)).bytes_async()
         if await self._run_blocking(compute_checksum, memoryview(stored)) != checksum:
@@ -157,6 +156,21 @@ class Archive:
             raise UnavailableError(f"archive_url={self.url} failed: {cause}") from error
 
 
+def _replace_file(root: Path, object_path: str, data: memoryview) -> None:
+    """obstore renames without an fsync, so a repeated upload could destroy the only copy."""
+    path = root / object_path
+    path.parent.mkdir(exist_ok=True)
+    temporary_path = path.with_name(f".{path.name}.{secrets.token_hex(8)}")
+    try:
+        temporary_path.write_bytes(data)
+        sync_path(temporary_path)
+        temporary_path.replace(path)
+    finally:
+        temporary_path.unlink(missing_ok=True)
+    sync_path(path.parent)
+    sync_path(root)
+
+
 def _create_store(url: str) -> LocalStore | S3Store:
     if Path(url).is_absolute():
         return LocalStore(url)
@@ -166,6 +180,9 @@ def _create_store(url: str) -> LocalStore | S3Store:
         if not re.fullmatch(r"[!-~]+", os.environ.get(name, "")):
             raise InputError(f"{name} must be set, without spaces or line breaks")
     bucket, prefix, parameters = _parse_s3_url(url)
+    # obstore prefers this variable to the configured endpoint, unlike every other one.
+    if "endpoint" in parameters and "AWS_ENDPOINT_URL_S3" in os.environ:
+        raise InputError("unset AWS_ENDPOINT_URL_S3, which would replace the URL's endpoint")
     return S3Store(
         bucket,
         prefix=prefix or None,
