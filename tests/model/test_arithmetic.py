@@ -47,6 +47,28 @@ def test_matrix_product_is_close_to_float64():
     assert np.linalg.norm(error) < 1e-5 * np.linalg.norm(left @ right)
 
 
+def test_operands_that_share_memory_give_the_same_bits_as_copies():
+    matrix = np.random.default_rng(0).standard_normal((9, 9))
+    pairs = [
+        (matrix, matrix),
+        (matrix, matrix.T),
+        (matrix[:4], matrix[:4].T),
+        (matrix[:4], matrix[:5].T),
+        (matrix[:4], matrix[4:8].T),
+    ]
+    for left, right in pairs:
+        expected = arithmetic.multiply_matrices(left.copy(), right.copy())
+        assert arithmetic.multiply_matrices(left, right).tobytes() == expected.tobytes()
+
+
+def test_sums_keep_their_input_and_ignore_its_memory_order():
+    matrix = np.random.default_rng(0).standard_normal((37, 11))
+    column_major = np.asfortranarray(matrix)
+    assert arithmetic.sum_values(column_major) == arithmetic.sum_values(matrix)
+    assert arithmetic.compute_norm(column_major) == arithmetic.compute_norm(matrix)
+    assert np.array_equal(column_major, matrix)
+
+
 def test_product_with_a_zero_matrix_is_zero():
     assert not arithmetic.multiply_matrices(np.zeros((2, 3)), np.ones((3, 2))).any()
 

@@ -15,6 +15,7 @@ from contextlib import contextmanager
 from dataclasses import dataclass, replace
 
 import numpy as np
+from numpy.typing import NDArray
 
 from fedpace.aggregation.checkpoint import Checkpoint, SavedPolicy
 from fedpace.aggregation.selection import Selection
@@ -110,7 +111,7 @@ def plan_step(selection: Selection, parent: Checkpoint) -> StepPlan:
         elapsed_seconds=selection.time_seconds - selection.parent.time_seconds,
         max_staleness=settings.max_staleness,
         shapes=schema.parameter_shapes,
-        parameters=parent.training[schema.get_mask("parameter")],
+        parameters=parent.training[_get_parameter_index(schema)].copy(),
     )
     batch = UpdateBatch(
         device_index=rows["device_index"].astype(np.int64),
@@ -141,13 +142,15 @@ def plan_step(selection: Selection, parent: Checkpoint) -> StepPlan:
 
 def finish_step(plan: StepPlan, totals: IntegerArray) -> Publication:
     schema, sums = plan.selection.schema, plan.fixed_point.scale_totals(totals)
-    is_parameter, training = schema.get_mask("parameter"), plan.parent.training.copy()
+    training = plan.parent.training.copy()
     with _report_policy_failure():
         if _has_statistics(schema):
             is_statistic = schema.get_mask("statistic", "variance")
             training[is_statistic] += sums[-1, is_statistic]
             training[schema.get_mask("variance") & (training < 0)] = 0
-        parameter_sums = sums[: len(plan.weights)].compress(is_parameter, axis=1)
+        parameter_sums = np.ascontiguousarray(
+            sums[: len(plan.weights), _get_parameter_index(schema)]
+        )
         result = plan.policy.apply_step(
             plan.policy_state, plan.context, plan.batch, plan.weights, parameter_sums
         )
@@ -181,6 +184,12 @@ def skip_step(selection: Selection, parent: Checkpoint) -> Publication:
     )
 
 
+def _get_parameter_index(schema: ModelSchema) -> slice | NDArray[np.bool_]:
+    if len(schema.parameter_shapes) == len(schema.tensors):
+        return slice(None)
+    return schema.get_mask("parameter")
+
+
 def _has_statistics(schema: ModelSchema) -> bool:
     return any(tensor.role in ("statistic", "variance") for tensor in schema.tensors)
 
@@ -193,7 +202,7 @@ def _compute_clipping(norms: Float64Array) -> Float64Array:
 
 def _insert_parameters(schema: ModelSchema, vector: Vector, parameters: Vector) -> Vector:
     vector = vector.copy()
-    vector[schema.get_mask("parameter")] = parameters
+    vector[_get_parameter_index(schema)] = parameters
     _check_array("model", vector, (schema.size,))
     return vector
 

@@ -40,7 +40,7 @@ class FixedPointWeights:
         """Return the real-valued sums, given the total of every `sum_updates` result."""
         scales = np.ldexp(1.0, -self.sum_shifts)[:, None]
         with np.errstate(over="ignore"):
-            return np.asarray(totals * scales, np.float32)
+            return np.multiply(totals, scales, out=np.empty(totals.shape, np.float32))
 
 
 def quantize_weights(weights: Float64Array, norms: Float64Array) -> FixedPointWeights:

@@ -21,24 +21,34 @@ _SQRT_OF_HALF = 0.7071067811865476
 def sum_rows(values: ArrayLike) -> Float64Array:
     """Return the float64 sum over the first axis, added in a fixed binary tree."""
     partial = np.array(values, np.float64, ndmin=1)
-    count = len(partial)
-    if count == 0:
+    if len(partial) == 0:
         return np.zeros(partial.shape[1:])
-    while count > 1:
-        half = count // 2
-        count -= half
-        partial[:half] += partial[count : count + half]
-    return np.array(partial[0])
+    return np.array(_fold_rows(partial))
 
 
 def sum_values(values: ArrayLike) -> float:
     """Return the sum of all elements."""
-    return float(sum_rows(np.ravel(values)))
+    return _sum_in_place(np.array(values, np.float64, order="C"))
 
 
 def compute_dot(left: ArrayLike, right: ArrayLike) -> float:
     """Return the sum of the elementwise product."""
-    return sum_values(np.multiply(left, right, dtype=np.float64))
+    return _sum_in_place(np.multiply(left, right, dtype=np.float64))
+
+
+def _fold_rows(partial: Float64Array) -> Float64Array:
+    """Add the second half of the rows to the first, in place, until one row remains."""
+    while (count := len(partial)) > 1:
+        half = count // 2
+        first_half = partial[:half]
+        first_half += partial[count - half :]
+        partial = partial[: count - half]
+    total: Float64Array = partial[0]
+    return total
+
+
+def _sum_in_place(values: Float64Array) -> float:
+    return float(_fold_rows(values.ravel())) if values.size else 0.0
 
 
 def compute_norm(values: ArrayLike) -> float:
@@ -54,13 +64,25 @@ def multiply_matrices(left: NDArray[Any], right: NDArray[Any]) -> Float64Array:
     """
     bit_count = (_EXACT_INTEGER_BITS - (left.shape[-1] - 1).bit_length()) // 2
     left_integers, left_shift = _round_to_integers(left, bit_count)
-    right_integers, right_shift = _round_to_integers(right, bit_count)
+    if right is left:
+        right_integers, right_shift = left_integers, left_shift
+    elif _is_transposed_view(left, right):
+        # NumPy then computes only one triangle of the symmetric product.
+        right_integers, right_shift = left_integers.T, left_shift
+    else:
+        right_integers, right_shift = _round_to_integers(right, bit_count)
     product: Float64Array = left_integers @ right_integers
     product *= math.ldexp(1.0, -left_shift)
     product *= math.ldexp(1.0, -right_shift)
     # Whether an exact zero is -0.0 depends on the BLAS kernel; adding 0.0 clears the sign.
     product += 0.0
     return product
+
+
+def _is_transposed_view(left: NDArray[Any], right: NDArray[Any]) -> bool:
+    return left.strides == right.strides[::-1] and (
+        left.__array_interface__ == right.T.__array_interface__
+    )
 
 
 def _round_to_integers(values: NDArray[Any], bit_count: int) -> tuple[Float64Array, int]:
