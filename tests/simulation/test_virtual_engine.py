@@ -1,9 +1,10 @@
 import numpy as np
 import pytest
 
+from fedpace.errors import InputError
 from fedpace.simulation.virtual import coordinator
 from fedpace.simulation.virtual.engine import run_simulation
-from fedpace.simulation.virtual.worker_pool import WorkerError
+from fedpace.simulation.virtual.processes import WorkerError
 from tests.support.simulations import (
     DivergingTask,
     ExitingTask,
@@ -50,6 +51,29 @@ def test_result_is_independent_of_the_worker_count(policy: str) -> None:
     assert expected.get_losses()[-1] < expected.get_losses()[0]
     for worker_count in (1, 3):
         assert run_simulation(scenario, worker_count=worker_count) == expected
+
+
+def test_default_policy_with_frequent_refusals_is_independent_of_the_worker_count() -> None:
+    scenario = load_small_scenario(
+        "correlated",
+        "duration_seconds=7200",
+        "coordinator.max_staleness=5",
+        "coordinator.policy={name='fedpace'}",
+        SMALL_AUTOENCODER,
+    )
+    assert run_simulation(scenario, worker_count=2) == run_simulation(scenario)
+
+
+def test_more_workers_than_parameters_give_the_same_result() -> None:
+    scenario = load_reliable_scenario("duration_seconds=5000")
+    expected = run_simulation(scenario, task=DivergingTask())
+    assert run_simulation(scenario, task=DivergingTask(), worker_count=2) == expected
+
+
+def test_input_error_in_the_event_generator_reaches_the_caller() -> None:
+    scenario = load_reliable_scenario("cohorts.0.data_mix={unknown=1}")
+    with pytest.raises(InputError, match="data_mix of cohort 'all' has 'unknown'"):
+        run_simulation(scenario, worker_count=1)
 
 
 def test_seed_changes_the_result() -> None:

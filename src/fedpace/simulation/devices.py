@@ -46,7 +46,7 @@ class DeviceModel:
         payload_bytes: int,
     ) -> None:
         self.device_index, self.cohort_index = device_index, cohort_index
-        self.device_id = f"meter-{device_index:07d}"
+        self.device_id = format_device_id(device_index)
         self._cohort = cohort = scenario.cohorts[cohort_index]
         self._generator = np.random.default_rng([scenario.seed, _DEVICE_STREAM, device_index])
         data_class, interval, training, link, day, phase = self._generator.random(6).tolist()
@@ -120,6 +120,10 @@ class DeviceModel:
                 )
                 disconnections.append(_Disconnection(start, start + length))
         return sorted(disconnections)
+
+
+def format_device_id(device_index: int) -> str:
+    return f"meter-{device_index:07d}"
 
 
 def create_devices(

@@ -143,6 +143,8 @@ class PreparedPolicy(NamedTuple):
     settings: Settings
     training_task: Task
     concurrency_limit: float
+    # False if training a job that is then refused would change later results.
+    can_train_ahead: bool = True
 
 
 def prepare_policy(scenario: Scenario, task: Task) -> PreparedPolicy:
@@ -160,5 +162,7 @@ def prepare_policy(scenario: Scenario, task: Task) -> PreparedPolicy:
             settings = msgspec.structs.replace(settings, max_staleness=0)
             limit = policy.over_selection * policy.buffer_size
         case Ca2fl():
-            task = CachedDifferenceTask(task)
+            return PreparedPolicy(
+                settings, CachedDifferenceTask(task), limit, can_train_ahead=False
+            )
     return PreparedPolicy(settings, task, limit)

@@ -5,6 +5,7 @@ count, norm and loss are filled in then. An update above `max_update_norm` is th
 that version, where a real node refuses it on arrival.
 """
 
+from collections.abc import Iterable
 from dataclasses import replace
 
 import numpy as np
@@ -59,20 +60,24 @@ class VirtualCoordinator:
     def upload_update(
         self, device_id: str, base_version: int, job: TrainingJob, now_seconds: float
     ) -> bool:
-        """Return whether the update was accepted. A refused job is never trained."""
+        """Return whether the update was accepted."""
         pending_count = self.state.updates.pending_count
         header = records.UpdateHeader(device_id, base_version, _NO_DIGEST, 1, None, 0.0)
         self._append_record(
             records.SegmentRecord(_NODE, self._incarnation, now_seconds, _NO_EXTENT, [header])
         )
         if self.state.updates.pending_count == pending_count:
+            self._trainer.discard_job(job)
             return False
         self._trainer.add_job(job)
         return True
 
-    def publish_version(self, now_seconds: float) -> Publication:
-        """Resolve every pending update."""
-        publication = self._compute_publication(self._select_trained_updates(now_seconds))
+    def publish_version(
+        self, now_seconds: float, upcoming_jobs: Iterable[TrainingJob]
+    ) -> Publication:
+        """Resolve every pending update. `upcoming_jobs` will be uploaded soon."""
+        selection = self._select_trained_updates(now_seconds)
+        publication = self._compute_publication(selection, upcoming_jobs)
         self._append_record(
             publication.build_record(
                 node=_NODE,
@@ -99,12 +104,15 @@ class VirtualCoordinator:
         outcomes = np.where(is_valid, selection.outcomes, Outcome.STEP_FAILED).astype(np.uint8)
         return replace(selection, outcomes=outcomes)
 
-    def _compute_publication(self, selection: Selection) -> Publication:
+    def _compute_publication(
+        self, selection: Selection, upcoming_jobs: Iterable[TrainingJob]
+    ) -> Publication:
         is_applied = selection.outcomes == Outcome.APPLIED.value
         if is_applied.any():
             try:
                 plan = plan_step(selection, self.checkpoint)
-                return finish_step(plan, self._trainer.sum_updates(is_applied, plan.fixed_point))
+                totals = self._trainer.sum_updates(is_applied, plan.fixed_point, upcoming_jobs)
+                return finish_step(plan, totals)
             except StepFailedError as error:
                 self.failed_step_count += 1
                 self.first_step_error = self.first_step_error or str(error)

@@ -1,6 +1,6 @@
 """Trains the jobs of the next version in one process, and sums their updates."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from itertools import compress
 from typing import Protocol
 
@@ -10,7 +10,10 @@ from numpy.typing import NDArray
 from fedpace.aggregation.sums import FixedPointWeights, IntegerArray, sum_updates
 from fedpace.model.arithmetic import Float64Array
 from fedpace.model.encoding import compute_payload_norm
-from fedpace.simulation.tasks.interface import LocalUpdate, Task, TrainingJob
+from fedpace.model.schema import Vector
+from fedpace.simulation.tasks.interface import Task, TrainingJob
+
+HEADER_COLUMN_COUNT = 3
 
 
 class Trainer(Protocol):
@@ -18,42 +21,58 @@ class Trainer(Protocol):
 
     def add_job(self, job: TrainingJob) -> None: ...
 
+    def discard_job(self, job: TrainingJob) -> None:
+        """Release what is held for a job that was refused, and so will never be added."""
+
     def finish_jobs(self) -> Float64Array:
         """Return each job's sample count, update norm and training loss, one row per job."""
 
     def sum_updates(
-        self, is_applied: NDArray[np.bool_], weights: FixedPointWeights
+        self,
+        is_applied: NDArray[np.bool_],
+        weights: FixedPointWeights,
+        upcoming_jobs: Iterable[TrainingJob],
     ) -> IntegerArray:
-        """Return the exact totals of the finished jobs that `is_applied` selects."""
+        """Return the exact totals of the finished jobs that `is_applied` selects.
+
+        `upcoming_jobs` will soon be added or discarded. They may be trained during the step.
+        """
+
+
+def train_jobs(task: Task, jobs: Sequence[TrainingJob]) -> tuple[list[Vector], Float64Array]:
+    """Return the updates, and their headers in the form of `Trainer.finish_jobs`."""
+    updates = task.train(jobs) if jobs else ()
+    headers = [
+        (update.sample_count, compute_payload_norm(update.delta), update.training_loss)
+        for update in updates
+    ]
+    deltas = [update.delta for update in updates]
+    return deltas, np.array(headers, np.float64).reshape(-1, HEADER_COLUMN_COUNT)
 
 
 class LocalTrainer:
     def __init__(self, task: Task) -> None:
         self._task = task
         self._jobs: list[TrainingJob] = []
-        self._updates: list[LocalUpdate] = []
-        self._headers: list[tuple[int, float, float]] = []
-        self._finished_updates: Sequence[LocalUpdate] = []
+        self._deltas: list[Vector] = []
 
     def add_job(self, job: TrainingJob) -> None:
         self._jobs.append(job)
 
-    def train_added_jobs(self) -> None:
-        self._finished_updates = []
-        for update in self._task.train(self._jobs) if self._jobs else ():
-            norm = compute_payload_norm(update.delta)
-            self._headers.append((update.sample_count, norm, update.training_loss))
-            self._updates.append(update)
-        self._jobs = []
+    def discard_job(self, job: TrainingJob) -> None:
+        """Nothing is held, because this trainer ignores `upcoming_jobs`."""
 
     def finish_jobs(self) -> Float64Array:
-        self.train_added_jobs()
-        headers = np.array(self._headers, np.float64).reshape(-1, 3)
-        self._finished_updates, self._updates, self._headers = self._updates, [], []
+        self._deltas.clear()  # Lets the new updates reuse the memory.
+        self._deltas, headers = train_jobs(self._task, self._jobs)
+        self._jobs = []
         return headers
 
     def sum_updates(
-        self, is_applied: NDArray[np.bool_], weights: FixedPointWeights
+        self,
+        is_applied: NDArray[np.bool_],
+        weights: FixedPointWeights,
+        upcoming_jobs: Iterable[TrainingJob],
     ) -> IntegerArray:
-        deltas = (update.delta for update in compress(self._finished_updates, is_applied))
+        deltas = compress(self._deltas, is_applied)
         return sum_updates(deltas, weights.update_shifts, weights.integers, self._task.schema.size)
