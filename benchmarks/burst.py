@@ -19,7 +19,7 @@ from benchmarks.resources import create_memory_sampler, split_cpus
 from fedpace.deployment.launcher import LocalCluster
 from fedpace.deployment.node_files import load_node_config
 from fedpace.protocol.messages import CheckIn
-from fedpace.server.config import NodeDirectory
+from fedpace.server.directory import NodeDirectory
 from fedpace.storage.etcd.supervisor import find_etcd
 from fedpace.storage.tls import TlsFiles
 

@@ -14,6 +14,7 @@ import pytest
 from fedpace.client.device import AsyncDeviceClient
 from fedpace.client.transport import create_session
 from fedpace.model.files import load_model, save_model
+from tests.support.installations import restart_node
 from tests.support.raw_device import (
     IMMEDIATE_PUBLICATION,
     RawDevice,
@@ -109,7 +110,7 @@ def test_duplicate_is_recognized_after_publication_compaction_and_restart(start_
     receipt = device.wait_for_outcome(base)
     for _ in range(20):  # About 10 KB of records.
         device.publish_update(PAYLOAD)
-    cluster.restart_node("node1")
+    restart_node(cluster, "node1")
     assert device.upload_payload(base, PAYLOAD).decode_json() == receipt | {"current_version": 21}
     assert_refusal(device.upload_payload(base, create_payload(2)), "conflict")
     assert (device.download_weights() == 21).all()

@@ -16,7 +16,7 @@ from fedpace.deployment.node_files import find_node_directory, load_node_config
 from fedpace.deployment.overrides import override_settings
 from fedpace.errors import InputError
 from fedpace.ledger.settings import Settings
-from fedpace.server.config import NodeDirectory
+from fedpace.server.directory import NodeDirectory
 from tests.support.installations import create_test_installation, run_fedpace
 
 

@@ -12,7 +12,7 @@ import pytest
 
 from fedpace.deployment.connection import load_connection
 from fedpace.deployment.readiness import wait_for_redundancy
-from tests.support.installations import run_fedpace
+from tests.support.installations import restart_node, run_fedpace
 from tests.support.traffic import (
     FAST_SETTINGS,
     open_device,
@@ -67,7 +67,7 @@ def test_rolling_restart_fails_no_upload(start_cluster):
     with upload_continuously(cluster.connection):
         for name in cluster.connection.node_urls:
             process = cluster.processes[name]
-            cluster.restart_node(name)
+            restart_node(cluster, name)
             assert process.returncode == 0
             run_fedpace("node", "wait", cluster.directory)
     assert_history_replays(cluster)

@@ -13,6 +13,7 @@ from typing import Any
 
 from fedpace.deployment.connection import Connection
 from fedpace.deployment.installation import create_zero_model, initialize_installation
+from fedpace.deployment.launcher import LocalCluster
 from fedpace.deployment.layout import Layout
 from fedpace.deployment.overrides import override_settings
 from fedpace.ledger.settings import Settings
@@ -38,6 +39,13 @@ def create_test_installation(
     return initialize_installation(
         directory, layout=layout, schema=schema, weights=weights, settings=settings
     )
+
+
+def restart_node(cluster: LocalCluster, name: str) -> None:
+    """Drain and start the node, and wait until it is ready."""
+    cluster.stop_nodes([name])
+    cluster.start_node(name)
+    cluster.wait_until_ready()
 
 
 def run_fedpace(

@@ -92,6 +92,7 @@ def replace_member(
     typer.echo(f"Replaced {name}. Next: copy {node.root} to its host, and run `fedpace serve`.")
     for changed_node in changed_nodes:
         typer.echo(f"Also copy {changed_node.config_path} to its host; it needs no restart.")
+    typer.echo("If the old disk is readable, keep it until `fedpace node wait` succeeds.")
 
 
 def wait_for_members(
@@ -119,7 +120,7 @@ def certify_member(
     """Write a new certificate and key for a node. It uses them from its next start."""
     from fedpace.deployment.connection import load_connection
     from fedpace.deployment.node_files import load_node_config, write_certificate
-    from fedpace.server.config import NodeDirectory
+    from fedpace.server.directory import NodeDirectory
 
     connection = load_connection(directory)
     node = NodeDirectory(connection.installation_directory / name)

@@ -19,7 +19,7 @@ from fedpace.ledger.records import Member
 from fedpace.ledger.settings import Settings
 from fedpace.model.schema import ModelSchema, TensorSpec, Vector
 from fedpace.server.bootstrap import write_initial_state
-from fedpace.server.config import NodeDirectory
+from fedpace.server.directory import NodeDirectory
 from fedpace.storage.durability import sync_path
 from fedpace.storage.etcd.supervisor import prepare_bootstrap
 

@@ -114,12 +114,6 @@ class LocalCluster:
             for name in processes:
                 self.kill_node(name)
 
-    def restart_node(self, name: str) -> None:
-        """Drain and start the node, and wait until it is ready."""
-        self.stop_nodes([name])
-        self.start_node(name)
-        self.wait_until_ready()
-
     def wait_until_ready(self, timeout_seconds: float = 120.0) -> None:
         """Wait until every started node is ready; raise UnavailableError if one has exited."""
         deadline = time.monotonic() + timeout_seconds

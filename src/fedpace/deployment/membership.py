@@ -23,8 +23,8 @@ from fedpace.deployment.sources import create_admin_client
 from fedpace.errors import InputError, UnavailableError
 from fedpace.ledger.records import Member, MemberRecord
 from fedpace.ledger.state import Metadata
-from fedpace.server.config import NodeConfig, NodeDirectory
-from fedpace.server.node import lock_directory
+from fedpace.server.config import NodeConfig, is_loopback
+from fedpace.server.directory import NodeDirectory, lock_directory
 
 RETIRED_DIRECTORY_NAME = "retired"
 _RESERVED_NAMES = ("admin", "logs", RETIRED_DIRECTORY_NAME)
@@ -39,6 +39,10 @@ async def add_node(
         raise InputError(f"the name {name!r} is taken; `fedpace node replace` replaces a member")
     if len(members) >= MAX_NODE_COUNT:
         raise InputError(f"a cluster may have {MAX_NODE_COUNT} nodes at most")
+    if is_loopback(host) and not all(is_loopback(other.host) for other in members.values()):
+        raise InputError(
+            f"the other nodes cannot reach host={host!r}; pass the new node's address as --host"
+        )
     member = members.get(name) or plan_member(
         name,
         host,

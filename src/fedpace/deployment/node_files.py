@@ -1,5 +1,6 @@
 """Writes, finds and reads the directory that defines one node."""
 
+import contextlib
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -13,7 +14,9 @@ from fedpace.deployment.private_files import write_private_file
 from fedpace.errors import InputError
 from fedpace.model.toml_files import read_toml
 from fedpace.server.authentication import read_root_secret
-from fedpace.server.config import NodeConfig, NodeDirectory, is_valid_host
+from fedpace.server.config import NodeConfig, is_valid_host
+from fedpace.server.directory import NodeDirectory
+from fedpace.storage.durability import sync_path
 
 
 def write_node_files(directory: NodeDirectory, config: NodeConfig, admin_directory: Path) -> None:
@@ -43,6 +46,20 @@ def save_node_config(directory: NodeDirectory, config: NodeConfig) -> None:
 
 def load_node_config(directory: NodeDirectory) -> NodeConfig:
     return read_toml(directory.config_path, NodeConfig)
+
+
+def sync_node_files(directory: NodeDirectory) -> None:
+    """Make the files that an operator copied to this host durable; rsync and scp do not.
+
+    `data/` is included only before its first start. The node syncs what it writes there itself.
+    """
+    trees = [directory.credentials_directory]
+    if directory.bootstrap_path.exists():
+        trees.append(directory.data_directory)
+    paths = [path for tree in trees for path in (*tree.rglob("*"), tree)]
+    for path in (*paths, directory.config_path, directory.root):
+        with contextlib.suppress(FileNotFoundError):  # The code that needs the file reports it.
+            sync_path(path)
 
 
 def list_node_directories(installation_directory: Path) -> list[NodeDirectory]:

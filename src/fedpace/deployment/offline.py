@@ -10,7 +10,7 @@ from fedpace.deployment.node_files import find_node_directory, load_node_config
 from fedpace.errors import CorruptionError, UnavailableError
 from fedpace.ledger.machine import apply_record
 from fedpace.ledger.records import Extent, decode_record, decode_value
-from fedpace.server.node import lock_directory
+from fedpace.server.directory import lock_directory
 from fedpace.storage.etcd.recovery import open_offline_log
 from fedpace.storage.export import open_files
 from fedpace.storage.extents.archive import Archive

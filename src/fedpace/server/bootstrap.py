@@ -13,7 +13,7 @@ from fedpace.ledger.records import Member, VersionEntry, decode_value, encode_va
 from fedpace.ledger.settings import Settings
 from fedpace.ledger.state import LedgerState, create_state
 from fedpace.model.schema import ModelSchema, Vector
-from fedpace.server.config import NodeDirectory
+from fedpace.server.directory import NodeDirectory
 from fedpace.server.replication.replica import RETRY_SECONDS
 from fedpace.server.settings_check import validate_settings
 from fedpace.storage.checkpoints import write_weights

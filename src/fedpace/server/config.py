@@ -1,12 +1,10 @@
-"""A node's own configuration (`node.toml`) and the layout of its directory.
+"""A node's own configuration (`node.toml`).
 
 Settings that all nodes must share are in the ledger; see `fedpace.ledger.settings`.
 """
 
 import ipaddress
 import re
-from dataclasses import dataclass
-from pathlib import Path
 from typing import Literal
 
 import msgspec
@@ -115,43 +113,3 @@ def _parse_address(host: str) -> ipaddress.IPv4Address | ipaddress.IPv6Address |
         return ipaddress.ip_address(host)
     except ValueError:
         return None
-
-
-@dataclass(frozen=True)
-class NodeDirectory:
-    """`node.toml` and `credentials/` define the node. Everything it writes is under `data/`."""
-
-    root: Path
-
-    @property
-    def config_path(self) -> Path:
-        return self.root / "node.toml"
-
-    @property
-    def credentials_directory(self) -> Path:
-        return self.root / "credentials"
-
-    @property
-    def data_directory(self) -> Path:
-        return self.root / "data"
-
-    @property
-    def files_directory(self) -> Path:
-        return self.data_directory / "files"
-
-    @property
-    def sqlite_path(self) -> Path:
-        return self.data_directory / "ledger.sqlite"
-
-    @property
-    def etcd_directory(self) -> Path:
-        return self.data_directory / "etcd"
-
-    @property
-    def spool_directory(self) -> Path:
-        return self.data_directory / "spool"
-
-    @property
-    def bootstrap_path(self) -> Path:
-        """The first manifest. Initialization writes it, and the first start consumes it."""
-        return self.data_directory / "bootstrap"

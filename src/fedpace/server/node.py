@@ -7,14 +7,12 @@ failure of any background task stops the whole process; a restart recovers from 
 import asyncio
 import gc
 import signal
-from contextlib import AbstractContextManager, AsyncExitStack, suppress
+from contextlib import AsyncExitStack, suppress
 from typing import Any
 
-import filelock
 import structlog
 import uvloop
 
-from fedpace.errors import InputError
 from fedpace.model.encoding import get_max_payload_length
 from fedpace.server.activity import Activity
 from fedpace.server.allocator import configure_allocator, release_memory_periodically
@@ -24,12 +22,12 @@ from fedpace.server.api.operations import OperationsApi
 from fedpace.server.api.status import StatusApi
 from fedpace.server.authentication import Authenticator
 from fedpace.server.bootstrap import consume_bootstrap
-from fedpace.server.config import NodeConfig, NodeDirectory
+from fedpace.server.config import NodeConfig
+from fedpace.server.directory import NodeDirectory, lock_directory
 from fedpace.server.http.routing import Router
 from fedpace.server.http.server import check_port_is_free, serve_http
 from fedpace.server.replication.replica import Replica
 from fedpace.server.wiring import open_storage, start_services
-from fedpace.storage.durability import create_directory
 from fedpace.storage.tls import TlsFiles
 
 _DRAIN_SECONDS = 10.0
@@ -55,15 +53,6 @@ def run_node(directory: NodeDirectory, config: NodeConfig) -> None:
             while isinstance(error, ExceptionGroup):
                 error = error.exceptions[0]
             raise error from None
-
-
-def lock_directory(directory: NodeDirectory) -> AbstractContextManager[object]:
-    """Lock the data directory until the returned context exits."""
-    create_directory(directory.data_directory)
-    try:
-        return filelock.FileLock(directory.data_directory / "lock").acquire(blocking=False)
-    except filelock.Timeout:
-        raise InputError(f"{directory.data_directory} is locked by a running node") from None
 
 
 async def _run_until_signal(directory: NodeDirectory, config: NodeConfig) -> None:

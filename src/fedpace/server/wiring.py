@@ -9,7 +9,8 @@ from fedpace.ledger.records import Member
 from fedpace.model.encoding import get_max_payload_length
 from fedpace.server.activity import Activity
 from fedpace.server.authentication import Authenticator
-from fedpace.server.config import NodeConfig, NodeDirectory
+from fedpace.server.config import NodeConfig
+from fedpace.server.directory import NodeDirectory
 from fedpace.server.http.server import check_port_is_free
 from fedpace.server.ingest.segment_writer import SegmentWriter
 from fedpace.server.ingest.spool import Spool

@@ -5,6 +5,7 @@ from pathlib import Path
 
 import pytest
 
+from tests.support.installations import restart_node
 from tests.support.traffic import (
     FAST_SETTINGS,
     get_status,
@@ -82,5 +83,5 @@ def test_full_disk_is_archived_before_the_records_reach_seal_bytes(start_cluster
         upload_and_resolve(cluster.connection, f"device-{index}")
     config_path = cluster.directory / "node1" / "node.toml"
     config_path.write_text(config_path.read_text().replace("= 1234\n", f"= {1 << 62}\n"))
-    cluster.restart_node("node1")
+    restart_node(cluster, "node1")
     wait_until(lambda: not _list_payload_files(cluster, "node1"))

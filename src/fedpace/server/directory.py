@@ -1,0 +1,59 @@
+"""The layout of a node's directory, and the lock that gives one process its data."""
+
+from contextlib import AbstractContextManager
+from dataclasses import dataclass
+from pathlib import Path
+
+import filelock
+
+from fedpace.errors import InputError
+from fedpace.storage.durability import create_directory
+
+
+@dataclass(frozen=True)
+class NodeDirectory:
+    """`node.toml` and `credentials/` define the node. Everything it writes is under `data/`."""
+
+    root: Path
+
+    @property
+    def config_path(self) -> Path:
+        return self.root / "node.toml"
+
+    @property
+    def credentials_directory(self) -> Path:
+        return self.root / "credentials"
+
+    @property
+    def data_directory(self) -> Path:
+        return self.root / "data"
+
+    @property
+    def files_directory(self) -> Path:
+        return self.data_directory / "files"
+
+    @property
+    def sqlite_path(self) -> Path:
+        return self.data_directory / "ledger.sqlite"
+
+    @property
+    def etcd_directory(self) -> Path:
+        return self.data_directory / "etcd"
+
+    @property
+    def spool_directory(self) -> Path:
+        return self.data_directory / "spool"
+
+    @property
+    def bootstrap_path(self) -> Path:
+        """The first manifest. Initialization writes it, and the first start consumes it."""
+        return self.data_directory / "bootstrap"
+
+
+def lock_directory(directory: NodeDirectory) -> AbstractContextManager[object]:
+    """Lock the data directory until the returned context exits."""
+    create_directory(directory.data_directory)
+    try:
+        return filelock.FileLock(directory.data_directory / "lock").acquire(blocking=False)
+    except filelock.Timeout:
+        raise InputError(f"{directory.data_directory} is locked by a running node") from None
