@@ -6,7 +6,7 @@ import msgspec
 import pytest
 
 from fedpace.deployment.launcher import LocalCluster
-from fedpace.ledger.records import PauseRecord
+from fedpace.ledger.records import PauseRecord, SealPage
 from tests.support.installations import run_fedpace
 from tests.support.traffic import (
     FAST_SETTINGS,
@@ -95,6 +95,26 @@ def test_one_stopped_node_restores_after_a_version_jump(start_cluster, tmp_path,
         assert upload_and_resolve(cluster.connection, "meter 0").version == 1001
         report = run_json("verify", restored)
     assert (report["verified_version_count"], report["last_version"]) == (15, 1001)
+
+
+def test_history_with_paged_seals_is_exported_and_imported(start_cluster, tmp_path):
+    source, receipts = start_with_history(start_cluster, 1)
+
+    def upload_and_check_for_page():
+        receipts.append(upload_and_resolve(source.connection, f"meter {len(receipts) % 3}"))
+        history = call_admin(source.connection, lambda client: client.open_history()).history
+        return isinstance(history.seals[0], SealPage)
+
+    wait_until(upload_and_check_for_page)
+    source.stop_nodes()
+    export, restored = tmp_path / "export", tmp_path / "restored"
+    run_fedpace("export", "--offline", source.directory / "node1", export)
+    run_fedpace("import", export, restored, "--base-port", 0, "--next-version", 1000)
+    with LocalCluster(restored) as cluster:
+        assert_receipts_are_kept(cluster.connection, receipts)
+        with open_device(cluster.connection, "meter 0") as device:
+            assert device.download_version(1, "training").weights[0] == pytest.approx(0.01)
+        assert run_json("verify", restored)["verified_version_count"] == len(receipts) + 2
 
 
 def test_corrupt_export_fails_verification(start_cluster, tmp_path):

@@ -2,7 +2,7 @@
 
 import asyncio
 import shutil
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -12,8 +12,9 @@ from fedpace.ledger.records import Extent, Member
 from fedpace.model.encoding import ByteBuffer
 from fedpace.storage.config import StorageConfig
 from fedpace.storage.extents.local import LocalFiles
-from fedpace.storage.extents.store import ExtentStore
+from fedpace.storage.extents.store import ExtentStore, FileKind
 from fedpace.storage.peers import BufferHandler, PeerClient, PeerServer
+from tests.support.waiting import wait_until_async
 
 VOTERS = ["node1", "node2", "node3"]
 
@@ -82,6 +83,17 @@ class ExtentCluster:
         await node.server.close()
         await node.store.close()
         await node.client.close()
+
+    async def append_to_all_holders(
+        self, writer: str, kind: FileKind, parts: Sequence[ByteBuffer]
+    ) -> Extent:
+        """Append, and wait for the copies that were still in flight at the quorum."""
+        extent = await self[writer].append(kind, parts)
+        expected_names = sorted(extent.holders)
+        await wait_until_async(
+            lambda: not extent.length or self.list_copies(extent) == expected_names
+        )
+        return extent
 
     def pause_node(self, name: str) -> None:
         self.nodes[name].server.is_running.clear()

@@ -14,6 +14,7 @@ from fedpace.ledger import records
 from fedpace.ledger.devices import Device, compute_device_key
 from fedpace.ledger.records import Record, Seal, VersionEntry
 from fedpace.ledger.rows import Rows
+from fedpace.ledger.seal_pages import replace_with_page
 from fedpace.ledger.state import LedgerState, Metadata
 from fedpace.ledger.updates import RESOLUTION_DTYPE, Outcome, UpdateNumbers
 from fedpace.policy.budget import DeviceHistory
@@ -67,6 +68,8 @@ def add_seal(state: LedgerState, seal: Seal) -> bool:
         # A node that started from this seal's snapshot meets its record afterwards.
         return seal in reversed(seals)
     seals.append(seal)
+    for page in seal.pages:
+        replace_with_page(seals, page)
     discard_history(state, update_count=seal.update_count, version=seal.version)
     return True
 
@@ -81,18 +84,15 @@ def discard_history(state: LedgerState, *, update_count: int, version: int) -> N
     }
 
 
-def find_prunable_seal(metadata: Metadata, max_sequence: int) -> Seal | None:
-    """Return the newest seal up to `max_sequence` at which the settings allow replay to start."""
+def is_prunable(metadata: Metadata, sequence: int, version: int) -> bool:
+    """Return whether the settings allow replay to start at the seal with these numbers."""
     retention = metadata.settings.retention
-    if retention.archive_url:
-        max_sequence = min(max_sequence, metadata.archived_sequences.get(records.ALL_NODES, 0))
-    max_version = metadata.version - retention.prune_after_versions
-    for seal in reversed(metadata.seals) if retention.prune_after_versions else ():
-        if seal.sequence <= metadata.pruned_sequence:
-            break
-        if seal.sequence <= max_sequence and seal.version <= max_version:
-            return seal
-    return None
+    archived_sequence = metadata.archived_sequences.get(records.ALL_NODES, 0)
+    return (
+        0 < retention.prune_after_versions <= metadata.version - version
+        and sequence <= metadata.seals[-1].sequence
+        and (not retention.archive_url or sequence <= archived_sequence)
+    )
 
 
 def decode_resolutions(record: records.PublicationRecord) -> tuple[UpdateNumbers, Rows]:
@@ -243,11 +243,28 @@ def _apply_metadata_record(metadata: Metadata, record: Record) -> bool:
                 metadata.archive_urls.append(record.url)
             archived = metadata.archived_sequences
             archived[record.node] = max(archived.get(record.node, 0), record.sequence)
-        case records.PruneRecord() if seal := find_prunable_seal(metadata, record.sequence):
-            metadata.pruned_sequence, metadata.pruned_version = seal.sequence, seal.version
+        case records.PruneRecord():
+            return _apply_prune(metadata, record)
         case _:
             return False
     return True
+
+
+def _apply_prune(metadata: Metadata, record: records.PruneRecord) -> bool:
+    if record.version is None:
+        # Written before seals were paged: it means the newest allowed seal up to its sequence.
+        candidates = [
+            (seal.sequence, seal.version)
+            for seal in metadata.seals
+            if seal.sequence <= record.sequence
+        ]
+    else:
+        candidates = [(record.sequence, record.version)]
+    for sequence, version in reversed(candidates):
+        if sequence > metadata.pruned_sequence and is_prunable(metadata, sequence, version):
+            metadata.pruned_sequence, metadata.pruned_version = sequence, version
+            return True
+    return False
 
 
 def _restart_from_version(state: LedgerState, entry: VersionEntry) -> None:

@@ -4,7 +4,7 @@ Appends are unconditional and may be repeated after a timeout. Each record there
 the state machine needs to decide whether it is still valid; an invalid record changes nothing.
 """
 
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
 
 import msgspec
 
@@ -92,12 +92,30 @@ class VersionEntry(msgspec.Struct, frozen=True):
         return [extent for extent in dict.fromkeys(extents) if extent is not None]
 
 
+class SealPage(NamedTuple):
+    """Stands for `seal_count` consecutive seals. `extent` holds a list of seals, or of pages.
+
+    It is encoded as an array, so a release that knows no pages refuses a state that has one. It
+    would otherwise take the paged seals' files for garbage.
+    """
+
+    sequence: int  # Of the last seal.
+    version: int  # Of the last seal.
+    base_version_range: tuple[int, int]  # Inclusive bounds over the receipts of all its seals.
+    seal_count: int
+    extent: Extent
+
+    def get_ledger_extents(self) -> list[Extent]:
+        return [self.extent]
+
+
 class Seal(msgspec.Struct, frozen=True):
     """Everything that replaces the records in (previous_sequence, sequence] once they are trimmed.
 
     `snapshot` and `policy_state` are the state after `sequence`. `receipts` holds the updates
     below `update_count` that no earlier seal holds, and `index` locates their buckets. `versions`
-    lists the versions up to `version` that no earlier seal lists.
+    lists the versions up to `version` that no earlier seal lists. `pages` were written with this
+    seal, and replace earlier entries of the state's list of seals.
     """
 
     previous_sequence: int
@@ -112,14 +130,25 @@ class Seal(msgspec.Struct, frozen=True):
     snapshot: Extent
     snapshot_metadata: Extent  # The first part of `snapshot`, which every node reads at a prune.
     policy_state: Extent | None
+    pages: tuple[SealPage, ...] = ()
+    spans: Extent | None = None  # The byte ranges that `records` refer to. Older seals lack it.
+
+    @property
+    def seal_count(self) -> int:
+        return 1
 
     def get_ledger_extents(self) -> list[Extent]:
         """Return the extents that pruning never deletes."""
-        return [self.records, self.receipts, self.index, self.versions]
+        extents = [self.records, self.receipts, self.index, self.versions]
+        extents += [page.extent for page in self.pages]
+        return extents if self.spans is None else [*extents, self.spans]
 
     def get_extents(self) -> list[Extent]:
         extents = [*self.get_ledger_extents(), self.snapshot]
         return extents if self.policy_state is None else [*extents, self.policy_state]
+
+
+SealEntry = Seal | SealPage
 
 
 class _Record(msgspec.Struct, frozen=True, tag_field="type"):
@@ -266,9 +295,13 @@ class ArchiveRecord(_Record, frozen=True, tag="archive"):
 
 
 class PruneRecord(_Record, frozen=True, tag="prune"):
-    """Replay now starts at the seal with this `sequence`; earlier payloads may be deleted."""
+    """Replay now starts at the seal with this `sequence`; earlier payloads may be deleted.
+
+    `version` is that seal's. Records from before seals were paged lack it.
+    """
 
     sequence: int
+    version: int | None = None
 
 
 class RestoreRecord(_Record, frozen=True, tag="restore"):

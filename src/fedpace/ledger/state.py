@@ -1,7 +1,7 @@
 """The state that every node derives from the ledger, and read-only queries of it.
 
 Only `fedpace.ledger.machine` changes it. Its size depends on the devices, the staleness bound and
-the records since the last seal, plus about 2 KB per seal.
+the records since the last seal.
 """
 
 import math
@@ -16,9 +16,11 @@ from fedpace.ledger.records import (
     Extent,
     Member,
     Seal,
+    SealEntry,
     StoredWeights,
     VersionEntry,
 )
+from fedpace.ledger.seal_pages import get_last_seal
 from fedpace.ledger.settings import MAX_UPDATES_PER_VERSION, Settings
 from fedpace.ledger.updates import UPDATE_DTYPE, UpdateTable
 from fedpace.model.schema import ModelSchema
@@ -50,7 +52,7 @@ class Metadata(msgspec.Struct, kw_only=True):
     publisher: str | None = None
     incarnations: dict[str, int] = {}
     segments: dict[int, Extent] = {}  # By sequence number, from the oldest with a pending update.
-    seals: list[Seal] = []
+    seals: list[SealEntry] = []  # Pages of the older seals, then the recent seals; oldest first.
     outcome_counts: dict[str, int] = {}
     current_key_id: int = 0
     minimum_key_id: int = 0
@@ -63,6 +65,9 @@ class Metadata(msgspec.Struct, kw_only=True):
     pruned_sequence: int = 0
     # Older models may be deleted, except the inference weights on offer.
     pruned_version: int = 0
+
+    def get_last_seal(self) -> Seal:
+        return get_last_seal(self.seals)
 
 
 @dataclass

@@ -6,7 +6,7 @@ from fedpace.ledger.records import Extent, StoredWeights
 from fedpace.model.encoding import compute_digest, decode_vector, encode_vector
 from fedpace.model.schema import ModelSchema, Vector
 from fedpace.storage.extents.store import ExtentStore
-from fedpace.storage.history import ReadExtentFunction
+from fedpace.storage.seal_index import ReadExtentFunction
 
 
 async def write_weights(store: ExtentStore, schema: ModelSchema, vector: Vector) -> StoredWeights:

@@ -16,6 +16,7 @@ import msgspec
 from fedpace.errors import CorruptionError, InputError
 from fedpace.ledger import records
 from fedpace.ledger.records import Extent, Record, Seal, decode_value, encode_value
+from fedpace.ledger.seal_pages import list_kept_extents
 from fedpace.model.encoding import compute_digest
 from fedpace.storage.durability import sync_path
 from fedpace.storage.extents.local import LocalFiles
@@ -73,8 +74,13 @@ async def write_export(
         # First, because the source deletes it soon after the next version. Without it, the policy
         # of an imported installation starts afresh; nothing else needs it.
         await copier.copy_extents([history.policy_state])
-    start_seal = history.find_start_seal()
-    extents = await _list_seal_extents(source, start_seal)
+    start_seal = await source.find_start_seal()
+    extents = await _list_start_extents(source, start_seal)
+    async for entry in source.open_seal_index().iterate_entries(lambda _: True):
+        extents += list_kept_extents(entry, start_seal.sequence)
+        if len(extents) >= _EXTENTS_PER_COPY:
+            report.missing_extent_count += await copier.copy_extents(extents)
+            extents = []
     encoder = msgspec.json.Encoder()
     with ExitStack() as stack:
         records_file, versions_file, updates_file = (
@@ -112,16 +118,12 @@ def _create_private_file(path: Path) -> BinaryIO:
     return path.open("wb")
 
 
-async def _list_seal_extents(source: HistorySource, start_seal: Seal) -> list[Extent]:
-    """Return the extents of all seals, and those that the state at `start_seal` refers to."""
+async def _list_start_extents(source: HistorySource, start_seal: Seal) -> list[Extent]:
+    """Return the extents that the state at `start_seal` refers to."""
     state = await read_sealed_state(source.read_extent, start_seal)
     entry = state.get_current_entry()
     extents = [entry.training.extent, entry.inference.extent, state.metadata.inference.extent]
-    extents += state.metadata.segments.values()
-    for seal in source.history.seals:
-        is_pruned = seal.sequence < start_seal.sequence
-        extents += seal.get_ledger_extents() if is_pruned else seal.get_extents()
-    return extents
+    return [*extents, *state.metadata.segments.values()]
 
 
 def _list_record_extents(record: Record) -> list[Extent]:

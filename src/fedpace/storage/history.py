@@ -7,18 +7,26 @@ import msgspec
 
 from fedpace.errors import CorruptionError
 from fedpace.ledger.machine import add_seal, apply_record
-from fedpace.ledger.records import Extent, Record, Seal, decode_record, decode_value
+from fedpace.ledger.records import (
+    Extent,
+    Record,
+    Seal,
+    SealEntry,
+    SealRecord,
+    decode_record,
+    decode_value,
+)
+from fedpace.ledger.seal_pages import get_last_seal
 from fedpace.ledger.snapshot import decode_snapshot
 from fedpace.ledger.state import LedgerState
 from fedpace.storage.extents.local import describe_extent
+from fedpace.storage.seal_index import ReadExtentFunction, SealIndex, open_seal_index
 
 MAX_GROUP_SIZE = 256
 _GROUP_BYTES = 8 << 20
 
 _Item = TypeVar("_Item")
 
-# Returns verified bytes, or raises UnavailableError or CorruptionError.
-ReadExtentFunction = Callable[[Extent], Awaitable[bytes | memoryview]]
 # Valid records only, as (sequence, stored form).
 EncodedRecords = list[tuple[int, bytes]]
 
@@ -48,18 +56,23 @@ class LedgerView(Protocol):
 class History(msgspec.Struct, frozen=True):
     """Leads to everything that an installation has recorded up to one sequence number."""
 
-    seals: list[Seal]
+    seals: list[SealEntry]
     records: EncodedRecords
     version: int
     policy_state: Extent | None  # Of `version`.
     pruned_sequence: int
 
-    def find_start_seal(self, version: int = 0) -> Seal:
+    async def find_start_seal(self, read_extent: ReadExtentFunction, version: int = 0) -> Seal:
         """Return the last seal at or before `version` from which replay can start, or the first."""
-        seals = [seal for seal in self.seals if seal.sequence >= self.pruned_sequence]
-        return next(
-            (seal for seal in reversed(seals) if version and seal.version <= version), seals[0]
+        index = open_seal_index(self.seals, read_extent)
+        seal = (
+            await index.find_seal_before(lambda item: item.version > version) if version else None
         )
+        if seal is None or seal.sequence < self.pruned_sequence:
+            seal = await index.find_first_seal(lambda item: item.sequence >= self.pruned_sequence)
+        if seal is None:
+            raise CorruptionError(f"no seal is at or after pruned_sequence={self.pruned_sequence}")
+        return seal
 
 
 class HistorySource(NamedTuple):
@@ -72,32 +85,35 @@ class HistorySource(NamedTuple):
     async def read_extent(self, extent: Extent) -> bytes | memoryview:
         return require_content(extent, (await self.read_extents([extent]))[0])
 
-    async def read_records(self, start_seal: Seal) -> AsyncIterator[tuple[int, Record]]:
-        """Yield the valid records after `start_seal`."""
-        for seal in self.history.seals:
-            if seal.sequence > start_seal.sequence:
-                for item in await read_sealed_records(self.read_extent, seal):
-                    yield item
-        for item in _decode_records(self.history.records):
-            yield item
+    def open_seal_index(self) -> SealIndex:
+        return open_seal_index(self.history.seals, self.read_extent)
 
-    def apply_record(self, state: LedgerState, sequence: int, record: Record) -> None:
-        """Apply a record from `read_records` to the state that precedes it."""
-        # An import adds its seal without a record, so seals are taken from the list.
-        seals = self.history.seals
-        while len(state.metadata.seals) < len(seals):
-            if (seal := seals[len(state.metadata.seals)]).sequence >= sequence:
-                break
+    async def find_start_seal(self, version: int = 0) -> Seal:
+        return await self.history.find_start_seal(self.read_extent, version)
+
+    async def read_records(self, state: LedgerState) -> AsyncIterator[tuple[int, Record]]:
+        """Yield the valid records after a sealed `state`. Pass each to `replay_record`."""
+        async for seal in self.open_seal_index().iterate_seals_after(state.metadata.sequence):
+            for item in await read_sealed_records(self.read_extent, seal):
+                yield item
+            # An import adds its seal without a record, so seals are taken from the index.
             if not add_seal(state, seal):
                 raise CorruptionError(f"the seal at sequence={seal.sequence} is out of order")
-        if not apply_record(state, sequence, record):
-            raise CorruptionError(f"the record with sequence={sequence} is invalid on replay")
+        for item in decode_records(self.history.records):
+            yield item
 
     async def read_final_state(self) -> LedgerState:
-        state = await read_sealed_state(self.read_extent, self.history.seals[-1])
-        async for sequence, record in self.read_records(self.history.seals[-1]):
-            self.apply_record(state, sequence, record)
+        state = await read_sealed_state(self.read_extent, get_last_seal(self.history.seals))
+        async for sequence, record in self.read_records(state):
+            replay_record(state, sequence, record)
         return state
+
+
+def replay_record(state: LedgerState, sequence: int, record: Record) -> None:
+    """Apply a record from `HistorySource.read_records` to the state that precedes it."""
+    # A seal is added before its record here, and may be in a page by the time of a late duplicate.
+    if not apply_record(state, sequence, record) and not isinstance(record, SealRecord):
+        raise CorruptionError(f"the record with sequence={sequence} is invalid on replay")
 
 
 def require_content(extent: Extent, content: bytes | memoryview | None) -> bytes | memoryview:
@@ -136,7 +152,7 @@ def capture_history(state: LedgerState, unsealed_records: EncodedRecords) -> His
 async def read_sealed_records(
     read_extent: ReadExtentFunction, seal: Seal
 ) -> Iterator[tuple[int, Record]]:
-    return _decode_records(decode_value(await read_extent(seal.records), EncodedRecords))
+    return decode_records(decode_value(await read_extent(seal.records), EncodedRecords))
 
 
 async def read_sealed_state(read_extent: ReadExtentFunction, seal: Seal) -> LedgerState:
@@ -146,5 +162,5 @@ async def read_sealed_state(read_extent: ReadExtentFunction, seal: Seal) -> Ledg
     return state
 
 
-def _decode_records(records: EncodedRecords) -> Iterator[tuple[int, Record]]:
+def decode_records(records: EncodedRecords) -> Iterator[tuple[int, Record]]:
     return ((sequence, decode_record(data)) for sequence, data in records)

@@ -14,7 +14,12 @@ from fedpace.ledger.records import Record, Seal, VersionEntry
 from fedpace.ledger.state import LedgerState
 from fedpace.ledger.updates import Outcome, UpdateNumbers
 from fedpace.policy.interface import PolicySpec
-from fedpace.storage.history import HistorySource, read_sealed_records, read_sealed_state
+from fedpace.storage.history import (
+    HistorySource,
+    read_sealed_records,
+    read_sealed_state,
+    replay_record,
+)
 
 
 class VersionSummary(msgspec.Struct, frozen=True):
@@ -71,7 +76,7 @@ async def trace_lineage(
     state = await read_sealed_state(source.read_extent, start_seal)
     device_ids = await _read_pending_device_ids(source, state)
     yield LineageStep(start_seal.sequence, None, _summarize_version(state), [])
-    async for sequence, record in source.read_records(start_seal):
+    async for sequence, record in source.read_records(state):
         previous_version, numbers = state.metadata.version, np.empty(0, np.int64)
         match record:
             case records.SegmentRecord():
@@ -80,7 +85,7 @@ async def trace_lineage(
                 numbers = decode_resolutions(record)[0]
             case records.RollbackRecord() | records.RestoreRecord():
                 numbers = state.updates.get_pending_numbers()
-        source.apply_record(state, sequence, record)
+        replay_record(state, sequence, record)
         if state.metadata.version == previous_version:
             yield LineageStep(sequence, record, None, [])
             continue
@@ -93,7 +98,7 @@ async def trace_lineage(
 
 async def find_lineage(source: HistorySource, version: int) -> LineageStep:
     """Return the step that published `version`."""
-    start_seal = source.history.find_start_seal(version - 1 if version else 0)
+    start_seal = await source.find_start_seal(version - 1 if version else 0)
     if version <= source.history.version and (version == 0 or version > start_seal.version):
         async with aclosing(trace_lineage(source, start_seal)) as steps:
             async for step in steps:
@@ -107,11 +112,14 @@ async def find_lineage(source: HistorySource, version: int) -> LineageStep:
 
 async def _read_pending_device_ids(source: HistorySource, state: LedgerState) -> _DeviceIds:
     sequences, device_ids = state.metadata.segments, {}
-    for seal in state.metadata.seals:
-        if sequences and seal.sequence >= min(sequences):
-            for sequence, record in await read_sealed_records(source.read_extent, seal):
-                if sequence in sequences and isinstance(record, records.SegmentRecord):
-                    device_ids[sequence] = _get_device_ids(record)
+    if not sequences:
+        return {}
+    async for seal in source.open_seal_index().iterate_seals_after(min(sequences) - 1):
+        for sequence, record in await read_sealed_records(source.read_extent, seal):
+            if sequence in sequences and isinstance(record, records.SegmentRecord):
+                device_ids[sequence] = _get_device_ids(record)
+        if seal.sequence >= state.metadata.sequence:
+            break
     return device_ids
 
 

@@ -1,33 +1,37 @@
 """Looks up the receipts and versions that seals hold."""
 
-from bisect import bisect_left, bisect_right
+from bisect import bisect_right
 from collections.abc import Sequence
+from functools import partial
 
 import msgspec
 import numpy as np
 from async_lru import alru_cache
 
-from fedpace.ledger.records import Extent, Seal, VersionEntry, decode_value
-from fedpace.storage.history import ReadExtentFunction
+from fedpace.errors import InvariantError
+from fedpace.ledger.records import Extent, SealEntry, VersionEntry, decode_value
+from fedpace.storage.seal_index import ReadExtentFunction, SealIndex, read_page
 from fedpace.storage.sealing import RECEIPT_DTYPE, BucketIndex
 
 _CACHED_INDEX_COUNT = 64
+_CACHED_PAGE_COUNT = 16
 
 
 class SealReader:
-    """Lookups in sealed history, with a bounded cache of indexes."""
+    """Lookups in sealed history, with bounded caches of pages and indexes."""
 
     def __init__(self, read_extent: ReadExtentFunction) -> None:
         self._read_extent = read_extent
+        self._get_page = alru_cache(_CACHED_PAGE_COUNT)(partial(read_page, read_extent))
         self._get_index = alru_cache(_CACHED_INDEX_COUNT)(self._read_index)
         self._get_versions = alru_cache(1)(self._read_versions)
 
     async def find_receipt(
-        self, seals: Sequence[Seal], device_index: int, base_version: int
+        self, seals: Sequence[SealEntry], device_index: int, base_version: int
     ) -> np.void | None:
-        for seal in seals:
-            if not seal.base_version_range[0] <= base_version <= seal.base_version_range[1]:
-                continue
+        async for seal in SealIndex(seals, self._get_page).iterate_seals(
+            lambda entry: entry.base_version_range[0] <= base_version <= entry.base_version_range[1]
+        ):
             index = await self._get_index(seal.index)
             offset, length, checksum = index[device_index % len(index)]
             if length == 0:
@@ -47,13 +51,18 @@ class SealReader:
                 return receipt
         return None
 
-    async def find_version_at_or_before(self, seals: Sequence[Seal], version: int) -> VersionEntry:
+    async def find_version_at_or_before(
+        self, seals: Sequence[SealEntry], version: int
+    ) -> VersionEntry:
         """`version` must be from 0 to that of the last seal."""
-        seal_index = bisect_left(seals, version, key=lambda seal: seal.version)
-        entries = await self._get_versions(seals[seal_index].versions)
-        if entry_count := bisect_right(entries, version, key=lambda entry: entry.version):
-            return entries[entry_count - 1]
-        return await self.find_version_at_or_before(seals, seals[seal_index - 1].version)
+        index = SealIndex(seals, self._get_page)
+        if seal := await index.find_first_seal(lambda entry: entry.version >= version):
+            entries = await self._get_versions(seal.versions)
+            if entry_count := bisect_right(entries, version, key=lambda entry: entry.version):
+                return entries[entry_count - 1]
+        if seal := await index.find_seal_before(lambda entry: entry.version >= version):
+            return await self.find_version_at_or_before(seals, seal.version)
+        raise InvariantError(f"no seal lists a version at or before version={version}")
 
     async def _read_index(self, extent: Extent) -> BucketIndex:
         return decode_value(await self._read_extent(extent), BucketIndex)

@@ -11,8 +11,9 @@ from itertools import pairwise
 import msgspec
 import numpy as np
 
-from fedpace.ledger.records import Member, Seal, VersionEntry, encode_value
+from fedpace.ledger.records import Member, Seal, SealEntry, SealPage, VersionEntry, encode_value
 from fedpace.ledger.rows import Rows
+from fedpace.ledger.seal_pages import build_page, replace_with_page, select_page_entries
 from fedpace.ledger.snapshot import encode_snapshot
 from fedpace.ledger.state import LedgerState
 from fedpace.ledger.updates import RECEIPT_FIELDS
@@ -20,9 +21,12 @@ from fedpace.storage.extents.checksum import compute_checksum
 from fedpace.storage.extents.store import ExtentStore
 from fedpace.storage.history import EncodedRecords
 from fedpace.storage.ledger_log import Manifest
+from fedpace.storage.seal_spans import encode_spans
 
 RECEIPT_DTYPE = np.dtype(RECEIPT_FIELDS)
 _RECEIPTS_PER_BUCKET = 1024
+# Bounds the SealRecord while a long list from before seals were paged is moved into pages.
+_MAX_PAGES_PER_SEAL = 64
 
 # The offset within the receipts extent, the length and the checksum of each bucket.
 BucketIndex = list[tuple[int, int, int]]
@@ -38,7 +42,7 @@ class Root(msgspec.Struct, frozen=True):
 
 def build_manifest(state: LedgerState) -> Manifest:
     metadata = state.metadata
-    root = Root(metadata.seals[-1], metadata.members, metadata.settings.retention.archive_url)
+    root = Root(metadata.get_last_seal(), metadata.members, metadata.settings.retention.archive_url)
     return Manifest(root.seal.sequence, encode_value(root))
 
 
@@ -54,6 +58,7 @@ class SealContents:
     updates: Rows
     versions: list[VersionEntry]
     snapshot: list[bytes]
+    earlier_seals: list[SealEntry]
 
 
 def capture_seal_contents(state: LedgerState, records: EncodedRecords) -> SealContents:
@@ -69,6 +74,7 @@ def capture_seal_contents(state: LedgerState, records: EncodedRecords) -> SealCo
         updates=updates.copy_rows(np.arange(updates.first_number, updates.first_pending_number)),
         versions=[entry for entry in metadata.versions.values() if entry.version > sealed_version],
         snapshot=encode_snapshot(state),
+        earlier_seals=list(metadata.seals),
     )
 
 
@@ -80,6 +86,7 @@ async def write_seal(
     The seal gets its own copy of `policy_state`, since a version's is deleted once superseded.
     """
     receipts, index = await asyncio.to_thread(_encode_receipts, contents.updates)
+    spans = await encode_spans(contents.records)
     base_versions = contents.updates["base_version"]
     snapshot, metadata = await store.append("snapshot", contents.snapshot), contents.snapshot[0]
     return Seal(
@@ -91,6 +98,8 @@ async def write_seal(
             (int(base_versions.min()), int(base_versions.max())) if len(base_versions) else (0, -1)
         ),
         records=await store.append("ledger", [encode_value(contents.records)]),
+        pages=await _write_pages(list(contents.earlier_seals), store),
+        spans=await store.append("ledger", [spans]),
         receipts=await store.append("ledger", [receipts]),
         index=await store.append("ledger", [encode_value(index)]),
         versions=await store.append("ledger", [encode_value(contents.versions)]),
@@ -100,6 +109,14 @@ async def write_seal(
         ),
         policy_state=await store.append("snapshot", [policy_state]) if policy_state else None,
     )
+
+
+async def _write_pages(entries: list[SealEntry], store: ExtentStore) -> tuple[SealPage, ...]:
+    pages: list[SealPage] = []
+    while len(pages) < _MAX_PAGES_PER_SEAL and (selected := select_page_entries(entries)):
+        pages.append(build_page(selected, await store.append("ledger", [encode_value(selected)])))
+        replace_with_page(entries, pages[-1])
+    return tuple(pages)
 
 
 def _encode_receipts(updates: Rows) -> tuple[bytes, BucketIndex]:

@@ -20,12 +20,18 @@ from fedpace.aggregation.selection import Selection
 from fedpace.aggregation.step import StepPlan
 from fedpace.aggregation.sums import IntegerArray
 from fedpace.errors import CorruptionError
-from fedpace.ledger.records import Extent, PublicationRecord, Seal, VersionEntry
+from fedpace.ledger.records import Extent, PublicationRecord, VersionEntry
 from fedpace.ledger.state import LedgerState
 from fedpace.model.encoding import ByteBuffer, compute_digest
 from fedpace.model.schema import ModelSchema
 from fedpace.storage.checkpoints import read_checkpoint
-from fedpace.storage.history import HistorySource, group_extents, read_sealed_state, require_content
+from fedpace.storage.history import (
+    HistorySource,
+    group_extents,
+    read_sealed_state,
+    replay_record,
+    require_content,
+)
 
 _Result = TypeVar("_Result")
 
@@ -59,11 +65,11 @@ class _Version(NamedTuple):
 class _ReadAhead:
     """A queue of running tasks, in the order in which replay needs their results."""
 
-    def __init__(self, source: HistorySource, seal: Seal, state: LedgerState) -> None:
+    def __init__(self, source: HistorySource, state: LedgerState) -> None:
         self._source = source
         self._queue: asyncio.Queue[Any] = asyncio.Queue(_MAX_READ_AHEAD_COUNT)
         self._tasks: set[asyncio.Task[Any]] = set()
-        self.start_task(self._produce_items(seal, state))
+        self.start_task(self._produce_items(state))
 
     def start_task(self, coroutine: Coroutine[Any, Any, _Result]) -> asyncio.Task[_Result]:
         self._tasks.add(task := asyncio.create_task(coroutine))
@@ -85,13 +91,13 @@ class _ReadAhead:
             task.cancel()
         await asyncio.gather(*self._tasks, return_exceptions=True)
 
-    async def _produce_items(self, seal: Seal, state: LedgerState) -> None:
+    async def _produce_items(self, state: LedgerState) -> None:
         try:
-            async for sequence, record in self._source.read_records(seal):
+            async for sequence, record in self._source.read_records(state):
                 publication, version = None, state.metadata.version
                 if isinstance(record, PublicationRecord):
                     publication = select_logged_updates(state, record), record
-                self._source.apply_record(state, sequence, record)
+                replay_record(state, sequence, record)
                 if state.metadata.version != version:
                     await self._start_reads(state, publication)
         except Exception as error:
@@ -147,14 +153,14 @@ async def verify_history(
     on_progress: Callable[[VerificationReport], None] | None = None,
 ) -> VerificationReport:
     """Raise CorruptionError at the first missing payload or differing version."""
-    seal = source.history.find_start_seal(from_version)
+    seal = await source.find_start_seal(from_version)
     state = await read_sealed_state(source.read_extent, seal)
     entry, schema = state.get_current_entry(), state.metadata.schema
     checkpoint = await read_checkpoint(
         source.read_extent, schema, entry.training, entry.inference, seal.policy_state
     )
     report = VerificationReport(entry.version, entry.version)
-    async with aclosing(_ReadAhead(source, seal, state)) as items:
+    async with aclosing(_ReadAhead(source, state)) as items:
         while (version := await items.get_item()) is not None:
             checkpoint = await _replay_version(items, version, checkpoint)
             report.last_version = version.entry.version

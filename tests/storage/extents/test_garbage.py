@@ -23,7 +23,7 @@ async def _prune_at(cluster: MaintainedCluster, seal: Seal) -> None:
 
 async def test_by_default_nothing_referenced_is_deleted(start_maintained: StartMaintained) -> None:
     cluster = await start_maintained()
-    extents = [cluster.metadata.inference.extent, *cluster.metadata.seals[0].get_extents()]
+    extents = [cluster.metadata.inference.extent, *cluster.metadata.get_last_seal().get_extents()]
     for _ in range(3):
         extents += [
             await cluster.upload_update("node2"),
@@ -75,7 +75,11 @@ async def test_unreadable_seal_stops_all_deletion(start_maintained: StartMaintai
     cluster = await start_maintained(1)
     extent = await cluster.upload_update()
     await cluster.publish_version()
-    cluster.stores.corrupt_copy("node1", (await cluster.seal_history()).records)
+    seal = await cluster.seal_history()
+    assert seal.spans is not None
+    cluster.stores.corrupt_copy("node1", seal.spans)
+    await cluster.collect_garbage()  # The records take the place of the spans.
+    cluster.stores.corrupt_copy("node1", seal.records)
     await cluster.stop_node("node1")
     await cluster.start_node("node1")
     await wait_until_async(lambda: "garbage" in cluster.stores["node1"].get_status().errors)

@@ -5,10 +5,10 @@ from pathlib import Path
 
 import pytest
 
-from fedpace.ledger import records
+from fedpace.ledger import records, seal_pages
 from fedpace.ledger.records import Extent
 from fedpace.ledger.settings import RetentionSettings
-from fedpace.storage.extents import allocation
+from fedpace.storage.extents import allocation, references
 from tests.support.maintained_cluster import MaintainedCluster, StartMaintained
 
 _ACTIONS = [*["upload", "publish"] * 3, "seal", "seal"]
@@ -23,6 +23,7 @@ class _Driver:
         self._cluster, self._random, self._archive_url = cluster, random.Random(seed), archive_url
         self._late_records: list[records.Record] = []
         self._entries = [cluster.metadata.versions[0]]
+        self._seals = [cluster.metadata.get_last_seal()]
         self._pending: list[Extent] = []
         self._applied: list[tuple[int, Extent]] = []
 
@@ -36,7 +37,7 @@ class _Driver:
             case "commit_late" if self._late_records:
                 await self._commit(self._late_records.pop(0), may_be_late=False)
             case "seal":
-                await cluster.seal_history(trims=choose([True, False]))
+                self._seals.append(await cluster.seal_history(trims=choose([True, False])))
             case "roll_back":
                 await self._commit(cluster.build_rollback(choose(self._entries)))
             case "restart":
@@ -57,7 +58,7 @@ class _Driver:
         extents = [extent for version, extent in self._applied if version > first_version]
         for entry in self._entries[first_version:]:
             extents += [entry.training.extent, entry.inference.extent]
-        for seal in self._cluster.metadata.seals:
+        for seal in self._seals:
             extents += seal.get_ledger_extents()
         return [*extents, *self._pending, *self._entries[-1].get_extents()]
 
@@ -83,11 +84,15 @@ class _Driver:
         self._pending = remaining
 
 
-@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("seed", range(8))
 async def test_needed_extents_survive_any_order(
     start_maintained: StartMaintained, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, seed: int
 ) -> None:
     monkeypatch.setattr(allocation, "COMMIT_TIMEOUT_SECONDS", 0.0 if seed % 2 else 3600.0)
+    if seed >= 4:
+        monkeypatch.setattr(seal_pages, "PAGE_ENTRY_COUNT", 2)
+        monkeypatch.setattr(seal_pages, "RECENT_SEAL_COUNT", 1)
+        monkeypatch.setattr(references, "MAX_BUCKET_COUNT", 4)
     cluster = await start_maintained(max_file_bytes=10_000, archive_takeover_seconds=0.1)
     (tmp_path / "archive").mkdir()
     driver = _Driver(cluster, seed, str(tmp_path / "archive"))

@@ -18,7 +18,7 @@ _DATA = os.urandom(10_000)
 async def test_every_node_reads_what_was_appended(start_stores: StartStores, length: int) -> None:
     cluster, data = await start_stores(4), os.urandom(length)
     await cluster["node1"].append("payload", [b"earlier"])
-    extent = await cluster["node1"].append("payload", [data[:7], data[7:]], all_copies=True)
+    extent = await cluster.append_to_all_holders("node1", "payload", [data[:7], data[7:]])
     assert (extent.length, extent.checksum) == (length, compute_checksum(data))
     for name in cluster.members:
         assert bytes(await cluster[name].read(extent)) == data
@@ -26,7 +26,7 @@ async def test_every_node_reads_what_was_appended(start_stores: StartStores, len
 
 async def test_unaligned_part_of_an_extent_is_readable(start_stores: StartStores) -> None:
     cluster = await start_stores(4)
-    extent = await cluster["node1"].append("ledger", [_DATA], all_copies=True)
+    extent = await cluster.append_to_all_holders("node1", "ledger", [_DATA])
     expected = _DATA[4000:4500]
     part = msgspec.structs.replace(
         extent, offset=extent.offset + 4000, length=500, checksum=compute_checksum(expected)
@@ -37,7 +37,7 @@ async def test_unaligned_part_of_an_extent_is_readable(start_stores: StartStores
 
 async def test_corrupt_copies_are_skipped_and_queued_for_repair(start_stores: StartStores) -> None:
     cluster = await start_stores()
-    extent = await cluster["node1"].append("payload", [_DATA], all_copies=True)
+    extent = await cluster.append_to_all_holders("node1", "payload", [_DATA])
     cluster.corrupt_copy("node1", extent)
     cluster.corrupt_copy("node2", extent)
     assert cluster["node1"].read_local(extent) is None
@@ -49,7 +49,7 @@ async def test_corruption_is_reported_only_when_every_node_answered(
     start_stores: StartStores,
 ) -> None:
     cluster = await start_stores()
-    extent = await cluster["node1"].append("payload", [_DATA], all_copies=True)
+    extent = await cluster.append_to_all_holders("node1", "payload", [_DATA])
     for name in cluster.members:
         cluster.corrupt_copy(name, extent)
     with pytest.raises(CorruptionError, match=extent.file_name):
@@ -63,7 +63,7 @@ async def test_read_finishes_while_a_paused_holder_has_not_answered(
     start_stores: StartStores,
 ) -> None:
     cluster = await start_stores(4)
-    extent = await cluster["node1"].append("payload", [_DATA], all_copies=True)
+    extent = await cluster.append_to_all_holders("node1", "payload", [_DATA])
     cluster.pause_node("node1")
     assert await cluster["node4"].read(extent) == _DATA
     assert await cluster["node4"].read(extent) == _DATA
@@ -73,7 +73,7 @@ async def test_read_finishes_while_a_paused_holder_has_not_answered(
 
 async def test_bulk_reads_open_few_connections(start_stores: StartStores) -> None:
     cluster = await start_stores(4)
-    extent = await cluster["node1"].append("payload", [_DATA], all_copies=True)
+    extent = await cluster.append_to_all_holders("node1", "payload", [_DATA])
     for name in extent.holders:
         cluster.pause_node(name)
     reads = asyncio.gather(*(cluster["node4"].read(extent) for _ in range(200)))
@@ -87,7 +87,7 @@ async def test_bulk_reads_open_few_connections(start_stores: StartStores) -> Non
 
 async def test_copy_on_a_node_that_is_no_holder_is_found(start_stores: StartStores) -> None:
     cluster = await start_stores(6)
-    extent = await cluster["node1"].append("payload", [_DATA], all_copies=True)
+    extent = await cluster.append_to_all_holders("node1", "payload", [_DATA])
     moved = msgspec.structs.replace(extent, holders=("node4", "node5", "node6"))
     assert await cluster["node5"].read(moved) == _DATA
 

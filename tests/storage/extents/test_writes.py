@@ -115,15 +115,16 @@ async def test_watermark_stops_payloads_but_not_checkpoints(start_stores: StartS
         await cluster["node1"].append("payload", [_DATA])
     with pytest.raises(UnavailableError, match="reserved_disk_bytes"):
         await cluster["node3"].append("payload", [_DATA])
-    extent = await cluster["node1"].append("model", [_DATA], all_copies=True)
+    extent = await cluster.append_to_all_holders("node1", "model", [_DATA])
     assert cluster.list_copies(extent) == VOTERS
 
 
 async def test_stopping_peer_refuses_writes(start_stores: StartStores) -> None:
     cluster = await start_stores()
+    await cluster["node2"].close()
     await cluster["node3"].close()
     with pytest.raises(UnavailableError, match="this node is stopping"):
-        await cluster["node1"].append("payload", [_DATA], all_copies=True)
+        await cluster["node1"].append("payload", [_DATA])
 
 
 async def test_dead_peer_costs_one_new_file(start_stores: StartStores) -> None:
@@ -132,8 +133,6 @@ async def test_dead_peer_costs_one_new_file(start_stores: StartStores) -> None:
     extents = [await cluster["node1"].append("payload", [_DATA]) for _ in range(20)]
     assert len({extent.file_name for extent in extents}) <= 2
     assert cluster["node1"].get_status().failing_nodes == ["node3"]
-    with pytest.raises(UnavailableError, match="required_count=3"):
-        await cluster["node1"].append("ledger", [_DATA], all_copies=True)
 
 
 async def test_returned_peer_is_used_when_the_other_one_dies(start_stores: StartStores) -> None:
@@ -184,7 +183,7 @@ async def test_dead_successors_are_replaced_and_used_again(start_stores: StartSt
 
 async def test_checkpoint_of_any_writer_goes_to_the_voters(start_stores: StartStores) -> None:
     cluster = await start_stores(5)
-    extent = await cluster["node5"].append("model", [_DATA], all_copies=True)
+    extent = await cluster.append_to_all_holders("node5", "model", [_DATA])
     assert cluster.list_copies(extent) == VOTERS
 
 
@@ -204,11 +203,11 @@ async def test_file_rolls_by_age(start_stores: StartStores) -> None:
 
 async def test_writer_with_an_old_disk_reuses_no_name(start_stores: StartStores) -> None:
     cluster = await start_stores()
-    first = await cluster["node1"].append("payload", [_DATA], all_copies=True)
+    first = await cluster.append_to_all_holders("node1", "payload", [_DATA])
     await cluster.stop_node("node1")
     cluster.erase_disk("node1")
     await cluster.start_node("node1")
-    second = await cluster["node1"].append("payload", [b"other"], all_copies=True)
+    second = await cluster.append_to_all_holders("node1", "payload", [b"other"])
     assert second.file_name != first.file_name
     assert await cluster["node1"].read(first) == _DATA
 

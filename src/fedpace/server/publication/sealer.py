@@ -16,6 +16,7 @@ from fedpace.server.replication.heartbeats import HeartbeatMonitor
 from fedpace.server.replication.replica import Replica
 from fedpace.storage.extents.store import ExtentStore
 from fedpace.storage.failpoints import reach_failpoint
+from fedpace.storage.seal_index import open_seal_index
 from fedpace.storage.sealing import build_manifest, capture_seal_contents, write_seal
 
 # A snapshot is 48 bytes per device; this keeps it within five times the records that it replaces.
@@ -56,7 +57,8 @@ class Sealer:
             return
         self._trimmed_sequence = await replica.read_manifest_sequence()
         metadata, manifest = replica.state.metadata, build_manifest(replica.state)
-        seals = [seal for seal in metadata.seals if seal.sequence > self._trimmed_sequence]
+        index = open_seal_index(metadata.seals, self._store.read)
+        seals = [seal async for seal in index.iterate_seals_after(self._trimmed_sequence)]
         voters = [name for name, member in metadata.members.items() if member.is_voter]
         required_count = len(voters) or 1
         if voters and len(seals) >= _PRESSURE_SEAL_COUNT:
@@ -89,7 +91,7 @@ class Sealer:
         ):
             return True
         # Only sealed payloads can be archived or pruned, and a full disk brings no more records.
-        resolved_count = state.updates.first_pending_number - metadata.seals[-1].update_count
+        resolved_count = state.updates.first_pending_number - metadata.get_last_seal().update_count
         if self._store.is_short_of_space(resolved_count * get_max_payload_length(metadata.schema)):
             return True
         record_count = metadata.sequence - metadata.seals[-1].sequence

@@ -17,7 +17,7 @@ from fedpace.server.replication.batching import Batcher, compute_batch_interval
 from fedpace.server.replication.clock import LedgerClock
 from fedpace.storage.extents.store import ExtentStore
 from fedpace.storage.history import EncodedRecords, read_sealed_state
-from fedpace.storage.ledger_log import MAX_RECORD_BYTES, LedgerLog, Manifest, TrimmedError
+from fedpace.storage.ledger_log import LedgerLog, Manifest, TrimmedError
 from fedpace.storage.retries import retry_until_available
 from fedpace.storage.sealing import Root
 
@@ -111,8 +111,6 @@ class Replica:
 
     async def commit_record(self, record: Record) -> bool:
         data = encode_value(record)
-        if len(data) > MAX_RECORD_BYTES:
-            raise FedpaceError(f"a record has at most {MAX_RECORD_BYTES} bytes, got {len(data)}")
         results = self._commit_results.setdefault(data, [])
         try:
             await self._wait_until_applied(await self.log.append_record(data))
@@ -191,7 +189,8 @@ class Replica:
                 self._unsealed_records = [
                     item for item in self._unsealed_records if item[0] > seal.sequence
                 ]
-                self.unsealed_bytes = sum(len(item[1]) for item in self._unsealed_records)
+                # Without this record, which alone can exceed a small `seal_bytes`.
+                self.unsealed_bytes = sum(len(item[1]) for item in self._unsealed_records[:-1])
             case records.MemberRecord() | records.SettingsRecord() | records.ArchiveRecord():
                 self._configure_store()
         self._store.observe_extents(record.get_extents())

@@ -9,7 +9,7 @@ import contextlib
 import os
 import re
 import secrets
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable
 from concurrent.futures import ThreadPoolExecutor
 from datetime import timedelta
 from pathlib import Path
@@ -21,13 +21,15 @@ from obstore.store import LocalStore, S3Store
 from fedpace.errors import InputError, UnavailableError
 from fedpace.ledger.records import Extent
 from fedpace.storage.durability import sync_path
-from fedpace.storage.extents.checksum import compute_checksum, matches_checksum
+from fedpace.storage.extents.checksum import compute_checksum
+from fedpace.storage.extents.runs import ByteRange, Span
 from fedpace.storage.failpoints import reach_failpoint
 
 if TYPE_CHECKING:
     from obstore.store import S3Config
 
 _Result = TypeVar("_Result")
+_Verifier = Callable[[memoryview], Awaitable[bool]]
 
 _OBJECT_PATTERN = re.compile(r"[^/]+/([0-9]+)-[0-9]+-[0-9a-f]+")
 _BUCKET_PATTERN = re.compile(r"[A-Za-z0-9._-]+")
@@ -101,11 +103,24 @@ class Archive:
 
     async def read_extent(self, extent: Extent) -> memoryview | None:
         """Return the verified bytes, or None if the archive has no good copy."""
+
+        async def has_checksum(data: memoryview) -> bool:
+            return await self._run_blocking(compute_checksum, data) == extent.checksum
+
+        return await self._read_range(extent, has_checksum)
+
+    async def read_span(self, span: Span) -> memoryview | None:
+        """Return unverified bytes, or None if no object covers the whole span."""
+        return await self._read_range(span, None)
+
+    async def _read_range(self, extent: ByteRange, verify: _Verifier | None) -> memoryview | None:
         async with self._open_store() as store:
             if self.has_served_file(extent.file_name):
                 with contextlib.suppress(FileNotFoundError):
                     objects = self._listings[extent.file_name]
-                    if (data := await self._read_objects(store, objects, extent)) is not None:
+                    if (
+                        data := await self._read_objects(store, objects, extent, verify)
+                    ) is not None:
                         return data
             objects = [
                 (entry["path"], int(match[1]), entry["size"])
@@ -115,12 +130,16 @@ class Archive:
             if len(self._listings) >= _MAX_CACHED_LISTING_COUNT:
                 self._listings.clear()
             self._listings.pop(extent.file_name, None)
-            if (data := await self._read_objects(store, objects, extent)) is not None:
+            if (data := await self._read_objects(store, objects, extent, verify)) is not None:
                 self._listings[extent.file_name] = objects
             return data
 
     async def _read_objects(
-        self, store: LocalStore | S3Store, objects: list[tuple[str, int, int]], extent: Extent
+        self,
+        store: LocalStore | S3Store,
+        objects: list[tuple[str, int, int]],
+        extent: ByteRange,
+        verify: _Verifier | None,
     ) -> memoryview | None:
         for path, object_start, object_length in objects:
             start = extent.offset - object_start
@@ -128,9 +147,7 @@ class Archive:
                 data = memoryview(
                     await store.get_range_async(path, start=start, length=extent.length)
                 )
-                if matches_checksum(
-                    await self._run_blocking(compute_checksum, data), extent.checksum
-                ):
+                if verify is None or await verify(data):
                     return data
         return None
 

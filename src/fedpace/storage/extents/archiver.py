@@ -22,6 +22,7 @@ from fedpace.storage.extents.runs import group_into_runs
 from fedpace.storage.extents.store import ExtentStore
 from fedpace.storage.failpoints import reach_failpoint
 from fedpace.storage.history import LedgerView, read_sealed_records
+from fedpace.storage.seal_index import open_seal_index
 
 _IDLE_SECONDS = 0.5
 _POLL_SECONDS = 0.05
@@ -40,15 +41,17 @@ class Archiver:
         """Return once the oldest unarchived seal is complete, with the seconds until the next."""
         metadata, status = self._ledger.state.metadata, self._store.status
         url, floor_sequence = metadata.settings.retention.archive_url, get_floor_sequence(metadata)
-        seals = [seal for seal in metadata.seals if seal.sequence > floor_sequence] if url else []
+        index = open_seal_index(metadata.seals, self._store.read)
         status.archived_sequence = metadata.archived_sequences.get(ALL_NODES, 0)
-        status.unarchived_seal_count = len(seals)
         archives = self._store.topology.archives
         for unused_url in archives.keys() - {url, *metadata.archive_urls}:
             del archives[unused_url]  # Such as a mistyped one, which would fail reads forever.
-        if not seals:
+        status.unarchived_seal_count = await index.count_seals_after(floor_sequence) if url else 0
+        if not url or not (
+            seal := await index.find_first_seal(lambda entry: entry.sequence > floor_sequence)
+        ):
             return _IDLE_SECONDS
-        seal, archive = seals[0], self._store.topology.add_archive(url)
+        archive = self._store.topology.add_archive(url)
         await self._write_marker(archive)
         shares = await self._read_shares(seal)
         await self._archive_shares(archive, seal, shares)

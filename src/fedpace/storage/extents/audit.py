@@ -1,38 +1,31 @@
 """Keeps this node's copies complete: the repair queue, the walk over the ledger, and the scrubber.
 
-A walk visits every retained extent that this node should hold, the most urgent first. It runs at
-each start, since the disk may be old or empty, after falling behind a trim, after each change of
-members, and after any failed repair. The scrubber is a slow walk that reads the data. Both hold one
-seal in memory at a time.
+A walk checks that every retained extent that this node should hold exists. It runs at each start,
+since the disk may be old or empty, after falling behind a trim, after each change of members, and
+after any failed repair. The scrubber is a slow walk that reads the data.
 """
 
 import math
-import random
 import time
-from collections.abc import AsyncIterator, Iterator
 
 import structlog
 
 from fedpace.errors import CorruptionError, FedpaceError
-from fedpace.ledger.records import Extent, Seal
+from fedpace.ledger.records import Extent
 from fedpace.storage.extents.bandwidth import BandwidthLimiter
-from fedpace.storage.extents.buffers import CHUNK_BYTES
 from fedpace.storage.extents.garbage import GarbageCollector
 from fedpace.storage.extents.local import describe_extent
 from fedpace.storage.extents.names import has_kind
-from fedpace.storage.extents.retention import (
-    RetainedSet,
-    Retention,
-    get_floor_sequence,
-    iterate_history_extents,
-)
+from fedpace.storage.extents.retention import Retention
+from fedpace.storage.extents.runs import build_span, split_into_reads
 from fedpace.storage.extents.store import ExtentStore
-from fedpace.storage.history import LedgerView, read_sealed_records
+from fedpace.storage.extents.walk import Walk
+from fedpace.storage.history import LedgerView
 
 _logger = structlog.get_logger()
 
 _POLL_SECONDS = 0.2
-_QUEUE_BATCH_SIZE = 16
+_QUEUE_BATCH_SIZE = 128
 _MAX_RETRY_SECONDS = 60.0
 _MAX_TRACKED_FAILURE_COUNT = 10_000
 # A smaller read costs about as much as one of this size.
@@ -100,14 +93,10 @@ class Auditor:
         status, start_time = self._store.status, time.monotonic()
         if status.is_repairing and not status.missing_count:
             return 1.0
-        retained = self._retention.capture_retained_set()
-        seals = retained.list_seals_after(retained.floor_sequence)
-        # A random start gives every seal a turn even if the node restarts during each pass.
-        first_index = random.randrange(len(seals) + 1)
-        seals = seals[first_index:] + seals[:first_index]
-        async for seal_count, extents in self._iterate_held_extents(retained, seals, []):
-            status.scrub_progress = seal_count / (len(seals) + 1)
-            await self._scrub_limiter.consume_bytes(sum(map(_get_read_cost, extents)))
+        walk = Walk(self._store, self._ledger, self._retention)
+        async for extents in walk.iterate_all_extents():
+            status.scrub_progress = walk.progress
+            await self._scrub_limiter.consume_bytes(_compute_read_cost(extents))
             extents = [extent for extent in extents if not self._is_obsolete(extent)]
             damaged = await self._store.repairer.find_damaged(extents, reads_data=True)
             await self._repair_or_request_walk(damaged)
@@ -120,13 +109,13 @@ class Auditor:
 
     async def _walk_history(self) -> int:
         """Return the number of extents that are still missing."""
-        repairer, retained = self._store.repairer, self._retention.capture_retained_set()
-        suspect_files = self._suspect_files | {item.file_name for item in retained.live_extents}
+        repairer, walk = self._store.repairer, Walk(self._store, self._ledger, self._retention)
+        suspect_files = self._suspect_files | {
+            item.file_name for item in walk.retained.live_extents
+        }
         self._suspect_files, untracked_count = set(), 0
         failures: dict[Extent, bool] = {}
-        unreadable: list[Extent] = []
-        seals = retained.list_seals_after(retained.floor_sequence)[::-1]
-        async for _, extents in self._iterate_held_extents(retained, seals, unreadable):
+        async for extents in walk.iterate_unconfirmed_extents(suspect_files):
             suspects = [extent for extent in extents if extent.file_name in suspect_files]
             others = [extent for extent in extents if extent.file_name not in suspect_files]
             damaged = await repairer.find_damaged(suspects, reads_data=True)
@@ -142,48 +131,8 @@ class Auditor:
             example = describe_extent(lost_extents[0])
             _logger.error("extents have no good copy", count=len(lost_extents), example=example)
         self._failures, self._store.status.lost_count = failures, len(lost_extents)
-        return untracked_count + len({*failures, *unreadable})
-
-    async def _iterate_held_extents(
-        self, retained: RetainedSet, seals: list[Seal], unreadable: list[Extent]
-    ) -> AsyncIterator[tuple[int, list[Extent]]]:
-        """Yield the number of finished seals and a batch. Seals that fail go to `unreadable`."""
-        for batch in self._split_held_extents(retained.live_extents + retained.sealed_extents):
-            yield 0, batch
-        async for extents in iterate_history_extents(retained.decode_unsealed_records()):
-            for batch in self._split_held_extents(extents):
-                yield 0, batch
-        retained = self._retention.capture_retained_set()  # Pruning may have moved on meanwhile.
-        try:
-            replay_extents = await self._retention.read_replay_extents(retained)
-        except FedpaceError:
-            replay_extents = []
-            unreadable.append(retained.history.find_start_seal().snapshot)
-        for batch in self._split_held_extents(replay_extents):
-            yield 0, batch
-        for seal_count, seal in enumerate(seals):
-            if seal.sequence <= get_floor_sequence(self._ledger.state.metadata):
-                continue
-            try:
-                records = await read_sealed_records(self._store.read, seal)
-            except FedpaceError:
-                unreadable.append(seal.records)
-                continue
-            async for extents in iterate_history_extents(records):
-                for batch in self._split_held_extents(extents):
-                    yield seal_count, batch
-
-    def _split_held_extents(self, extents: list[Extent]) -> Iterator[list[Extent]]:
-        batch: list[Extent] = []
-        batch_bytes = 0
-        for extent in filter(self._store.topology.is_holder, extents):
-            batch.append(extent)
-            batch_bytes += _get_read_cost(extent)
-            if batch_bytes >= CHUNK_BYTES:
-                yield batch
-                batch, batch_bytes = [], 0
-        if batch:
-            yield batch
+        # What could not be read is usually among the failures, unless this node is not its holder.
+        return max(untracked_count + len(failures), int(walk.has_skipped_history))
 
     async def _repair_or_request_walk(self, extents: list[Extent]) -> None:
         # Known failures are retried with a backoff. Otherwise two nodes that lack the same extent
@@ -204,5 +153,6 @@ class Auditor:
         return self._collector.is_garbage(extent.file_name)
 
 
-def _get_read_cost(extent: Extent) -> int:
-    return max(extent.length, _MINIMUM_READ_BYTES)
+def _compute_read_cost(extents: list[Extent]) -> int:
+    runs = split_into_reads(extents)
+    return sum(max(build_span(run).length, _MINIMUM_READ_BYTES) for run in runs)

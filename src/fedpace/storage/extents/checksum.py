@@ -4,9 +4,6 @@ import xxhash
 
 from fedpace.model.encoding import ByteBuffer
 
-# Checksums are unsigned. This marks a span of several extents, and is never in the ledger.
-NO_CHECKSUM = -1
-
 
 def compute_checksum(data: ByteBuffer) -> int:
     return xxhash.xxh3_64_intdigest(data)
@@ -15,7 +12,3 @@ def compute_checksum(data: ByteBuffer) -> int:
 def create_hasher() -> xxhash.xxh3_64:
     """Return an incremental form of `compute_checksum`; `intdigest()` gives the result."""
     return xxhash.xxh3_64()
-
-
-def matches_checksum(checksum: int, expected_checksum: int) -> bool:
-    return expected_checksum in (checksum, NO_CHECKSUM)

@@ -2,8 +2,9 @@
 
 import asyncio
 import errno
-from collections.abc import Callable, Mapping
+from collections.abc import AsyncIterator, Callable, Mapping
 from concurrent.futures import ThreadPoolExecutor
+from itertools import islice
 from pathlib import Path
 from typing import TypeVar
 
@@ -29,6 +30,7 @@ _WRITE_THREAD_COUNT = 24
 _MAX_QUEUED_BYTES = 192 << 20
 # Writes whose record has not been applied yet. One that is forgotten is verified by reading it.
 _MAX_RECENT_WRITE_COUNT = 8192
+_NAMES_PER_BATCH = 2048
 
 
 class LocalDisk:
@@ -48,6 +50,12 @@ class LocalDisk:
             return await self._run_in_pool(self._read_threads, function, *arguments)
         except OSError as error:
             raise UnavailableError(f"cannot access {self.files.directory}: {error}") from error
+
+    async def iterate_file_names(self) -> AsyncIterator[list[str]]:
+        """Yield batches that include every file that exists throughout the iteration."""
+        names = self.files.iterate_file_names()
+        while batch := await self.run_read(lambda: list(islice(names, _NAMES_PER_BATCH))):
+            yield batch
 
     async def write_blocks(self, file_name: str, offset: int, blocks: memoryview) -> None:
         """Store one chunk of a new extent durably."""

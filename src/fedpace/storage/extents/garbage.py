@@ -13,11 +13,14 @@ No future record can refer to a file once one of these is applied:
 
 from collections.abc import Iterable
 
-from fedpace.ledger.records import Extent, Record
+from fedpace.ledger.records import Record, Seal
+from fedpace.ledger.seal_pages import list_kept_extents
 from fedpace.storage.extents.names import FileName, has_kind, parse_file_name
+from fedpace.storage.extents.references import FileReferences
 from fedpace.storage.extents.retention import RetainedSet, Retention, iterate_extents
 from fedpace.storage.extents.store import ExtentStore
 from fedpace.storage.history import LedgerView, read_sealed_records
+from fedpace.storage.seal_spans import read_spans
 
 # A pass lists the directory, so passes are further apart on a node with many files.
 _MINIMUM_INTERVAL_SECONDS = 0.5
@@ -47,13 +50,17 @@ def _is_fenced(name: FileName, sequence: int, incarnations: dict[str, int]) -> b
 
 
 class GarbageCollector:
-    """Its memory is one dictionary entry for each file with a reference after the floor."""
+    """It reads each seal and unsealed record once, and keeps their references in bounded memory."""
 
     def __init__(self, store: ExtentStore, retention: Retention) -> None:
         self._store, self._retention = store, retention
-        self._last_references: dict[str, int] = {}
+        # Separate, so that many files of one kind do not delay the deletion of another.
+        self._record_references = FileReferences()
+        self._snapshot_references = FileReferences()
+        self._ledger_references = FileReferences()
         self._highest_numbers = _HighestNumbers()
-        self._indexed_sequence = self._floor_sequence = self._seal_count = 0
+        self._indexed_sequence = self._floor_sequence = 0
+        self._indexed_seal_sequence = -1
         # As of the last pass, which had indexed every record through `RetainedSet.sequence`.
         self._last_pass: tuple[RetainedSet, set[str]] | None = None
 
@@ -62,60 +69,76 @@ class GarbageCollector:
         if self._last_pass is None:
             return False
         retained, retained_names = self._last_pass
-        if file_name in retained_names or file_name in self._last_references:
-            return False
         name = parse_file_name(file_name)
-        return name is not None and name.kind != "state" and self._is_closed(name, retained)
+        return (
+            name is not None
+            and name.kind != "state"
+            and file_name not in retained_names
+            and not self._record_references.has_reference(name)
+            and not self._snapshot_references.has_reference(name)
+            and not self._ledger_references.has_reference(name)
+            and self._is_closed(name, retained)
+        )
 
     async def collect_garbage(self) -> float:
         """Run one pass, and return the seconds until the next. Any failure deletes nothing."""
         disk, self._last_pass = self._store.topology.disk, None
         retained = self._retention.capture_retained_set()
         replay_extents = await self._retention.read_replay_extents(retained)
+        if retained.floor_sequence < self._floor_sequence:
+            self._indexed_sequence, self._indexed_seal_sequence = 0, -1
+        self._floor_sequence = retained.floor_sequence
+        await self._index_seals(retained)
         await self._index_references(retained)
-        extents = [*retained.live_extents, *retained.sealed_extents, *replay_extents]
-        retained_names = {extent.file_name for extent in extents}
-        for extent in [*retained.live_extents, *self._list_new_snapshots(retained)]:
+        for extent in retained.live_extents:
             self._highest_numbers.add_file(extent.file_name)
-        self._last_pass = retained, retained_names
-        file_names = await disk.run_read(disk.files.list_files)
-        for file_name in filter(self.is_garbage, file_names):
-            await disk.delete_file(file_name)
-        return _compute_interval_seconds(len(file_names) + len(retained.history.seals) // 4)
+        retained_names = {extent.file_name for extent in [*retained.live_extents, *replay_extents]}
+        self._last_pass, file_count = (retained, retained_names), 0
+        async for file_names in disk.iterate_file_names():
+            file_count += len(file_names)
+            for file_name in filter(self.is_garbage, file_names):
+                await disk.delete_file(file_name)
+        return _compute_interval_seconds(file_count)
+
+    async def _index_seals(self, retained: RetainedSet) -> None:
+        async for entry in retained.seals.iterate_entries(
+            lambda entry: entry.sequence > self._indexed_seal_sequence
+        ):
+            for extent in list_kept_extents(entry, retained.first_snapshot_sequence):
+                is_permanent = extent in entry.get_ledger_extents()
+                references = self._ledger_references if is_permanent else self._snapshot_references
+                references.add_reference(extent.file_name, entry.sequence)
+            if isinstance(entry, Seal):
+                self._highest_numbers.add_file(entry.snapshot.file_name)
+                self._indexed_seal_sequence = entry.sequence
+        self._snapshot_references.discard_through(retained.first_snapshot_sequence - 1)
 
     async def _index_references(self, retained: RetainedSet) -> None:
-        floor_sequence = retained.floor_sequence
-        if floor_sequence < self._floor_sequence:
-            self._indexed_sequence = 0
-        self._indexed_sequence = max(self._indexed_sequence, floor_sequence)
-        for seal in retained.list_seals_after(self._indexed_sequence):
-            await self._index_records(await read_sealed_records(self._store.read, seal))
+        self._record_references.discard_through(retained.floor_sequence)
+        self._indexed_sequence = max(self._indexed_sequence, retained.floor_sequence)
+        async for seal in retained.seals.iterate_seals_after(self._indexed_sequence):
+            if (spans := await read_spans(self._store.read, seal)) is None:
+                await self._index_records(await read_sealed_records(self._store.read, seal))
+            else:
+                # The floor is always a seal's sequence, so no finer number is needed.
+                self._add_references({span.file_name: seal.sequence for span in spans})
             self._indexed_sequence = seal.sequence
         await self._index_records(retained.decode_unsealed_records(self._indexed_sequence))
         self._indexed_sequence = retained.sequence
-        if floor_sequence != self._floor_sequence:
-            self._floor_sequence = floor_sequence
-            self._last_references = {
-                file_name: sequence
-                for file_name, sequence in self._last_references.items()
-                if sequence > floor_sequence
-            }
 
     async def _index_records(self, records: Iterable[tuple[int, Record]]) -> None:
-        references = self._last_references
         async for batch in iterate_extents(records):
+            last_sequences: dict[str, int] = {}
             for sequence, extent in batch:
                 file_name = extent.file_name
-                if has_kind(file_name, "state"):
-                    continue
-                if file_name not in references:
-                    self._highest_numbers.add_file(file_name)
-                references[file_name] = max(references.get(file_name, 0), sequence)
+                last_sequences[file_name] = max(last_sequences.get(file_name, 0), sequence)
+            self._add_references(last_sequences)
 
-    def _list_new_snapshots(self, retained: RetainedSet) -> list[Extent]:
-        new_seals = retained.history.seals[self._seal_count :]
-        self._seal_count += len(new_seals)
-        return [seal.snapshot for seal in new_seals]
+    def _add_references(self, last_sequences: dict[str, int]) -> None:
+        for file_name, sequence in last_sequences.items():
+            if not has_kind(file_name, "state"):
+                self._highest_numbers.add_file(file_name)
+                self._record_references.add_reference(file_name, sequence)
 
     def _is_closed(self, name: FileName, retained: RetainedSet) -> bool:
         if _is_fenced(name, retained.sequence, retained.incarnations):
@@ -139,7 +162,10 @@ class PolicyStateCollector:
         """Delete what the previous pass found, which gives reads in progress time to finish."""
         for file_name in self._superseded_names:
             await self._disk.delete_file(file_name)
-        file_names = await self._disk.run_read(self._disk.files.list_files)
+        state_names, file_count = [], 0
+        async for file_names in self._disk.iterate_file_names():
+            state_names += [name for name in file_names if has_kind(name, "state")]
+            file_count += len(file_names)
         metadata = self._ledger.state.metadata
         for entry in reversed(metadata.versions.values()):
             if entry.version <= self._seen_version:
@@ -150,16 +176,15 @@ class PolicyStateCollector:
         current_state = self._ledger.state.get_current_entry().policy_state
         self._superseded_names = [
             file_name
-            for file_name in file_names
-            if has_kind(file_name, "state")
-            and (current_state is None or file_name != current_state.file_name)
+            for file_name in state_names
+            if (current_state is None or file_name != current_state.file_name)
             and (name := parse_file_name(file_name))
             and (
                 _is_fenced(name, metadata.sequence, metadata.incarnations)
                 or self._highest_numbers.is_closed(name)
             )
         ]
-        return _compute_interval_seconds(len(file_names))
+        return _compute_interval_seconds(file_count)
 
 
 def _compute_interval_seconds(file_count: int) -> float:

@@ -6,10 +6,13 @@ with a shared one a thread could consume the error that belongs to another threa
 
 import contextlib
 import errno
+import math
 import os
 from collections import defaultdict
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
+from itertools import groupby
 from pathlib import Path
+from typing import TypeVar
 
 from fedpace.errors import CorruptionError
 from fedpace.ledger.records import Extent
@@ -21,8 +24,18 @@ from fedpace.storage.extents.buffers import (
     allocate_aligned,
     round_up_to_block,
 )
-from fedpace.storage.extents.checksum import compute_checksum, create_hasher, matches_checksum
-from fedpace.storage.extents.names import parse_file_name
+from fedpace.storage.extents.checksum import compute_checksum, create_hasher
+from fedpace.storage.extents.names import has_kind, parse_file_name
+from fedpace.storage.extents.runs import (
+    ByteRange,
+    Span,
+    build_span,
+    extract_verified_extents,
+    split_into_contiguous_runs,
+    split_into_reads,
+)
+
+_Range = TypeVar("_Range", bound=ByteRange)
 
 # Forgetting a name costs only one more fsync of the directory.
 _MAX_DURABLE_NAME_COUNT = 1024
@@ -40,9 +53,12 @@ class LocalFiles:
     def read_extent(self, extent: Extent) -> memoryview | None:
         """Return the verified bytes, or None if they are missing, unreadable or corrupt."""
         data = self.read_range(extent.file_name, extent.offset, extent.length)
-        if data is None or not matches_checksum(compute_checksum(data), extent.checksum):
+        if data is None or compute_checksum(data) != extent.checksum:
             return None
         return data
+
+    def read_span(self, span: Span) -> memoryview | None:
+        return self.read_range(span.file_name, span.offset, span.length)
 
     def read_range(self, file_name: str, offset: int, length: int) -> memoryview | None:
         """Return unverified bytes, or None if they are unreadable or past the end of the file."""
@@ -64,16 +80,35 @@ class LocalFiles:
             return None
         return blocks[skipped_bytes : skipped_bytes + length]
 
-    def has_range(self, extent: Extent) -> bool:
-        """Return whether the extent's range exists and has no holes. It reads no data."""
-        try:
-            with self._open_file(extent.file_name, os.O_RDONLY) as descriptor:
-                hole_offset = os.lseek(descriptor, extent.offset, os.SEEK_HOLE)
-        except OSError:
-            return extent.length == 0
-        return hole_offset >= extent.offset + extent.length
+    def find_incomplete_ranges(self, ranges: Iterable[_Range]) -> list[_Range]:
+        """Return the ranges that do not exist or have a hole, without reading any data.
 
-    def verify_extent(self, extent: Extent) -> bool:
+        Its system calls are per file and per hole, not per range.
+        """
+        nonempty = sorted((item for item in ranges if item.length), key=_get_position)
+        return [
+            item
+            for file_name, file_ranges in groupby(nonempty, key=lambda item: item.file_name)
+            for item in self._find_holes(file_name, list(file_ranges))
+        ]
+
+    def find_incorrect_extents(self, extents: Iterable[Extent]) -> list[Extent]:
+        """Return the extents that are missing or fail their checksum, with one read per run."""
+        incorrect = []
+        for run in split_into_reads(extent for extent in extents if extent.length):
+            size = self._get_size(run[0].file_name)
+            existing = [extent for extent in run if extent.offset + extent.length <= size]
+            data = self.read_span(build_span(existing)) if len(existing) > 1 else None
+            # After a read error, only the extents on the failing blocks are incorrect.
+            correct = (
+                set(filter(self._verify_extent, existing))
+                if data is None
+                else extract_verified_extents(existing, data).keys()
+            )
+            incorrect += [extent for extent in run if extent not in correct]
+        return incorrect
+
+    def _verify_extent(self, extent: Extent) -> bool:
         """Return whether the copy is correct, using one chunk of memory."""
         hasher, end = create_hasher(), extent.offset + extent.length
         for offset in range(extent.offset, end, CHUNK_BYTES):
@@ -88,12 +123,13 @@ class LocalFiles:
         self._write_ranges(file_name, [], os.O_WRONLY)
 
     def write_extents(self, contents: Mapping[Extent, ByteBuffer]) -> None:
-        """Write exactly the extents' bytes, at any alignment, with one fsync per file."""
-        ranges: defaultdict[str, list[tuple[int, ByteBuffer]]] = defaultdict(list)
+        """Write the extents, at any alignment, with one fsync per file."""
         for extent, data in contents.items():
             if compute_checksum(data) != extent.checksum:
                 raise CorruptionError(f"the data for {describe_extent(extent)} fails its checksum")
-            ranges[extent.file_name].append((extent.offset, data))
+        ranges: defaultdict[str, list[tuple[int, ByteBuffer]]] = defaultdict(list)
+        for run in split_into_contiguous_runs(contents):
+            ranges[run[0].file_name] += _join_run(run, contents)
         for file_name, file_ranges in ranges.items():
             self._write_ranges(file_name, file_ranges, os.O_WRONLY)
 
@@ -101,8 +137,9 @@ class LocalFiles:
         """Write whole blocks from aligned memory, bypassing the page cache where possible."""
         self._write_ranges(file_name, [(offset, blocks)], os.O_WRONLY | self._direct_flag)
 
-    def list_files(self) -> list[str]:
-        return os.listdir(self.directory)
+    def iterate_file_names(self) -> Iterator[str]:
+        with os.scandir(self.directory) as entries:
+            yield from (entry.name for entry in entries)
 
     def delete_file(self, file_name: str) -> int:
         """Return the number of bytes freed."""
@@ -116,9 +153,33 @@ class LocalFiles:
 
     def sync_all_files(self) -> None:
         """Make durable the files that were copied into the directory by other means."""
-        for file_name in self.list_files():
+        for file_name in self.iterate_file_names():
             sync_path(self.directory / file_name)
         sync_path(self.directory)
+
+    def _find_holes(self, file_name: str, ranges: list[_Range]) -> list[_Range]:
+        """`ranges` are in the order of their offsets."""
+        incomplete: list[_Range] = []
+        checked_count = data_start = data_end = 0
+        # Past the last data, SEEK_DATA fails too.
+        with contextlib.suppress(OSError), self._open_file(file_name, os.O_RDONLY) as descriptor:
+            for item in ranges:
+                if item.offset >= data_end:
+                    data_start = os.lseek(descriptor, item.offset, os.SEEK_DATA)
+                    data_end = os.lseek(descriptor, data_start, os.SEEK_HOLE)
+                if item.offset < data_start or item.offset + item.length > data_end:
+                    incomplete.append(item)
+                checked_count += 1
+        return incomplete + ranges[checked_count:]
+
+    def _get_size(self, file_name: str) -> float:
+        """Return infinity if it is unknown, which leaves the decision to a read."""
+        try:
+            return (self.directory / file_name).stat().st_size
+        except FileNotFoundError:
+            return 0
+        except OSError:
+            return math.inf
 
     def _write_ranges(
         self, file_name: str, ranges: list[tuple[int, ByteBuffer]], flags: int
@@ -166,5 +227,28 @@ class LocalFiles:
             raise
 
 
-def describe_extent(extent: Extent) -> str:
+def _get_position(item: ByteRange) -> tuple[str, int]:
+    return item.file_name, item.offset
+
+
+def _join_run(
+    run: list[Extent], contents: Mapping[Extent, ByteBuffer]
+) -> list[tuple[int, ByteBuffer]]:
+    """Return the offsets and bytes that write a contiguous run, in one piece where that is safe.
+
+    Each system call gives up the interpreter lock, which a busy event loop returns only after
+    milliseconds. Payloads and models are only addressed whole, so the bytes between them are
+    padding. Between two parts of a seal's extent lies other data, which zeros would destroy.
+    """
+    is_padded = has_kind(run[0].file_name, "payload") or has_kind(run[0].file_name, "model")
+    if len(run) == 1 or not is_padded or any(extent.offset % BLOCK_BYTES for extent in run):
+        return [(extent.offset, contents[extent]) for extent in run]
+    data = bytearray(build_span(run).length)
+    for extent in run:
+        start = extent.offset - run[0].offset
+        data[start : start + extent.length] = contents[extent]
+    return [(run[0].offset, memoryview(data))]
+
+
+def describe_extent(extent: ByteRange) -> str:
     return f"file={extent.file_name} offset={extent.offset} length={extent.length}"

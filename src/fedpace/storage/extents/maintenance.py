@@ -6,7 +6,7 @@ from collections.abc import Awaitable, Callable
 import structlog
 
 from fedpace.errors import FedpaceError
-from fedpace.ledger.machine import find_prunable_seal
+from fedpace.ledger.machine import is_prunable
 from fedpace.ledger.records import CloseRecord, PruneRecord
 from fedpace.storage.extents.archiver import Archiver
 from fedpace.storage.extents.audit import Auditor
@@ -14,6 +14,7 @@ from fedpace.storage.extents.garbage import GarbageCollector, PolicyStateCollect
 from fedpace.storage.extents.retention import Retention
 from fedpace.storage.extents.store import ExtentStore
 from fedpace.storage.history import LedgerView
+from fedpace.storage.seal_index import open_seal_index
 
 _logger = structlog.get_logger()
 
@@ -92,7 +93,11 @@ async def _close_payload_files(store: ExtentStore, ledger: LedgerView) -> None:
 async def _prune_history(store: ExtentStore, ledger: LedgerView) -> None:
     """Any node may prune. Leaving it to the publisher only avoids duplicate records."""
     metadata = ledger.state.metadata
-    if metadata.publisher in (None, store.topology.node_name) and (
-        seal := find_prunable_seal(metadata, metadata.sequence)
-    ):
-        await ledger.commit_record(PruneRecord(seal.sequence))
+    is_publisher = metadata.publisher in (None, store.topology.node_name)
+    if not (is_publisher and metadata.settings.retention.prune_after_versions):
+        return
+    seal = await open_seal_index(metadata.seals, store.read).find_seal_before(
+        lambda entry: not is_prunable(metadata, entry.sequence, entry.version)
+    )
+    if seal is not None and seal.sequence > metadata.pruned_sequence:
+        await ledger.commit_record(PruneRecord(seal.sequence, seal.version))

@@ -4,9 +4,10 @@ import functools
 from collections import Counter
 from collections.abc import Callable, Iterable, Mapping
 
-from fedpace.ledger.records import Extent, Member
+from fedpace.ledger.records import Member
 from fedpace.storage.extents.checksum import compute_checksum
 from fedpace.storage.extents.names import FileKind, has_kind
+from fedpace.storage.extents.runs import ByteRange
 
 COPY_COUNT = 3
 
@@ -45,7 +46,7 @@ class Placement:
             return tuple(voters)
         return self._add_holders(candidates[:1], candidates, is_failing)
 
-    def get_holders(self, extent: Extent) -> tuple[str, ...]:
+    def get_holders(self, extent: ByteRange) -> tuple[str, ...]:
         """Return the recorded holders that are members, filled up by rendezvous hashing."""
         return self._find_holders(extent.file_name, extent.holders)
 

@@ -9,31 +9,30 @@ import asyncio
 import contextlib
 import time
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass, field
+from functools import partial
 
 from fedpace.errors import CorruptionError, FedpaceError, UnavailableError
 from fedpace.ledger.records import Extent
 from fedpace.storage.extents.buffers import allocate_aligned
-from fedpace.storage.extents.checksum import compute_checksum, create_hasher, matches_checksum
+from fedpace.storage.extents.checksum import create_hasher
 from fedpace.storage.extents.local import describe_extent
-from fedpace.storage.extents.runs import build_span, group_into_runs
+from fedpace.storage.extents.runs import (
+    MAX_READ_BYTES,
+    ByteRange,
+    Span,
+    build_span,
+    extract_verified_extents,
+)
 from fedpace.storage.extents.topology import Topology
 
 HEDGE_SECONDS = 0.25
 _MAX_READS_PER_SOURCE = 8
-# One request takes 50 ms at 40 MB/s, so a working peer shows progress well within HEDGE_SECONDS.
-_REQUEST_BYTES = 2 << 20
-_MAX_GAP_BYTES = 64 << 10
 # A local read is one call, which is given this long before it counts as stalled.
 _LOCAL_BYTES_PER_SECOND = 100 << 20
 # A source that failed or stalled is asked after the others for this long.
 _DEMOTION_SECONDS = 5.0
-
-
-def split_into_reads(extents: Iterable[Extent]) -> Iterator[list[Extent]]:
-    """Yield the runs that `ExtentReader.read_run` reads with one request each."""
-    return group_into_runs(extents, max_run_bytes=_REQUEST_BYTES, max_gap_bytes=_MAX_GAP_BYTES)
 
 
 @dataclass
@@ -61,6 +60,10 @@ class _Attempt:
         return max(self.progress_time, answer_time) + HEDGE_SECONDS
 
 
+# Reads from the node or archive of the given name, or returns None if that has no good copy.
+_ReadFunction = Callable[[str, _Attempt], Awaitable[memoryview | None]]
+
+
 class ExtentReader:
     def __init__(
         self, topology: Topology, read_local: Callable[[Extent], memoryview | None]
@@ -71,6 +74,31 @@ class ExtentReader:
     async def read(self, extent: Extent, *, includes_local: bool = True) -> memoryview:
         if extent.length == 0:
             return memoryview(b"")
+        return await self._read_hedged(extent, partial(self._read_extent, extent), includes_local)
+
+    async def read_run(
+        self, run: Sequence[Extent], *, includes_local: bool = True
+    ) -> dict[Extent, memoryview | FedpaceError]:
+        """Read a run's whole span at once, and then singly each extent that it got wrong."""
+        results: dict[Extent, memoryview | FedpaceError] = {}
+        if len(run) > 1:
+            with contextlib.suppress(CorruptionError, UnavailableError):
+                span = build_span(run)
+                data = await self._read_hedged(span, partial(self._read_span, span), includes_local)
+                results.update(extract_verified_extents(run, data))
+
+        async def read_singly(extent: Extent) -> None:
+            try:
+                results[extent] = await self.read(extent, includes_local=includes_local)
+            except FedpaceError as error:
+                results[extent] = error
+
+        await asyncio.gather(*(read_singly(extent) for extent in run if extent not in results))
+        return results
+
+    async def _read_hedged(
+        self, extent: ByteRange, read_copy: _ReadFunction, includes_local: bool
+    ) -> memoryview:
         names, errors = self._list_sources(extent), []
         if not includes_local:
             names.remove(self._topology.node_name)
@@ -83,7 +111,9 @@ class ExtentReader:
                         attempt.source.demote()
                     name = names.pop(0)
                     attempt = _Attempt(self._sources[name])
-                    running[asyncio.create_task(self._read_source(name, extent, attempt))] = attempt
+                    running[asyncio.create_task(self._read_source(name, read_copy, attempt))] = (
+                        attempt
+                    )
                     hedge_time = attempt.get_hedge_time()
                 done, _ = await asyncio.wait(
                     running,
@@ -105,34 +135,12 @@ class ExtentReader:
             raise UnavailableError(f"cannot read {describe_extent(extent)}: {'; '.join(errors)}")
         # A node may have deleted its copy after an archive answered, but not before it had one.
         for url in self._topology.list_archive_urls(extent):
-            data = await self._read_source(url, extent, _Attempt(self._sources[url]))
+            data = await self._read_source(url, read_copy, _Attempt(self._sources[url]))
             if data is not None:
                 return data
         raise CorruptionError(f"every copy of {describe_extent(extent)} is corrupt or missing")
 
-    async def read_run(
-        self, run: Sequence[Extent], *, includes_local: bool = True
-    ) -> dict[Extent, memoryview | FedpaceError]:
-        """Read a run's whole span at once, and then singly each extent that it got wrong."""
-        results: dict[Extent, memoryview | FedpaceError] = {}
-        if len(run) > 1:
-            with contextlib.suppress(CorruptionError, UnavailableError):
-                span = await self.read(build_span(run), includes_local=includes_local)
-                for extent in run:
-                    data = span[extent.offset - run[0].offset :][: extent.length]
-                    if compute_checksum(data) == extent.checksum:
-                        results[extent] = data
-
-        async def read_singly(extent: Extent) -> None:
-            try:
-                results[extent] = await self.read(extent, includes_local=includes_local)
-            except FedpaceError as error:
-                results[extent] = error
-
-        await asyncio.gather(*(read_singly(extent) for extent in run if extent not in results))
-        return results
-
-    def _list_sources(self, extent: Extent) -> list[str]:
+    def _list_sources(self, extent: ByteRange) -> list[str]:
         """Order: this node, the holders, the archives, and then nodes that once were holders."""
         topology, now = self._topology, time.monotonic()
         holders, members = topology.placement.get_holders(extent), topology.placement.members
@@ -145,29 +153,42 @@ class ExtentReader:
         others = sorted(members, key=lambda name: not members[name].is_voter)
         return list(dict.fromkeys([*likely, *urls, *others]))
 
-    async def _read_source(self, name: str, extent: Extent, attempt: _Attempt) -> memoryview | None:
-        topology = self._topology
+    async def _read_source(
+        self, name: str, read_copy: _ReadFunction, attempt: _Attempt
+    ) -> memoryview | None:
         async with attempt.source.semaphore:
             attempt.is_queued, attempt.progress_time = False, time.monotonic()
-            if name in topology.archives:
-                data = await topology.archives[name].read_extent(extent)
-            elif name == topology.node_name:
-                attempt.progress_time += extent.length / _LOCAL_BYTES_PER_SECOND
-                data = await topology.disk.run_read(self._read_local, extent)
-            else:
-                data = await self._read_peer(name, extent, attempt)
+            data = await read_copy(name, attempt)
         attempt.source.answer_time = time.monotonic()
         return data
+
+    async def _read_extent(self, extent: Extent, name: str, attempt: _Attempt) -> memoryview | None:
+        topology = self._topology
+        if name in topology.archives:
+            return await topology.archives[name].read_extent(extent)
+        if name != topology.node_name:
+            return await self._read_peer(name, extent, attempt)
+        attempt.progress_time += extent.length / _LOCAL_BYTES_PER_SECOND
+        return await topology.disk.run_read(self._read_local, extent)
+
+    async def _read_span(self, span: Span, name: str, _: _Attempt) -> memoryview | None:
+        """Return unverified bytes."""
+        topology = self._topology
+        if name in topology.archives:
+            return await topology.archives[name].read_span(span)
+        if name != topology.node_name:
+            return await topology.peers.read_span(topology.get_member(name), span)
+        return await topology.disk.run_read(topology.disk.files.read_span, span)
 
     async def _read_peer(self, name: str, extent: Extent, attempt: _Attempt) -> memoryview | None:
         member, hasher = self._topology.get_member(name), create_hasher()
         data = allocate_aligned(extent.length)
-        for start in range(0, extent.length, _REQUEST_BYTES):
-            length = min(_REQUEST_BYTES, extent.length - start)
+        for start in range(0, extent.length, MAX_READ_BYTES):
+            length = min(MAX_READ_BYTES, extent.length - start)
             chunk = await self._topology.peers.read_range(member, extent, start, length)
             if len(chunk) != length:
                 return None
             attempt.progress_time = time.monotonic()
             data[start : start + length] = chunk
             hasher.update(chunk)
-        return data if matches_checksum(hasher.intdigest(), extent.checksum) else None
+        return data if hasher.intdigest() == extent.checksum else None

@@ -9,6 +9,7 @@ from fedpace.errors import UnavailableError
 from fedpace.ledger.records import Extent, Member, decode_value, encode_value
 from fedpace.model.encoding import ByteBuffer
 from fedpace.storage.extents.disk import LocalDisk
+from fedpace.storage.extents.runs import Span
 from fedpace.storage.peers import PeerClient, PeerServer
 
 # A write's body is the blocks, the file name, and then the offset and the length of the blocks.
@@ -46,6 +47,11 @@ class RemoteDisks:
         """Return unverified bytes, or none if the member has no good copy."""
         body = encode_value(_ReadRequest(extent, start, length))
         return await self._call_member(member, "extent.read", [body], length)
+
+    async def read_span(self, member: Member, span: Span) -> memoryview | None:
+        """Return unverified bytes, or None if the member's file does not have the range."""
+        data = await self._call_member(member, "extent.span", [encode_value(span)], span.length)
+        return data if len(data) == span.length else None
 
     async def verify_copy(self, member: Member, extent: Extent) -> None:
         """Have the member read its copy back, after repairing it if necessary."""
@@ -88,6 +94,9 @@ def add_handlers(
             )
         return b"" if data is None else data
 
+    async def handle_span(body: memoryview) -> ByteBuffer:
+        return await disk.run_read(disk.files.read_span, decode_value(body, Span)) or b""
+
     async def handle_verify(body: bytes) -> bytes:
         await verify_copy(decode_value(body, Extent))
         return b""
@@ -98,5 +107,6 @@ def add_handlers(
 
     server.add_buffer_handler("extent.write", handle_write)
     server.add_buffer_handler("extent.read", handle_read)
+    server.add_buffer_handler("extent.span", handle_span)
     server.add_handler("extent.verify", handle_verify)
     server.add_handler("extent.probe", handle_probe)

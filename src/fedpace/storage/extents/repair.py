@@ -11,7 +11,8 @@ from fedpace.errors import FedpaceError
 from fedpace.ledger.records import Extent
 from fedpace.storage.extents.bandwidth import BandwidthLimiter
 from fedpace.storage.extents.local import describe_extent
-from fedpace.storage.extents.reader import ExtentReader, split_into_reads
+from fedpace.storage.extents.reader import ExtentReader
+from fedpace.storage.extents.runs import split_into_reads
 from fedpace.storage.extents.status import StorageStatus
 from fedpace.storage.extents.topology import Topology
 
@@ -90,19 +91,17 @@ class Repairer:
 
     async def find_damaged(self, extents: Sequence[Extent], *, reads_data: bool) -> list[Extent]:
         """Return the extents that are missing here, or with `reads_data` also the corrupt ones."""
-        files, corrupt = self._disk.files, []
+        if not extents:
+            return []
+        files = self._disk.files
 
-        def is_damaged(extent: Extent) -> bool:
-            has_range = files.has_range(extent)
+        def check_extents() -> tuple[list[Extent], list[Extent]]:
+            incomplete = set(files.find_incomplete_ranges(extents))
             # A hole may still be a good copy: sparse copies and compression turn zeros into holes.
-            if (has_range and not reads_data) or files.verify_extent(extent):
-                return False
-            if has_range:
-                corrupt.append(extent)
-            return True
+            damaged = files.find_incorrect_extents(extents if reads_data else incomplete)
+            return damaged, [extent for extent in damaged if extent not in incomplete]
 
-        nonempty_extents = [extent for extent in extents if extent.length]
-        damaged = await self._disk.run_read(lambda: list(filter(is_damaged, nonempty_extents)))
+        damaged, corrupt = await self._disk.run_read(check_extents)
         for extent in set(corrupt) - self._reported_extents:
             if len(self._reported_extents) < MAX_QUEUE_LENGTH:
                 self._reported_extents.add(extent)

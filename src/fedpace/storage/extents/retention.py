@@ -6,19 +6,20 @@ The floor is the later of the pruned and the archived sequence. The nodes keep:
 - the pending payloads, the current version and the inference weights on offer;
 - the same three as of the seal at which replay starts, and that seal's snapshot;
 - every snapshot from the floor or the manifest on, whichever is earlier;
-- the records, receipts and versions of every seal.
+- the records, receipts, versions and pages of every seal.
 """
 
 import asyncio
 from collections.abc import AsyncIterator, Iterable, Iterator
 from dataclasses import dataclass
 
-from fedpace.ledger.records import ALL_NODES, Extent, Record, Seal, SealRecord, decode_record
+from fedpace.ledger.records import ALL_NODES, Extent, Record, SealRecord, decode_record
 from fedpace.ledger.snapshot import decode_snapshot_metadata
 from fedpace.ledger.state import Metadata
 from fedpace.storage.extents.names import has_kind
 from fedpace.storage.extents.store import ExtentStore
 from fedpace.storage.history import History, LedgerView, capture_history
+from fedpace.storage.seal_index import SealIndex, open_seal_index
 
 # Decoding this many records takes about a millisecond of the event loop.
 _RECORDS_PER_BATCH = 256
@@ -30,14 +31,12 @@ class RetainedSet:
 
     sequence: int
     floor_sequence: int
+    first_snapshot_sequence: int
     history: History
+    seals: SealIndex
     live_extents: list[Extent]
-    sealed_extents: list[Extent]
     incarnations: dict[str, int]
     closed_file_numbers: dict[str, int]
-
-    def list_seals_after(self, sequence: int) -> list[Seal]:
-        return [seal for seal in self.history.seals if seal.sequence > sequence]
 
     def decode_unsealed_records(self, after_sequence: int = 0) -> Iterator[tuple[int, Record]]:
         """Yield the records after the last seal and `after_sequence`, newest first."""
@@ -50,7 +49,7 @@ class RetainedSet:
 class Retention:
     def __init__(self, store: ExtentStore, ledger: LedgerView) -> None:
         self._store, self._ledger = store, ledger
-        self._replay_start: tuple[Seal, list[Extent]] | None = None
+        self._replay_start: tuple[int, list[Extent]] | None = None  # With `pruned_sequence`.
         # A lower bound on the manifest's sequence, which only increases.
         self._manifest_sequence = 0
         # Until this is set, the retained set includes snapshots that were deleted long ago.
@@ -66,28 +65,25 @@ class Retention:
         metadata = self._ledger.state.metadata
         history = capture_history(self._ledger.state, self._ledger.get_unsealed_records())
         floor_sequence = get_floor_sequence(metadata)
-        first_snapshot = min(floor_sequence, self._manifest_sequence)
-        sealed_extents = []
-        for seal in reversed(history.seals):
-            has_snapshot = seal.sequence >= first_snapshot
-            sealed_extents += seal.get_extents() if has_snapshot else seal.get_ledger_extents()
         return RetainedSet(
             metadata.sequence,
             floor_sequence,
+            min(floor_sequence, self._manifest_sequence),
             history,
+            open_seal_index(history.seals, self._store.read),
             list_live_extents(metadata),
-            sealed_extents,
             dict(metadata.incarnations),
             dict(metadata.closed_file_numbers),
         )
 
     async def read_replay_extents(self, retained: RetainedSet) -> list[Extent]:
         """Return what replay needs from before the first replayable seal, and that seal."""
-        seal = retained.history.find_start_seal()
-        if self._replay_start is None or self._replay_start[0] != seal:
+        history = retained.history
+        if self._replay_start is None or self._replay_start[0] != history.pruned_sequence:
+            seal = await history.find_start_seal(self._store.read)
             metadata = decode_snapshot_metadata(await self._store.read(seal.snapshot_metadata))
             extents = _exclude_policy_states(list_live_extents(metadata))
-            self._replay_start = seal, [*seal.get_extents(), *extents]
+            self._replay_start = history.pruned_sequence, [*seal.get_extents(), *extents]
         return self._replay_start[1]
 
 
@@ -107,7 +103,7 @@ async def iterate_extents(
 ) -> AsyncIterator[list[tuple[int, Extent]]]:
     """Yield the records' extents with their sequence numbers, in batches.
 
-    The extents of seals are left out, since `RetainedSet.sealed_extents` decides on those.
+    The extents of seals are left out, since `RetainedSet.first_snapshot_sequence` decides on those.
     """
     batch: list[tuple[int, Extent]] = []
     for record_count, (sequence, record) in enumerate(records, 1):

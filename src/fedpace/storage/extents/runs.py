@@ -1,15 +1,33 @@
-"""Neighbouring extents of one file, which can be transferred together."""
+"""Neighbouring extents of one file, which can be checked and transferred together."""
 
+import math
 from collections.abc import Iterable, Iterator, Sequence
 
 import msgspec
 
 from fedpace.ledger.records import Extent
-from fedpace.storage.extents.checksum import NO_CHECKSUM
+from fedpace.storage.extents.buffers import BLOCK_BYTES
+from fedpace.storage.extents.checksum import compute_checksum
+
+# One request takes 50 ms at 40 MB/s, so a working peer shows progress before a read is hedged.
+MAX_READ_BYTES = 2 << 20
+_MAX_READ_GAP_BYTES = 64 << 10
+
+
+class Span(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """A byte range that covers extents. It has no checksum, so its reader verifies each extent."""
+
+    file_name: str
+    offset: int
+    length: int
+    holders: tuple[str, ...]
+
+
+ByteRange = Extent | Span
 
 
 def group_into_runs(
-    extents: Iterable[Extent], *, max_run_bytes: int, max_gap_bytes: int
+    extents: Iterable[Extent], *, max_run_bytes: float, max_gap_bytes: int
 ) -> Iterator[list[Extent]]:
     """Yield extents that lie close together in one file, in the order of their offsets."""
     run: list[Extent] = []
@@ -26,7 +44,24 @@ def group_into_runs(
         yield run
 
 
-def build_span(run: Sequence[Extent]) -> Extent:
-    """Return the range that covers `run`. Its reader must verify each extent within it."""
+def split_into_reads(extents: Iterable[Extent]) -> Iterator[list[Extent]]:
+    """Yield runs that suit one read each. Only a run of one extent can exceed MAX_READ_BYTES."""
+    return group_into_runs(extents, max_run_bytes=MAX_READ_BYTES, max_gap_bytes=_MAX_READ_GAP_BYTES)
+
+
+def split_into_contiguous_runs(extents: Iterable[Extent]) -> Iterator[list[Extent]]:
+    """Yield runs with less than a block between extents: for whole extents, only their padding."""
+    return group_into_runs(extents, max_run_bytes=math.inf, max_gap_bytes=BLOCK_BYTES - 1)
+
+
+def build_span(run: Sequence[Extent]) -> Span:
     length = max(extent.offset + extent.length for extent in run) - run[0].offset
-    return msgspec.structs.replace(run[0], length=length, checksum=NO_CHECKSUM)
+    return Span(run[0].file_name, run[0].offset, length, run[0].holders)
+
+
+def extract_verified_extents(run: Sequence[Extent], data: memoryview) -> dict[Extent, memoryview]:
+    """Return the extents that have their checksum in `data`, the bytes of the run's span."""
+    contents = {item: data[item.offset - run[0].offset :][: item.length] for item in run}
+    return {
+        item: part for item, part in contents.items() if compute_checksum(part) == item.checksum
+    }

@@ -15,13 +15,13 @@ from fedpace.errors import FedpaceError, UnavailableError
 from fedpace.ledger.records import Extent, Member
 from fedpace.model.encoding import ByteBuffer
 from fedpace.storage.config import StorageConfig
-from fedpace.storage.extents.checksum import NO_CHECKSUM
 from fedpace.storage.extents.disk import LocalDisk
 from fedpace.storage.extents.names import FileKind
 from fedpace.storage.extents.placement import COPY_COUNT, Placement
-from fedpace.storage.extents.reader import ExtentReader, split_into_reads
+from fedpace.storage.extents.reader import ExtentReader
 from fedpace.storage.extents.remote import RemoteDisks, add_handlers
 from fedpace.storage.extents.repair import Repairer, RepairQueue
+from fedpace.storage.extents.runs import split_into_reads
 from fedpace.storage.extents.space import DiskFullError
 from fedpace.storage.extents.status import StorageStatus
 from fedpace.storage.extents.topology import Topology
@@ -74,15 +74,13 @@ class ExtentStore:
     def start_writing(self, incarnation: int) -> None:
         self.writer.start_writing(incarnation)
 
-    async def append(
-        self, kind: FileKind, parts: Sequence[ByteBuffer], *, all_copies: bool = False
-    ) -> Extent:
-        """Store the concatenated `parts` on a quorum of holders, or with `all_copies` on each.
+    async def append(self, kind: FileKind, parts: Sequence[ByteBuffer]) -> Extent:
+        """Store the concatenated `parts` on a quorum of holders.
 
         The caller may reuse the memory of `parts` once this has returned or raised. After
         UnavailableError or DiskFullError some copies may exist, but nothing refers to them.
         """
-        return await self.writer.append(kind, parts, all_copies=all_copies)
+        return await self.writer.append(kind, parts)
 
     async def read(self, extent: Extent) -> memoryview:
         """Return the verified bytes of an extent, or of any part of one with its own checksum.
@@ -171,6 +169,6 @@ class ExtentStore:
     def _read_copy(self, extent: Extent) -> memoryview | None:
         """Raise OSError where a lack of descriptors or memory leaves the copy's state unknown."""
         data = self.topology.disk.files.read_extent(extent)
-        if data is None and extent.checksum != NO_CHECKSUM and self.topology.is_holder(extent):
+        if data is None and self.topology.is_holder(extent):
             self.repair_queue.add_extent(extent)
         return data

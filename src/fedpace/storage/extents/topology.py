@@ -3,12 +3,13 @@
 from dataclasses import dataclass, field
 
 from fedpace.errors import UnavailableError
-from fedpace.ledger.records import Extent, Member
+from fedpace.ledger.records import Member
 from fedpace.storage.extents.archive import Archive
 from fedpace.storage.extents.disk import LocalDisk
 from fedpace.storage.extents.names import has_kind
 from fedpace.storage.extents.placement import Placement
 from fedpace.storage.extents.remote import RemoteDisks
+from fedpace.storage.extents.runs import ByteRange
 
 
 @dataclass
@@ -25,10 +26,10 @@ class Topology:
             raise UnavailableError(f"node={name} is not a member")
         return self.placement.members[name]
 
-    def is_holder(self, extent: Extent) -> bool:
+    def is_holder(self, extent: ByteRange) -> bool:
         return self.node_name in self.placement.get_holders(extent)
 
-    def list_archive_urls(self, extent: Extent) -> list[str]:
+    def list_archive_urls(self, extent: ByteRange) -> list[str]:
         """Policy states are never archived, so an outage must not leave their loss in doubt."""
         return [] if has_kind(extent.file_name, "state") else list(self.archives)
 

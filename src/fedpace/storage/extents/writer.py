@@ -47,9 +47,7 @@ class ExtentWriter:
     def list_failing_nodes(self) -> list[str]:
         return [name for name in self._topology.placement.members if self._is_failing(name)]
 
-    async def append(
-        self, kind: FileKind, parts: Sequence[ByteBuffer], *, all_copies: bool
-    ) -> Extent:
+    async def append(self, kind: FileKind, parts: Sequence[ByteBuffer]) -> Extent:
         allocator = self.allocator
         if allocator is None:
             raise UnavailableError("this node has no writer incarnation yet")
@@ -58,10 +56,9 @@ class ExtentWriter:
         tried_holders: set[str] = set()
         while True:
             file, offset = allocator.allocate_range(kind, length)
-            required_count = max(self._topology.quorum_count, all_copies * len(file.holders))
             checksum = None
             try:
-                checksum = await self._write_chunks(file, offset, views, required_count)
+                checksum = await self._write_chunks(file, offset, views)
             except UnavailableError:
                 # Retry once or twice, and only if there are other nodes to try.
                 tried_holders.update(file.holders)
@@ -85,11 +82,9 @@ class ExtentWriter:
             task.cancel()
         await asyncio.gather(*self._tasks, return_exceptions=True)
 
-    async def _write_chunks(
-        self, file: OpenFile, offset: int, views: list[memoryview], required_count: int
-    ) -> int:
+    async def _write_chunks(self, file: OpenFile, offset: int, views: list[memoryview]) -> int:
         """Return the checksum. Each chunk is copied first, so no write refers to `views`."""
-        hasher = create_hasher()
+        hasher, required_count = create_hasher(), self._topology.quorum_count
         copies: dict[str, _CopyTask | None] = dict.fromkeys(file.holders)
         for chunk in split_into_chunks(views) if views else ():
             blocks = copy_to_blocks(chunk)

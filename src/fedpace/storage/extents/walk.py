@@ -1,0 +1,136 @@
+"""Lists the retained extents that this node should hold, the most urgent first.
+
+It holds one seal's records in memory at a time, and skips whatever it cannot read.
+"""
+
+import asyncio
+import random
+from collections.abc import AsyncIterator, Set
+
+from fedpace.errors import FedpaceError
+from fedpace.ledger.records import Extent, Seal, SealEntry
+from fedpace.ledger.seal_pages import list_kept_extents
+from fedpace.storage.extents.buffers import CHUNK_BYTES, round_up_to_block
+from fedpace.storage.extents.retention import Retention, get_floor_sequence, iterate_history_extents
+from fedpace.storage.extents.store import ExtentStore
+from fedpace.storage.history import LedgerView, read_sealed_records
+from fedpace.storage.seal_index import SealIndex, read_page
+from fedpace.storage.seal_spans import read_spans
+
+_CONCURRENT_SEAL_COUNT = 16
+
+
+class Walk:
+    """One pass over the history as of its creation."""
+
+    def __init__(self, store: ExtentStore, ledger: LedgerView, retention: Retention) -> None:
+        self._store, self._ledger, self._retention = store, ledger, retention
+        self.retained = retention.capture_retained_set()
+        self._index = SealIndex(self.retained.history.seals, self._read_page_if_possible)
+        self.has_skipped_history = False
+        self.progress = 0.0  # Of `iterate_all_extents`, from 0 to 1.
+
+    def iterate_all_extents(self) -> AsyncIterator[list[Extent]]:
+        """Yield batches of every extent."""
+        return self._iterate_batches(self._iterate_seals_from_random_start())
+
+    def iterate_unconfirmed_extents(self, suspect_files: Set[str]) -> AsyncIterator[list[Extent]]:
+        """Omit the records of seals whose spans have no holes and are not in `suspect_files`."""
+        return self._iterate_batches(self._iterate_unconfirmed_seals(suspect_files))
+
+    async def _iterate_batches(self, seals: AsyncIterator[Seal]) -> AsyncIterator[list[Extent]]:
+        """A batch spans several seals if they are small, so that it needs few reads and fsyncs."""
+        is_holder = self._store.topology.is_holder
+        for extent_lists in (
+            self._iterate_live_extents(),
+            self._iterate_seal_extents(),
+            iterate_history_extents(self.retained.decode_unsealed_records()),
+            self._iterate_record_extents(seals),
+        ):
+            batch: list[Extent] = []
+            batch_bytes = 0
+            async for extents in extent_lists:
+                for extent in filter(is_holder, extents):
+                    batch.append(extent)
+                    batch_bytes += round_up_to_block(extent.length)
+                    if batch_bytes >= CHUNK_BYTES:
+                        yield list(dict.fromkeys(batch))
+                        batch, batch_bytes = [], 0
+            if batch:
+                yield list(dict.fromkeys(batch))
+
+    async def _iterate_live_extents(self) -> AsyncIterator[list[Extent]]:
+        yield self.retained.live_extents
+
+    async def _iterate_seal_extents(self) -> AsyncIterator[list[Extent]]:
+        async for entry in self._index.iterate_entries(lambda _: True, is_newest_first=True):
+            yield list_kept_extents(entry, self.retained.first_snapshot_sequence)
+
+    async def _iterate_record_extents(
+        self, seals: AsyncIterator[Seal]
+    ) -> AsyncIterator[list[Extent]]:
+        try:
+            # Pruning may have moved on since the start.
+            yield await self._retention.read_replay_extents(self._retention.capture_retained_set())
+        except FedpaceError:
+            self.has_skipped_history = True
+        async for seal in seals:
+            if seal.sequence <= get_floor_sequence(self._ledger.state.metadata):
+                continue
+            try:
+                records = await read_sealed_records(self._store.read, seal)
+            except FedpaceError:
+                self.has_skipped_history = True
+                continue
+            async for extents in iterate_history_extents(records):
+                yield extents
+
+    async def _iterate_seals_from_random_start(self) -> AsyncIterator[Seal]:
+        """This gives every seal a turn even if the node restarts during each pass."""
+        floor_sequence, finished_count = self.retained.floor_sequence, 0
+        total_count = await self._index.count_seals_after(floor_sequence)
+        pivot = random.randint(floor_sequence, max(floor_sequence, self.retained.sequence))
+        for after_sequence, last_sequence in (
+            (pivot, self.retained.sequence),
+            (floor_sequence, pivot),
+        ):
+            async for seal in self._index.iterate_seals_after(after_sequence):
+                if seal.sequence > last_sequence:
+                    break
+                yield seal
+                finished_count += 1
+                self.progress = finished_count / (max(total_count, finished_count) + 1)
+
+    async def _iterate_unconfirmed_seals(self, suspect_files: Set[str]) -> AsyncIterator[Seal]:
+        seals = self._index.iterate_seals(
+            lambda entry: entry.sequence > self.retained.floor_sequence, is_newest_first=True
+        )
+        while group := await _take_seals(seals, _CONCURRENT_SEAL_COUNT):
+            checks = (self._has_all_spans(seal, suspect_files) for seal in group)
+            for seal, is_confirmed in zip(group, await asyncio.gather(*checks), strict=True):
+                if not is_confirmed:
+                    yield seal
+
+    async def _has_all_spans(self, seal: Seal, suspect_files: Set[str]) -> bool:
+        if (spans := await read_spans(self._store.read, seal)) is None:
+            return False
+        topology = self._store.topology
+        spans = list(filter(topology.is_holder, spans))
+        if any(span.file_name in suspect_files for span in spans):
+            return False
+        disk = topology.disk
+        return await disk.run_read(lambda: not disk.files.find_incomplete_ranges(spans))
+
+    async def _read_page_if_possible(self, extent: Extent) -> list[SealEntry]:
+        try:
+            return await read_page(self._store.read, extent)
+        except FedpaceError:
+            self.has_skipped_history = True
+            return []
+
+
+async def _take_seals(seals: AsyncIterator[Seal], max_count: int) -> list[Seal]:
+    group: list[Seal] = []
+    while len(group) < max_count and (seal := await anext(seals, None)):
+        group.append(seal)
+    return group

@@ -1,0 +1,29 @@
+"""A seal's spans: the byte ranges of the payloads and models that its records refer to.
+
+Contiguous extents are merged, so a seal has about one span per file. The walk at a start and
+garbage collection read these instead of decoding every record.
+"""
+
+from fedpace.errors import FedpaceError
+from fedpace.ledger.records import Extent, Seal, decode_value, encode_value
+from fedpace.storage.extents.retention import iterate_history_extents
+from fedpace.storage.extents.runs import Span, build_span, split_into_contiguous_runs
+from fedpace.storage.history import EncodedRecords, decode_records
+from fedpace.storage.seal_index import ReadExtentFunction
+
+
+async def encode_spans(records: EncodedRecords) -> bytes:
+    extents: set[Extent] = set()
+    async for batch in iterate_history_extents(decode_records(records)):
+        extents.update(batch)
+    return encode_value([build_span(run) for run in split_into_contiguous_runs(extents)])
+
+
+async def read_spans(read_extent: ReadExtentFunction, seal: Seal) -> list[Span] | None:
+    """Return None if the seal has no readable spans. The caller then reads its records."""
+    if seal.spans is None:
+        return None
+    try:
+        return decode_value(await read_extent(seal.spans), list[Span])
+    except FedpaceError:
+        return None
