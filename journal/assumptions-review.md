@@ -37,8 +37,8 @@ Left as they are, since each is an explicit choice that the docs state: `tls = "
 | The other lower bounds | The server, deployment, policy, ledger, model and extent tests, with the other direct dependencies, except yarl, at their lowest allowed versions | **Two mismatches.** typer 0.15 has no `Literal` options, so every command failed. msgspec 0.19 decodes a `memoryview` with the wrong length, and before 0.21 its `ValidationError` is no `ValueError`. The simulator's tests were not run this way |
 | `Expect`, RFC 9110 10.1.1 | Quotations in public repositories, not the RFC itself | **Mismatch.** aiohttp waits for the 100 without limit, and a 417 ended the upload. The client now repeats it without `Expect` |
 | Preconditions and ranges, RFC 9110 13 and 14 | Quotations and a section-by-section summary | **Mismatch.** `If-Match` was ignored; now 412. Ranges, `If-Range` and `If-None-Match` agree |
-| HTTP/1.1 framing and httptools 0.9.0 | 24 raw requests to a node: pipelining, conflicting lengths, transfer codings, bare LF, folding, HTTP/1.0, absolute form | **Mismatch.** httptools skips the body of a request with `Upgrade`, so a chunked upload that offered h2c got `wrong_length`. Fixed. A request without `Host` is still served, although RFC 9112 asks for 400; nothing reads that header |
-| etcd | `etcdserver/v3_server.go` at commit 00a36b4 | Agrees. A delete in the failure branch sends a transaction through Raft, `DeleteRange` always goes through it, and a transaction of serializable ranges needs no quorum. The WAL reader was read, but not compared with etcd's source |
+| HTTP/1.1 framing and httptools 0.9.0 | 24 raw requests to a node: pipelining, conflicting lengths, transfer codings, bare LF, folding, HTTP/1.0, absolute form | **Mismatch.** httptools skips the body of a request with `Upgrade`, so a chunked upload that offered h2c got `wrong_length`. Fixed. A request without `Host` was served, although RFC 9112 asks for 400; that was fixed later |
+| etcd | `etcdserver/v3_server.go` at commit 00a36b4 | Agrees. A delete in the failure branch sends a transaction through Raft, `DeleteRange` always goes through it, and a transaction of serializable ranges needs no quorum. The second pass covers the WAL reader |
 | obstore 0.12.1 | Its type stubs for `put` and `RetryConfig`; Garage on loopback | Listing continues past 1,000 objects. Objects above 5 MiB go in parts, which a killed node leaves behind; the docs now ask for the permission and a lifecycle rule |
 | SQLite | Descriptions of `PRAGMA synchronous` in the documentation of its bindings | Agrees. WAL with `FULL` syncs each commit |
 
@@ -47,6 +47,25 @@ Left as they are, since each is an explicit choice that the docs state: `tls = "
 - 150 random histories of 40 versions, with norms from 0 to 5e5, gaps up to ten years and bounds from 0 to 5,000, made the default policy fail no step.
 - By reading only: rollback and evaluation against pruning, late duplicates of each record type, garbage collection against a commit that timed out, and receipt lookups across a seal.
 
-## Known and unchanged
+## Second pass
 
-The list of seals grows without bound, in memory and in each snapshot. At Woodmere's rate that is about 200 KB a day in its stored form. Pruning writes a seal every `prune_after_versions / 2` versions, so a very small value makes it grow much faster.
+Another model, which also wrote none of the code, read all of `src/` and the C client. It looked at what the first pass had not: versions, the environment, and what each library does on a repeated or failed call. Each fix has a test that failed before it.
+
+| Subject | Source | Result |
+|---|---|---|
+| etcd's versions | Its changelogs for 3.4 and 3.5, the 3.7 upgrade guide, the table of bugs in `tests/robustness/README.md`, and the note on upgrading from 3.5 to 3.6 | **Mismatch.** Any program named `etcd` was used. With 3.3.15, `cluster up` printed nothing and the nodes retried an unknown flag without end; 3.7 has removed another flag that we pass. 3.5.0 to 3.5.5 can skip or repeat entries after a crash, and we stop etcd only with SIGKILL; since a key's `version` numbers the records, that member would renumber them. 3.6 takes a learner that 3.5.1 to 3.5.19 promoted for a learner again, and every restarted voter is one. Now only 3.4 from 3.4.16 and 3.5 from 3.5.6 are accepted. Only 3.3.15 was run; the rest is from reading |
+| etcd's other known bugs | The same table | Not reachable. The compaction bugs need a deleted key or a writing transaction that reads an old revision, and we have neither. The lost write needs a cluster of one, which only the offline reader uses. The follower already distrusts watches |
+| etcd's WAL | `wal/decoder.go` and `wal/wal.go` | Agrees on frames, padding, the running CRC, entries that replace earlier ones, and snapshots that count only once committed. We stop at any bad record, where etcd refuses to start unless the record is torn; the disk then ranks as older, which the gate tolerates for one disk |
+| obstore's directory store | Experiment | **Mismatch.** It renames a file into place before any fsync. We synced afterwards, which is enough for a new object. But any node may repeat an upload after the local copies are gone, and a power loss in between could leave an empty file as the only copy. We now write, sync and rename ourselves. The test checks the order; no power loss was injected |
+| obstore's environment | Nine `AWS_*` variables, against two servers on loopback | **Mismatch.** `AWS_ENDPOINT_URL_S3` replaced the endpoint of the logged URL, so the history went to another server. It is now refused. The URL wins over `AWS_ENDPOINT_URL`, `AWS_REGION` and the others, and an invalid value is reported as an outage |
+| Repeated fields, RFC 9110 5.3 | Experiment with httptools 0.9.0 | **Mismatch.** The last field won, so a split `If-Match` list was misread and two sample counts were accepted. They are now joined with a comma |
+| Transfer codings, RFC 9112 6.1 | The same | **Mismatch.** llhttp accepts `gzip, chunked` and passes on the compressed bytes. It is now 400. The RFC suggests 501, but our clients repeat every 5xx |
+| `Content-Range` on `PUT` | Reading the C client against the receiver | The C client sent it with every upload, and a node writes every ranged body to its spool. A whole payload is now a plain `PUT`, for 20 bytes of flash |
+| Member records | Reading | The API accepted the removal of a voter or of the embedded node, which then exits at every start. Only the command line checked this. It is the first pass's pattern again: valid to write, but fatal to apply |
+
+Left as they are:
+
+- When the embedded node finds a damaged SQLite WAL, closing the database deletes that file, with the commits behind the damage. The node still refuses to start, because the head file is ahead. SQLite cannot read those commits, and Python 3.11 cannot turn off the checkpoint at close.
+- If etcd's hashes differ but every record has its checksum, a member counts as intact. The known causes of such a divergence are in the versions that are now refused.
+- The Python and C clients ignore the date form of `Retry-After`, which only a proxy would send, and use their own backoff.
+- A chunked request always ends its connection.
