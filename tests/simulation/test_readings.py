@@ -38,7 +38,7 @@ def format_rows(rows: list[list[Any]], delimiter: str = ",") -> str:
 
 def read_text(directory: Path, text: str, **options: Any) -> dict[str, list[float]]:
     (directory / "readings.csv").write_text(text)
-    options = {"readings_per_day": 24} | options
+    options = {"readings_per_day": 24, "cumulative": False} | options
     meters = read_readings(ReadingsOptions(str(directory / "readings.csv"), **options))
     return {meter: days.ravel().tolist() for meter, days in meters.items()}
 
@@ -70,18 +70,51 @@ def test_finer_readings_are_averaged(tmp_path: Path) -> None:
     assert meters["a"] == [hour + 1 for hour in range(0, 48, 2)]
 
 
+@pytest.mark.parametrize("layout", LAYOUTS)
+def test_register_totals_need_the_cumulative_option(tmp_path: Path, layout: str) -> None:
+    with pytest.raises(InputError, match="set cumulative=true"):
+        read_text(tmp_path, format_rows(LAYOUTS[layout]), cumulative=None)
+
+
+def test_differences_of_a_large_register_keep_their_precision(tmp_path: Path) -> None:
+    loads = [0.001 * (1 + hour % 3) for hour in range(24)]
+    rows = [[TIMES[hour], f"{900_000 + sum(loads[:hour]):.3f}"] for hour in range(24)]
+    meters = read_text(tmp_path, format_rows([["time", "a"], *rows]), cumulative=True)
+    assert meters["a"] == pytest.approx([*loads[:23], loads[22]], rel=1e-5)
+
+
+def test_interleaved_channels_are_refused_but_repeated_rows_are_not(tmp_path: Path) -> None:
+    text = format_rows(LAYOUTS["long"])
+    assert read_text(tmp_path, text + format_rows(LAYOUTS["long"][1:])) == SERIES
+    with pytest.raises(InputError, match="meter 'a' has 96 readings for 48 distinct times"):
+        read_text(tmp_path, text + format_rows([[meter, time, 0] for meter, time, _ in POINTS]))
+
+
+def test_finer_clock_columns_are_not_read_as_several_days(tmp_path: Path) -> None:
+    with pytest.raises(InputError, match="24 times of day, but readings_per_day=12"):
+        read_text(tmp_path, format_rows(LAYOUTS["day_per_row"]), readings_per_day=12)
+
+
+def test_file_whose_meters_are_mostly_coarser_is_refused(tmp_path: Path) -> None:
+    rows = [[time, hour, *[hour if hour % 2 else ""] * 2] for hour, time in enumerate(TIMES)]
+    with pytest.raises(InputError, match=r"2 of 3 meters have no day .* fullest day has 12"):
+        read_text(tmp_path, format_rows([["time", "a", "b", "c"], *rows]))
+
+
 @pytest.mark.parametrize(
     ("text", "message"),
     [
-        ("id,time,kwh\na,2026-03-01,high\n", "line 2: expected a number .* got 'high'"),
+        ("id,time,kwh\na,2026-03-01,high\n", "line 2: expected a number .* 'kwh', got 'high'"),
         ("id,time,kwh\na,2026-03-01,inf\n", "line 2: expected a number .* got 'inf'"),
         ("id,time,kwh\n,2026-03-01,1\n", "line 2: the meter's name is empty"),
         ("id,time,x,y\na,2026-03-01,1,2\n", r"set value_column to one of \['x', 'y'\]"),
-        ("id,time,kwh\na,2026-03-01,1\n", "no meter has a day with 90% of readings_per_day=24"),
+        ("id,time,kwh\na,2026-03-01,1\n", "1 of 1 meters have no day with 90% of .*=24"),
         ("id,v1,v2,v3\na,1,2,3\n", "3 reading columns, which is not a multiple"),
+        ("id,time,kwh\n", "has no readings below its header"),
+        ("id,time,kwh\n,,kWh\n", "line 2: the time is empty"),
         ("id,site\na,north\n", "set time_column"),
         ("serial,start,kwh\n", "no header row .*; set meter_column or time_column"),
-        ("id,time,kwh\na,2026-03-01 01:00,1\na,2026-03-01 02:00,1\n", "the fullest day has 2"),
+        ("id,time,kwh\na,2026-03-01 01:00,1\na,2026-03-01 02:00,1\n", "their fullest day has 2"),
         ("id,time\na,2026-03-01\n", "no column besides the meter and the time"),
         ("serial,time,kwh\n17,2026-03-01,1\n", "set meter_column"),
     ],

@@ -17,8 +17,10 @@ from typing import Annotated
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 from fedpace.errors import InputError
+from fedpace.model.arithmetic import Float64Array
 from fedpace.model.csv_files import CsvTable, normalize_column_name, open_csv
 from fedpace.simulation.tasks.networks import Array
 
@@ -26,9 +28,12 @@ _METER_COLUMNS = ("meter_id", "device_id", "meter", "device", "household", "vid"
 _TIME_COLUMNS = ("timestamp", "datetime", "date_time", "time", "date")
 _VALUE_COLUMNS = ("value", "kwh", "reading", "consumption", "energy", "load", "power")
 _READING_COLUMN = re.compile(r"[a-z_]*(?P<number>\d{1,9})|\d{1,2}:\d{2}(:\d{2})?(_[ap]m)?")
+_DAY_SECONDS = 86400
 _MISSING_VALUES = frozenset({"", "na", "n/a", "#n/a", "nan", "null", "none", "-"})
 _TOTAL_NAMES = frozenset({"total", "sum"})  # A spreadsheet's summary row or column is no meter.
 MAX_MISSING_SHARE = 0.1
+# Of a meter's times. Daylight saving repeats 1/24 of one day, and corrections a few more.
+_MAX_CONFLICT_SHARE = 0.25
 
 
 class ReadingsOptions(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -40,6 +45,8 @@ class ReadingsOptions(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     time_column: str = ""
     value_column: str = ""
     time_format: str = ""
+    # Whether values are register totals. None: they are not, and a file that looks so is refused.
+    cumulative: bool | None = None
 
 
 def read_readings(options: ReadingsOptions) -> dict[str, Array]:
@@ -63,20 +70,18 @@ def read_readings(options: ReadingsOptions) -> dict[str, Array]:
                 f"{path}: expected a column of readings per time of day, or a time column named "
                 f"{' or '.join(time_names)}; set time_column for another name"
             )
-    meters = {
-        meter: _fill_gaps(days[meter])
-        for meter in sorted(days)
-        if meter.casefold() not in _TOTAL_NAMES
-    }
-    meters = {meter: rows for meter, rows in meters.items() if len(rows)}
-    if not meters:
-        counts = [np.isfinite(rows).sum(axis=1).max() for rows in days.values()]
+    days = {meter: days[meter] for meter in sorted(days) if meter.casefold() not in _TOTAL_NAMES}
+    meters = _select_complete_days(days, options)
+    if options.cumulative is None and 2 * sum(map(_is_cumulative, meters.values())) > len(meters):
         raise InputError(
-            f"{path}: no meter has a day with {1 - MAX_MISSING_SHARE:.0%} of "
-            f"readings_per_day={options.readings_per_day} readings; the fullest day has "
-            f"{max(counts, default=0)}. Set readings_per_day to the file's resolution"
+            f"{path}: the readings of most meters never fall during a day, as a register's do; "
+            "set cumulative=true to use their differences, or cumulative=false to use them as given"
         )
-    return meters
+    # float32 would round a register of 100,000 kWh to 8 Wh, so differences are taken first.
+    return {
+        meter: (_compute_consumption(rows) if options.cumulative else rows).astype(np.float32)
+        for meter, rows in meters.items()
+    }
 
 
 class _ReadingsReader:
@@ -89,7 +94,7 @@ class _ReadingsReader:
         if len(set(numbers.values())) < len(numbers):
             self._reading_indexes = list(numbers)
         # A long file repeats each time for every meter.
-        self._parse_slot = lru_cache(maxsize=1 << 17)(self._compute_slot)
+        self._parse_time = lru_cache(maxsize=1 << 17)(self._compute_seconds)
 
     def find_column(self, names: Sequence[str]) -> int | None:
         columns, candidates = self._table.columns, map(normalize_column_name, names)
@@ -98,34 +103,55 @@ class _ReadingsReader:
     def has_reading_columns(self) -> bool:
         return 2 * len(self._reading_indexes) > len(self._table.columns)
 
-    def read_day_rows(self, meter_index: int) -> dict[str, Array]:
+    def read_day_rows(self, meter_index: int) -> dict[str, Float64Array]:
         width, indexes = self._options.readings_per_day, self._reading_indexes
         if len(indexes) % width:
             raise InputError(
                 f"{self._options.path}: found {len(indexes)} reading columns, which is "
                 f"not a multiple of readings_per_day={width}; set it to the file's resolution"
             )
-        values: dict[str, array[float]] = defaultdict(lambda: array("f"))
+        clock_times = {name for index in indexes if ":" in (name := self._table.columns[index])}
+        if len(clock_times) > width:
+            raise InputError(
+                f"{self._options.path}: the header has {len(clock_times)} times of day, but "
+                f"readings_per_day={width}; set it to the file's resolution"
+            )
+        values: dict[str, array[float]] = defaultdict(lambda: array("d"))
         for line_number, cells in self._table.rows:
             meter = self._get_meter(cells[meter_index], line_number)
-            values[meter].extend(self._parse_value(cells[index], line_number) for index in indexes)
+            values[meter].extend(self._parse_value(cells, index, line_number) for index in indexes)
         return {meter: np.array(row).reshape(-1, width) for meter, row in values.items()}
 
-    def read_time_rows(self, meter_index: int | None, time_index: int) -> dict[str, Array]:
+    def read_time_rows(self, meter_index: int | None, time_index: int) -> dict[str, Float64Array]:
         """Readings that share a slot, as in the hour that daylight saving repeats, are averaged."""
         series: dict[str, array[float]] = defaultdict(lambda: array("d"))
-        for meter, slot, value in self._read_points(meter_index, time_index):
+        for meter, seconds, value in self._read_points(meter_index, time_index):
             if not math.isnan(value):
-                series[meter].extend((slot, value))
+                series[meter].extend((seconds, value))
         width, days = self._options.readings_per_day, {}
         for meter, points in series.items():
-            slots, values = np.array(points[::2], np.int64), np.array(points[1::2])
+            times, values = np.array(points[::2], np.int64), np.array(points[1::2])
+            self._validate_single_series(meter, times, values)
+            slots = times * width // _DAY_SECONDS
             day_numbers, day_indexes = np.unique(slots // width, return_inverse=True)
             indexes, size = day_indexes * width + slots % width, len(day_numbers) * width
             with np.errstate(invalid="ignore"):
                 means = np.bincount(indexes, values, size) / np.bincount(indexes, None, size)
-            days[meter] = means.astype(np.float32).reshape(-1, width)
+            days[meter] = means.reshape(-1, width)
         return days
+
+    def _validate_single_series(
+        self, meter: str, times: NDArray[np.int64], values: Float64Array
+    ) -> None:
+        """Refuse interleaved series, such as import and export, whose mean has no meaning."""
+        _, first_indexes, inverse = np.unique(times, return_index=True, return_inverse=True)
+        conflict_count = np.count_nonzero(values != values[first_indexes][inverse])
+        if conflict_count > _MAX_CONFLICT_SHARE * len(first_indexes):
+            raise InputError(
+                f"{self._options.path}: meter {meter!r} has {len(times)} readings for "
+                f"{len(first_indexes)} distinct times; keep the rows of one channel, and include "
+                "the time of day in the time column"
+            )
 
     def _read_points(
         self, meter_index: int | None, time_index: int
@@ -144,8 +170,10 @@ class _ReadingsReader:
             if cells[0].casefold() in _TOTAL_NAMES:
                 continue
             text = " ".join(cells[index] for index in time_indexes)
+            if not text.strip():
+                raise self._create_error(line_number, "the time is empty")
             try:
-                slot = self._parse_slot(text)
+                seconds = self._parse_time(text)
             except ValueError as error:
                 raise self._create_error(
                     line_number,
@@ -154,8 +182,8 @@ class _ReadingsReader:
                 ) from error
             for index in value_indexes:
                 meter = columns[index] if meter_index is None else cells[meter_index]
-                value = self._parse_value(cells[index], line_number)
-                yield self._get_meter(meter, line_number), slot, value
+                value = self._parse_value(cells, index, line_number)
+                yield self._get_meter(meter, line_number), seconds, value
 
     def _choose_value_column(self, indexes: list[int]) -> int:
         name = self._options.value_column
@@ -169,31 +197,63 @@ class _ReadingsReader:
             raise InputError(f"{self._options.path}: set value_column to one of {names}")
         return index
 
-    def _compute_slot(self, text: str) -> int:
-        """Slots follow the local time as written, because load follows the local day."""
-        time_format, width = self._options.time_format, self._options.readings_per_day
+    def _compute_seconds(self, text: str) -> int:
+        """Ignores a UTC offset, because load follows the local day."""
+        time_format = self._options.time_format
         time = datetime.strptime(text, time_format) if time_format else datetime.fromisoformat(text)
-        return time.toordinal() * width + (60 * time.hour + time.minute) * width // 1440
+        return time.toordinal() * _DAY_SECONDS + 3600 * time.hour + 60 * time.minute + time.second
 
     def _get_meter(self, text: str, line_number: int) -> str:
         if not text:
             raise self._create_error(line_number, "the meter's name is empty")
         return " ".join(text.split())
 
-    def _parse_value(self, text: str, line_number: int) -> float:
+    def _parse_value(self, cells: list[str], index: int, line_number: int) -> float:
+        text = cells[index]
         try:
             value = float(text if self._table.delimiter == "," else text.replace(",", "."))
         except ValueError:
             value = math.nan if text.casefold() in _MISSING_VALUES else math.inf
         if abs(value) > 1e30:
-            raise self._create_error(line_number, f"expected a number below 1e30, got {text!r}")
+            column = self._table.columns[index]
+            raise self._create_error(
+                line_number, f"expected a number below 1e30 in column {column!r}, got {text!r}"
+            )
         return value
 
     def _create_error(self, line_number: int, message: str) -> InputError:
         return InputError(f"{self._options.path}, line {line_number}: {message}")
 
 
-def _fill_gaps(days: Array) -> Array:
+def _select_complete_days(
+    days: dict[str, Float64Array], options: ReadingsOptions
+) -> dict[str, Float64Array]:
+    """Refuse a file in which most meters would be dropped, as one of mixed resolutions."""
+    if not days:
+        raise InputError(f"{options.path} has no readings below its header")
+    meters = {meter: filled for meter, rows in days.items() if len(filled := _fill_gaps(rows))}
+    if 2 * len(meters) < len(days):
+        dropped = [rows for meter, rows in days.items() if meter not in meters]
+        raise InputError(
+            f"{options.path}: {len(dropped)} of {len(days)} meters have no day with "
+            f"{1 - MAX_MISSING_SHARE:.0%} of readings_per_day={options.readings_per_day} readings; "
+            f"their fullest day has {max(np.isfinite(rows).sum(axis=1).max() for rows in dropped)}"
+            ". Set readings_per_day to the file's lowest resolution"
+        )
+    return meters
+
+
+def _is_cumulative(days: Float64Array) -> bool:
+    is_rising = (np.diff(days, axis=1) >= 0).all(axis=1) & (np.ptp(days, axis=1) > 0)
+    return bool(2 * is_rising.sum() > len(days))
+
+
+def _compute_consumption(days: Float64Array) -> Float64Array:
+    """Return each reading's difference to the next. The day's last one repeats its predecessor."""
+    return np.pad(np.diff(days, axis=1), ((0, 0), (0, 1)), mode="edge")
+
+
+def _fill_gaps(days: Float64Array) -> Float64Array:
     days = days.compress(np.isnan(days).mean(axis=1) <= MAX_MISSING_SHARE, axis=0)
     for index in np.flatnonzero(np.isnan(days).any(axis=1)):
         day, is_known = days[index], ~np.isnan(days[index])
