@@ -60,6 +60,17 @@ def test_speedup_is_against_the_best_published_baseline() -> None:
     assert [score.speedup for score in ranking.scores] == [4, 1, 0, 2]
 
 
+def test_target_missed_on_half_of_the_seeds_has_no_speedup() -> None:
+    reached, missed = create_entry([9] + [3] * 7, None), create_entry([9] * 8, None)
+    baseline = create_entry([9, 8, 7, 6, 3, 3, 3, 3], "fedbuff_adam")
+    entries = [
+        Entry("own", Settings(), reached.results + missed.results),
+        Entry("baseline", Settings(), 2 * baseline.results, baseline.tuning),
+    ]
+    score = rank_entries(entries, HORIZON).scores[0]
+    assert (score.speedups, score.speedup, score.time_to_target_seconds) == ([4, 0], 0, math.inf)
+
+
 def compute_bowl_loss(point: Point) -> float:
     return 1 + math.log(point["rate"] / 1024) ** 2 + (point["momentum"] - 0.9) ** 2
 

@@ -54,6 +54,7 @@ def test_compare_writes_a_report_with_escaped_names(scenario_path: Path, tmp_pat
     own, baseline = summary["horizons"]["final"]["scores"]
     assert summary["seeds"] == [1]
     assert "Tuning: 1 of 1" in result.stderr
+    assert "search for fedbuff_adam stopped at --trials 2" in result.stderr
     assert (baseline["name"], baseline["speedup"]) == ("fedbuff_adam", 1)
     assert f"<td>{own['held_loss']:.4g}</td>" in page
     assert page.count('src="data:image/png;base64,') == 2

@@ -128,6 +128,12 @@ def run_compare_command(
         )
     for result in comparison.rankings[-1].entries[0].results:  # The scenario's own policy.
         _report_failed_steps(result)
+    if unconverged_names := report.list_unconverged_families(comparison):
+        typer.echo(
+            f"warning: the search for {', '.join(unconverged_names)} stopped at --trials {trials}, "
+            "so speed-ups over them may be too high; a rerun with more reuses the cached trials",
+            err=True,
+        )
     report.write_report(output, comparison)
     if as_json:
         print_json(report.summarize_comparison(comparison) | {"report_path": str(output)})

@@ -48,6 +48,12 @@ def format_row(score: Score) -> list[str]:
     ]
 
 
+def list_unconverged_families(comparison: Comparison) -> list[str]:
+    """Return the baseline families whose search ended at its trial limit."""
+    tunings = [entry.tuning for ranking in comparison.rankings for entry in ranking.entries]
+    return list(dict.fromkeys(item.family for item in tunings if item and not item.is_converged))
+
+
 def summarize_comparison(comparison: Comparison) -> dict[str, Any]:
     """Return everything but the curves, for msgspec to encode."""
     horizons = {

@@ -7,7 +7,7 @@ from concurrent.futures import BrokenExecutor, Executor, ProcessPoolExecutor, as
 from contextlib import contextmanager
 from functools import partial
 from pathlib import Path
-from statistics import median
+from statistics import median, median_high, median_low
 
 import msgspec
 
@@ -22,8 +22,8 @@ from fedpace.simulation.scenario import Scenario
 from fedpace.simulation.tasks.registry import create_task
 from fedpace.simulation.virtual.baselines import prepare_policy
 from fedpace.simulation.virtual.engine import run_simulation
+from fedpace.simulation.virtual.processes import WorkerError
 from fedpace.simulation.virtual.results import SimulationResult
-from fedpace.simulation.virtual.worker_pool import WorkerError
 
 # Receives the name of a stage, and its counts of finished and of all steps.
 ProgressCallback = Callable[[str, int, int], None]
@@ -43,7 +43,11 @@ class Entry(msgspec.Struct, frozen=True):
 
 
 class Score(msgspec.Struct, frozen=True):
-    """Medians over seeds. A target that is missed takes infinite time, for a speed-up of 0."""
+    """Medians over seeds. A target that is missed takes infinite time, for a speed-up of 0.
+
+    With an even seed count, time and speed-up are the worse of the two middle values, because the
+    mean of a miss and a success would report a speed-up for a target that was not reached.
+    """
 
     name: str
     held_loss: float
@@ -143,8 +147,8 @@ def _score_entry(entry: Entry, runs: Sequence[RunScore], horizon: Horizon) -> Sc
         name=entry.name,
         held_loss=median(run.held_loss for run in runs),
         worst_class_loss=median(sample.inference.worst_class_loss for sample in samples),
-        time_to_target_seconds=median(run.seconds for run in runs),
-        speedup=median(speedups),
+        time_to_target_seconds=median_high(run.seconds for run in runs),
+        speedup=median_low(speedups),
         speedups=speedups,
         uploaded_bytes=median(sample.uploaded_bytes for sample in samples),
         rejected_share=median(item.rejected_count / max(1, item.upload_count) for item in totals),
