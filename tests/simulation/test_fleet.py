@@ -23,7 +23,7 @@ from fedpace.simulation.scenario import Cohort, Scenario, TaskSpec
 from fedpace.simulation.tasks.registry import create_task
 from fedpace.storage.etcd.process import has_terminated
 from tests.support.installations import run_fedpace
-from tests.support.traffic import call_admin, run_json
+from tests.support.traffic import call_admin, run_json, upload_constant
 from tests.support.waiting import wait_until
 
 TASK = create_task(TaskSpec("forecaster", {"hidden_size": 8}))
@@ -57,6 +57,15 @@ def test_receipts_agree_with_the_ledger(cluster, tmp_path):
 
 def test_model_of_another_task_is_refused(cluster):
     assert "init --scenario" in run_fedpace("fleet", cluster.directory, expected_status=1).stderr
+
+
+def test_model_that_devices_have_trained_needs_confirmation(cluster):
+    upload_constant(cluster.connection, "real-meter")
+    arguments = ["fleet", cluster.directory, *SMALL_FLEET, "--time-scale", 10_000]
+    refused = run_fedpace(*arguments, input_text="n\n", expected_status=1)
+    assert "1 devices have already contributed" in refused.stderr
+    assert run_json("status", cluster.directory)["device_count"] == 1
+    assert "fedpace rollback" in run_fedpace(*arguments, "--yes").stdout
 
 
 def test_retired_key_stops_the_fleet_with_the_reason(cluster):

@@ -11,7 +11,13 @@ import typer
 
 from fedpace.cli.fleet_display import FleetDisplay
 from fedpace.cli.interrupts import interrupt_on_sigterm
-from fedpace.cli.options import InstallationArgument, JsonOption, ScenarioAssignmentsOption
+from fedpace.cli.options import (
+    InstallationArgument,
+    JsonOption,
+    ScenarioAssignmentsOption,
+    YesOption,
+    confirm_action,
+)
 from fedpace.errors import CorruptionError
 
 if TYPE_CHECKING:
@@ -87,9 +93,11 @@ def run_fleet_command(
     assignments: ScenarioAssignmentsOption = None,
     plot: Annotated[Path | None, typer.Option(help="Write a plot to this PNG file.")] = None,
     as_json: JsonOption = False,
+    is_confirmed: YesOption = False,
 ) -> None:
-    """Run simulated devices that really train against a running installation."""
+    """Run simulated devices against a running installation. Their updates change its model."""
     from fedpace.deployment.connection import load_connection
+    from fedpace.deployment.sources import call_admin_api
     from fedpace.simulation.fleet.capacity import get_core_count
     from fedpace.simulation.fleet.supervisor import run_fleet
     from fedpace.simulation.scenario import load_scenario
@@ -101,8 +109,18 @@ def run_fleet_command(
         processes = min(max(get_core_count() // 2, 1), scenario.device_count)
     if plot is not None and (plot.suffix.lower() != ".png" or not plot.parent.is_dir()):
         raise typer.BadParameter(f"--plot must be a .png file in an existing directory, got {plot}")
+    status = call_admin_api(directory, lambda client: client.get_status(), read_only=True)
+    if status.device_count:
+        confirm_action(
+            f"{status.device_count:,} devices have already contributed to {directory}. "
+            "Train its model on simulated data?",
+            is_confirmed,
+        )
     interrupt_on_sigterm()
     display = FleetDisplay(scenario.duration_seconds, as_json)
+    display.show_message(
+        f"To undo this run: fedpace rollback {shlex.quote(str(directory))} {status.version}"
+    )
     result = run_fleet(load_connection(directory), scenario, processes, display)
     display.show_result(result)
     if plot is not None:

@@ -85,7 +85,8 @@ def _check_schema(connection: Connection, scenario: Scenario, task: Task) -> Non
         raise InputError(
             f"model {connection.model_name!r} ({schema.size:,} values) does not have the tensors "
             f"of task {scenario.task.name!r} ({task.schema.size:,} values); "
-            "create the installation with `fedpace init --scenario`"
+            "name its task with --set task.name=, or create the installation with "
+            "`fedpace init --scenario`"
         )
 
 
