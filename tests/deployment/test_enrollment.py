@@ -35,6 +35,7 @@ def read_content(directory, content, column=None):
         "\ufeffdevice_id,site\r\n007,a\r\nZähler 2,b\r\n",
         "Site;Device ID\n\n1,5;007\n;\n2,5; Zähler 2 \n\n",
         'Meter export, January\n\n"METER_ID"\t"site"\n"007"\t"a"\n"Zähler 2"\t"b"',
+        "```csv\ndevice_id,site\n007,a\nZähler 2,b\n```\n",
         "id,device_id\n1,007\n2,Zähler 2\n3,007\n",
     ],
 )

@@ -14,6 +14,7 @@ from fedpace.model.text_files import open_text, report_read_failure
 
 MAX_LINE_CHARACTERS = 1 << 24
 _DELIMITERS = ",;\t|"
+_FENCE_PATTERN = re.compile(r"`{3,}\w*")  # Left over from a Markdown code block.
 
 
 @dataclass(frozen=True)
@@ -87,7 +88,7 @@ def _create_table(
                     f"{path}, line {row_number}: found {len(cells)} cells separated by "
                     f"{delimiter!r}, but the header has {len(columns)}"
                 )
-            if any(cells):
+            if any(cells) and not _FENCE_PATTERN.fullmatch("".join(cells)):
                 yield row_number, cells[: len(columns)] + [""] * (len(columns) - len(cells))
 
     return CsvTable(columns, columns.index(key_name), delimiter, read_rows())
