@@ -3,13 +3,18 @@
 import re
 import socket
 from dataclasses import replace
+from types import SimpleNamespace
 
 import pytest
 
+from fedpace.cli.control import pause_uploads
 from fedpace.deployment.connection import load_connection
-from fedpace.deployment.node_files import find_node_directory
+from fedpace.deployment.layout import Layout
+from fedpace.deployment.membership import add_node
+from fedpace.deployment.node_files import find_node_directory, load_node_config
+from fedpace.deployment.node_process import run_node_process
 from fedpace.deployment.sources import load_and_probe_connection
-from fedpace.errors import InputError
+from fedpace.errors import InputError, UnavailableError
 from tests.support.installations import create_test_installation, run_fedpace
 
 
@@ -50,3 +55,48 @@ def test_enroll_names_an_output_in_a_missing_directory(directory, tmp_path):
     output = tmp_path / "missing" / "tokens.csv"
     result = run_fedpace("enroll", directory, source, output, expected_status=1)
     assert f"existing directory, got {output}" in result.stderr
+
+
+def test_copied_node_files_are_synced_before_the_node_runs(directory, monkeypatch):
+    synced_paths, node = set(), find_node_directory(directory)
+    expected_paths = {node.root, *node.root.rglob("*")}
+
+    def stop_start(*arguments):
+        raise InterruptedError
+
+    monkeypatch.setattr("fedpace.deployment.node_files.sync_path", synced_paths.add)
+    monkeypatch.setattr("fedpace.deployment.node_process.configure_logging", stop_start)
+    with pytest.raises(InterruptedError):
+        run_node_process(directory, log_level="info", stop_with_parent=False)
+    assert synced_paths == expected_paths
+
+
+def test_pause_fails_while_updates_stay_pending(directory, monkeypatch):
+    status = SimpleNamespace(version=4, pending_count=3)
+    monkeypatch.setattr("fedpace.deployment.sources.call_admin_api", lambda *arguments: status)
+    with pytest.raises(UnavailableError, match="3 updates are still pending at version 4"):
+        pause_uploads(directory, is_confirmed=True)
+
+
+async def test_loopback_node_cannot_join_other_machines(directory, monkeypatch):
+    members = Layout(hosts=["a.example", "b.example", "c.example"]).plan_members()
+
+    async def get_members(connection):
+        return {member.name: member for member in members}
+
+    monkeypatch.setattr("fedpace.deployment.membership._get_members", get_members)
+    with pytest.raises(InputError, match="pass the new node's address as --host"):
+        await add_node(
+            load_connection(directory), "node4", "127.0.0.1", failure_domain="", layout=Layout()
+        )
+
+
+def test_import_suggests_a_next_version_and_keeps_failure_domains(start_cluster, tmp_path):
+    source, export, restored = start_cluster(), tmp_path / "export", tmp_path / "restored"
+    run_fedpace("export", source.directory, export)
+    error = run_fedpace("import", export, restored, expected_status=1).stderr
+    [next_version] = re.findall(r"--next-version (\d+) is high enough", error)
+    options = "--nodes", 3, "--base-port", 0, "--failure-domains", "x,y,z"
+    run_fedpace("import", export, restored, "--next-version", next_version, *options)
+    members = load_node_config(find_node_directory(restored / "node1")).members
+    assert [member.failure_domain for member in members] == ["x", "y", "z"]

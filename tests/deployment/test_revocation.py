@@ -7,7 +7,7 @@ from fedpace.deployment.revocation import revoke_tokens
 from fedpace.ledger.records import CredentialsRecord
 from fedpace.protocol.tokens import Role
 from tests.support.installations import run_fedpace, send_request
-from tests.support.traffic import call_admin
+from tests.support.traffic import call_admin, upload_constant
 
 
 def get_status(cluster, token, path="check-in/a"):
@@ -32,6 +32,13 @@ def test_revoked_token_stays_refused_after_a_crash_and_a_new_one_works(start_clu
     assert get_status(cluster, issue_token(cluster, "a")) == 200
     log = cluster.get_log_path("node1").read_text()
     assert not any(token[-32:] in log for token in (old_token, cluster.connection.admin_token))
+
+
+def test_revoking_a_mistyped_device_warns(start_cluster):
+    cluster = start_cluster()
+    upload_constant(cluster.connection, "meter-17")
+    result = run_fedpace("revoke", cluster.directory, "meter-17", "Meter-17", "--yes")
+    assert "acknowledged from 'Meter-17';" in result.stderr
 
 
 def test_both_keys_work_until_the_old_one_is_retired(start_cluster):

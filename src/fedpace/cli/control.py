@@ -6,6 +6,7 @@ import typer
 
 from fedpace.cli.options import InstallationArgument, JsonOption, YesOption, confirm_action
 from fedpace.cli.output import print_json
+from fedpace.errors import UnavailableError
 
 if TYPE_CHECKING:
     from fedpace.ledger.settings import Settings
@@ -28,7 +29,12 @@ def pause_uploads(directory: InstallationArgument, is_confirmed: YesOption = Fal
     confirm_action("Refuse every upload until `fedpace resume`?", is_confirmed)
     call_admin_api(directory, lambda client: client.set_paused(True))
     status = call_admin_api(directory, lambda client: client.wait_until_drained())
-    typer.echo(f"Paused at version {status.version}, with {status.pending_count} updates pending.")
+    if status.pending_count:
+        raise UnavailableError(
+            f"uploads are paused, but {status.pending_count} updates are still pending at version "
+            f"{status.version}; see `fedpace status`, and repeat this command to wait again"
+        )
+    typer.echo(f"Paused at version {status.version}, with 0 updates pending.")
 
 
 def resume_uploads(directory: InstallationArgument) -> None:

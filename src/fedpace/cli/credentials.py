@@ -18,6 +18,9 @@ from fedpace.protocol.tokens import Role, derive_role_key
 if TYPE_CHECKING:
     from fedpace.deployment.credentials import TokenIssuer
 
+# Each check is one request, and a file's identifiers share one spelling convention.
+_CHECKED_DEVICE_COUNT = 20
+
 _RoleOption = Annotated[Role, typer.Option(case_sensitive=False, help="The kind of credential.")]
 _ColumnOption = Annotated[
     str | None, typer.Option(help="The CSV column of identifiers. Default: device_id or similar.")
@@ -83,7 +86,7 @@ def revoke_credentials(
 ) -> None:
     """Invalidate every token issued so far for these names."""
     from fedpace.deployment.enrollment import read_device_ids
-    from fedpace.deployment.revocation import revoke_tokens
+    from fedpace.deployment.revocation import find_unknown_devices, revoke_tokens
     from fedpace.deployment.sources import load_and_probe_connection
 
     connection = load_and_probe_connection(directory)
@@ -94,6 +97,14 @@ def revoke_credentials(
     confirm_action(f"Revoke the tokens of {described}?", is_confirmed)
     asyncio.run(revoke_tokens(connection, role, names))
     typer.echo(f"Revoked the tokens of {described}. `fedpace token` now issues new ones.")
+    if role is Role.DEVICE and (
+        unknown_ids := asyncio.run(find_unknown_devices(connection, names[:_CHECKED_DEVICE_COUNT]))
+    ):
+        typer.echo(
+            f"warning: no update was ever acknowledged from {', '.join(map(repr, unknown_ids))}; "
+            "check the spelling and the letter case, or the intended device's token is still valid",
+            err=True,
+        )
 
 
 def rotate_fleet_key(

@@ -12,6 +12,7 @@ from rich.console import Console
 
 from fedpace.cli.options import (
     BasePortOption,
+    FailureDomainsOption,
     HostsOption,
     JsonOption,
     NodeAssignmentsOption,
@@ -119,6 +120,7 @@ def import_directory(
     directory: Annotated[Path, typer.Argument(help="An absent or empty directory.")],
     nodes: NodeCountOption = None,
     hosts: HostsOption = "",
+    failure_domains: FailureDomainsOption = "",
     base_port: BasePortOption = DEFAULT_PORT,
     tls: TlsOption = "auto",
     credentials_from: Annotated[
@@ -143,6 +145,7 @@ def import_directory(
     layout = Layout(
         node_count=nodes,
         hosts=split_list(hosts),
+        failure_domains=split_list(failure_domains),
         base_port=base_port,
         tls=tls,
         node_assignments=node_assignments or [],

@@ -10,6 +10,7 @@ import typer
 from fedpace.cli.interrupts import interrupt_on_sigterm
 from fedpace.cli.options import (
     BasePortOption,
+    FailureDomainsOption,
     HostsOption,
     NodeAssignmentsOption,
     NodeCountOption,
@@ -34,9 +35,7 @@ def initialize_directory(
     directory: Annotated[Path, typer.Argument(help="An absent or empty directory.")],
     nodes: NodeCountOption = None,
     hosts: HostsOption = "",
-    failure_domains: Annotated[
-        str, typer.Option(help="Each node's rack or zone, comma-separated.")
-    ] = "",
+    failure_domains: FailureDomainsOption = "",
     base_port: BasePortOption = DEFAULT_PORT,
     tls: TlsOption = "auto",
     name: Annotated[str, typer.Option(help="The model's name in URLs.")] = "default",

@@ -22,6 +22,9 @@ NodeCountOption = Annotated[
 HostsOption = Annotated[
     str, typer.Option(help="Each node's host name or address, comma-separated. Default: loopback.")
 ]
+FailureDomainsOption = Annotated[
+    str, typer.Option(help="Each node's rack or zone, comma-separated.")
+]
 BasePortOption = Annotated[
     int, typer.Option(min=0, max=65532, help="The first of a node's four ports. 0: free ports.")
 ]

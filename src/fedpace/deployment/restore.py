@@ -1,6 +1,7 @@
 """Creates a new installation from an export: to move to a cluster, or after a disaster."""
 
 import asyncio
+import math
 import shutil
 import time
 from pathlib import Path
@@ -17,6 +18,8 @@ from fedpace.storage.export import FILES_DIRECTORY_NAME, open_export
 
 # A record names versions as 64-bit integers, and JSON readers keep only 53 bits.
 _MAX_VERSION = 2**53
+# For versions that no interval paces: rollbacks, and those that drain the buffer for a pause.
+_VERSION_MARGIN = 1000
 
 
 def import_installation(
@@ -66,15 +69,29 @@ def _check_next_version(state: LedgerState, next_version: int | None, keep_versi
         raise InputError(
             f"the export ends at version={version}, and devices may hold later ones. Give either "
             "--next-version above any version that was ever published, or --keep-version if the "
-            "old installation has stayed paused since the export"
+            f"old installation has stayed paused since the export{_suggest_next_version(state)}"
         )
     if keep_version and (not state.metadata.is_paused or state.updates.pending_count):
         raise InputError(
             f"the export ends at version={version} and was not taken while paused and drained, so "
             "devices may hold later versions; set --next-version above any that was ever published"
+            + _suggest_next_version(state)
         )
     if next_version is not None and not version < next_version <= _MAX_VERSION:
         raise InputError(
             f"next_version must be above the export's version={version} and at most "
             f"{_MAX_VERSION}, got {next_version}"
         )
+
+
+def _suggest_next_version(state: LedgerState) -> str:
+    """Bound the versions since the export by the logged pace, doubled for clock differences."""
+    metadata = state.metadata
+    if not (interval_seconds := metadata.settings.minimum_interval_seconds):
+        return ""
+    published_count = max(time.time() - metadata.time_seconds, 0) / interval_seconds
+    next_version = metadata.version + math.ceil(2 * published_count) + _VERSION_MARGIN
+    return (
+        f". If the old installation has stopped, and minimum_interval_seconds={interval_seconds} "
+        f"was not lowered after the export, --next-version {next_version} is high enough"
+    )

@@ -57,6 +57,16 @@ async def revoke_tokens(connection: Connection, role: Role, names: Sequence[str]
     await synchronize_token_state(connection, CredentialsRecord(minimum_generations=generations))
 
 
+async def find_unknown_devices(connection: Connection, device_ids: Sequence[str]) -> list[str]:
+    """Return the devices without an acknowledged update. A mistyped identifier is one of them."""
+    async with create_admin_client(connection) as client:
+        return [
+            device_id
+            for device_id in device_ids
+            if not (await client.get_device_report(device_id, 1)).receipts
+        ]
+
+
 async def rotate_key(connection: Connection) -> CredentialsRecord:
     """Issue device and gateway tokens under a new key. Earlier keys stay valid."""
     key_id = (await synchronize_token_state(connection)).current_key_id
