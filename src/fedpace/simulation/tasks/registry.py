@@ -12,13 +12,13 @@ from fedpace.simulation.tasks.fashion import FashionOptions
 from fedpace.simulation.tasks.interface import Task
 from fedpace.simulation.tasks.load_tasks import AutoencoderOptions, ForecasterOptions
 from fedpace.simulation.tasks.supervised import TaskOptions
+from fedpace.simulation.tasks.user_task import UserTask
 
 BUILT_IN_TASKS: dict[str, type[TaskOptions]] = {
     "autoencoder": AutoencoderOptions,
     "fashion_mnist": FashionOptions,
     "forecaster": ForecasterOptions,
 }
-_TASK_MEMBERS = ("schema", "classes", "create_weights", "train", "evaluate")
 
 
 def create_task(spec: TaskSpec, seed: int = 0) -> Task:
@@ -37,9 +37,7 @@ def create_task(spec: TaskSpec, seed: int = 0) -> Task:
         is_missing = isinstance(error, ModuleNotFoundError)
         advice = "; install it, or put its directory on PYTHONPATH" if is_missing else ""
         raise InputError(f"cannot create task {spec.name!r}: {error}{advice}") from error
-    if missing := [name for name in _TASK_MEMBERS if not hasattr(task, name)]:
-        raise InputError(f"task {spec.name!r} lacks {missing} of the Task protocol")
-    return task
+    return UserTask(spec.name, task)
 
 
 def load_task_weights(task: Task, path: Path) -> Vector:
