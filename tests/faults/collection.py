@@ -17,7 +17,7 @@ import msgspec
 from tests.faults.checks.evidence import Evidence
 from tests.faults.checks.model_steps import compute_step_error, get_linear_versions
 from tests.faults.history import Replay, Run, load_history, write_run
-from tests.faults.injection.operator import Operator, run_fedpace
+from tests.faults.injection.operator import Changes, Operator, run_fedpace
 from tests.faults.recording.client import RecordingClient
 from tests.faults.recording.devices import Workload
 from tests.faults.recording.recorder import RecorderConfig
@@ -69,15 +69,20 @@ def record_load(
 
 
 @contextlib.contextmanager
-def run_operator(operator: Operator, policies: list[str]) -> Iterator[None]:
+def run_operator(operator: Operator, changes: Changes) -> Iterator[None]:
     stop = threading.Event()
-    thread = threading.Thread(target=operator.run_commands, args=(stop, policies))
-    thread.start()
+    threads = [
+        threading.Thread(target=operator.run_commands, args=(stop, changes)),
+        threading.Thread(target=operator.change_credentials, args=(stop,)),
+    ]
+    for thread in threads:
+        thread.start()
     try:
         yield
     finally:
         stop.set()
-        thread.join()
+        for thread in threads:
+            thread.join()
 
 
 def replay_export(export_directory: Path, environment: dict[str, str]) -> Replay:
@@ -110,11 +115,10 @@ async def _measure_step_errors(installation: Path, evidence: Evidence) -> None:
             await client.load_schema()
             # One device for all versions would exceed its rate limit.
             models = {
-                number: model
+                number: (await client.download_model(f"observer-{version}", number))[1]
                 for number in (version - 1, version)
-                if (model := await client.download_model(f"observer-{version}", number))
             }
-            if len(models) < 2:
+            if not all(models.values()):
                 evidence.run.errors.append(f"version {version} or its parent is not downloadable")
                 break
             evidence.run.step_errors[version] = compute_step_error(evidence, version, models)

@@ -2,7 +2,8 @@
 
 Version v is published at time 10 v. Version 1 applies a and b. Version 2 applies c, which is
 fresh, and d, which is one version stale. The bound is lowered from 1 to 0 at time 24, so that
-version 3 rejects e. Version 4 is a rollback to version 1.
+version 3 rejects e. Version 4 is a rollback to version 1. Uploads are paused from 31 to 33. A token
+is revoked at time 26, and version 0 is archived before version 3.
 """
 
 import math
@@ -11,7 +12,10 @@ from tests.faults.checks import CHECKS
 from tests.faults.history import (
     Event,
     History,
+    LedgerEntry,
     LedgerPolicy,
+    LedgerRecord,
+    LedgerSeal,
     LedgerUpdate,
     LedgerVersion,
     Replay,
@@ -22,6 +26,7 @@ from tests.faults.history import (
     Run,
     Update,
 )
+from tests.faults.scenario import PRUNING_GUARANTEE
 
 _MODEL_DIGESTS = ["model0", "model1", "model2", "model3", "model1"]
 
@@ -64,8 +69,32 @@ def _create_observations() -> list[Request]:
     return requests
 
 
+def _create_probes() -> list[Request]:
+    """A token before and after its revocation, an old download, and the first half of upload b."""
+    refusal = Response("refused", "unauthenticated")
+    update = Update("b", 0, "payload-b", sample_count=96)
+    first_half = create_request("upload", 1, update, 202, Response("incomplete", offset=8))
+    first_half.byte_range = 0, 8
+    return [
+        Request("token_probe", 0, 20, 20.1, "r", 0, 200, Response(version=2)),
+        Request("token_probe", 0, 29, 29.1, "r", 0, 401, refusal),
+        Request(
+            "inference_download", 0, 35, 35.1, "o", 0, 200, Response(digest="model0"), None, True
+        ),
+        first_half,
+    ]
+
+
+def create_pruned_history() -> History:
+    history = create_history()
+    history.run.prune_after_versions = 2
+    refusal = Response("refused", "pruned")
+    history.requests.append(Request("download", 0, 44.5, 44.6, "o", 1, 410, refusal))
+    return history
+
+
 def create_history() -> History:
-    requests, rows = _create_observations(), []
+    requests, rows = _create_observations() + _create_probes(), []
     # FedBuff's weight is (1 + staleness) ** -0.5 divided by the number of updates.
     for device_id, base_version, time, version, weight in [
         ("a", 0, 1, 1, 0.5),
@@ -93,6 +122,7 @@ def create_history() -> History:
         )
         pending = Response("pending", digest=update.digest)
         requests.append(create_request("upload", time, update, 200, pending))
+        requests[-1].byte_range = (8, 16) if device_id == "b" else None
         for kind, later_time in (("upload", 45), ("final_receipt", 48)):
             outcome = Response(
                 status, reason, version, digest=update.digest, staleness=staleness, weight=weight
@@ -115,9 +145,16 @@ def create_history() -> History:
         parameter_count=4,
         initial_max_staleness=1,
         resolution_deadline_seconds=11,
-        guarantees=list(CHECKS),
+        guarantees=[number for number in CHECKS if number != PRUNING_GUARANTEE],
         load_end=45,
-        events=[Event("partition_node", 10.5, 14, [2]), Event("set_max_staleness", 24, 25, [], 0)],
+        events=[
+            Event("partition_node", 10.5, 14, [2]),
+            Event("set_max_staleness", 24, 25, [], 0),
+            Event("revoke", 26, 27, [], "r"),
+            Event("set_policy", 26, 27, [], "fedbuff"),
+            Event("confirmed_pause", 31, 33),
+            Event("rollback", 39.5, 40, [], 1),
+        ],
         replays=[Replay(version_count=4, verified_version_count=4, update_count=5)],
         step_errors={1: 0.1, 2: 0.1},
         samples=[
@@ -126,4 +163,9 @@ def create_history() -> History:
             for version in range(5)
         ],
     )
-    return History(run, requests, rows, _create_versions())
+    records = [
+        LedgerRecord("seal", seal=LedgerSeal(sequence=5, version=1)),
+        LedgerRecord("archive", node="*", sequence=5),
+        LedgerRecord("publication", entry=LedgerEntry(version=3)),
+    ]
+    return History(run, requests, rows, _create_versions(), records)

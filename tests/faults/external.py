@@ -1,7 +1,7 @@
 """Record and check a history of an installation on other machines, whose faults you inject.
 
     python -m tests.faults.external record INSTALLATION OUTPUT --seconds 300
-    python -m tests.faults.external check OUTPUT faults.csv
+    python -m tests.faults.external check OUTPUT faults.csv --node-logs *.log
 
 The installation must be new. Each line of faults.csv is `kind,node indexes,start,end`, with
 indexes from 0 and separated by spaces, and times in seconds after --origin, a Unix time. A
@@ -22,23 +22,40 @@ from fedpace.deployment.connection import load_connection
 from tests.faults.checks.evidence import Evidence
 from tests.faults.collection import collect_evidence, record_load, run_operator
 from tests.faults.history import Event, Run, load_history, write_run
-from tests.faults.injection.operator import Operator, run_fedpace
+from tests.faults.injection.operator import Changes, Operator, run_fedpace
+from tests.faults.node_logs import find_log_errors
 from tests.faults.recording.devices import Workload
 from tests.faults.report import create_report, format_report
-from tests.faults.scenario import COMMON_GUARANTEES, DEADLINE_MARGIN_SECONDS
+from tests.faults.scenario import (
+    ARCHIVE_GUARANTEE,
+    COMMON_GUARANTEES,
+    DEADLINE_MARGIN_SECONDS,
+    OPERATOR_GUARANTEES,
+    PARTITION_GUARANTEE,
+    RESUMPTION_GUARANTEE,
+)
 
 
 def record_run(arguments: argparse.Namespace) -> int:
     installation, directory = arguments.installation, arguments.directory
-    directory.mkdir(parents=True)
     settings = json.loads(run_fedpace("config", "show", installation, "--json"))
     interval_seconds = arguments.maximum_interval_seconds or settings["maximum_interval_seconds"]
     run = Run(
         node_count=len(load_connection(installation).urls),
         initial_max_staleness=settings["max_staleness"],
         resolution_deadline_seconds=interval_seconds + DEADLINE_MARGIN_SECONDS,
-        guarantees=list(COMMON_GUARANTEES),
+        guarantees=[*COMMON_GUARANTEES, RESUMPTION_GUARANTEE],
     )
+    if run.resolution_deadline_seconds > arguments.seconds / 2:
+        sys.exit(
+            f"a stall of resolution_deadline_seconds={run.resolution_deadline_seconds} could not "
+            f"show in --seconds={arguments.seconds}; pass --maximum-interval-seconds"
+        )
+    if arguments.operator:
+        run.guarantees += OPERATOR_GUARANTEES
+    if settings["retention"]["archive_url"]:
+        run.guarantees.append(ARCHIVE_GUARANTEE)
+    directory.mkdir(parents=True)
     workload = Workload(
         sessions_per_second=arguments.sessions_per_second / arguments.processes,
         device_count=arguments.device_count // arguments.processes,
@@ -49,7 +66,12 @@ def record_run(arguments: argparse.Namespace) -> int:
     with contextlib.ExitStack() as stack:
         stack.enter_context(record_load(directory, installation, run, workloads, seed))
         if arguments.operator:
-            stack.enter_context(run_operator(Operator(installation, run, seed), []))
+            changes = Changes(
+                low_bounds=arguments.low_bounds,
+                high_bounds=arguments.high_bounds,
+                policies=arguments.policies,
+            )
+            stack.enter_context(run_operator(Operator(installation, run, seed), changes))
         time.sleep(arguments.seconds)
     collect_evidence(directory, installation, run, replay_count=1)
     write_run(directory, run)
@@ -68,7 +90,8 @@ def check_run(arguments: argparse.Namespace) -> int:
                 run.errors.append(f"a fault lies outside the recorded load: {event}")
             run.events.append(event)
     if any("partition" in event.kind for event in run.events):
-        run.guarantees.append(14)
+        run.guarantees.append(PARTITION_GUARANTEE)
+    run.errors += find_log_errors(arguments.node_logs)
     report = create_report(arguments.directory.name, Evidence(history))
     (arguments.directory / "report.json").write_bytes(msgspec.json.encode(report))
     print(format_report(report))
@@ -96,11 +119,21 @@ def main() -> int:
     record.add_argument("--processes", type=int, default=2)
     record.add_argument("--seed", type=int, default=1)
     record.add_argument("--operator", action=argparse.BooleanOptionalAction, default=True)
+    for option in ("low_bounds", "high_bounds"):
+        record.add_argument(
+            f"--{option.replace('_', '-')}",
+            type=int,
+            nargs="+",
+            default=getattr(Changes(), option),
+            help="values of max_staleness that the operator sets",
+        )
+    record.add_argument("--policies", nargs="+", default=(), help="that the operator sets")
     check = commands.add_parser("check")
     check.set_defaults(function=check_run)
     check.add_argument("directory", type=Path)
     check.add_argument("fault_log", type=Path)
     check.add_argument("--origin", type=float, default=0.0)
+    check.add_argument("--node-logs", type=Path, nargs="+", default=[])
     arguments = parser.parse_args()
     return int(arguments.function(arguments))
 

@@ -6,11 +6,21 @@ from typing import Literal, TypeVar
 import msgspec
 
 Identity = tuple[str, int]
-RequestKind = Literal["check_in", "download", "upload", "receipt", "final_receipt"]
+RequestKind = Literal[
+    "check_in",
+    "download",
+    "inference_download",
+    "upload",
+    "receipt",
+    "final_receipt",
+    # A check-in of one of REVOCABLE_DEVICE_IDS, with a token that predates any revocation.
+    "token_probe",
+]
 _Row = TypeVar("_Row")
 
 # The status of a request without a response. The request may still have taken effect.
 INDETERMINATE = 0
+REVOCABLE_DEVICE_IDS = [f"revocable-{index}" for index in range(64)]
 
 
 class Update(msgspec.Struct, frozen=True, repr_omit_defaults=True, array_like=True, gc=False):
@@ -55,8 +65,10 @@ class Request(msgspec.Struct, array_like=True, gc=False):
     http_status: int
     response: Response
     update: Update | None = None
-    # The device repeats this upload until it has a final response.
+    # The device repeats this request until it has a final response.
     is_retried: bool = False
+    # The start and stop of the bytes that were sent, unless the upload had the whole payload.
+    byte_range: tuple[int, int] | None = None
 
     @property
     def identity(self) -> Identity:
@@ -113,6 +125,31 @@ class LedgerVersion(msgspec.Struct):
     restored_version: int | None = None
 
 
+class LedgerSeal(msgspec.Struct):
+    sequence: int
+    version: int
+
+
+class LedgerEntry(msgspec.Struct):
+    version: int
+
+
+class LedgerRecord(msgspec.Struct, gc=False):
+    """The fields of `seal`, `archive` and `publication` records that the checks read."""
+
+    type: str
+    node: str = ""
+    sequence: int = 0
+    seal: LedgerSeal | None = None
+    entry: LedgerEntry | None = None
+
+
+class _RecordLine(msgspec.Struct, gc=False):
+    """A line of an export's records.jsonl."""
+
+    record: LedgerRecord
+
+
 class Replay(msgspec.Struct):
     """The last line of `fedpace verify --json`."""
 
@@ -138,6 +175,7 @@ class Run(msgspec.Struct, kw_only=True):
     resolution_deadline_seconds: float
     # The guarantees for which this run must produce evidence.
     guarantees: list[int]
+    prune_after_versions: int = 0
     parameter_count: int = 0
     load_start: float = 0.0
     load_end: float = 0.0
@@ -158,6 +196,7 @@ class History(msgspec.Struct):
     requests: list[Request]
     updates: list[LedgerUpdate]
     versions: list[LedgerVersion]
+    records: list[LedgerRecord] = []
 
 
 def read_lines(path: Path, row_type: type[_Row]) -> list[_Row]:
@@ -171,9 +210,11 @@ def write_run(directory: Path, run: Run) -> None:
 
 def load_history(directory: Path) -> History:
     paths = sorted(directory.glob("requests-*.jsonl"))
+    record_lines = read_lines(directory / "export" / "records.jsonl", _RecordLine)
     return History(
         run=msgspec.json.decode((directory / "run.json").read_bytes(), type=Run),
         requests=[request for path in paths for request in read_lines(path, Request)],
         updates=read_lines(directory / "export" / "updates.jsonl", LedgerUpdate),
         versions=read_lines(directory / "export" / "versions.jsonl", LedgerVersion),
+        records=[line.record for line in record_lines],
     )

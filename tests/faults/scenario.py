@@ -14,12 +14,14 @@ from tests.faults.history import Run, write_run
 from tests.faults.injection.cluster import Cluster
 from tests.faults.injection.faults import Fault, crash_at_failpoint
 from tests.faults.injection.isolation import Disk, Network
-from tests.faults.injection.operator import Operator, run_fedpace
+from tests.faults.injection.operator import Changes, Operator, run_fedpace
 from tests.faults.recording.devices import Workload
 from tests.faults.report import Report, create_report
 
 # 14 needs a partition, and 17 a long run without restarts.
 COMMON_GUARANTEES = (*range(1, 14), 15, 16)
+PARTITION_GUARANTEE, RESUMPTION_GUARANTEE, ARCHIVE_GUARANTEE, PRUNING_GUARANTEE = 14, 20, 21, 22
+OPERATOR_GUARANTEES = (18, 19)
 INITIAL_MAX_STALENESS = 20
 # The resolution deadline is maximum_interval_seconds plus this.
 DEADLINE_MARGIN_SECONDS = 15.0
@@ -41,6 +43,7 @@ class Scenario:
     node_settings: tuple[str, ...] = ()
     maximum_interval_seconds: float = 1.0
     has_archive: bool = False
+    prune_after_versions: int = 0
     # Each node gets its own network namespace and file system.
     is_isolated: bool = False
     workloads: tuple[Workload, ...] = field(default_factory=lambda: (Workload(),))
@@ -73,7 +76,8 @@ def run_scenario(
             workloads = list(scenario.workloads)
             stack.enter_context(record_load(directory, installation, run, workloads, seed))
             if scenario.has_operator:
-                stack.enter_context(run_operator(cluster.operator, list(scenario.policies)))
+                changes = Changes(policies=scenario.policies)
+                stack.enter_context(run_operator(cluster.operator, changes))
             try:
                 _inject_faults(cluster, scenario, seconds)
             except Exception:  # The history so far is still evidence.
@@ -100,6 +104,7 @@ def create_cluster(scenario: Scenario, directory: Path, seed: int) -> Cluster:
     settings = [
         f"max_staleness={INITIAL_MAX_STALENESS}",
         f"maximum_interval_seconds={scenario.maximum_interval_seconds}",
+        f"retention.prune_after_versions={scenario.prune_after_versions}",
         *scenario.settings,
     ]
     if scenario.has_archive:
@@ -117,6 +122,7 @@ def create_cluster(scenario: Scenario, directory: Path, seed: int) -> Cluster:
         resolution_deadline_seconds=scenario.maximum_interval_seconds
         + scenario.deadline_margin_seconds,
         guarantees=list(scenario.guarantees),
+        prune_after_versions=scenario.prune_after_versions,
     )
     cluster = Cluster(directory, run, Operator(installation, run, seed), network, seed)
     if scenario.is_isolated:

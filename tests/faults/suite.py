@@ -10,12 +10,21 @@ from tests.faults.injection.faults import get_failpoint_faults
 from tests.faults.injection.resources import accumulate_versions
 from tests.faults.recording.devices import Workload
 from tests.faults.report import Report
-from tests.faults.scenario import COMMON_GUARANTEES, Scenario
+from tests.faults.scenario import (
+    ARCHIVE_GUARANTEE,
+    COMMON_GUARANTEES,
+    OPERATOR_GUARANTEES,
+    PARTITION_GUARANTEE,
+    PRUNING_GUARANTEE,
+    RESUMPTION_GUARANTEE,
+    Scenario,
+)
 
 _FAILOVER_SECONDS, _PUBLICATION_MARGIN_SECONDS, _RESTART_SECONDS = 2.0, 5.0, 10.0
 _FAILOVER_FAULT_SECONDS = 8.0
 _INTERVAL_SECONDS = 1.0
-_WITH_PARTITIONS = (*COMMON_GUARANTEES, 14)
+_WITHOUT_ARCHIVE = (*COMMON_GUARANTEES, *OPERATOR_GUARANTEES, RESUMPTION_GUARANTEE)
+_WITH_ARCHIVE = (*_WITHOUT_ARCHIVE, ARCHIVE_GUARANTEE)
 # Several versions per second, and a seal every few seconds.
 FAST_SETTINGS = ("minimum_interval_seconds=0.2", "seal_bytes=65536")
 _POLICIES = ("fedpace", "fedbuff")
@@ -78,7 +87,9 @@ _BASE = Scenario(
     has_archive=True,
     maximum_interval_seconds=_INTERVAL_SECONDS,
     workloads=(Workload(sessions_per_second=300),),
+    guarantees=_WITH_ARCHIVE,
 )
+_UNARCHIVED = replace(_BASE, has_archive=False, guarantees=_WITHOUT_ARCHIVE)
 _FAILOVER = Scenario(
     faults=[
         functools.partial(fail_one_node, kind=kind)
@@ -90,10 +101,16 @@ _FAILOVER = Scenario(
     # About 90% of the sessions end in an acknowledged update. Six processes, so that each can
     # reconnect all of its sessions within the timeout.
     workloads=(
-        Workload(sessions_per_second=77, device_count=20_000, timeout_seconds=1, tls_curve=""),
+        Workload(
+            sessions_per_second=77,
+            device_count=20_000,
+            timeout_seconds=1,
+            tls_curve="",
+            has_probes=False,
+        ),
     )
     * 6,
-    guarantees=_WITH_PARTITIONS,
+    guarantees=(*COMMON_GUARANTEES, PARTITION_GUARANTEE),
     minimum_cpu_count=8,
     check_report=check_failover_times,
 )
@@ -133,14 +150,12 @@ DEFAULT_SCENARIOS = {
     ),
     # Without an archive, only the other nodes have the lost data.
     "lost_disks": replace(
-        _BASE,
-        has_archive=False,
+        _UNARCHIVED,
         node_settings=(),
         faults=disk_faults.DATA_LOSS_FAULTS + sequences.SEQUENCES,
     ),
     "membership": replace(
-        _BASE,
-        has_archive=False,
+        _UNARCHIVED,
         faults=[
             membership.replace_node,
             membership.add_and_remove_node,
@@ -151,7 +166,15 @@ DEFAULT_SCENARIOS = {
         _BASE,
         is_isolated=True,
         faults=[*faults.PARTITIONS, *disk_faults.DEVICE_FAULTS, sequences.run_lagging_survivor],
-        guarantees=_WITH_PARTITIONS,
+        guarantees=(*_WITH_ARCHIVE, PARTITION_GUARANTEE),
+    ),
+    # Without the operator, whose pauses and rollbacks would hide a stall of publication.
+    "slow_disks": replace(
+        _UNARCHIVED,
+        faults=disk_faults.DISK_DELAYS,
+        has_operator=False,
+        guarantees=COMMON_GUARANTEES,
+        minimum_seconds=75,
     ),
     "full_size": replace(
         _BASE,
@@ -172,17 +195,16 @@ DEFAULT_SCENARIOS = {
     ),
     # The export lacks the pruned history, so only the checks that need none of it apply.
     "pruning": replace(
-        _BASE,
-        has_archive=False,
-        settings=(*FAST_SETTINGS, "retention.prune_after_versions=20"),
+        _UNARCHIVED,
+        prune_after_versions=20,
         faults=[faults.kill_node, faults.kill_all_nodes, *disk_faults.DATA_LOSS_FAULTS],
-        guarantees=(3, 4, 10, 15, 16),
+        guarantees=(3, 4, 10, 13, 15, 16, 19, RESUMPTION_GUARANTEE, PRUNING_GUARANTEE),
     ),
     "failover": _FAILOVER,
 }
 SCENARIOS = DEFAULT_SCENARIOS | {
     "old_disk_hard_case": replace(
-        _BASE, has_archive=False, faults=[sequences.run_old_disk_hard_case], round_count=20
+        _UNARCHIVED, faults=[sequences.run_old_disk_hard_case], round_count=20
     ),
     # The cheapest policy and a lighter load, to publish 100,000 versions in under an hour.
     "long_history": replace(

@@ -1,7 +1,7 @@
 """Every check passes on a correct history, and fails on each doctored one and on an empty one."""
 
-import copy
 from collections.abc import Callable
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -10,10 +10,12 @@ from msgspec.structs import replace
 from tests.faults.checks import CHECKS, check_guarantees
 from tests.faults.checks.evidence import Evidence, subtract_intervals
 from tests.faults.checks.model_steps import compute_step_error
-from tests.faults.example_history import create_history, create_request
+from tests.faults.example_history import create_history, create_pruned_history, create_request
 from tests.faults.history import Event, History, LedgerUpdate, Request, Response, Update
+from tests.faults.node_logs import find_log_errors
 from tests.faults.recording.payloads import generate_signs
 from tests.faults.report import create_report, measure_stalls
+from tests.faults.scenario import PRUNING_GUARANTEE
 
 Change = Callable[[History], object]
 
@@ -49,6 +51,14 @@ def change_response(
         request.http_status = request.http_status if http_status is None else http_status
 
     return change
+
+
+def change_request(kind: str, time: float, device_id: str, **fields: object) -> Change:
+    return lambda history: set_fields(get_request(history, kind, time, device_id), **fields)
+
+
+def change_event(kind: str, **fields: object) -> Change:
+    return lambda history: set_fields(Evidence(history).get_events(kind)[0], **fields)
 
 
 def change_run(**fields: object) -> Change:
@@ -117,6 +127,7 @@ DOCTORED_HISTORIES: list[tuple[int, str, Change]] = [
     ),
     (7, "other bytes", change_response("download", 15, digest="other")),
     (7, "deleted version", change_response("download", 15, "o", 410, reason="pruned")),
+    (7, "other inference weights", change_response("inference_download", 35, digest="other")),
     (8, "never submitted", change_row("a", digest="unsent")),
     (8, "other norm", change_row("a", norm=2.1)),
     (8, "other sample count", change_row("a", sample_count=97)),
@@ -140,6 +151,8 @@ DOCTORED_HISTORIES: list[tuple[int, str, Change]] = [
     (12, "known base", add_refusal(22, 2, 422, "unknown_base")),
     (12, "not paused", add_refusal(22, 2, 503, "paused")),
     (12, "disk not full", add_refusal(22, 2, 503, "disk_full")),
+    (12, "rate not exceeded", add_refusal(22, 2, 429, "rate_limited")),
+    (12, "token not revoked", change_event("revoke", value="other")),
     (12, "internal error", add_refusal(22, 2, 500, None)),
     (13, "acknowledged", change_response("upload", 23, "g", 200)),
     (13, "applied", add_row("a", device_id="g", base_version=2, digest="nan")),
@@ -147,6 +160,7 @@ DOCTORED_HISTORIES: list[tuple[int, str, Change]] = [
     (14, "lost after healing", remove_row("c")),
     (15, "only timeouts", change_response("upload", 22, "f", 0)),
     (15, "only temporary refusals", change_response("upload", 22, "f", 503)),
+    (15, "download never served", change_response("inference_download", 35, "o", 503)),
     (16, "stall", remove_requests(lambda item: item.kind == "check_in" and 20 <= item.start < 25)),
     (16, "no recovery", remove_requests(lambda item: item.node_index == 2 and item.start > 10)),
     (17, "growth", lambda history: set_fields(history.run.samples[-1], resident_bytes=1101)),
@@ -156,6 +170,24 @@ DOCTORED_HISTORIES: list[tuple[int, str, Change]] = [
         lambda history: set_fields(history.run.samples[-1], etcd_database_bytes=1500),
     ),
     (17, "no samples", change_run(samples=[])),
+    (18, "rollback not published", change_version(4, restored_version=None)),
+    (18, "rollback repeated", change_version(3, restored_version=1)),
+    (18, "rollback to another version", change_event("rollback", value=2)),
+    (18, "rollback published later", change_event("rollback", start=34, end=35)),
+    (18, "ignored policy", change_event("set_policy", value="fedpace")),
+    (18, "acknowledged while paused", change_event("confirmed_pause", start=20.5, end=23)),
+    (18, "buffer left pending", change_event("confirmed_pause", start=22, end=23)),
+    (19, "revoked token accepted", change_response("token_probe", 29, "r", 200)),
+    (20, "offset beyond the bytes sent", change_response("upload", 1, "b", offset=9)),
+    (20, "no offset", change_response("upload", 1, "b", offset=None)),
+    (20, "never resumed", change_request("upload", 2, "b", byte_range=(0, 16))),
+    (21, "missing", change_response("inference_download", 35, "o", 404)),
+    (21, "other bytes", change_response("inference_download", 35, digest="other")),
+    (22, "receipt forgotten", change_response("final_receipt", 48, "a", 404, digest=None)),
+    (22, "receipt changed", change_response("final_receipt", 48, "a", version=2)),
+    (22, "pruned too early", change_request("download", 44.5, "o", version=2)),
+    (22, "never pruned", remove_requests(lambda item: item.response.reason == "pruned")),
+    (22, "no replay", change_run(replays=[])),
 ]
 
 
@@ -163,7 +195,8 @@ def test_correct_history_passes_every_check() -> None:
     report = create_report("example", Evidence(create_history()))
     assert report.violations == []
     assert (report.fault_count, report.acknowledged_count) == (1, 5)
-    assert list(report.evidence_counts) == list(range(1, 18))
+    assert list(report.evidence_counts) == list(range(1, 22))
+    assert CHECKS[PRUNING_GUARANTEE](Evidence(create_pruned_history())).violations == []
 
 
 def test_every_guarantee_has_a_doctored_history() -> None:
@@ -175,13 +208,14 @@ def test_every_guarantee_has_a_doctored_history() -> None:
     [pytest.param(n, change, id=f"{n}-{name}") for n, name, change in DOCTORED_HISTORIES],
 )
 def test_doctored_history_fails_its_check(number: int, change: Change) -> None:
-    history = copy.deepcopy(create_history())
+    history = create_pruned_history() if number == PRUNING_GUARANTEE else create_history()
     change(history)
     assert CHECKS[number](Evidence(history)).violations
 
 
 def test_empty_history_fails_every_check() -> None:
     run = replace(create_history().run, events=[], replays=[], samples=[], step_errors={})
+    run.guarantees = list(CHECKS)
     verdicts = check_guarantees(Evidence(History(run, [], [], [])))
     assert [number for number, verdict in verdicts.items() if not verdict.violations] == []
 
@@ -210,3 +244,16 @@ def test_step_error_detects_a_missing_or_repeated_update(factor: float, is_corre
     model = (factor * generate_signs(0, 4)).astype("<f4")
     models = {0: np.zeros(4, "<f4").tobytes(), 1: model.tobytes()}
     assert (compute_step_error(Evidence(create_history()), 1, models) <= 1) == is_correct
+
+
+@pytest.mark.parametrize(
+    ("line", "error_count"),
+    [
+        ("the token of 'device:m1' with generation=0 is revoked", 0),
+        (f"authorization: Bearer device.0.0.bTE.{'5e' * 16}", 1),
+        ("Traceback (most recent call last):", 1),
+    ],
+)
+def test_log_must_have_no_token_or_traceback(line: str, error_count: int, tmp_path: Path) -> None:
+    (tmp_path / "node.log").write_text(f"{line}\n")
+    assert len(find_log_errors([tmp_path / "node.log"])) == error_count

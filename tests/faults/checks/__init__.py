@@ -2,7 +2,15 @@
 
 from collections.abc import Callable
 
-from tests.faults.checks import availability, outcomes, staleness, versions, weights
+from tests.faults.checks import (
+    availability,
+    commands,
+    outcomes,
+    retention,
+    staleness,
+    versions,
+    weights,
+)
 from tests.faults.checks.evidence import Evidence, Verdict
 
 CHECKS: dict[int, Callable[[Evidence], Verdict]] = {
@@ -23,6 +31,11 @@ CHECKS: dict[int, Callable[[Evidence], Verdict]] = {
     15: availability.check_final_responses,
     16: availability.check_continued_publication,
     17: availability.check_flat_memory,
+    18: commands.check_control_commands,
+    19: commands.check_revocations,
+    20: outcomes.check_resumed_uploads,
+    21: retention.check_archived_versions,
+    22: retention.check_pruned_history,
 }
 
 

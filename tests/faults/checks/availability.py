@@ -35,6 +35,14 @@ def check_final_responses(evidence: Evidence) -> Verdict:
     last_attempts = {update: request for request, update in evidence.uploads if request.is_retried}
     for update, request in last_attempts.items():
         verdict.require(update in answered, "a retrying device got no final response", request)
+    last_downloads = {
+        (request.device_id, request.version): request
+        for request in evidence.downloads
+        if request.is_retried
+    }
+    for request in last_downloads.values():
+        is_final = request.http_status in _FINAL_STATUSES
+        verdict.require(is_final, "a retried download got no final response", request)
     return verdict
 
 

@@ -9,7 +9,16 @@ from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 from functools import cached_property
 
-from tests.faults.history import Event, History, Identity, LedgerUpdate, Request, Response, Update
+from tests.faults.history import (
+    Event,
+    History,
+    Identity,
+    LedgerUpdate,
+    LedgerVersion,
+    Request,
+    Response,
+    Update,
+)
 
 Interval = tuple[float, float]
 VOTER_COUNT = 3
@@ -57,6 +66,7 @@ class Evidence:
         self.versions = {row.version: row for row in history.versions}
         self.faults = [event for event in self.run.events if event.node_indexes]
         self.uploads = [(request, request.update) for request in self.requests if request.update]
+        self.downloads = [item for item in self.requests if item.kind.endswith("download")]
         self.rows: dict[Identity, list[LedgerUpdate]] = {}
         for row in history.updates:
             self.rows.setdefault((row.device_id, row.base_version), []).append(row)
@@ -115,6 +125,28 @@ class Evidence:
             return self._lowest_versions[index]
         return max(self.versions, default=-1)
 
+    def get_configured_values(
+        self, kind: str, initial_value: object = None
+    ) -> Iterator[tuple[LedgerVersion, object]]:
+        """Yield each version for which the commands of `kind` determine a setting, and its value.
+
+        That is between a confirmed command and the start of the next one.
+        """
+        changes = self.get_events(kind)
+        periods = [(-math.inf, initial_value)]
+        periods += [(item.end, item.value if item.is_confirmed else None) for item in changes]
+        ends = [change.start for change in changes] + [math.inf]
+        for (start, value), end in zip(periods, ends, strict=True):
+            first = self.get_version_limit(start) + 1
+            for version in range(first, self.get_received_version(end) + 1):
+                if value is not None and version in self.versions:
+                    yield self.versions[version], value
+
+    def get_expected_digest(self, download: Request) -> str | None:
+        if (row := self.versions.get(download.version)) is None:
+            return None
+        return (download.kind == "inference_download" and row.inference_digest) or row.digest
+
     def get_publication_time(self, version: int) -> float:
         """Return when a client first received `version` or a later one."""
         index = bisect.bisect_left(self._highest_versions, version)
@@ -126,18 +158,23 @@ class Evidence:
         return sorted(map(self.get_publication_time, set(self._highest_versions)))
 
     @cached_property
-    def _check_in_times(self) -> dict[int, list[float]]:
-        times = defaultdict(list)
-        for request in self.requests:
+    def _check_ins(self) -> dict[int, list[Request]]:
+        check_ins = defaultdict(list)
+        for request in sorted(self.requests, key=lambda request: request.start):
             if request.kind == "check_in" and request.http_status == 200:
-                times[request.node_index].append(request.start)
-        return {node_index: sorted(starts) for node_index, starts in times.items()}
+                check_ins[request.node_index].append(request)
+        return dict(check_ins)
+
+    def find_next_check_in(self, node_index: int, time: float) -> Request | None:
+        """Return the first check-in sent after `time` that the node served."""
+        requests = self._check_ins.get(node_index, [])
+        index = bisect.bisect_left(requests, time, key=lambda request: request.start)
+        return requests[index] if index < len(requests) else None
 
     def get_recovery_time(self, fault: Event, node_index: int) -> float:
         """Return when the node first served a check-in that was sent after `fault` had ended."""
-        times = self._check_in_times.get(node_index, [])
-        index = bisect.bisect_left(times, fault.end)
-        return times[index] if index < len(times) else math.inf
+        check_in = self.find_next_check_in(node_index, fault.end)
+        return check_in.start if check_in else math.inf
 
     @cached_property
     def outages(self) -> list[Interval]:

@@ -1,7 +1,7 @@
-"""Guarantees 1 to 5: an acknowledged update has exactly one final outcome, in time."""
+"""Guarantees 1 to 5 and 20: an acknowledged update has exactly one final outcome, in time."""
 
 import math
-from collections import Counter
+from collections import Counter, defaultdict
 
 from tests.faults.checks.evidence import Evidence, Verdict, get_outcome, subtract_intervals
 from tests.faults.history import Identity, Request
@@ -69,7 +69,7 @@ def check_retries(evidence: Evidence) -> Verdict:
     first_outcomes: dict[Identity, Request] = {}
     refusals: dict[tuple[Identity, str], Request] = {}
     for request in evidence.requests:
-        if request.kind in ("check_in", "download"):
+        if request.kind not in ("upload", "receipt", "final_receipt"):
             continue
         identity, response, update = request.identity, request.response, request.update
         if request.http_status == 200:
@@ -136,4 +136,29 @@ def check_resolution_deadline(evidence: Evidence) -> Verdict:
             deadline_seconds,
             acknowledgement,
         )
+    return verdict
+
+
+def check_resumed_uploads(evidence: Evidence) -> Verdict:
+    """20. An offset never exceeds the bytes that were sent, and uploads complete from it."""
+    verdict = Verdict()
+    sent_ranges = defaultdict(list)
+    for request, update in evidence.uploads:
+        stop = request.byte_range[1] if request.byte_range else math.inf
+        sent_ranges[update].append((request.start, stop))
+    for request, update in evidence.uploads:
+        if request.http_status == 202:
+            sent_length = max(stop for start, stop in sent_ranges[update] if start < request.end)
+            offset = request.response.offset
+            verdict.require(
+                offset is not None and 0 <= offset <= sent_length,
+                "an offset is missing, or exceeds the bytes that were sent",
+                request,
+                sent_length,
+            )
+    acknowledgements = evidence.acknowledgements.values()
+    verdict.require(
+        any(request.byte_range and request.byte_range[0] for request in acknowledgements),
+        "no upload was completed from an offset above 0",
+    )
     return verdict

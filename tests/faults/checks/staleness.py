@@ -4,13 +4,17 @@ import bisect
 import itertools
 import math
 from collections import defaultdict
+from functools import cached_property
 
 from tests.faults.checks.evidence import Evidence, Verdict
 from tests.faults.history import LedgerUpdate, Request
 
 # A command that timed out may still commit, and a node's view of free space may lag, this long.
 _LAG_SECONDS = 15.0
-_UNCONDITIONAL_REASONS = {"unavailable": 503, "overloaded": 503, "rate_limited": 429}
+_UNCONDITIONAL_REASONS = {"unavailable": 503, "overloaded": 503}
+# The limit is 1,000 requests in 5 s. One download can be two requests, and a paused node handles
+# its backlog at once.
+_RATE_LIMIT_REQUEST_COUNT, _RATE_LIMIT_WINDOW_SECONDS = 500, 30.0
 
 
 def check_staleness_bound(evidence: Evidence) -> Verdict:
@@ -31,21 +35,14 @@ def check_staleness_bound(evidence: Evidence) -> Verdict:
                 bound,
                 last_rollback,
             )
-    # Between a confirmed change and the start of the next one, the logged bound is known.
-    changes = evidence.get_events("set_max_staleness")
-    periods: list[tuple[float, object]] = [(-math.inf, evidence.run.initial_max_staleness)]
-    periods += [(change.end, change.value if change.is_confirmed else None) for change in changes]
-    ends = [change.start for change in changes] + [math.inf]
-    for (start, expected), end in zip(periods, ends, strict=True):
-        first = evidence.get_version_limit(start) + 1
-        for version in range(first, evidence.get_received_version(end) + 1):
-            if expected is not None and (logged := evidence.versions.get(version)):
-                verdict.require(
-                    logged.max_staleness == expected,
-                    "a version was published under another bound than the configured one",
-                    logged,
-                    expected,
-                )
+    initial_bound = evidence.run.initial_max_staleness
+    for logged, expected in evidence.get_configured_values("set_max_staleness", initial_bound):
+        verdict.require(
+            logged.max_staleness == expected,
+            "a version was published under another bound than the configured one",
+            logged,
+            expected,
+        )
     return verdict
 
 
@@ -75,6 +72,13 @@ class _ReasonOracle:
             start, _ = evidence.submissions.get(key, (math.inf, None))
             self._accepted[row.device_id].append((row.base_version, start))
 
+    @cached_property
+    def _request_starts(self) -> dict[str, list[float]]:
+        starts = defaultdict(list)
+        for request in sorted(self._evidence.requests, key=lambda request: request.start):
+            starts[request.device_id].append(request.start)
+        return starts
+
     def is_too_stale(self, base_version: int, current_version: int, time: float) -> bool:
         index = bisect.bisect_right(self._versions, current_version)
         if index and base_version < self._minimum_base_versions[index - 1]:
@@ -97,6 +101,15 @@ class _ReasonOracle:
         evidence, reason, update = self._evidence, request.response.reason, request.update
         if reason in _UNCONDITIONAL_REASONS:
             return request.http_status == _UNCONDITIONAL_REASONS[reason]
+        if reason == "rate_limited":
+            starts = self._request_starts[request.device_id]
+            first = bisect.bisect(starts, request.start - _RATE_LIMIT_WINDOW_SECONDS)
+            return bisect.bisect(starts, request.end) - first >= _RATE_LIMIT_REQUEST_COUNT
+        if request.kind == "token_probe":
+            return reason == "unauthenticated" and any(
+                event.value == request.device_id and event.start < request.end
+                for event in evidence.get_events("revoke")
+            )
         if reason in ("paused", "disk_full"):
             kinds = ["pause_uploads"] if reason == "paused" else ["disk_full", "disk_watermark"]
             lag_seconds = _LAG_SECONDS if reason == "disk_full" else 0
@@ -146,7 +159,7 @@ def check_malformed_updates(evidence: Evidence) -> Verdict:
                 rows,
             )
     if verdict.evidence_count:
-        for request in evidence.requests:
-            if request.kind == "download" and request.http_status == 200:
+        for request in evidence.downloads:
+            if request.http_status == 200:
                 verdict.require(request.response.is_finite, "a model is not finite", request)
     return verdict

@@ -42,7 +42,7 @@ def check_version_order(evidence: Evidence) -> Verdict:
 def check_replay(evidence: Evidence) -> Verdict:
     """7. Replay of the export reproduces every version, and so every downloaded digest."""
     verdict = Verdict()
-    downloads = [request for request in evidence.requests if request.kind == "download"]
+    downloads = evidence.downloads
     verdict.require(evidence.run.replays, "the export was not replayed", evidence.run.errors)
     verdict.require(any(item.http_status == 200 for item in downloads), "no download succeeded")
     # The initial version has no step to replay.
@@ -55,13 +55,13 @@ def check_replay(evidence: Evidence) -> Verdict:
             step_count,
         )
     for request in downloads:
-        row = evidence.versions.get(request.version)
+        expected = evidence.get_expected_digest(request)
         verdict.require(
             request.http_status not in (404, 410)
-            and (request.http_status != 200 or (row and row.digest == request.response.digest)),
+            and (request.http_status != 200 or request.response.digest == expected),
             "a published version could not be downloaded, or differs from the ledger",
             request,
-            row,
+            expected,
         )
     return verdict
 

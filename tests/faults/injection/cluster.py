@@ -4,7 +4,6 @@ import contextlib
 import itertools
 import math
 import random
-import re
 import signal
 import time
 from collections.abc import Callable, Iterator
@@ -15,10 +14,9 @@ from tests.faults.history import Event, Run
 from tests.faults.injection.isolation import Network
 from tests.faults.injection.node import Node
 from tests.faults.injection.operator import Operator
+from tests.faults.node_logs import find_log_errors
 
 _RECOVERY_TIMEOUT_SECONDS = 90.0
-# A traceback on its own lines, or inside one JSON log line.
-_TRACEBACK_PATTERN = re.compile(r"Traceback .*:\n(?:[ |+].*\n)*.*|Traceback .*")
 
 
 class Cluster:
@@ -122,15 +120,10 @@ class Cluster:
                 self._restart_exited_nodes()
 
     def stop_nodes(self) -> None:
-        """Kill every node, and report each distinct traceback in the logs."""
+        """Kill every node, and report the errors in the logs."""
         for node in self.nodes:
             node.stop()
-        tracebacks = {}
-        for node in self.nodes:
-            log = node.log_path.read_text(errors="replace") if node.log_path.exists() else ""
-            for text in _TRACEBACK_PATTERN.findall(log):
-                tracebacks[re.sub(r"0x\w+|\d+", "", text)] = f"{node.log_path.name}: {text[-900:]}"
-        self.run.errors += tracebacks.values()
+        self.run.errors += find_log_errors(sorted(self._control_directory.parent.glob("*.log")))
 
     def _restart_exited_nodes(self) -> None:
         for node in self.nodes:

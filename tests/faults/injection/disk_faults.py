@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import math
 import os
 import signal
 from collections.abc import Iterator
@@ -128,6 +129,23 @@ def slow_down_disk(cluster: Cluster) -> None:
                 cluster.supervise_nodes(0.2, 2)
 
 
+def delay_disk(cluster: Cluster, *, delay_seconds: float, is_publisher: bool) -> None:
+    """Outlast the resolution deadline, while the node still answers its heartbeats."""
+    node, seconds = cluster.get_publisher(), cluster.run.resolution_deadline_seconds + 4
+    if not is_publisher:
+        node = next(other for other in cluster.shuffle_voters() if other is not node)
+    kind = f"{'hung' if delay_seconds > seconds else 'throttled'}_disk"
+    with cluster.record_fault(f"{kind}_of_{'publisher' if is_publisher else 'standby'}", node):
+        node.set_disk_delay(delay_seconds)
+        cluster.supervise_nodes(seconds, seconds)
+        node.set_disk_delay(0)
+
+
+DISK_DELAYS: list[Fault] = [
+    functools.partial(delay_disk, delay_seconds=delay_seconds, is_publisher=is_publisher)
+    for delay_seconds in (0.05, math.inf)
+    for is_publisher in (True, False)
+]
 # These need other copies of the data, and so a cluster.
 DATA_LOSS_FAULTS: list[Fault] = [
     erase_disk,

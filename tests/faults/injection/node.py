@@ -28,7 +28,9 @@ class Node:
         self.disk: Disk | None = None
         self.process: subprocess.Popen[bytes] | None = None
         self._clock_path = control_directory / f"clock.{index}"
-        self._clock_path.write_bytes(bytes(8))
+        self._disk_delay_path = control_directory / f"disk_delay.{index}"
+        for path in (self._clock_path, self._disk_delay_path):
+            path.write_bytes(bytes(8))
         self._backup_directory = directory / "old-data"
         module = "tests.faults.injection.instrumented_node"
         arguments = map(str, (control_directory, index, directory))
@@ -74,8 +76,10 @@ class Node:
             time.sleep(0.02)
 
     def set_clock_offset(self, offset_seconds: float) -> None:
-        with self._clock_path.open("r+b") as file:
-            file.write(struct.pack("d", offset_seconds))
+        _write_float(self._clock_path, offset_seconds)
+
+    def set_disk_delay(self, delay_seconds: float) -> None:
+        _write_float(self._disk_delay_path, delay_seconds)
 
     def erase_disk(self) -> None:
         for path in self.data_directory.iterdir():
@@ -95,6 +99,12 @@ class Node:
     def restore_old_disk(self) -> None:
         self.erase_disk()
         _copy_directory(self._backup_directory, self.data_directory)
+
+
+def _write_float(path: Path, value: float) -> None:
+    """Overwrite in place, since the node has the file mapped."""
+    with path.open("r+b") as file:
+        file.write(struct.pack("d", value))
 
 
 def _copy_directory(source: Path, destination: Path) -> None:

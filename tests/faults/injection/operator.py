@@ -9,12 +9,22 @@ import sys
 import threading
 import time
 import urllib.request
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
 from fedpace.deployment.connection import load_connection
-from tests.faults.history import Event, Run
+from tests.faults.history import REVOCABLE_DEVICE_IDS, Event, Run
+
+
+@dataclass(frozen=True, kw_only=True)
+class Changes:
+    """The values between which the operator switches `max_staleness` and `policy.name`."""
+
+    low_bounds: Sequence[int] = (1, 5, 15)
+    high_bounds: Sequence[int] = (25, 1000)
+    policies: Sequence[str] = ()
 
 
 def run_fedpace(
@@ -42,7 +52,7 @@ class Operator:
         self.directory, self._run = directory, run
         self._connection = load_connection(directory)
         self._generator = random.Random(seed)
-        # Commands are serialized, so that the order of settings in the ledger is known.
+        # Settings and rollbacks are serialized, so that their order in the ledger is known.
         self._lock = threading.Lock()
 
     def get_status(self, node_index: int) -> dict[str, Any] | None:
@@ -64,52 +74,73 @@ class Operator:
         return next(filter(None, statuses), {})
 
     def set_max_staleness(self, value: int) -> None:
-        self._record_command("set_max_staleness", value, "config", "set", f"max_staleness={value}")
+        self._change_setting("set_max_staleness", "max_staleness", value)
 
     def set_policy(self, name: str) -> None:
-        self._record_command("set_policy", name, "config", "set", f"policy.name={name}")
+        self._change_setting("set_policy", "policy.name", name)
 
     def roll_back(self) -> None:
         if version := self.get_any_status().get("version"):
             target = self._generator.randrange(version)
-            self._record_command("rollback", target, "rollback", str(target))
+            with self._lock:
+                self._record_command("rollback", target, ["rollback"], [str(target)])
 
     def pause_uploads(self) -> None:
         start = time.monotonic()
-        self._try_command(["pause"], ["--yes"])
+        is_confirmed = self._try_command(["pause"], ["--yes"])
+        paused_time = time.monotonic()
         time.sleep(self._generator.uniform(0, 2))
+        if is_confirmed:
+            self._run.events.append(Event("confirmed_pause", paused_time, time.monotonic()))
         while not self._try_command(["resume"], []) and time.monotonic() < start + 180:
             time.sleep(0.5)
         self._run.events.append(Event("pause_uploads", start, time.monotonic()))
 
-    def run_commands(self, stop: threading.Event, policies: list[str]) -> None:
+    def run_commands(self, stop: threading.Event, changes: Changes) -> None:
         """Change the running system until `stop`, at times independent of the faults."""
         generator = self._generator
         commands = [
-            lambda: self.set_max_staleness(generator.choice([1, 5, 15])),
-            lambda: self.set_max_staleness(generator.choice([25, 1000])),
+            lambda: self.set_max_staleness(generator.choice(changes.low_bounds)),
+            lambda: self.set_max_staleness(generator.choice(changes.high_bounds)),
             self.roll_back,
             self.pause_uploads,
         ]
-        if policies:
-            commands.append(lambda: self.set_policy(generator.choice(policies)))
+        if changes.policies:
+            commands.append(lambda: self.set_policy(generator.choice(changes.policies)))
         while True:
             for command in generator.sample(commands, len(commands)):
                 if stop.wait(generator.uniform(2, 10)):
                     return
                 command()
 
-    def _record_command(self, kind: str, value: int | str, *words: str) -> None:
+    def change_credentials(self, stop: threading.Event) -> None:
+        """Revoke one device after another, and sometimes rotate the key, until `stop`."""
+        for index, device_id in enumerate(REVOCABLE_DEVICE_IDS):
+            if stop.wait(10 if index else 1):
+                return
+            self._record_command("revoke", device_id, ["revoke"], [device_id])
+            if index % 4 == 1:
+                self._record_command("rotate_key", None, ["rotate-key"], [])
+
+    def _record_command(
+        self, kind: str, value: int | str | None, command: list[str], arguments: list[str]
+    ) -> None:
+        start = time.monotonic()
+        is_confirmed = self._try_command(command, [*arguments, "--yes"])
+        self._run.events.append(Event(kind, start, time.monotonic(), [], value, is_confirmed))
+
+    def _change_setting(self, kind: str, key: str, value: int | str) -> None:
         with self._lock:
-            start = time.monotonic()
-            is_confirmed = self._try_command(list(words[:-1]), [words[-1], "--yes"])
-            self._run.events.append(Event(kind, start, time.monotonic(), [], value, is_confirmed))
+            self._record_command(kind, value, ["config", "set"], [f"{key}={value}"])
 
     def _try_command(self, command: list[str], arguments: list[str]) -> bool:
         """A command may fail during a fault, but not with a traceback or a usage error."""
+        start = time.monotonic()
         try:
             run_fedpace(*command, self.directory, *arguments, timeout_seconds=90)
         except RuntimeError as error:
+            failure = Event("failed_command", start, time.monotonic(), [], str(error), False)
+            self._run.events.append(failure)
             if "Traceback" in str(error) or "Usage:" in str(error):
                 self._run.errors.append(str(error))
             return False

@@ -61,9 +61,11 @@ class RecordingClient:
             return self._generator.choice(indexes)
         return self._generator.randrange(self.node_count)
 
-    async def check_in(self, device_id: str, node_index: int) -> Request:
+    async def check_in(
+        self, device_id: str, node_index: int, kind: RequestKind = "check_in"
+    ) -> Request:
         path = f"/check-in/{quote(device_id, safe='')}"
-        request = await self._get_json("check_in", node_index, path, device_id, 0)
+        request = await self._get_json(kind, node_index, path, device_id, 0)
         response = request.response
         if request.http_status == 200 and response.version is not None and response.digest:
             self.digests[response.version] = response.digest
@@ -73,23 +75,34 @@ class RecordingClient:
         path = f"/updates/{base_version}/{quote(device_id, safe='')}"
         return await self._get_json(kind, self.choose_node(), path, device_id, base_version)
 
-    async def download_model(self, device_id: str, version: int) -> bytes | None:
-        """Download the training weights, in half of the cases as two ranges from any two nodes."""
-        start, path, model = time.monotonic(), f"/versions/{version}/training", b""
+    async def download_model(
+        self, device_id: str, version: int, *, is_inference: bool = False, is_retried: bool = False
+    ) -> tuple[Request, bytes]:
+        """Download weights, in half of the cases as two ranges from any two nodes.
+
+        The bytes are empty unless the request's status is 200.
+        """
+        kind: RequestKind = "inference_download" if is_inference else "download"
+        path = f"/versions/{version}/{'inference' if is_inference else 'training'}"
+        start, model = time.monotonic(), b""
         middle = self._generator.randrange(1, 4 * sum(self.tensor_sizes))
         ranges = [{"range": f"bytes=0-{middle - 1}"}, {"range": f"bytes={middle}-"}]
         for headers in ranges if self._generator.random() < 0.5 else [{}]:
             node_index = self.choose_node()
             status, body = await self._send(node_index, "GET", path, device_id, headers)
             if status != (206 if headers else 200):
-                response = _parse_response(body)
-                self._record("download", node_index, start, device_id, version, status, response)
-                return None
+                response, model = _parse_response(body), b""
+                break
             model += body
-        is_finite = len(model) % 4 == 0 and bool(np.isfinite(np.frombuffer(model, "<f4")).all())
-        response = Response(digest=hashlib.sha256(model).hexdigest(), is_finite=is_finite)
-        self._record("download", node_index, start, device_id, version, 200, response)
-        return model
+        else:
+            is_finite = len(model) % 4 == 0 and bool(np.isfinite(np.frombuffer(model, "<f4")).all())
+            response = Response(digest=hashlib.sha256(model).hexdigest(), is_finite=is_finite)
+            status = 200
+        request = Request(
+            kind, node_index, start, time.monotonic(), device_id, version, status, response
+        )
+        request.is_retried = is_retried
+        return self._record(request), model
 
     async def upload_update(
         self,
@@ -124,10 +137,16 @@ class RecordingClient:
         status, content = await self._send(
             node_index, "PUT", path, device_id, headers, body, delivery
         )
-        response = _parse_response(content)
-        return self._record(
-            "upload", node_index, start, device_id, version, status, response, update, is_retried
+        end, response = time.monotonic(), _parse_response(content)
+        request = Request(
+            "upload", node_index, start, end, device_id, version, status, response, update
         )
+        request.is_retried = is_retried
+        if delivery == "truncate_body":
+            request.byte_range = 0, len(body) // 2
+        elif byte_range is not None:
+            request.byte_range = byte_range.start, byte_range.stop
+        return self._record(request)
 
     def close(self) -> None:
         for endpoint in self._endpoints:
@@ -138,8 +157,10 @@ class RecordingClient:
     ) -> Request:
         start = time.monotonic()
         status, body = await self._send(node_index, "GET", path, device_id, {})
-        response = _parse_response(body)
-        return self._record(kind, node_index, start, device_id, version, status, response)
+        end, response = time.monotonic(), _parse_response(body)
+        return self._record(
+            Request(kind, node_index, start, end, device_id, version, status, response)
+        )
 
     async def _send(
         self,
@@ -164,22 +185,7 @@ class RecordingClient:
             self._failure_times[node_index] = time.monotonic()
         return status, content
 
-    def _record(
-        self,
-        kind: RequestKind,
-        node_index: int,
-        start: float,
-        device_id: str,
-        version: int,
-        status: int,
-        response: Response,
-        update: Update | None = None,
-        is_retried: bool = False,
-    ) -> Request:
-        end = time.monotonic()
-        request = Request(
-            kind, node_index, start, end, device_id, version, status, response, update, is_retried
-        )
+    def _record(self, request: Request) -> Request:
         self._output.write(msgspec.json.encode(request) + b"\n")
         return request
 

@@ -38,6 +38,8 @@ class Workload(msgspec.Struct, frozen=True, kw_only=True):
     timeout_seconds: float = 3.0
     # Empty: the system's preference, which may cost 4 ms per handshake and so limit the load.
     tls_curve: str = "prime256v1"
+    # Besides the devices, the recorder downloads old versions and tries revocable tokens.
+    has_probes: bool = True
 
 
 class Fleet:

@@ -17,6 +17,7 @@ import uvloop
 from tests.faults.history import Identity
 from tests.faults.recording.client import RecordingClient
 from tests.faults.recording.devices import TEMPORARY_STATUSES, Fleet, Workload
+from tests.faults.recording.probes import Probes
 
 # After the last fault has healed, devices get this long for a final response or receipt.
 DRAIN_TIMEOUT_SECONDS = 90.0
@@ -46,7 +47,13 @@ async def record_history(config: RecorderConfig) -> None:
                 group.create_task(_observe_node(client, index))
                 for index in range(client.node_count)
             ]
+            probes = Probes(
+                client, config.name, random.Random(f"probes {config.seed} {config.name}")
+            )
+            if workload.has_probes:
+                observers += map(group.create_task, (probes.read_history(), probes.try_tokens()))
             await _apply_load(fleet, workload, group)
+            await _run_concurrently(probes.download_until_final, probes.sample_versions(50))
             late_retries = fleet.get_earlier_updates()[:500]
             await _run_concurrently(fleet.upload_until_final, late_retries)
             await _query_final_receipts(client, fleet.identities)

@@ -1,0 +1,73 @@
+"""Guarantees 18 and 19: the operator's commands take effect."""
+
+import bisect
+
+from tests.faults.checks.evidence import Evidence, Verdict
+
+
+def check_control_commands(evidence: Evidence) -> Verdict:
+    """18. A confirmed rollback, policy change or pause takes effect, and no rollback repeats."""
+    verdict = Verdict()
+    _check_rollbacks(evidence, verdict)
+    for logged, expected in evidence.get_configured_values("set_policy"):
+        verdict.require(
+            logged.policy.name == expected,
+            "a version was published under another policy than the configured one",
+            logged,
+            expected,
+        )
+    _check_pauses(evidence, verdict)
+    return verdict
+
+
+def _check_rollbacks(evidence: Evidence, verdict: Verdict) -> None:
+    """Match versions with commands one to one. An unconfirmed command may have no version."""
+    commands = sorted(evidence.get_events("rollback"), key=lambda event: not event.is_confirmed)
+    for row in evidence.history.versions:
+        if row.restored_version is not None:
+            matches = [
+                event
+                for event in commands
+                if event.value == row.restored_version
+                and evidence.get_received_version(event.start) < row.version
+                and (not event.is_confirmed or row.version <= evidence.get_version_limit(event.end))
+            ]
+            verdict.require(matches, "a rollback has no command of its own", row)
+            if matches:
+                commands.remove(matches[0])
+    for event in commands:
+        if event.is_confirmed:
+            verdict.require(False, "a confirmed rollback is not in the ledger", event)
+
+
+def _check_pauses(evidence: Evidence, verdict: Verdict) -> None:
+    acknowledgements = list(evidence.acknowledgements.items())
+    for pause in evidence.get_events("confirmed_pause"):
+        version_limit = evidence.get_version_limit(pause.start)
+        count = bisect.bisect(acknowledgements, pause.end, key=lambda item: item[1].end)
+        accepted, pending = [], []
+        for key, request in acknowledgements[:count]:
+            if evidence.submissions[key][0] > pause.start:
+                accepted.append(request)
+            elif any((row.version or 0) > version_limit for row in evidence.rows.get(key[0], [])):
+                pending.append(request)
+        verdict.require(not accepted, "a new update was acknowledged", pause, accepted[:3])
+        verdict.require(not pending, "a pause left the buffer unpublished", pause, pending[:3])
+
+
+def check_revocations(evidence: Evidence) -> Verdict:
+    """19. A node refuses a revoked token once it has applied the revocation, also after a restart.
+
+    A check-in passes a read barrier, so one that was sent after the command shows that the node has
+    applied it. Guarantee 12 covers the converse, that no valid token is refused.
+    """
+    verdict = Verdict()
+    revocations = {event.value: event for event in evidence.get_events("revoke")}
+    for request in evidence.requests:
+        event = revocations.get(request.device_id)
+        if event and event.is_confirmed and request.http_status in (200, 401):
+            check_in = evidence.find_next_check_in(request.node_index, event.end)
+            if check_in and check_in.end < request.start:
+                is_refused = request.http_status == 401
+                verdict.require(is_refused, "a revoked token was accepted", request, event)
+    return verdict
