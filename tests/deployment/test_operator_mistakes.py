@@ -96,6 +96,7 @@ def test_import_suggests_a_next_version_and_keeps_failure_domains(start_cluster,
     run_fedpace("export", source.directory, export)
     error = run_fedpace("import", export, restored, expected_status=1).stderr
     [next_version] = re.findall(r"--next-version (\d+) is high enough", error)
+    assert int(next_version) > 365 * 86400  # A year at the default pace, if a clock is wrong.
     options = "--nodes", 3, "--base-port", 0, "--failure-domains", "x,y,z"
     run_fedpace("import", export, restored, "--next-version", next_version, *options)
     members = load_node_config(find_node_directory(restored / "node1")).members

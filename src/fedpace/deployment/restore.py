@@ -18,8 +18,9 @@ from fedpace.storage.export import FILES_DIRECTORY_NAME, open_export
 
 # A record names versions as 64-bit integers, and JSON readers keep only 53 bits.
 _MAX_VERSION = 2**53
-# For versions that no interval paces: rollbacks, and those that drain the buffer for a pause.
-_VERSION_MARGIN = 1000
+# Ledger time can be ahead of this machine's clock, and rollbacks are not paced. Version numbers
+# cost nothing, so the suggested one allows for ten years of both.
+_CLOCK_MARGIN_SECONDS = 10 * 365 * 86400
 
 
 def import_installation(
@@ -85,13 +86,14 @@ def _check_next_version(state: LedgerState, next_version: int | None, keep_versi
 
 
 def _suggest_next_version(state: LedgerState) -> str:
-    """Bound the versions since the export by the logged pace, doubled for clock differences."""
+    """Return advice with a version that the logged pace cannot have reached since the export."""
     metadata = state.metadata
-    if not (interval_seconds := metadata.settings.minimum_interval_seconds):
+    interval_seconds = metadata.settings.minimum_interval_seconds
+    elapsed_seconds = max(time.time() - metadata.time_seconds, 0) + _CLOCK_MARGIN_SECONDS
+    if elapsed_seconds >= interval_seconds * (_MAX_VERSION - metadata.version):
         return ""
-    published_count = max(time.time() - metadata.time_seconds, 0) / interval_seconds
-    next_version = metadata.version + math.ceil(2 * published_count) + _VERSION_MARGIN
+    next_version = metadata.version + math.ceil(elapsed_seconds / interval_seconds)
     return (
-        f". If the old installation has stopped, and minimum_interval_seconds={interval_seconds} "
-        f"was not lowered after the export, --next-version {next_version} is high enough"
+        f". Unless minimum_interval_seconds={interval_seconds} was lowered after the export, "
+        f"--next-version {next_version} is high enough"
     )
