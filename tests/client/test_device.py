@@ -1,4 +1,4 @@
-"""The Python device client against scripted responses."""
+"""The Python clients against scripted responses."""
 
 import asyncio
 import contextlib
@@ -9,6 +9,7 @@ import msgspec
 import numpy as np
 import pytest
 
+from fedpace.client import admin
 from fedpace.client.device import AsyncDeviceClient, DeviceClient, OutdatedVersionError
 from fedpace.client.retry import RetryPolicy
 from fedpace.client.transport import ProtocolError
@@ -297,3 +298,12 @@ async def test_blocking_client_runs_inside_an_event_loop(nodes):
 def test_invalid_arguments_are_refused(urls, token, message):
     with pytest.raises(InputError, match=message):
         DeviceClient(urls, "model", "meter", token)
+
+
+async def test_admin_request_leaves_a_ready_node_that_does_not_answer(nodes, monkeypatch):
+    monkeypatch.setattr(admin, "_CONTROL_IDLE_SECONDS", 0.5)
+    nodes.responses = [asyncio.Future(), *[format_response(200, "7")] * 100]
+    policy = RetryPolicy(failover_seconds=0.1, idle_timeout_seconds=3600, deadline_seconds=3600)
+    async with admin.AdminClient(nodes.urls, "default", "token", retry_policy=policy) as client:
+        assert await client.request_json("GET", "metadata", int) == 7
+    assert len({request.headers["host"] for request in nodes.requests}) == 2

@@ -5,6 +5,7 @@ import ssl
 import time
 from collections.abc import Callable, Sequence
 from contextlib import suppress
+from dataclasses import replace
 from functools import partial
 from typing import Any, Self, TypeVar
 from urllib.parse import quote
@@ -37,6 +38,8 @@ from fedpace.storage.history import History, HistorySource
 _Result = TypeVar("_Result")
 
 _DEADLINE_SECONDS = 20.0
+# A node can be ready while one connection to it stalls. This leaves time to try another node.
+_CONTROL_IDLE_SECONDS = _DEADLINE_SECONDS / 2
 _MAX_CONTROL_ATTEMPTS = 10
 _POLL_SECONDS = 0.1
 _EXTRA_READ_COUNT = 3
@@ -59,7 +62,13 @@ class AdminClient:
         retry_policy: RetryPolicy | None = None,
     ) -> None:
         retry_policy = retry_policy or RetryPolicy(deadline_seconds=_DEADLINE_SECONDS)
-        self._transport = Transport(urls, token, ssl_context=ssl_context, retry_policy=retry_policy)
+        idle_seconds = min(retry_policy.idle_timeout_seconds, _CONTROL_IDLE_SECONDS)
+        create_transport = partial(Transport, urls, token, ssl_context=ssl_context)
+        self._transport = create_transport(
+            retry_policy=replace(retry_policy, idle_timeout_seconds=idle_seconds)
+        )
+        # Reads of the history can wait for a slot or an archive, so they keep the longer timeout.
+        self._history_transport = create_transport(retry_policy=retry_policy)
         self._prefix = f"/v1/models/{model_name}/admin/"
 
     async def __aenter__(self) -> Self:
@@ -67,6 +76,7 @@ class AdminClient:
 
     async def __aexit__(self, *exception_info: object) -> None:
         await self._transport.close()
+        await self._history_transport.close()
 
     async def request_json(
         self, method: str, endpoint: str, response_type: type[_Result], body: Any = None
@@ -160,7 +170,7 @@ class AdminClient:
     async def _request_bytes(self, method: str, endpoint: str, body: bytes = b"") -> memoryview:
         async def attempt_request(url: str) -> memoryview:
             exchange = Exchange(method, self._prefix + endpoint, request_body=body)
-            await self._transport.send_request(url, exchange)
+            await self._history_transport.send_request(url, exchange)
             return memoryview(exchange.response_body)
 
-        return await self._transport.run_with_retries(attempt_request)
+        return await self._history_transport.run_with_retries(attempt_request)
