@@ -58,7 +58,7 @@ static float get_reading(uint32_t interval_index, uint32_t sample_index) {
            ((float)(noise >> 16) / 65536 - 0.5f) / 10;
 }
 
-/* Runs SGD on one weight, adds its squared errors to *loss_sum, and returns its change. */
+/* Runs SGD on one weight, and returns its change. *loss_sum gains the errors before training. */
 static float train_weight(uint32_t index, float *loss_sum) {
     uint8_t bytes[4];
     require_success(weights_file.read(weights_file.context, 4 * index, bytes, 4),
@@ -66,9 +66,9 @@ static float train_weight(uint32_t index, float *loss_sum) {
     const float base = fedpace_decode_float32(bytes);
     float weight = base;
     for (uint32_t sample_index = 0; sample_index < SAMPLE_COUNT; sample_index++) {
-        const float error = get_reading(index, sample_index) - weight;
-        *loss_sum += error * error;
-        weight += LEARNING_RATE * error;
+        const float reading = get_reading(index, sample_index);
+        *loss_sum += (reading - base) * (reading - base);
+        weight += LEARNING_RATE * (reading - weight);
     }
     return weight - base;
 }

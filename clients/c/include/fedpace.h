@@ -98,7 +98,7 @@ typedef struct {
     uint32_t length;
     uint32_t sample_count;
     fedpace_encoding encoding;
-    float training_loss;
+    float training_loss; /* Of the base weights on the device's data, before training. */
     bool has_training_loss;
 } fedpace_update;
 

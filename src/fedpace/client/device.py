@@ -210,6 +210,8 @@ class AsyncDeviceClient:
     ) -> Receipt:
         """Upload `delta`, the trained minus the base weights, and return its durable receipt.
 
+        `training_loss` is the loss of the base weights on the device's data, before training.
+
         After UnavailableError the update may have been accepted: call again with the same
         `delta`, and with `resume=True` to skip the bytes that the coordinator already holds.
         """

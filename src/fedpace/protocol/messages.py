@@ -24,7 +24,7 @@ DEFAULT_PORT = 8700
 DIGEST_HEADER = "fedpace-digest"
 BASE_DIGEST_HEADER = "fedpace-base-digest"
 SAMPLE_COUNT_HEADER = "fedpace-sample-count"
-TRAINING_LOSS_HEADER = "fedpace-training-loss"  # Optional.
+TRAINING_LOSS_HEADER = "fedpace-training-loss"  # Optional: of the base weights, before training.
 ENCODING_HEADER = "fedpace-encoding"  # Optional: float32 (default), float16 or int8.
 
 MAX_DEVICE_ID_BYTES = 128
