@@ -4,12 +4,14 @@ import os
 import stat
 from collections.abc import Callable
 from pathlib import Path
+from typing import Any
 
 import pytest
 
 from fedpace.errors import UnavailableError
+from fedpace.ledger.records import Member
 from fedpace.storage.config import StorageConfig
-from fedpace.storage.extents import remote
+from fedpace.storage.extents import remote, write_queue
 from fedpace.storage.extents.buffers import CHUNK_BYTES
 from fedpace.storage.extents.store import DiskFullError
 from tests.support.extent_cluster import VOTERS, StartStores
@@ -133,6 +135,26 @@ async def test_dead_peer_costs_one_new_file(start_stores: StartStores) -> None:
     extents = [await cluster["node1"].append("payload", [_DATA]) for _ in range(20)]
     assert len({extent.file_name for extent in extents}) <= 2
     assert cluster["node1"].get_status().failing_nodes == ["node3"]
+
+
+async def test_dead_peer_is_not_contacted_for_every_append(
+    start_stores: StartStores, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(write_queue, "_RETRY_DELAY_SECONDS", 1e6)
+    cluster = await start_stores()
+    await cluster.stop_node("node3")
+    store = cluster["node1"]
+    await store.append("payload", [_DATA])
+    await wait_until_async(lambda: store.get_status().failing_nodes)
+    write_blocks, contacted_names = remote.RemoteDisks.write_blocks, set()
+
+    async def record_write(disks: remote.RemoteDisks, member: Member, *arguments: Any) -> None:
+        contacted_names.add(member.name)
+        await write_blocks(disks, member, *arguments)
+
+    monkeypatch.setattr(remote.RemoteDisks, "write_blocks", record_write)
+    await store.append("payload", [_DATA])
+    assert contacted_names == {"node2"}
 
 
 async def test_returned_peer_is_used_when_the_other_one_dies(start_stores: StartStores) -> None:

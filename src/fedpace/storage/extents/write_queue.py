@@ -11,6 +11,8 @@ from fedpace.errors import UnavailableError
 _MAX_ACTIVE_BYTES = 48 << 20
 _MAX_ACTIVE_COUNT = 32
 _STALL_SECONDS = 2.0
+# After a refused connection. A write whose quorum is complete by then does not try that holder.
+_RETRY_DELAY_SECONDS = 0.2
 
 
 class WriteQueue:
@@ -18,6 +20,7 @@ class WriteQueue:
         self.has_failed = False  # Whether the latest write failed.
         self._start_times: dict[object, float] = {}  # Oldest first.
         self._active_bytes = 0
+        self._retry_time = 0.0
         self._released = asyncio.Event()
 
     def is_failing(self) -> bool:
@@ -28,6 +31,8 @@ class WriteQueue:
     @contextlib.asynccontextmanager
     async def admit_write(self, byte_count: int) -> AsyncIterator[None]:
         """Wait for capacity. A holder that has failed gets one write at a time until one works."""
+        if self.has_failed and (delay_seconds := self._retry_time - time.monotonic()) > 0:
+            await asyncio.sleep(delay_seconds)
         while self._start_times and (
             self.has_failed
             or len(self._start_times) >= _MAX_ACTIVE_COUNT
@@ -40,8 +45,10 @@ class WriteQueue:
         self._active_bytes += byte_count
         try:
             yield
-        except UnavailableError:
+        except UnavailableError as error:
             self.has_failed = True
+            if isinstance(error.__cause__, ConnectionRefusedError):
+                self._retry_time = time.monotonic() + _RETRY_DELAY_SECONDS
             raise
         else:
             self.has_failed = False
