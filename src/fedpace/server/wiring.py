@@ -21,6 +21,7 @@ from fedpace.server.publication.leadership import Leadership
 from fedpace.server.publication.missing_segments import MissingSegments
 from fedpace.server.publication.publisher import Publisher
 from fedpace.server.publication.sealer import Sealer
+from fedpace.server.publication.sum_process import SumProcess
 from fedpace.server.publication.summation import Summation
 from fedpace.server.replication.broadcast import Broadcast
 from fedpace.server.replication.heartbeats import HeartbeatMonitor
@@ -121,7 +122,9 @@ def start_services(
     versions = VersionCatalog(replica, store, seal_reader)
     monitor = HeartbeatMonitor(replica, storage.peer_client)
     missing = MissingSegments(replica, store)
-    summation = Summation(replica, store, monitor, missing, storage.peer_client)
+    sum_process = SumProcess(directory.files_directory, replica.state.metadata.schema)
+    stack.callback(sum_process.close)
+    summation = Summation(replica, store, monitor, missing, sum_process, storage.peer_client)
     leadership = Leadership(replica, monitor, Publisher(replica, store, summation, missing))
     if storage.peer_server is not None:
         summation.register_handler(storage.peer_server)
