@@ -10,6 +10,7 @@ import structlog
 
 from fedpace.errors import FedpaceError
 from fedpace.ledger.records import ClaimRecord
+from fedpace.model.encoding import get_max_payload_length
 from fedpace.server.publication.publisher import Publisher
 from fedpace.server.replication.heartbeats import HeartbeatMonitor
 from fedpace.server.replication.replica import RETRY_SECONDS, Replica
@@ -18,7 +19,12 @@ _POLL_SECONDS = 0.1
 # How long a version may be overdue before a standby claims the role: briefly where the publisher
 # fails its heartbeats, and much longer where it only makes no progress.
 _TAKEOVER_SECONDS = 0.3
-_STALL_SECONDS = 30.0
+_STALL_SECONDS = 8.0
+# Added to that is the time for the step's bytes at this rate, where the policy's own work counts as
+# so many payloads. A takeover does not stop the previous publisher, so it cannot prevent a version.
+_STEP_BYTES_PER_SECOND = 200e6
+_POLICY_PAYLOAD_COUNT = 100
+_MAX_STALL_SECONDS = 30.0
 # After a failed attempt, a publisher reports for this long that another voter may take over.
 _FAILURE_MEMORY_SECONDS = 2.0
 
@@ -80,13 +86,20 @@ class Leadership:
     def _get_seconds_until_due(self) -> float:
         return self._replica.state.get_publication_time() - self._replica.clock.get_time()
 
+    def _compute_stall_seconds(self) -> float:
+        state = self._replica.state
+        payload_count = state.updates.pending_count + _POLICY_PAYLOAD_COUNT
+        byte_count = payload_count * get_max_payload_length(state.metadata.schema)
+        return min(_STALL_SECONDS + byte_count / _STEP_BYTES_PER_SECOND, _MAX_STALL_SECONDS)
+
     async def _watch_publisher(self) -> None:
         """Return when the version or the publisher changes, or after claiming the role."""
         replica = self._replica
         publisher, version = replica.state.metadata.publisher, replica.state.metadata.version
         # The jitter keeps both standbys from claiming at once.
         takeover_seconds = _TAKEOVER_SECONDS * random.uniform(1, 2)
-        healthy_time = idle_time = time.monotonic()
+        healthy_time = time.monotonic()
+        stall_time = healthy_time + self._compute_stall_seconds()
         while publisher is not None:
             await asyncio.sleep(_POLL_SECONDS)
             metadata, now = replica.state.metadata, time.monotonic()
@@ -95,10 +108,10 @@ class Leadership:
             if self._monitor.can_publish(publisher) or not self.can_publish():
                 healthy_time = now
             if self._get_seconds_until_due() > 0:
-                idle_time = now
+                stall_time = now + self._compute_stall_seconds()
                 if self._monitor.is_reachable(publisher) or not self._is_majority_reachable():
                     continue
-            if now - healthy_time > takeover_seconds or now - idle_time > _STALL_SECONDS:
+            if now - healthy_time > takeover_seconds or now > stall_time:
                 if await replica.commit_record(ClaimRecord(replica.node_name, publisher)):
                     _logger.info("took over publication", previous_publisher=publisher)
                 return

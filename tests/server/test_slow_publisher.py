@@ -1,0 +1,120 @@
+"""A disk or a publisher that answers heartbeats, but makes no progress, delays no version long."""
+
+import asyncio
+import threading
+from contextlib import closing
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+
+from fedpace.aggregation.segments import SegmentTask, sum_segments
+from fedpace.aggregation.selection import select_updates
+from fedpace.aggregation.step import plan_step
+from fedpace.errors import UnavailableError
+from fedpace.ledger.records import ClaimRecord, decode_value, encode_value
+from fedpace.server.publication import leadership, summation
+from fedpace.server.publication.sum_process import SumProcess
+from tests.support.core import NODE_NAMES, MemoryCoordinator
+from tests.support.waiting import wait_until_async
+
+LOCAL_NAME, PEER_NAME = NODE_NAMES
+MONITOR = SimpleNamespace(is_reachable=lambda _: True, can_publish=lambda _: True)
+
+
+class Holders:
+    """The store and the peer client of a node whose disk hangs until `is_disk_working` is set."""
+
+    def __init__(self, coordinator):
+        self.coordinator, self.is_peer_working = coordinator, True
+        self.is_disk_working, self.local_read_count = threading.Event(), 0
+
+    def get_holders(self, _):
+        return list(NODE_NAMES)
+
+    def read_local(self, extent):
+        self.local_read_count += 1
+        self.is_disk_working.wait()
+        return self.coordinator.contents[extent]
+
+    async def call(self, member, name, body, timeout_seconds):
+        if not self.is_peer_working:
+            raise UnavailableError("the peer failed")
+        tasks, coordinator = decode_value(body, list[SegmentTask]), self.coordinator
+        totals, unreadable = sum_segments(coordinator.schema, tasks, coordinator.contents.get)
+        return encode_value(summation._Reply(totals.data.cast("B"), unreadable))
+
+
+@pytest.fixture
+def coordinator():
+    coordinator = MemoryCoordinator()
+    for index in range(4):
+        coordinator.apply_record(coordinator.prepare_segment([(f"device-{index}", 0, index + 1)]))
+    return coordinator
+
+
+@pytest.fixture
+def holders(coordinator):
+    holders = Holders(coordinator)
+    yield holders
+    holders.is_disk_working.set()
+
+
+@pytest.fixture
+def check_totals(coordinator, holders, tmp_path, monkeypatch):
+    monkeypatch.setattr(summation, "_BASE_TIMEOUT_SECONDS", 0.3)
+    monkeypatch.setattr(summation, "_SLOW_HOLDER_SECONDS", 1e6)
+    plan = plan_step(select_updates(coordinator.state, 10.0), coordinator.read_checkpoint())
+    replica = SimpleNamespace(node_name=LOCAL_NAME, state=coordinator.state)
+    with closing(SumProcess(tmp_path, coordinator.schema)) as sum_process:
+        node = summation.Summation(replica, holders, MONITOR, None, sum_process, holders)
+
+        async def check_totals():
+            totals, unreadable_sequences = await node.compute_totals(plan)
+            assert not unreadable_sequences
+            np.testing.assert_array_equal(totals, coordinator.compute_totals(plan))
+
+        yield check_totals
+
+
+async def test_peer_sums_the_share_of_a_hung_local_disk(check_totals, holders):
+    for _ in range(3):
+        await check_totals()
+    holders.is_disk_working.set()
+    await asyncio.get_running_loop().shutdown_default_executor()
+    assert holders.local_read_count == 1
+
+
+async def test_slow_local_disk_is_awaited_when_no_peer_can_sum(check_totals, holders):
+    holders.is_peer_working = False
+    check = asyncio.create_task(check_totals())
+    await wait_until_async(lambda: holders.local_read_count > 1)
+    holders.is_disk_working.set()
+    await check
+
+
+async def test_standby_replaces_a_stalled_publisher_within_the_failover_margin(
+    coordinator, monkeypatch
+):
+    clock = SimpleNamespace(seconds=0.0)
+
+    def get_time():
+        clock.seconds += 0.25
+        return clock.seconds
+
+    async def commit_record(record):
+        return coordinator.apply_record(record)
+
+    monkeypatch.setattr(leadership, "time", SimpleNamespace(monotonic=get_time))
+    monkeypatch.setattr(leadership, "_POLL_SECONDS", 0)
+    coordinator.apply_record(ClaimRecord(PEER_NAME, None))
+    replica = SimpleNamespace(
+        node_name=LOCAL_NAME,
+        state=coordinator.state,
+        clock=SimpleNamespace(get_time=lambda: 100.0),
+        commit_record=commit_record,
+    )
+    await leadership.Leadership(replica, MONITOR, None)._watch_publisher()
+    assert coordinator.state.metadata.publisher == LOCAL_NAME
+    # The sum's timeout comes first. The margin of 15 s also covers the successor's timeout.
+    assert summation._BASE_TIMEOUT_SECONDS < clock.seconds < 15 - summation._BASE_TIMEOUT_SECONDS
