@@ -19,7 +19,6 @@ from fedpace.aggregation.sums import FixedPointWeights, IntegerArray
 from fedpace.model.arithmetic import Float64Array
 from fedpace.model.schema import Vector
 from fedpace.simulation.tasks.interface import Task, TrainingJob
-from fedpace.simulation.virtual.processes import WorkerError as WorkerError
 from fedpace.simulation.virtual.processes import WorkerProcess
 from fedpace.simulation.virtual.shared_matrix import SharedMatrix
 from fedpace.simulation.virtual.worker import EncodedJob, SharedMatrices, run_worker
