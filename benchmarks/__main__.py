@@ -5,7 +5,7 @@ from collections.abc import Callable
 
 import typer
 
-from benchmarks import burst, devices, remote, rooflines, throughput
+from benchmarks import burst, devices, history, remote, rooflines, throughput
 from benchmarks.load.results import CheckFailedError
 from fedpace.errors import FedpaceError
 
@@ -13,6 +13,8 @@ _COMMANDS: dict[str, Callable[..., None]] = {
     "throughput": throughput.measure_throughput,
     "burst": burst.measure_burst,
     "devices": devices.measure_devices,
+    "seals": history.measure_seals,
+    "repair": history.measure_repair,
     "rooflines": rooflines.measure_rooflines,
     "network": rooflines.measure_network,
     "init": remote.initialize_cluster,

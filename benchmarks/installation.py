@@ -7,7 +7,7 @@ import sys
 import tempfile
 import time
 import urllib.request
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -43,7 +43,10 @@ def initialize_installation(directory: Path, options: Sequence[str]) -> None:
 
 @contextlib.contextmanager
 def run_local_cluster(
-    parent_directory: Path | None, cpus: tuple[int, ...], options: Sequence[str]
+    parent_directory: Path | None,
+    cpus: tuple[int, ...],
+    options: Sequence[str],
+    prepare_installation: Callable[[Path], None] = lambda _: None,
 ) -> Iterator[LocalCluster]:
     """Run a new installation on `cpus`, in a temporary directory under `parent_directory`."""
     with (
@@ -51,6 +54,7 @@ def run_local_cluster(
         contextlib.ExitStack() as stack,
     ):
         initialize_installation(Path(directory), ["--base-port=0", *options])
+        prepare_installation(Path(directory))
         with pin_to_cpus(cpus):
             cluster = stack.enter_context(LocalCluster(Path(directory)))
         try:
