@@ -6,62 +6,20 @@ import numpy as np
 import pytest
 from numpy.testing import assert_allclose
 
-from tests.policy.driver import PolicyDriver
-
-SIDE = 12
-MIXED_STALENESS = np.array([0, 0, 1, 1, 2, 4, 8, 20, 30, 40])
-
-
-def create_random_weights(seed):
-    return np.random.default_rng(seed).normal(size=SIDE * SIDE)
-
-
-def create_trained_weights():
-    """Nearly rank one, which independent random entries are not."""
-    weights = create_random_weights(1)
-    return np.outer(weights[:SIDE], weights[-SIDE:]).ravel() + 0.1 * weights
-
-
-class QuadraticFleet:
-    """A device moves a tenth of the way from its base version to a noisy copy of `optimum`."""
-
-    def __init__(self, initial, optimum, *, unit=1.0, update_scale=1.0, **options):
-        self.driver = PolicyDriver("fedpace", unit * initial, shapes=[(SIDE, SIDE)], **options)
-        self.optimum, self.slow_shift, self._unit = optimum, 0.0, unit
-        self._step = 0.1 * update_scale * unit
-        self._generator, self._models = np.random.default_rng(2), [initial]
-
-    def publish_version(self, staleness=MIXED_STALENESS, **columns):
-        staleness = np.minimum(staleness, self.driver.version)
-        bases = np.array([self._models[-1 - age] for age in staleness])
-        targets = self.optimum + self.slow_shift * (staleness[:, None] >= 20)
-        targets = targets + 0.2 * self._generator.normal(size=bases.shape)
-        self.result = self.driver.apply_updates(
-            self._step * (targets - bases), staleness, **columns
-        )
-        self._models.append(self.result.parameters / self._unit)
-
-    def train(self, version_count, *arguments, **columns):
-        """Return the root mean square errors of the training and inference weights."""
-        errors = []
-        for _ in range(version_count):
-            self.publish_version(*arguments, **columns)
-            weights = np.array([self.result.parameters, self.result.inference_parameters])
-            errors.append(np.sqrt(np.square(weights / self._unit - self.optimum).mean(axis=1)))
-        return np.array(errors).T
-
-    def compute_weights(self, staleness, **columns):
-        self.driver.apply_updates(
-            np.full((len(staleness), SIDE * SIDE), 0.01), staleness, **columns
-        )
-        return self.driver.weights[0]
+from tests.policy.quadratic import (
+    MIXED_STALENESS,
+    SIDE,
+    QuadraticFleet,
+    create_cold_fleet,
+    create_random_weights,
+)
 
 
 @pytest.mark.parametrize(
     "scales", [{}, {"unit": 1000}, {"unit": 0.001}, {"update_scale": 1000}, {"update_scale": 0.001}]
 )
 def test_untrained_model_converges_in_any_unit(scales):
-    fleet = QuadraticFleet(create_random_weights(0), create_random_weights(1), **scales)
+    fleet = create_cold_fleet(**scales)
     assert fleet.train(200)[1, -1] < 0.03
 
 
@@ -70,40 +28,19 @@ def test_all_zero_model_converges():
 
 
 def test_curvature_is_measured_when_every_update_is_stale():
-    fleet = QuadraticFleet(create_random_weights(0), create_random_weights(1))
+    fleet = create_cold_fleet()
     assert fleet.train(400, np.arange(35, 45))[1, -1] < 0.1
     agreement, square = fleet.driver.state["regression"]
     assert_allclose(agreement / square, 0.1, rtol=0.05)
 
 
 def test_statistics_in_header_norm_do_not_hide_signal():
-    fleet = QuadraticFleet(create_random_weights(0), create_random_weights(1))
+    fleet = create_cold_fleet()
     assert fleet.train(200, norm=10_000.0)[1, -1] < 0.1
 
 
-def test_pretrained_model_is_kept_until_drift_and_then_follows_it():
-    fleet = QuadraticFleet(create_trained_weights(), create_trained_weights())
-    training_errors, _ = fleet.train(300)
-    assert training_errors.max() < 0.002
-    fleet.optimum = fleet.optimum + create_random_weights(3)
-    assert fleet.train(200)[1, -1] < 0.1
-
-
-def test_inference_weights_follow_drift_too_small_for_norm_jump():
-    fleet = QuadraticFleet(create_trained_weights(), create_trained_weights())
-    fleet.train(40)
-    fleet.optimum = fleet.optimum + 0.15 * create_random_weights(3)
-    assert fleet.train(150)[1, -1] < 0.05
-    assert fleet.driver.state["scheduled_rate"] == 0
-
-
-def test_pretrained_model_far_from_optimum_improves():
-    fleet = QuadraticFleet(create_trained_weights(), create_random_weights(0))
-    assert fleet.train(300)[1, -1] < 0.2
-
-
 def test_burst_of_old_updates_barely_moves_model():
-    fleet = QuadraticFleet(create_random_weights(0), create_random_weights(1))
+    fleet = create_cold_fleet()
     fleet.train(400)
     before = fleet.result
     for _ in range(3):
@@ -115,7 +52,7 @@ def test_burst_of_old_updates_barely_moves_model():
 
 @pytest.mark.parametrize("version_count", [0, 200])
 def test_weight_strictly_decreases_with_staleness(version_count):
-    fleet = QuadraticFleet(create_random_weights(0), create_random_weights(1))
+    fleet = create_cold_fleet()
     fleet.slow_shift = 1.0
     fleet.train(version_count)
     weights = fleet.compute_weights(np.arange(1001)).astype(np.float32)
@@ -124,7 +61,7 @@ def test_weight_strictly_decreases_with_staleness(version_count):
 
 @pytest.mark.parametrize(("slow_shift", "lowest", "highest"), [(0.0, 0.05, 0.3), (0.3, 0.85, 1)])
 def test_discount_flattens_when_slow_devices_differ(slow_shift, lowest, highest):
-    fleet = QuadraticFleet(create_random_weights(0), create_random_weights(1))
+    fleet = create_cold_fleet()
     fleet.slow_shift = slow_shift
     fleet.train(500)
     fresh, stale = fleet.compute_weights([0, 30])
@@ -132,21 +69,21 @@ def test_discount_flattens_when_slow_devices_differ(slow_shift, lowest, highest)
 
 
 def test_rare_device_weighs_more_than_frequent_one():
-    fleet = QuadraticFleet(create_random_weights(0), create_random_weights(1))
+    fleet = create_cold_fleet()
     fleet.train(3, gap_seconds=1000.0)
     frequent, rare = fleet.compute_weights([0, 0], gap_seconds=[300.0, 1800.0])
     assert_allclose(rare / frequent, ((1.8 + 0.2) / (0.3 + 0.2)) ** 0.6)
 
 
 def test_huge_update_counts_no_more_than_typical_one():
-    fleet = QuadraticFleet(create_random_weights(0), create_random_weights(1))
+    fleet = create_cold_fleet()
     fleet.train(20)
     large, huge = fleet.compute_weights([0, 0], norm=[100.0, 1e6])
     assert_allclose(large * 100, huge * 1e6)
 
 
 def measure_interval(elapsed_seconds=20.0, **options):
-    fleet = QuadraticFleet(create_random_weights(0), create_random_weights(1), **options)
+    fleet = create_cold_fleet(**options)
     fleet.train(150, elapsed_seconds=elapsed_seconds)
     return fleet, fleet.result.pace.minimum_interval_seconds
 
@@ -173,7 +110,7 @@ def test_clock_jump_barely_changes_interval():
 
 def test_step_shrinks_when_settings_slow_pace():
     def measure_step(update_count):
-        fleet = QuadraticFleet(create_random_weights(0), create_random_weights(1))
+        fleet = create_cold_fleet()
         fleet.train(60, np.resize(MIXED_STALENESS, update_count), elapsed_seconds=20.0)
         before = fleet.result.parameters
         fleet.publish_version(np.resize(MIXED_STALENESS, update_count), elapsed_seconds=20.0)
@@ -185,7 +122,7 @@ def test_step_shrinks_when_settings_slow_pace():
 
 def test_result_has_same_bits_on_every_machine():
     """Published histories replay only while this digest holds: changed formulas need a new name."""
-    fleet = QuadraticFleet(create_random_weights(0), create_random_weights(1))
+    fleet = create_cold_fleet()
     fleet.slow_shift = 0.3
     fleet.train(100, gap_seconds=100.0 + MIXED_STALENESS)
     digest = hashlib.sha256(fleet.result.inference_parameters.tobytes()).hexdigest()

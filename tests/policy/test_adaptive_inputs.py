@@ -51,6 +51,7 @@ def test_extreme_headers_leave_everything_finite(layout, weight_scale):
             elapsed_seconds=generator.choice([0, 1, 1e9]),
             delay_seconds=generator.choice([0, 5, 1e10], count),
             gap_seconds=generator.choice([np.nan, 0, 300, 1e10], count),
+            training_loss=generator.choice([np.nan, -1, 0, 1e-320, 1, 1e308], count),
         )
         check_finite(driver, result)
 

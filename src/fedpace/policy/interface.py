@@ -37,6 +37,8 @@ class Pace(msgspec.Struct, frozen=True):
     minimum_gap_seconds: float = 0.0
     admission_share: float = 1.0  # Of the check-ins; above 0.
     max_delay_seconds: float = 0.0  # A longer job would exceed the staleness bound. 0: unknown.
+    # The model is left unchanged because local training diverges. The status reports it.
+    is_model_held: bool = False
 
 
 @dataclass(frozen=True)
@@ -47,7 +49,7 @@ class UpdateBatch:
     staleness: NDArray[np.int64]  # The current version minus the update's base version.
     sample_count: NDArray[np.int64]
     norm: Float64Array
-    training_loss: Float64Array  # NaN where the device reported none.
+    training_loss: Float64Array  # Of the base model; NaN where the device reported none.
     delay_seconds: Float64Array  # From the publication of the base version to the arrival.
     gap_seconds: Float64Array  # Since the device's previous base version; NaN for its first.
 

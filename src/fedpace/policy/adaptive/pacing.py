@@ -8,7 +8,7 @@ import math
 
 import numpy as np
 
-from fedpace.model.arithmetic import compute_power
+from fedpace.model.arithmetic import compute_exponential, compute_power
 from fedpace.policy.adaptive.quantiles import add_to_histogram, get_quantile
 from fedpace.policy.adaptive.weighting import Weighting
 from fedpace.policy.averaging import MovingAverages
@@ -30,6 +30,7 @@ _MAX_INTERVAL_JUMP = 4.0
 _MIN_ADMISSION_SHARE = 1e-4
 # A smaller slowdown is ordinary publication latency.
 _MIN_SLOWDOWN = 1.5
+_SEEN_GAP_COUNT, _SEEN_AGE_RATIO, _SEEN_AGE_RATIO_WITHOUT_GAP = 4, 1.5, 10
 
 
 def update_pace(
@@ -61,6 +62,21 @@ def update_pace(
     interval = max(typical / _VERSIONS_PER_DELAY, covered_seconds / bound)
     averages.state["requested_interval"] = np.array(interval)
     return Pace(BUFFER_SIZE, interval, _MAX_INTERVAL_RATIO * interval)
+
+
+def has_seen_slow_devices(state: PolicyState, admitted_delay_seconds: float) -> bool:
+    """Return whether the updates since the policy's start can stand for the whole fleet.
+
+    They cannot while the stalest ones are almost as old as the start itself. A fleet may also have
+    nothing between its fast and its slow devices, so the fast ones must have reported repeatedly.
+    """
+    age_ratio = float(state["step_count"]) / get_quantile(state["age_histogram"], 0.995)
+    age_seconds = float(state.get("age_seconds", 0.0))
+    if "log_gap" in state:
+        has_waited = age_seconds > _SEEN_GAP_COUNT * float(compute_exponential(state["log_gap"]))
+    else:
+        has_waited = age_ratio > _SEEN_AGE_RATIO_WITHOUT_GAP
+    return age_ratio > _SEEN_AGE_RATIO and (has_waited or age_seconds > admitted_delay_seconds)
 
 
 def measure_slowdown(state: PolicyState, context: StepContext, update_count: int) -> float:

@@ -9,6 +9,8 @@ import numpy as np
 from fedpace.model.arithmetic import Float64Array, compute_dot, compute_power, sum_values
 from fedpace.model.schema import Vector
 from fedpace.policy.adaptive import curvature, pacing, rate, weighting
+from fedpace.policy.adaptive.divergence import Guard, update_guard
+from fedpace.policy.adaptive.initialization import detect_untrained
 from fedpace.policy.averaging import MovingAverages, blend_values
 from fedpace.policy.blocks import create_blocks
 from fedpace.policy.history import store_snapshot, sum_base_offsets
@@ -56,12 +58,18 @@ class AdaptivePolicy(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     # Check-in admits only enough devices for `target_update_count` updates per version.
     update_budget: bool = True
     target_update_count: Annotated[int, msgspec.Meta(ge=pacing.BUFFER_SIZE)] = 512
+    # A pretrained model stays unchanged while the devices' local training diverges on it.
+    divergence_guard: bool = True
+    # Declares version 0 untrained, which saves about two hours where the weights cannot show it.
+    # It damages a trained model; see journal/policy-rate.md.
+    untrained_start: bool = False
 
     def initialize_state(self, context: StepContext) -> PolicyState:
+        is_untrained = (self.untrained_start and context.version == 0) or detect_untrained(context)
         return {
             "scales": measure_scales(context),
             "inference": context.parameters,
-            **rate.initialize_rate(context),
+            **rate.initialize_rate(is_untrained),
         }
 
     def get_initial_pace(self) -> Pace:
@@ -102,29 +110,43 @@ class AdaptivePolicy(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         shares = np.array([row / sum_values(row) for row in weights[[_MEAN, _STALE]]])
         offsets = sum_base_offsets(state, context, batch.staleness, shares)
         direction = _compute_direction(averages, context, factors, sums, offsets, norm, summary)
+        window = rate.compute_signal_window(summary.effective_count)
+        has_seen_slow = pacing.has_seen_slow_devices(averages.state, self.admitted_delay_seconds)
+        guard = Guard.OPEN
+        # Once the schedule has started, the model is untrained or outdated: nothing to protect.
+        if self.divergence_guard and not state["scheduled_rate"]:
+            guard = update_guard(
+                averages, batch, factors, window=window, has_seen_slow_devices=has_seen_slow
+            )
         relative_rate, progress_age = rate.update_rate(
             averages,
             batch,
             factors,
             relative_update=sums[_MEAN] / np.float32(norm),
             mean_base=context.parameters + offsets[_MEAN],
-            effective_count=summary.effective_count,
+            window=window,
+            has_seen_slow_devices=has_seen_slow,
+            guard=guard,
         )
         step_size = self._compute_step_size(summary) * relative_rate * averages.trusted_share
         parameters = apply_orthogonal_step(context, averages.state["scales"], direction, step_size)
+        if guard.is_holding:
+            parameters = state["inference"]
         step = parameters - context.parameters
         averages.state["offset"] = averages.state["offset"] - _TRANSPORT_SHARE * step
 
-        window = _AVERAGING_FRACTION * progress_age + _AVERAGING_AGE_RATIO * summary.mean_age
-        window = min(window, _MAX_AVERAGING_WINDOW)
-        inference = averages.accumulate("inference", parameters, window)
+        inference_share = _compute_inference_share(averages, guard, progress_age, summary)
+        inference = averages.state["inference"] = blend_values(
+            state["inference"], parameters, inference_share
+        )
         pace = pacing.update_pace(averages, context, batch, factors, self.admitted_delay_seconds)
         if self.update_budget:
             count_ratio = self.target_update_count / len(batch.norm)
             pace = pacing.add_budget(averages.state, context, pace, count_ratio)
+        pace = msgspec.structs.replace(pace, is_model_held=guard != Guard.OPEN)
         history_age = max(_MIN_HISTORY_AGE, math.ceil(weighting.get_trusted_age(averages.state)))
         state = store_snapshot(averages.state, context, min(history_age, context.max_staleness))
-        return StepResult(state, parameters, pace, inference, averages.trusted_share / window)
+        return StepResult(state, parameters, pace, inference, inference_share)
 
     def _compute_step_size(self, summary: _Summary) -> float:
         """Return the step at the full rate: smaller for staler or fewer updates."""
@@ -132,6 +154,16 @@ class AdaptivePolicy(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         bases = [min(summary.freshness, _MAX_FRESHNESS), count / (count + _HALF_STEP_COUNT)]
         delay_factor, count_factor = compute_power(bases, [_FRESHNESS_EXPONENT, _COUNT_EXPONENT])
         return float(self.learning_rate * delay_factor * count_factor)
+
+
+def _compute_inference_share(
+    averages: MovingAverages, guard: Guard, progress_age: float, summary: _Summary
+) -> float:
+    """Return how far the inference weights move toward the training weights."""
+    if guard != Guard.OPEN:
+        return float(guard == Guard.PASSED)
+    window = _AVERAGING_FRACTION * progress_age + _AVERAGING_AGE_RATIO * summary.mean_age
+    return averages.trusted_share / min(window, _MAX_AVERAGING_WINDOW)
 
 
 def _summarize_updates(

@@ -4,6 +4,7 @@ It is the larger of two rates. The scheduled rate restarts on strong evidence (a
 or a jump in the update norms after drift) and then decays as 1 / sqrt(versions). The feedback
 rate starts near zero, grows while updates confirm the recent movement, and falls otherwise. The
 strength of the mean update cannot restart the schedule alone: an overshoot also raises it.
+Before its first restart, the policy waits for the slow devices and obeys the divergence guard.
 """
 
 import math
@@ -15,15 +16,14 @@ from fedpace.model.arithmetic import (
     compute_dot,
     compute_exponential,
     compute_logarithm,
-    multiply_matrices,
     sum_values,
 )
 from fedpace.model.schema import Vector
+from fedpace.policy.adaptive.divergence import Guard
 from fedpace.policy.adaptive.quantiles import get_quantile
 from fedpace.policy.adaptive.weighting import Weighting
 from fedpace.policy.averaging import MovingAverages
-from fedpace.policy.blocks import create_blocks
-from fedpace.policy.interface import PolicyState, StepContext, UpdateBatch
+from fedpace.policy.interface import PolicyState, UpdateBatch
 
 # The scheduled rate is 1 / sqrt(1 + versions / _DECAY_VERSIONS) after a full restart.
 _DECAY_VERSIONS = 90
@@ -37,17 +37,16 @@ _UNTRAINED_SIGNAL, _DRIFT_SIGNAL, _STRONG_SIGNAL = 0.03, 0.005, 0.1
 # Between these jumps, the schedule restarts at a rate from 0 to 1.
 _MIN_NORM_JUMP, _FULL_NORM_JUMP = 1.4, 1.8
 _MAX_LOG_NORM_DEVIATION = 1.5
+_HELD_NORM_WINDOW = 1000
 # Movement is measured from the mean base model of this many versions.
 _REFERENCE_WINDOW = 200
 # Without a signal, the feedback rate takes at least this long to grow by a factor of e.
-_MIN_GROWTH_VERSIONS = 150
+_MIN_GROWTH_VERSIONS, _TRIAL_GROWTH_VERSIONS = 40, 150
 # Its limit rises with the signal. Updates also confirm a movement that only overfits.
-_MAX_FEEDBACK_RATE, _FEEDBACK_RATE_PER_SIGNAL = 0.02, 3.0
+_MAX_FEEDBACK_RATE, _FEEDBACK_RATE_PER_SIGNAL = 0.05, 3.0
+_MAX_EARLY_RATE = 0.001  # Until the slow devices have reported.
 # The rate is multiplied by (recent norm / peak norm)^exponent. The first versions are too noisy.
 _NORM_EXPONENT, _MIN_NORM_FACTOR, _FIRST_PEAK_STEP = 0.4, 0.3, 4
-# Random matrices score about 0 +- 3 on `_measure_concentration`, and trained ones 50 or more.
-_MAX_RANDOM_CONCENTRATION = 12.0
-_MIN_TESTED_SIDE = 8
 
 
 class Rate(NamedTuple):
@@ -55,19 +54,16 @@ class Rate(NamedTuple):
     progress_age: float  # About the versions since the model last improved fast.
 
 
-def initialize_rate(context: StepContext) -> PolicyState:
-    matrices = [context.parameters[block] for block in create_blocks(context.shapes)]
-    scores = [
-        _measure_concentration(matrix)
-        for matrix in matrices
-        if min(matrix.shape) >= _MIN_TESTED_SIDE
-    ]
-    is_random = max(scores, default=math.inf) < _MAX_RANDOM_CONCENTRATION
+def initialize_rate(is_untrained: bool) -> PolicyState:
     return {
-        "is_untrained": np.array(is_random or not context.parameters.any()),
+        "is_untrained": np.array(is_untrained),
         "scheduled_rate": np.array(0.0),
         "feedback_rate": np.array(_MIN_RATE),
     }
+
+
+def compute_signal_window(effective_count: float) -> float:
+    return max(_MIN_SIGNAL_WINDOW, _MIN_SIGNAL_UPDATE_COUNT / effective_count)
 
 
 def update_rate(
@@ -77,16 +73,12 @@ def update_rate(
     *,
     relative_update: Vector,
     mean_base: Vector,
-    effective_count: float,
+    window: float,
+    has_seen_slow_devices: bool,
+    guard: Guard,
 ) -> Rate:
     """Return this version's rate, given the mean update over the typical norm."""
-    window = (
-        max(  # The signal, the mean cosine between updates, is measured over at least this much.
-            _MIN_SIGNAL_WINDOW, _MIN_SIGNAL_UPDATE_COUNT / effective_count
-        )
-    )
     signal = _measure_signal(averages, batch, weighting, relative_update, window)
-    norm_jump = _measure_norm_jump(averages, batch, weighting, window)
     movement = mean_base - averages.advance("reference", mean_base, _REFERENCE_WINDOW)
     agreement = averages.accumulate("agreement", compute_dot(relative_update, movement), window)
 
@@ -97,22 +89,28 @@ def update_rate(
         scheduled = 1.0
     if scheduled or averages.step_count > 3 * window:
         state["is_untrained"] = np.array(False)
-    if signal > _DRIFT_SIGNAL:
+
+    has_seen_slow_devices |= scheduled > 0
+    if not has_seen_slow_devices:
+        signal = 0.0  # The fast devices alone agree on forgetting the slow ones' data.
+    # While the model is held, even a slow rise of the norms is drift.
+    old_window = _HELD_NORM_WINDOW if guard.is_holding and has_seen_slow_devices else 4 * window
+    norm_jump = _measure_norm_jump(averages, batch, weighting, window, old_window)
+    # The norms of diverging jobs are too noisy to show a partial jump, and rise during a trial.
+    is_measurable = guard == Guard.OPEN or (guard.is_holding and norm_jump > _FULL_NORM_JUMP)
+    if signal > _DRIFT_SIGNAL and is_measurable:
         restart = (norm_jump - _MIN_NORM_JUMP) / (_FULL_NORM_JUMP - _MIN_NORM_JUMP)
         scheduled = max(scheduled, min(1.0, restart))
+    state["scheduled_rate"] = np.array(scheduled)
 
-    # The rate must not outrun its feedback: that of the slowest devices, or of the fastest ones
-    # where the signal is too strong to come from missing the slow ones.
-    fast_age, slow_age = (get_quantile(state["age_histogram"], level) for level in (0.1, 0.98))
     strength = min(1.0, signal / _STRONG_SIGNAL)
-    growth = 1 / max(_MIN_GROWTH_VERSIONS, 1.5 * slow_age) + strength * strength / (
-        6 + 2 * fast_age
-    )
+    growth = _compute_growth(state, strength, guard)
     feedback = float(state["feedback_rate"])
     feedback *= 1 + share * growth if agreement > 0 else 1 / (1 + 2 * share * growth)
     limit = min(1.0, _MAX_FEEDBACK_RATE + _FEEDBACK_RATE_PER_SIGNAL * signal)
-    feedback = min(max(feedback, _MIN_RATE), limit)
-    state["scheduled_rate"], state["feedback_rate"] = np.array(scheduled), np.array(feedback)
+    limit = limit if has_seen_slow_devices else _MAX_EARLY_RATE
+    feedback = _MIN_RATE if guard.is_holding else min(max(feedback, _MIN_RATE), limit)
+    state["feedback_rate"] = np.array(feedback)
     rate = max(scheduled, feedback)
     # A strong confirmed signal means that older models are worse, even if the rate is low.
     progress = max(rate, strength * strength) if agreement > 0 else rate
@@ -120,6 +118,18 @@ def update_rate(
     age = min(age, _DECAY_VERSIONS / (progress * progress))
     state["relative_rate"], state["progress_age"] = np.array(rate), np.array(age)
     return Rate(rate * _update_norm_factor(averages), age)
+
+
+def _compute_growth(state: PolicyState, strength: float, guard: Guard) -> float:
+    """Return the feedback rate's relative growth per version.
+
+    The rate must not outrun its feedback: that of the slowest devices, or of the fastest ones
+    where the signal is too strong to come from missing the slow ones.
+    """
+    fast_age, slow_age = (get_quantile(state["age_histogram"], level) for level in (0.1, 0.98))
+    if guard != Guard.OPEN:
+        return 1 / max(_TRIAL_GROWTH_VERSIONS, 1.5 * slow_age)
+    return 1 / max(_MIN_GROWTH_VERSIONS, 0.75 * slow_age) + strength * strength / (6 + 2 * fast_age)
 
 
 def _measure_signal(
@@ -139,9 +149,13 @@ def _measure_signal(
 
 
 def _measure_norm_jump(
-    averages: MovingAverages, batch: UpdateBatch, weighting: Weighting, window: float
+    averages: MovingAverages,
+    batch: UpdateBatch,
+    weighting: Weighting,
+    window: float,
+    old_window: float,
 ) -> float:
-    """Return the recent geometric mean of the update norms over an eight times longer one."""
+    """Return the recent geometric mean of the update norms over the one in `old_window`."""
     is_nonzero = weighting.inverse_norms > 0
     if not is_nonzero.any():
         return 1.0
@@ -150,7 +164,7 @@ def _measure_norm_jump(
     limited = logarithms.clip(center - _MAX_LOG_NORM_DEVIATION, center + _MAX_LOG_NORM_DEVIATION)
     mean = weighting.compute_mean(limited)
     recent = averages.advance_scalar("recent_log_norm", mean, window / 2)
-    return float(compute_exponential(recent - averages.advance("old_log_norm", mean, 4 * window)))
+    return float(compute_exponential(recent - averages.advance("old_log_norm", mean, old_window)))
 
 
 def _update_norm_factor(averages: MovingAverages) -> float:
@@ -162,14 +176,3 @@ def _update_norm_factor(averages: MovingAverages) -> float:
     state["peak_log_norm"] = np.array(max(recent, state.get("peak_log_norm", recent)))
     factor = compute_exponential(_NORM_EXPONENT * (recent - state["peak_log_norm"]))
     return max(float(factor), _MIN_NORM_FACTOR)
-
-
-def _measure_concentration(matrix: Vector) -> float:
-    """Return how far the squared singular values are from those of independent random entries."""
-    wide = min(matrix, matrix.T, key=len)
-    gram = multiply_matrices(wide, wide.T)
-    if not (trace := sum_values(gram.diagonal())):
-        return 0.0
-    side_sum = sum(matrix.shape)
-    expected = (side_sum + 1) / matrix.size
-    return (compute_dot(gram / trace, gram / trace) / expected - 1) * side_sum

@@ -38,6 +38,12 @@ def find_ledger_problems(state: LedgerState, now_seconds: float) -> Iterator[Pro
         )
     if metadata.is_paused:
         yield Problem("paused", "uploads are refused until `fedpace resume`")
+    if state.get_current_entry().pace.is_model_held:
+        yield Problem(
+            "training_diverges",
+            "local training diverges on many devices, so the policy holds the inference weights; "
+            "lower the devices' learning rate",
+        )
     if _is_inference_held_back(state):
         evaluation = metadata.evaluations[-1]
         cause = f"scored {evaluation.scores}" if evaluation.scores else "could not be evaluated"

@@ -117,11 +117,13 @@ class SupervisedTask:
         weights = np.array([job.weights for job in jobs])
         if options.weight_scale != 1:
             weights /= options.weight_scale
-        step, losses = np.empty_like(weights), np.zeros(len(jobs))
+        step, losses = np.empty_like(weights), []
         for start in range(0, inputs.shape[1], options.batch_size):
             batch = slice(start, start + options.batch_size)
-            losses += self.network.compute_gradients(
-                weights, inputs[:, batch], targets[:, batch], -options.learning_rate, step
+            losses.append(
+                self.network.compute_gradients(
+                    weights, inputs[:, batch], targets[:, batch], -options.learning_rate, step
+                )
             )
             weights += step
         if options.weight_scale != 1:
@@ -130,8 +132,8 @@ class SupervisedTask:
             trained -= job.weights
         if options.update_scale != 1:
             weights *= options.update_scale
-        mean_losses = (losses / options.local_steps).tolist()
-        return list(map(LocalUpdate, weights, sample_counts, mean_losses))
+        # The first minibatch's loss is that of the base model.
+        return list(map(LocalUpdate, weights, sample_counts, losses[0].tolist()))
 
     def _draw_examples(self, jobs: Sequence[TrainingJob]) -> tuple[Array, Array, list[int]]:
         """Each job cycles through its device's rows from a random start."""
