@@ -7,26 +7,19 @@ from functools import cache
 from pathlib import Path
 
 import msgspec
-import numpy as np
-from threadpoolctl import threadpool_limits
 
 import fedpace
-from fedpace.model.schema import Vector
+from benchmarks.policy import pretraining
+from benchmarks.policy.pretraining import Pretraining, pretrain_model
 from fedpace.simulation.scenario import Scenario
-from fedpace.simulation.tasks.interface import Task, TrainingJob
-from fedpace.simulation.tasks.registry import create_task
 from fedpace.simulation.virtual.engine import run_simulation
 from fedpace.simulation.virtual.results import SimulationResult
-
-_PRETRAINING_JOB_COUNT, _PRETRAINING_RATE = 8, 0.004
-# Pretraining draws from other devices than the fleet's.
-_PRETRAINING_DEVICES = range(1_000_000, 1_002_000)
 
 
 class Run(msgspec.Struct, frozen=True):
     scenario: Scenario
     stop_seconds: float = math.inf
-    pretraining_step_count: int = 0
+    pretraining: Pretraining | None = None
     evaluate_training: bool = False
 
 
@@ -47,35 +40,12 @@ class Runner:
         return self._futures[key]
 
 
-def pretrain_model(task: Task, seed: int, step_count: int) -> Vector:
-    """Return weights trained without staleness, by Adam with a rate that falls linearly to 0."""
-    generator, weights = np.random.default_rng(seed), task.create_weights()
-    shares = [data_class.share for data_class in task.classes]
-    classes = generator.choice(len(shares), len(_PRETRAINING_DEVICES), p=shares).tolist()
-    first_moment = second_moment = np.zeros_like(weights)
-    for step in range(step_count):
-        jobs = [
-            TrainingJob(weights, _PRETRAINING_DEVICES[index], classes[index], step)
-            for index in generator.integers(len(classes), size=_PRETRAINING_JOB_COUNT)
-        ]
-        mean_update = np.mean([update.delta for update in task.train(jobs)], axis=0)
-        first_moment = 0.9 * first_moment + 0.1 * mean_update
-        second_moment = 0.99 * second_moment + 0.01 * mean_update * mean_update
-        rate = _PRETRAINING_RATE * (1 - step / step_count)
-        weights = weights + rate * first_moment / (np.sqrt(second_moment) + 1e-12)
-    return weights
-
-
 def _execute_run(run: Run, path: Path | None) -> SimulationResult:
     if path and path.exists():
         return msgspec.msgpack.decode(path.read_bytes(), type=SimulationResult)
-    task = create_task(run.scenario.task, run.scenario.seed)
-    with threadpool_limits(1):
-        weights = pretrain_model(task, run.scenario.seed, run.pretraining_step_count)
     result = run_simulation(
         run.scenario,
-        task=task,
-        initial_weights=weights,
+        initial_weights=run.pretraining and pretrain_model(run.scenario, run.pretraining),
         evaluate_training=run.evaluate_training,
         observer=lambda sample, _: sample.time_seconds >= run.stop_seconds,
     )
@@ -89,7 +59,7 @@ def _execute_run(run: Run, path: Path | None) -> SimulationResult:
 @cache
 def _hash_sources(includes_default_policy: bool) -> bytes:
     """A change to the default policy alone keeps the baselines' cached results valid."""
-    digest = hashlib.sha256(Path(__file__).read_bytes())
+    digest = hashlib.sha256(Path(__file__).read_bytes() + Path(pretraining.__file__).read_bytes())
     for path in sorted(Path(fedpace.__file__).parent.rglob("*.py")):
         if includes_default_policy or path.parent.name != "adaptive":
             digest.update(path.read_bytes())

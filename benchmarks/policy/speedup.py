@@ -16,9 +16,8 @@ from benchmarks.policy.runner import Run, Runner
 from fedpace.simulation.comparison.families import FAMILIES
 from fedpace.simulation.comparison.metrics import (
     Horizon,
-    compute_held_loss,
-    compute_time_to_target,
     get_horizons,
+    score_run,
 )
 from fedpace.simulation.tasks.interface import MINORITY
 from fedpace.simulation.virtual.results import SimulationResult
@@ -67,24 +66,19 @@ class Target:
         rows = []
         for future, baseline_futures in zip(results, self.results, strict=True):
             result = future.result()
-            curve, *curves = [
-                (item.result().get_times(), item.result().get_losses())
-                for item in (future, *baseline_futures)
-            ]
-            target = min(compute_held_loss(*item, self.horizon) for item in curves)
-            seconds, *baseline_seconds = (
-                compute_time_to_target(*item, target, self.horizon) for item in (curve, *curves)
-            )
+            score = score_run(result, [item.result() for item in baseline_futures], self.horizon)
             uploaded = [item.uploaded_bytes / 1e9 for item in result.samples]
-            reached_seconds = self.horizon.start_seconds + seconds
+            reached_seconds = self.horizon.start_seconds + score.seconds
             rows.append(
                 {
-                    "speedup": min(baseline_seconds) / seconds or MISSED_SPEEDUP,
-                    "hours": seconds / 3600,
-                    "baseline_hours": min(baseline_seconds) / 3600,
-                    "target_loss": target,
-                    "held_loss": compute_held_loss(*curve, self.horizon),
-                    "gigabytes": np.interp(reached_seconds, curve[0], uploaded, right=math.inf),
+                    "speedup": score.speedup or MISSED_SPEEDUP,
+                    "hours": score.seconds / 3600,
+                    "baseline_hours": score.baseline_seconds / 3600,
+                    "target_loss": score.target_loss,
+                    "held_loss": score.held_loss,
+                    "gigabytes": np.interp(
+                        reached_seconds, result.get_times(), uploaded, right=math.inf
+                    ),
                 }
             )
         medians = {name: median(row[name] for row in rows) for name in rows[0]}

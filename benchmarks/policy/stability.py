@@ -11,6 +11,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from benchmarks.policy.cases import Case, list_tasks
+from benchmarks.policy.pretraining import Pretraining
 from benchmarks.policy.runner import Run, Runner
 from benchmarks.policy.speedup import PendingReport, Report, Results
 from fedpace.simulation.comparison.metrics import HOLD_SECONDS, Horizon, compute_time_to_target
@@ -34,9 +35,15 @@ def measure_warm_starts(runner: Runner, seeds: Sequence[int]) -> PendingReport:
         ]
         # Longer pretraining overfits Fashion-MNIST, and a poor start would be easy to keep.
         step_count = 3000 if case.task == "fashion" else 15000
-        runs[case.name] = [
-            runner.submit_run(Run(item, 8 * _HOUR, step_count, True)) for item in scenarios
-        ]
+        starts = {
+            "federated": Pretraining("adam", step_count, is_central=False),
+            "central": Pretraining("adam", step_count, is_central=True),
+            "light": Pretraining("sgd", 300, is_central=True),
+        }
+        for name, pretraining in starts.items():
+            runs[f"{case.name}/{name}"] = [
+                runner.submit_run(Run(item, 8 * _HOUR, pretraining, True)) for item in scenarios
+            ]
 
     def collect_case(results: Results) -> Report:
         inference, training = (
