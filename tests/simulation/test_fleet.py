@@ -19,10 +19,12 @@ from fedpace.simulation.fleet.capacity import check_capacity
 from fedpace.simulation.fleet.device import DeviceHost, FleetClock, SimulatedDevice
 from fedpace.simulation.fleet.model_cache import ModelCache
 from fedpace.simulation.fleet.reports import compute_median
-from fedpace.simulation.scenario import Cohort, Scenario, TaskSpec
+from fedpace.simulation.scenario import Cohort, Scenario, TaskSpec, load_scenario
 from fedpace.simulation.tasks.registry import create_task
+from fedpace.simulation.virtual.engine import run_simulation
 from fedpace.storage.etcd.process import has_terminated
 from tests.support.installations import run_fedpace
+from tests.support.simulations import MeanTask
 from tests.support.traffic import call_admin, run_json, upload_constant
 from tests.support.waiting import wait_until
 
@@ -160,3 +162,12 @@ def test_three_node_demo_survives_its_publisher_and_replays(tmp_path):
     assert report["verified_version_count"] == report["version_count"] > 1
     assert report["final_loss"] < report["initial_loss"]
     assert [path.name for path in tmp_path.iterdir()] == ["demo.png"]
+
+
+def test_virtual_demo_publishes_its_first_update_alone_as_a_real_node_does():
+    def count_first_updates(*assignments):
+        options = ["duration_seconds=120", "evaluation_interval_seconds=5", *assignments]
+        samples = run_simulation(load_scenario("demo", options), task=MeanTask()).samples
+        return next(item for item in samples if item.version).sum_cohorts().applied_count
+
+    assert count_first_updates() == 1 < count_first_updates("idle_seconds=0")

@@ -1,7 +1,7 @@
 """The description of a fleet, read from TOML. Both simulation engines run it.
 
-Times are in fleet seconds, except in `coordinator`: the coordinator's clock shows fleet seconds
-divided by `time_scale`.
+Times are in fleet seconds, except in `coordinator` and `idle_seconds`: the coordinator's clock
+shows fleet seconds divided by `time_scale`.
 """
 
 import math
@@ -101,6 +101,9 @@ class Scenario(_Table, frozen=True):
     duration_seconds: _Positive = 14 * 3600.0
     evaluation_interval_seconds: _Positive = 300.0
     time_scale: Annotated[float, msgspec.Meta(ge=1e-6, le=1e6)] = 1.0
+    # The age of version 0 on the coordinator's clock when the fleet starts. A real one is always
+    # some seconds old, which at a high time_scale makes the first update a version by itself.
+    idle_seconds: _NonNegative = 0.0
     task: TaskSpec = msgspec.field(default_factory=TaskSpec)
     coordinator: Settings = msgspec.field(default_factory=Settings)
     cohorts: Annotated[tuple[Cohort, ...], msgspec.Meta(min_length=1)] = (Cohort("all"),)

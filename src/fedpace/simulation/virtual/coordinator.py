@@ -32,10 +32,15 @@ _DISCARD_UPDATE_COUNT = 50_000
 
 
 class VirtualCoordinator:
-    """Times are on the coordinator's clock."""
+    """Times are on the coordinator's clock. Version 0 is `idle_seconds` old at time 0."""
 
     def __init__(
-        self, schema: ModelSchema, settings: Settings, weights: Vector, trainer: Trainer
+        self,
+        schema: ModelSchema,
+        settings: Settings,
+        weights: Vector,
+        trainer: Trainer,
+        idle_seconds: float,
     ) -> None:
         pace = create_policy(settings.policy).get_initial_pace()
         self.state = create_state(
@@ -44,7 +49,7 @@ class VirtualCoordinator:
             schema=schema,
             settings=settings,
             members=[records.Member(_NODE, "", 0, 0)],
-            entry=records.VersionEntry(0, 0.0, _NO_WEIGHTS, _NO_WEIGHTS, None, pace),
+            entry=records.VersionEntry(0, -idle_seconds, _NO_WEIGHTS, _NO_WEIGHTS, None, pace),
         )
         self.checkpoint = Checkpoint(weights, weights)
         self.failed_step_count = 0

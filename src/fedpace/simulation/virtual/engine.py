@@ -68,7 +68,7 @@ def run_simulation(
             remote_batches = iterate_in_process("event generator", generate_events, scenario, task)
             batches = stack.enter_context(closing(remote_batches))
         coordinator = VirtualCoordinator(
-            task.schema, policy.settings, weights.astype(np.float32), trainer
+            task.schema, policy.settings, weights.astype(np.float32), trainer, scenario.idle_seconds
         )
         engine = _Engine(scenario, task, coordinator, policy, batches)
         samples = []
