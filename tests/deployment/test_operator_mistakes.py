@@ -101,3 +101,7 @@ def test_import_suggests_a_next_version_and_keeps_failure_domains(start_cluster,
     run_fedpace("import", export, restored, "--next-version", next_version, *options)
     members = load_node_config(find_node_directory(restored / "node1")).members
     assert [member.failure_domain for member in members] == ["x", "y", "z"]
+
+
+def test_installation_is_ignored_by_git(directory):
+    assert (directory / ".gitignore").read_text() == "*\n"

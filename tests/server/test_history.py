@@ -89,7 +89,10 @@ def test_one_stopped_node_restores_after_a_version_jump(start_cluster, tmp_path,
     run_fedpace("export", "--offline", source.directory / "node1", export)
     refusal = run_fedpace("import", export, restored, "--keep-version", expected_status=1)
     assert "not taken while paused" in refusal.stderr
-    run_fedpace("import", export, restored, "--base-port", 0, "--next-version", 1000)
+    arguments = "import", export, restored, "--base-port", 0, "--next-version", 1000
+    if node_count > 1:
+        assert "from a cluster of 3" in run_fedpace(*arguments, expected_status=1).stderr
+    run_fedpace(*arguments, "--nodes", 1)
     with LocalCluster(restored) as cluster:
         assert_receipts_are_kept(cluster.connection, receipts)
         assert upload_and_resolve(cluster.connection, "meter 0").version == 1001

@@ -96,9 +96,12 @@ def create_installation(
         node_urls = {config.name: config.get_url() for config in configs}
         connection = Connection(admin_directory, model_name, node_urls)
         yield NewInstallation(connection, members, seed_directories)
+        # An installation is often created inside a checkout, and holds every secret.
+        (directory / ".gitignore").write_text("*\n")
         connection.save_file()  # Last: its presence marks a complete installation.
         sync_path(directory)
     except BaseException:
+        (directory / ".gitignore").unlink(missing_ok=True)
         for name in (ADMIN_DIRECTORY_NAME, *(member.name for member in members)):
             shutil.rmtree(directory / name, ignore_errors=True)
         raise

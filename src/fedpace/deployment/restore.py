@@ -39,6 +39,11 @@ def import_installation(
     source = open_export(export_directory)
     state = asyncio.run(source.read_final_state())
     _check_next_version(state, next_version, keep_version)
+    if len(state.metadata.members) > 1 and layout.node_count is None and not layout.hosts:
+        raise InputError(
+            f"the export is from a cluster of {len(state.metadata.members)} nodes; pass --hosts, "
+            "or --nodes 1 for an embedded node, which does not survive the loss of its disk"
+        )
     with create_installation(
         directory,
         model_name=state.metadata.model_name,
