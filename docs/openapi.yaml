@@ -105,7 +105,10 @@ paths:
           in: header
           required: true
           schema: {type: integer, minimum: 1, maximum: 4294967295}
-        - {name: Fedpace-Training-Loss, in: header, schema: {type: number}}
+        - name: Fedpace-Training-Loss
+          in: header
+          description: The base version's loss on the device's data, before training.
+          schema: {type: number}
         - name: Fedpace-Encoding
           in: header
           schema: {enum: [float32, float16, int8], default: float32}

@@ -50,7 +50,7 @@ def generate_dataset(seed: int, sample_count: int, skew: float) -> Dataset:
 
 
 def train_network(network: nn.Module, dataset: Dataset) -> float:
-    """Run one epoch, and return its mean loss."""
+    """Run one epoch. Return the first minibatch's loss, which is that of the downloaded model."""
     optimizer, losses = torch.optim.SGD(network.parameters(), lr=0.05), []
     for inputs, labels in zip(*(tensor.split(BATCH_SIZE) for tensor in dataset), strict=True):
         optimizer.zero_grad()
@@ -58,7 +58,7 @@ def train_network(network: nn.Module, dataset: Dataset) -> float:
         loss.backward()
         optimizer.step()
         losses.append(loss.item())
-    return sum(losses) / len(losses)
+    return losses[0]
 
 
 def train_device(client: DeviceClient, dataset: Dataset, update_count: int) -> None:
