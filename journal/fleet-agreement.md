@@ -23,7 +23,7 @@ The second guess was that the idle time inflates the first updates' delays. The 
 
 `fedpace versions` showed it: every real run's version 1 held one update, and the virtual clock's held nine or more. Version 0 is written by `init`, some seconds before the fleet starts, so the first partial buffer is already overdue. On the virtual clock it was published at time 0, and in `demo` the buffer fills long before its timeout of 540 fleet seconds. At `time_scale=1` the timeout is 5 s and both engines start alike, so the policy benchmark is not affected.
 
-With the same start (the 550 s row), the virtual runs have the real runs' distribution: 11% higher on average in both. Against that row, the real runs' ratios are 0.80, 0.86, 0.94, 0.97, 1.10, 1.13, 0.96 and 0.92, with a geometric mean of 0.95.
+With the same start (the 550 s row), the virtual runs have the real runs' distribution: 11% higher on average in both. Against that row, the real runs' ratios are 0.80, 0.86, 0.94, 0.98, 1.10, 1.13, 0.96 and 0.92, with a geometric mean of 0.96.
 
 The scatter that remains is the training's own. The loss still falls by a fifth every 14 versions, and a change in the first versions moves the whole curve. A single three-hour run therefore cannot test a 10% goal; a mean over seeds can.
 
