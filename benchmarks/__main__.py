@@ -5,7 +5,7 @@ from collections.abc import Callable
 
 import typer
 
-from benchmarks import burst, devices, history, remote, rooflines, throughput
+from benchmarks import burst, devices, history, relay, remote, rooflines, throughput
 from benchmarks.load.results import CheckFailedError
 from fedpace.errors import FedpaceError
 
@@ -17,6 +17,8 @@ _COMMANDS: dict[str, Callable[..., None]] = {
     "repair": history.measure_repair,
     "rooflines": rooflines.measure_rooflines,
     "network": rooflines.measure_network,
+    "relay": relay.serve_relay,
+    "relay-load": relay.measure_relays,
     "init": remote.initialize_cluster,
     "load": remote.generate_load,
     "monitor": remote.monitor_node,
