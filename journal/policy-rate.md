@@ -31,8 +31,4 @@ Drift is recognized by the geometric mean of the norms. The clipped arithmetic m
 | The demo, whose settings slow the pace about sixfold, ended at loss 7.9 to 10.6 (× 1000) | Staleness in versions was low, so the step was twice the usual one. Model width was the wrong guess: at the normal pace, the wider model prefers the same rate | Freshness counts the versions that the policy asked for: 3.5 to 4.1 |
 | No single rate suited both the autoencoder and the real readings | A close fit needs finer steps | Scale by (norm / peak norm)^0.4. Independent at 1.5 h: 5.4 to 4.6; 30 minutes after drift: 9.2 to 6.5; all-slow at 3 h: 79 to 107 |
 
-## Not solved
-
-An autoencoder pretrained by central Adam is too sharp for local SGD at the task's rate of 0.3: on half of the devices the update norm is 0.4 to 1.5 instead of 0.02. Following those updates raised the loss 24-fold even with steps of 0.1% of the weights. With the present rate rule and a local rate of 0.1 the peak was 1.07 to 1.11 / 1.6, and at 0.03 it was 1.00 / 1.01. A guard on rising norms would only freeze the model at a damaged point, so the limit is documented instead. The benchmark pretrains through the devices' own local training, which keeps it stable.
-
-The price of caution: from a half-trained autoencoder (loss 9.3), reaching 4.9 takes four hours, where a cold start takes about one.
+These rules still damaged centrally and lightly trained models; [pretrained-models.md](pretrained-models.md) has what was added.
