@@ -180,7 +180,10 @@ DEFAULT_SCENARIOS = {
         _BASE,
         model_arguments=_FULL_SIZE_MODEL,
         workloads=(Workload(sessions_per_second=20, device_count=200),),
-        faults=faults.PROCESS_FAULTS + faults.CLUSTER_PROCESS_FAULTS + disk_faults.DATA_LOSS_FAULTS,
+        faults=faults.PROCESS_FAULTS
+        + faults.CLUSTER_PROCESS_FAULTS
+        + faults.SUM_PROCESS_FAULTS
+        + disk_faults.DATA_LOSS_FAULTS,
     ),
     "five_nodes": replace(
         _BASE,

@@ -17,6 +17,7 @@ from tests.faults.injection.operator import Operator
 from tests.faults.node_logs import find_log_errors
 
 _RECOVERY_TIMEOUT_SECONDS = 90.0
+_PUBLISHER_TIMEOUT_SECONDS = 5.0
 
 
 class Cluster:
@@ -51,7 +52,12 @@ class Cluster:
         return publisher if self.generator.random() < 0.5 else node
 
     def get_publisher(self) -> Node:
-        name = self.operator.get_any_status().get("publisher")
+        """Return the first node only if no status names a publisher for a while."""
+        deadline = time.monotonic() + _PUBLISHER_TIMEOUT_SECONDS
+        while not (name := self.operator.get_any_status().get("publisher")):
+            if time.monotonic() > deadline:
+                break
+            time.sleep(0.1)
         return next((node for node in self.nodes if node.directory.name == name), self.nodes[0])
 
     def shuffle_voters(self) -> list[Node]:

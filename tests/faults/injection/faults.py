@@ -50,10 +50,10 @@ def stop_server(cluster: Cluster, signal_number: signal.Signals) -> None:
         node.start()
 
 
-def kill_etcd(cluster: Cluster) -> None:
+def kill_child(cluster: Cluster, part: Part) -> None:
     node = cluster.generator.choice(cluster.voters)
-    with cluster.record_fault("kill_etcd", node):
-        node.send_signal(signal.SIGKILL, "etcd")
+    with cluster.record_fault(f"kill_{part}", node):
+        node.send_signal(signal.SIGKILL, part)
         cluster.supervise_nodes(1, 2)
 
 
@@ -160,9 +160,12 @@ PROCESS_FAULTS: list[Fault] = [
 CLUSTER_PROCESS_FAULTS: list[Fault] = [
     kill_two_nodes,
     kill_all_nodes,
-    kill_etcd,
+    functools.partial(kill_child, part="etcd"),
     functools.partial(pause_node, part="server"),
     functools.partial(pause_node, part="etcd"),
+]
+SUM_PROCESS_FAULTS: list[Fault] = [
+    functools.partial(fault, part="sum_process") for fault in (kill_child, pause_node)
 ]
 PARTITIONS: list[Fault] = [
     functools.partial(partition_network, shape=shape)

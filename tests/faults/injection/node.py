@@ -1,4 +1,4 @@
-"""One node's processes: the server and the etcd member that it supervises."""
+"""One node's processes: the server, its etcd member, and for some models a child that sums."""
 
 import contextlib
 import shutil
@@ -12,10 +12,11 @@ from typing import Literal
 
 import psutil
 
+from fedpace.server.publication import sum_process
 from fedpace.storage.etcd.process import has_terminated
 from tests.faults.injection.isolation import Disk
 
-Part = Literal["server", "etcd", "all"]
+Part = Literal["server", "etcd", "sum_process", "all"]
 
 
 class Node:
@@ -55,7 +56,9 @@ class Node:
             children = server.children(recursive=True)
         except psutil.NoSuchProcess:
             return []
-        return {"server": [server], "etcd": children, "all": [server, *children]}[part]
+        if part in ("etcd", "sum_process"):
+            return [child for child in children if _is_sum_process(child) == (part != "etcd")]
+        return [server] if part == "server" else [server, *children]
 
     def send_signal(self, signal_number: signal.Signals, part: Part = "all") -> None:
         for process in self.get_processes(part):
@@ -99,6 +102,12 @@ class Node:
     def restore_old_disk(self) -> None:
         self.erase_disk()
         _copy_directory(self._backup_directory, self.data_directory)
+
+
+def _is_sum_process(process: psutil.Process) -> bool:
+    with contextlib.suppress(psutil.NoSuchProcess):
+        return sum_process.__name__ in process.cmdline()
+    return False
 
 
 def _write_float(path: Path, value: float) -> None:
