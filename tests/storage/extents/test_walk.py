@@ -124,6 +124,17 @@ async def test_holes_and_a_missing_end_of_a_sealed_file_are_repaired(
     assert cluster.stores["node3"].get_status().repaired_count < len(extents)
 
 
+async def test_small_files_are_repaired_concurrently(start_stores: StartStores) -> None:
+    cluster = await start_stores()
+    extents = [await cluster.append_to_all_holders("node1", "snapshot", [b"x"]) for _ in range(8)]
+    cluster.pause_node("node1")
+    cluster.pause_node("node2")
+    repair = asyncio.create_task(cluster["node3"].repairer.repair_extents(extents))
+    await wait_until_async(lambda: cluster.nodes["node1"].server.waiting_count == len(extents))
+    cluster.resume_node("node1")
+    assert await repair == {}
+
+
 async def test_hole_within_an_extent_is_found(start_stores: StartStores) -> None:
     cluster = await start_stores(1)
     store = cluster["node1"]

@@ -22,7 +22,12 @@ _logger = structlog.get_logger()
 MAX_QUEUE_LENGTH = 50_000
 # The third copy usually arrives just after its record, and then needs no repair.
 _QUEUE_DELAY_SECONDS = 1.0
-_CONCURRENT_REPAIR_COUNT = 4
+# A small run is limited by the event loop's latency, not by the network or the disk. These use at
+# most half of the disk's write threads.
+_CONCURRENT_SMALL_RUN_COUNT = 12
+_SMALL_RUN_BYTES = 1 << 20
+# A large extent is in memory as a whole.
+_CONCURRENT_LARGE_RUN_COUNT = 4
 
 
 class RepairQueue:
@@ -74,7 +79,8 @@ class Repairer:
     ) -> None:
         self._disk, self._reader, self._status = topology.disk, reader, status
         self._rate_limiter = BandwidthLimiter(bytes_per_second)
-        self._semaphore = asyncio.Semaphore(_CONCURRENT_REPAIR_COUNT)
+        self._small_run_slots = asyncio.Semaphore(_CONCURRENT_SMALL_RUN_COUNT)
+        self._large_run_slots = asyncio.Semaphore(_CONCURRENT_LARGE_RUN_COUNT)
         self._reported_extents: set[Extent] = set()  # Corrupt, and not repaired yet.
 
     async def verify_copy(self, extent: Extent) -> None:
@@ -114,8 +120,10 @@ class Repairer:
         failures: dict[Extent, FedpaceError] = {}
 
         async def repair_run(run: list[Extent]) -> None:
-            async with self._semaphore:
-                await self._rate_limiter.consume_bytes(sum(extent.length for extent in run))
+            byte_count = sum(extent.length for extent in run)
+            is_small = byte_count <= _SMALL_RUN_BYTES
+            async with self._small_run_slots if is_small else self._large_run_slots:
+                await self._rate_limiter.consume_bytes(byte_count)
                 failures.update(await self._fetch_copies(run))
 
         await asyncio.gather(*map(repair_run, split_into_reads(extents)))

@@ -1,14 +1,14 @@
 """Lists the retained extents that this node should hold, the most urgent first.
 
-It holds one seal's records in memory at a time, and skips whatever it cannot read.
+It holds the records of one large seal or a few small ones at a time, and skips what is unreadable.
 """
 
 import asyncio
 import random
-from collections.abc import AsyncIterator, Set
+from collections.abc import AsyncIterator, Iterable, Set
 
 from fedpace.errors import FedpaceError
-from fedpace.ledger.records import Extent, Seal, SealEntry
+from fedpace.ledger.records import Extent, Record, Seal, SealEntry
 from fedpace.ledger.seal_pages import list_kept_extents
 from fedpace.storage.extents.buffers import CHUNK_BYTES, round_up_to_block
 from fedpace.storage.extents.retention import Retention, get_floor_sequence, iterate_history_extents
@@ -17,7 +17,8 @@ from fedpace.storage.history import LedgerView, read_sealed_records
 from fedpace.storage.seal_index import SealIndex, read_page
 from fedpace.storage.seal_spans import read_spans
 
-_CONCURRENT_SEAL_COUNT = 16
+_MAX_GROUP_SEAL_COUNT = 16
+_GROUP_RECORD_BYTES = 2 << 20
 
 
 class Walk:
@@ -74,16 +75,10 @@ class Walk:
             yield await self._retention.read_replay_extents(self._retention.capture_retained_set())
         except FedpaceError:
             self.has_skipped_history = True
-        async for seal in seals:
-            if seal.sequence <= get_floor_sequence(self._ledger.state.metadata):
-                continue
-            try:
-                records = await read_sealed_records(self._store.read, seal)
-            except FedpaceError:
-                self.has_skipped_history = True
-                continue
-            async for extents in iterate_history_extents(records):
-                yield extents
+        async for group in _group_seals(seals):
+            for records in await asyncio.gather(*map(self._read_records_if_possible, group)):
+                async for extents in iterate_history_extents(records):
+                    yield extents
 
     async def _iterate_seals_from_random_start(self) -> AsyncIterator[Seal]:
         """This gives every seal a turn even if the node restarts during each pass."""
@@ -105,7 +100,7 @@ class Walk:
         seals = self._index.iterate_seals(
             lambda entry: entry.sequence > self.retained.floor_sequence, is_newest_first=True
         )
-        while group := await _take_seals(seals, _CONCURRENT_SEAL_COUNT):
+        async for group in _group_seals(seals):
             checks = (self._has_all_spans(seal, suspect_files) for seal in group)
             for seal, is_confirmed in zip(group, await asyncio.gather(*checks), strict=True):
                 if not is_confirmed:
@@ -121,6 +116,15 @@ class Walk:
         disk = topology.disk
         return await disk.run_read(lambda: not disk.files.find_incomplete_ranges(spans))
 
+    async def _read_records_if_possible(self, seal: Seal) -> Iterable[tuple[int, Record]]:
+        if seal.sequence <= get_floor_sequence(self._ledger.state.metadata):
+            return ()
+        try:
+            return await read_sealed_records(self._store.read, seal)
+        except FedpaceError:
+            self.has_skipped_history = True
+            return ()
+
     async def _read_page_if_possible(self, extent: Extent) -> list[SealEntry]:
         try:
             return await read_page(self._store.read, extent)
@@ -129,8 +133,14 @@ class Walk:
             return []
 
 
-async def _take_seals(seals: AsyncIterator[Seal], max_count: int) -> list[Seal]:
+async def _group_seals(seals: AsyncIterator[Seal]) -> AsyncIterator[list[Seal]]:
+    """Yield groups to read concurrently, since a busy event loop delays every read."""
     group: list[Seal] = []
-    while len(group) < max_count and (seal := await anext(seals, None)):
+    async for seal in seals:
         group.append(seal)
-    return group
+        record_bytes = sum(item.records.length for item in group)
+        if len(group) == _MAX_GROUP_SEAL_COUNT or record_bytes >= _GROUP_RECORD_BYTES:
+            yield group
+            group = []
+    if group:
+        yield group
