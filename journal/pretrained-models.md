@@ -4,7 +4,7 @@
 
 The [rate rule](policy-rate.md) passed a benchmark whose starting models were trained through the devices' own local training. Users train centrally, with Adam or SGD, for any length of time. Of 56 such starts (four tasks, seven ways to pretrain, two scenarios), 19 broke the limits of +5% for the inference weights and +50% for the training weights.
 
-Figures are peak loss over initial loss, as inference / training weights: single runs of the simulator with plain BLAS, 2,000 devices, seed 0, `correlated` unless stated. "Adam 10,000" is that many central steps of 128 samples.
+Figures are peak loss over initial loss, as inference / training weights: single runs, during development, of the simulator with plain BLAS, 2,000 devices, seed 0, `correlated` unless stated. "Adam 10,000" is that many central steps of 128 samples.
 
 | Start | Before | Cause |
 |---|---|---|
@@ -43,8 +43,19 @@ A fixed limit for failing a trial did not work. At +25% on a slow average, the t
 
 A failed trial is not repeated while the divergence lasts. Real losses vary over a day, so repeated trials would pass by chance, and the damage would add up.
 
+Other fleets found four more faults in the guard:
+
+| Fault | Peak | Fix |
+|---|---|---|
+| With mean losses reported and most jobs diverging, the median steepness was itself a diverged one | 7.0 / 12 | Measure from the lower quartile |
+| 200 devices: the norms of a failed trial, still in flight, looked like drift | 12.9 / 34 | Keep the old norms while the guard is closed, and wait after a failure |
+| 20 devices: the rate grew before 100 updates had arrived | 1.30 / 1.61 | Wait for 200 updates |
+| Drift raised a held model's loss 8.5-fold, but its diverging norms less than 1.8-fold, and it stayed held | | A 2.5-fold loss also restarts the schedule. A second trial instead failed like the first |
+
 ## The price
 
 - An autoencoder from SGD 1,000 (loss 28) fails its trial, because the loss rises by a fifth before it falls to 8. It stays held until the devices' rate is lowered, and the status says so.
 - Without reported losses there is no trial, and new data on 6 to 50% of the devices looks like divergence. All three models that lacked the minority classes stayed held.
 - Any pretrained model barely moves for the first 1.5 hours at Woodmere's delays, also after a rollback.
+- A small fleet can overfit a model that was trained on more data, and no update shows it. With 20 devices, one of two seeds reached 1.21 / 2.5 in 14 hours; with 50, 1.02 / 1.34.
+- Devices that report their mean loss over the job can pass a harmful trial: forecaster, SGD 10,000, 1.14 / 1.18. Comparing with the stable jobs' loss instead did not prevent that, and blocked the model that lacked the minority.

@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from fedpace.policy.adaptive.divergence import Guard
 from fedpace.policy.adaptive.initialization import detect_untrained
 from fedpace.policy.adaptive.policy import AdaptivePolicy
 from fedpace.policy.interface import StepContext
@@ -42,6 +43,10 @@ def test_trained_layer_under_new_head_is_not_untrained():
     tensors = create_layers("zero_bias")
     tensors[0] += np.outer(tensors[0][:, 0], tensors[0][0]) / 0.15
     assert not detect_untrained(create_context(tensors))
+
+
+def test_thin_model_with_zero_bias_is_not_untrained():
+    assert not detect_untrained(create_context([np.sin(np.arange(96.0))[None], np.zeros(1)]))
 
 
 @pytest.mark.parametrize(("version", "expected"), [(0, True), (7, False)])
@@ -124,3 +129,16 @@ def test_drift_releases_held_model():
     assert fleet.result.pace.is_model_held
     fleet.optimum = fleet.optimum + create_random_weights(3)
     assert fleet.train(300)[1, -1] < 0.3
+
+
+def test_rising_losses_release_held_model_without_norm_jump():
+    optimum = create_trained_weights() + 0.2 * create_random_weights(3)
+    fleet = create_diverging_fleet(optimum, reports_loss=True)
+    fleet.diverging_count = 4
+    fleet.train(1000)
+    assert fleet.driver.state["guard"] == Guard.FAILED
+    # The loss triples, so the norms grow by less than the factor of 1.8 that would show drift.
+    fleet.optimum = optimum + 0.4 * create_random_weights(4)
+    fleet.train(400)
+    assert fleet.driver.state["guard"] == Guard.OUTDATED
+    assert not fleet.result.pace.is_model_held

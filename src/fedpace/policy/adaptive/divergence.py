@@ -23,14 +23,18 @@ from fedpace.policy.adaptive.weighting import Weighting
 from fedpace.policy.averaging import MovingAverages
 from fedpace.policy.interface import PolicyState, UpdateBatch
 
-# An outlier is four times steeper than the median. Stable fleets have up to 4% of them.
-_LOG_OUTLIER_RATIO, _MAX_OUTLIER_SHARE = 1.386, 0.06
+# An outlier exceeds a multiple of a quantile of the steepness: (probability, multiple). The lower
+# quantile also works if most jobs diverge, but norms alone vary too much for it.
+_LIMIT_WITH_LOSSES, _LIMIT_WITHOUT_LOSSES = (0.25, 5.5), (0.5, 4.0)
+_QUANTILE_GAIN = 3.0
+_MAX_OUTLIER_SHARE = 0.06  # Stable fleets have up to 4%.
 # Added to each loss, relative to the median: one minibatch can have a loss near 0 by chance.
 _LOSS_OFFSET = 0.3
 _LOSS_RANGE = (1e-30, 1e30)  # Keeps every ratio of two losses finite.
 _MAX_LOG_LOSS_RATIO, _MAX_DEVIATION = 4.0, 3.0
 # A trial ends when the loss has changed by this share, plus a multiple of its standard error.
 _MIN_LOSS_CHANGE, _STANDARD_ERROR_COUNT = 0.08, 3.5
+_OUTDATED_LOSS_RATIO = 2.5
 # In multiples of `window`. A failure must be noticed sooner than a gain.
 _SHARE_WINDOWS, _LOSS_WINDOWS, _RECENT_LOSS_WINDOWS, _TRIAL_WINDOWS = 4, 6, 2, 600
 
@@ -41,6 +45,7 @@ class Guard(enum.IntEnum):
     TRIAL = 2  # Only the training weights move.
     PASSED = 3  # For one version, whose training weights become the inference weights.
     FAILED = 4  # The model is held until the divergence ends.
+    OUTDATED = 5  # Drift has ruined the held model, so the schedule restarts.
 
     @property
     def is_holding(self) -> bool:
@@ -60,30 +65,33 @@ def update_guard(
     state, guard = averages.state, Guard(int(averages.state.get("guard", Guard.OPEN)))
     loss_ratios = _update_losses(averages, batch, weighting, window)
     _update_outlier_share(averages, batch.norm / np.sqrt(loss_ratios + _LOSS_OFFSET), window)
+    previous = guard
     if guard == Guard.TRIAL:
-        is_expired = averages.step_count > state["trial_step"] + _TRIAL_WINDOWS * window
-        if is_expired or _compare_loss(state, "recent_loss") > 0:
+        failing_loss = state["trial_loss"] * _compute_margin(state, "recent_loss")
+        is_expired = averages.step_count > state["guard_step"] + _TRIAL_WINDOWS * window
+        if is_expired or state["recent_loss"] > failing_loss:
             # The trial's weights may have had few outliers. The restored ones must prove it anew.
             guard, state["outlier_share"] = Guard.FAILED, np.array(1.0)
-        elif _compare_loss(state, "mean_loss") < 0:
+        elif state["mean_loss"] * _compute_margin(state, "mean_loss") < state["trial_loss"]:
             guard = Guard.PASSED
-    elif state.get("outlier_share", 0.0) <= _MAX_OUTLIER_SHARE:
+    elif averages.step_count < window or state.get("outlier_share", 0.0) <= _MAX_OUTLIER_SHARE:
         guard = Guard.OPEN
-    elif guard != Guard.FAILED:
+    elif guard == Guard.FAILED:
+        if state["mean_loss"] > _OUTDATED_LOSS_RATIO * state["trial_loss"]:
+            guard = Guard.OUTDATED
+    else:
         is_measured = "mean_loss" in state and averages.step_count > _LOSS_WINDOWS * window
         guard = Guard.TRIAL if is_measured and has_seen_slow_devices else Guard.WAITING
-        if guard == Guard.TRIAL:
-            state["trial_loss"], state["trial_step"] = state["mean_loss"], state["step_count"]
-    state["guard"] = np.array(guard.value)
+        state["trial_loss"] = state.get("mean_loss", np.array(0.0))
+    if guard != previous:
+        state["guard"], state["guard_step"] = np.array(guard.value), state["step_count"]
     return guard
 
 
-def _compare_loss(state: PolicyState, name: str) -> int:
-    """Return whether an average is clearly above (1) or below (-1) the loss before the trial."""
+def _compute_margin(state: PolicyState, name: str) -> float:
+    """Return the ratio from which an average differs from the loss before the trial."""
     error = math.sqrt(state[f"{name}_variance"] + state["mean_loss_variance"])
-    limit = 1 + _MIN_LOSS_CHANGE + _STANDARD_ERROR_COUNT * error
-    ratio = float(state[name] / state["trial_loss"])
-    return int(ratio > limit) - int(ratio * limit < 1)
+    return 1 + _MIN_LOSS_CHANGE + _STANDARD_ERROR_COUNT * error
 
 
 def _update_losses(
@@ -95,8 +103,7 @@ def _update_losses(
         logarithms = compute_logarithm(batch.training_loss[has_loss].clip(*_LOSS_RANGE))
         center = averages.advance_scalar("log_loss", np.median(logarithms), window)
         ratios[has_loss] = compute_exponential(np.minimum(logarithms - center, _MAX_LOG_LOSS_RATIO))
-        weights = weighting.participation * has_loss
-        unit = float(compute_exponential(center))
+        weights, unit = weighting.participation * has_loss, float(compute_exponential(center))
         loss = unit * compute_dot(weights, ratios) / sum_values(weights)
         # Each version is one sample, because its updates are not independent ones.
         deviation = min(loss / float(averages.state.get("recent_loss", loss)) - 1, _MAX_DEVIATION)
@@ -108,6 +115,10 @@ def _update_losses(
 
 def _update_outlier_share(averages: MovingAverages, steepness: Float64Array, window: float) -> None:
     if len(logarithms := compute_logarithm(steepness[steepness > 0])):
-        center = averages.advance_scalar("log_steepness", np.median(logarithms), window)
-        share = np.count_nonzero(logarithms > center + _LOG_OUTLIER_RATIO) / len(logarithms)
-        averages.accumulate("outlier_share", share, _SHARE_WINDOWS * window)
+        level, ratio = _LIMIT_WITH_LOSSES if "log_loss" in averages.state else _LIMIT_WITHOUT_LOSSES
+        # A running quantile, because a version may hold a single update.
+        center = float(averages.state.get("log_steepness", np.median(logarithms)))
+        excess = level - np.count_nonzero(logarithms < center) / len(logarithms)
+        center = averages.advance_scalar("log_steepness", center + _QUANTILE_GAIN * excess, window)
+        share = np.count_nonzero(logarithms > center + compute_logarithm(ratio)) / len(logarithms)
+        averages.advance("outlier_share", share, _SHARE_WINDOWS * window)

@@ -27,11 +27,11 @@ def detect_untrained(context: StepContext) -> bool:
     stops = np.cumsum([math.prod(shape) for shape in context.shapes])
     tensors = map(np.reshape, np.split(context.parameters, stops[:-1]), context.shapes)
     matrices = (context.parameters[block] for block in create_blocks(context.shapes))
-    return any(map(_is_as_initialized, tensors)) and all(
-        _measure_concentration(matrix) < _MAX_RANDOM_CONCENTRATION
-        for matrix in matrices
-        if min(matrix.shape) >= _MIN_TESTED_SIDE
-    )
+    scores = [
+        _measure_concentration(item) for item in matrices if min(item.shape) >= _MIN_TESTED_SIDE
+    ]
+    is_random = max(scores, default=math.inf) < _MAX_RANDOM_CONCENTRATION
+    return is_random and any(map(_is_as_initialized, tensors))
 
 
 def _is_as_initialized(tensor: Vector) -> bool:

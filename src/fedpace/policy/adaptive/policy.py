@@ -112,6 +112,7 @@ class AdaptivePolicy(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         direction = _compute_direction(averages, context, factors, sums, offsets, norm, summary)
         window = rate.compute_signal_window(summary.effective_count)
         has_seen_slow = pacing.has_seen_slow_devices(averages.state, self.admitted_delay_seconds)
+        has_seen_slow &= averages.step_count > 2 * window  # The guard needs that many updates.
         guard = Guard.OPEN
         # Once the schedule has started, the model is untrained or outdated: nothing to protect.
         if self.divergence_guard and not state["scheduled_rate"]:

@@ -37,7 +37,6 @@ _UNTRAINED_SIGNAL, _DRIFT_SIGNAL, _STRONG_SIGNAL = 0.03, 0.005, 0.1
 # Between these jumps, the schedule restarts at a rate from 0 to 1.
 _MIN_NORM_JUMP, _FULL_NORM_JUMP = 1.4, 1.8
 _MAX_LOG_NORM_DEVIATION = 1.5
-_HELD_NORM_WINDOW = 1000
 # Movement is measured from the mean base model of this many versions.
 _REFERENCE_WINDOW = 200
 # Without a signal, the feedback rate takes at least this long to grow by a factor of e.
@@ -85,7 +84,7 @@ def update_rate(
     state, share = averages.state, averages.trusted_share
     scheduled = float(state["scheduled_rate"])
     scheduled /= math.sqrt(1 + scheduled * scheduled * share / _DECAY_VERSIONS)
-    if state["is_untrained"] and signal > _UNTRAINED_SIGNAL:
+    if (state["is_untrained"] and signal > _UNTRAINED_SIGNAL) or guard == Guard.OUTDATED:
         scheduled = 1.0
     if scheduled or averages.step_count > 3 * window:
         state["is_untrained"] = np.array(False)
@@ -93,12 +92,10 @@ def update_rate(
     has_seen_slow_devices |= scheduled > 0
     if not has_seen_slow_devices:
         signal = 0.0  # The fast devices alone agree on forgetting the slow ones' data.
-    # While the model is held, even a slow rise of the norms is drift.
-    old_window = _HELD_NORM_WINDOW if guard.is_holding and has_seen_slow_devices else 4 * window
+    # A held model keeps its old norms, so that even a slow rise is drift.
+    old_window = math.inf if guard != Guard.OPEN and has_seen_slow_devices else 4 * window
     norm_jump = _measure_norm_jump(averages, batch, weighting, window, old_window)
-    # The norms of diverging jobs are too noisy to show a partial jump, and rise during a trial.
-    is_measurable = guard == Guard.OPEN or (guard.is_holding and norm_jump > _FULL_NORM_JUMP)
-    if signal > _DRIFT_SIGNAL and is_measurable:
+    if signal > _DRIFT_SIGNAL and _is_jump_reliable(averages, guard, norm_jump, window):
         restart = (norm_jump - _MIN_NORM_JUMP) / (_FULL_NORM_JUMP - _MIN_NORM_JUMP)
         scheduled = max(scheduled, min(1.0, restart))
     state["scheduled_rate"] = np.array(scheduled)
@@ -107,7 +104,9 @@ def update_rate(
     growth = _compute_growth(state, strength, guard)
     feedback = float(state["feedback_rate"])
     feedback *= 1 + share * growth if agreement > 0 else 1 / (1 + 2 * share * growth)
-    limit = min(1.0, _MAX_FEEDBACK_RATE + _FEEDBACK_RATE_PER_SIGNAL * signal)
+    # A longer window means fewer updates per version, whose noise the steps would follow.
+    limit = _MAX_FEEDBACK_RATE * _MIN_SIGNAL_WINDOW / window
+    limit = min(1.0, limit + _FEEDBACK_RATE_PER_SIGNAL * signal)
     limit = limit if has_seen_slow_devices else _MAX_EARLY_RATE
     feedback = _MIN_RATE if guard.is_holding else min(max(feedback, _MIN_RATE), limit)
     state["feedback_rate"] = np.array(feedback)
@@ -118,6 +117,19 @@ def update_rate(
     age = min(age, _DECAY_VERSIONS / (progress * progress))
     state["relative_rate"], state["progress_age"] = np.array(rate), np.array(age)
     return Rate(rate * _update_norm_factor(averages), age)
+
+
+def _is_jump_reliable(
+    averages: MovingAverages, guard: Guard, norm_jump: float, window: float
+) -> bool:
+    """Diverging jobs are too noisy to show a partial jump, and a trial changes their norms."""
+    if not guard.is_holding:
+        return guard == Guard.OPEN
+    delay = get_quantile(averages.state["age_histogram"], 0.9) + 2 * window
+    return (
+        norm_jump > _FULL_NORM_JUMP
+        and averages.step_count > int(averages.state["guard_step"]) + delay
+    )
 
 
 def _compute_growth(state: PolicyState, strength: float, guard: Guard) -> float:
@@ -164,7 +176,9 @@ def _measure_norm_jump(
     limited = logarithms.clip(center - _MAX_LOG_NORM_DEVIATION, center + _MAX_LOG_NORM_DEVIATION)
     mean = weighting.compute_mean(limited)
     recent = averages.advance_scalar("recent_log_norm", mean, window / 2)
-    return float(compute_exponential(recent - averages.advance("old_log_norm", mean, old_window)))
+    if old_window < math.inf or "old_log_norm" not in averages.state:
+        averages.advance("old_log_norm", mean, old_window)
+    return float(compute_exponential(recent - averages.state["old_log_norm"]))
 
 
 def _update_norm_factor(averages: MovingAverages) -> float:
