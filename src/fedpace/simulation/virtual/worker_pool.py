@@ -98,11 +98,10 @@ class WorkerPool:
         for job in upcoming_jobs:
             if job.device_index not in self._upcoming_rows:
                 self._upcoming_rows[job.device_index], _ = self._enqueue_job(job)
-        for worker in self._workers:
-            worker.receive_message()
-        # Sent earlier, one worker's training would delay the sum of another on the same CPU.
         for index in self._busy_worker_indexes:
             self._send_queue(index, "train")
+        for worker in self._workers:
+            worker.receive_message()
         return totals
 
     def _enqueue_job(self, job: TrainingJob) -> tuple[int, int]:
