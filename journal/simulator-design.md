@@ -13,7 +13,7 @@ A header needs the update's norm, which needs training; but training is fast onl
 | Option | Cost | Result |
 |---|---|---|
 | Train at check-in, where devices share a base version | 50,000 updates of 200 KB in flight (10 GB), and a synchronous baseline trains the 80% that it refuses | Not built |
-| Train ahead the jobs that arrive next | Needs a prediction of which will be admissible. A 5-second job starts after the batch was formed, which forces a blocking round trip about every 5 fleet seconds | Not built |
+| Train ahead the jobs that arrive next | Needs a prediction of which will be admissible. A 5-second job starts after the batch was formed, which forces a blocking round trip about every 5 fleet seconds | Not built for admission. Workers do train ahead, as a hint; see simulator-speed.md |
 | Queue uploads outside the ledger until a version is due | Repeats the trigger and the device history in the simulator | Not built |
 | Admit from the header with a placeholder norm, and fill it in when the version selects the update | An update with an invalid norm is rejected one step later than in a node | Chosen |
 

@@ -2,9 +2,9 @@
 
 ## Problem
 
-Tuning needs thousands of runs of 59,000 updates each, and a Woodmere day has about 6 million updates of 49,664 parameters, to be done in 10 minutes on 32 cores. The prototype trained in C; the product is pure Python.
+Tuning needs thousands of runs of 59,000 updates each, and a Woodmere day has 5 million updates and 10,700 versions of 49,664 parameters, to be done in 10 minutes on 32 cores. The prototype trained in C; the product is pure Python.
 
-All figures are from one 32-vCPU AMD EPYC virtual machine that other jobs kept between half and three times fully loaded. Repeats of one measurement differed by up to 40%, and occasionally more.
+Unless stated, figures are from one 32-vCPU AMD EPYC virtual machine that other jobs kept between half and three times fully loaded. Repeats of one measurement differed by up to 40%, and occasionally more.
 
 ## Roofline
 
@@ -48,14 +48,52 @@ Gradients run at 70 GFLOP/s, within 10% of the small products' time. The total i
 
 ## Many processes
 
-Workers train while the main process handles events, and return int64 partial sums through memory-mapped files. The sums are exact, so the worker count changes no bit. Workers need 0.6 ms per update, including the norm, the sums and the first generation of data: about 3,600 core-seconds per day.
+Workers need 0.6 ms per update, about 3,000 core-seconds per day. The limit is the main process, which was a wrong guess: the first design assumed a version every 20 s, and the default policy publishes about every 7 s. A step cannot overlap with events, because the pace that it returns decides the next check-in's answer. Ten minutes therefore allow 55 ms per version for everything serial.
 
-The limit is the main process, which was a wrong guess: the design assumed a version every 20 s, or 4,320 steps a day. The default policy publishes about every 7 s at Woodmere's size. A step cannot overlap with events, because the pace that it returns decides the next check-in's answer. Per day that makes:
+In the first design (43039aa), workers started a job when its upload arrived, and each returned int64 partial sums that the main process added up. We had estimated that at 15 ms per version; it was 34.
 
-| Serial part | Measured | Per day |
+The table gives the main process's milliseconds per version between fleet minutes 80 and 120 of `woodmere` (499 updates per version). It has the range of three alternating runs with 16 workers, on an idle 32-vCPU AMD EPYC of an older generation (Zen 3), with OpenBLAS's own choice of kernels (AVX2) and the policy of 43039aa.
+
+| Phase | 43039aa | 5b7edb6 | Change |
+|---|---|---|---|
+| Events | 41.6–43.7 | 15.0–17.4 | Another process computes the sorted schedule of all possible events, so the main one has no heap and no device objects. It also sends almost no jobs while it handles events |
+| Waiting for the last jobs | 10.0–10.2 | 1.1–1.3 | Workers train the next version's uploads during the step |
+| Sums | 23.7–27.1 | 8.0–9.2 | Updates are in shared memory, and each worker sums a range of columns. The new figure includes sending the next jobs |
+| Policy step | 21.3–22.3 | 21.6–25.0 | See below |
+| Weights, publication record and evaluation | 2.6–2.9 | 2.2–2.6 | None |
+| Total | 99–106 | 48–55 | |
+| First two fleet hours, wall time | 151–165 s | 82–88 s | |
+
+Extrapolated over a day's versions, that is 8.5 to 9.5 minutes on that machine. Single runs with 12, 22 and 28 workers gave 54, 53 and 57 ms, so the default stays at 16.
+
+Changes that were also measured alone, on the busy machine with AVX-512 kernels:
+
+| Change | Before | After |
 |---|---|---|
-| Events, devices and ledger | 40 µs per update | 240 s |
-| Policy step | 18 ms per version | 235 s |
-| Messages, waiting for the last jobs, and sums | Estimated at 15 ms per version with 16 workers | 200 s |
+| The schedule, computed in the main process; a 4-parameter model, fleet minutes 20 to 60 | 62–66 µs per update | 27–41 µs, depending on whether the interval computes a batch |
+| Arithmetic: a symmetric product rounds its operand once, and sums fold their own temporary | 17.4 ms per step | 16.4 ms |
+| Aggregation: no masks for a model without statistics | 16.4 ms per step | 15.5 ms |
+| Workers keep freed memory (`configure_allocator`) | 17 page faults and 390–620 µs per job | 0.1 faults and 315–480 µs |
 
-That is about 11 minutes for any number of workers above 12, against a target of 10. With FedBuff and a buffer of 1,200, the step takes 1 ms and the estimate is 6 minutes. The next gains are a cheaper policy step, and device state in arrays instead of 120,000 objects.
+The step's gain of 11% does not show in a full simulation, where the step now runs while the workers train. Competition for caches or hardware threads is the likely cause; it was not isolated. A single-process `correlated` run with FedBuff is unchanged: 12.1–14.8 s before, 12.3–14.1 s after.
+
+Every change keeps the bits. Complete results were equal before and after for 12 combinations of scenario, task and policy with 0 and 2 workers, and for a whole Woodmere day with a 4-parameter model. The inference digest of the two-hour run was equal with 12, 16, 22 and 28 workers.
+
+Training ahead had been rejected because it needs a prediction (journal/simulator-design.md). As a hint it needs no correct one: a missed job is trained when it arrives, and a refused one is discarded. CA2FL's cache makes training a refused job visible, so that baseline does not train ahead.
+
+### What did not stay
+
+| Idea | Result |
+|---|---|
+| Three BLAS threads in the step | 20.6–22.6 ms against 19.5. The products take 10 to 250 µs each |
+| Python threads that orthogonalize the blocks | 28.2 ms against 21.6 |
+| Pinning each process to a CPU | On the idle machine the wait for the sums fell from 4.5–4.9 ms to 3.0–3.7, and the first fleet hour from 57–60 s to 51–55 s. On the busy one, a worker pinned to an occupied CPU raised the wait for the last jobs from 1 to 13 ms |
+| Sending the next jobs only after all sums are done (330a6af) | It should give the gain of pinning, if two workers that wake on one CPU are the cause. Not measured on an idle machine, so reverted |
+| Running jobs as plain tuples, which the garbage collector stops scanning | Events took 11.1–12.4 ms against 11.0–11.3 |
+| Returning the pace uncopied when it is within the limits | 0.1 µs per call, inside the noise |
+| `configure_allocator` in the main process | No fewer page faults and no gain |
+| Evaluation in another process | Not built: it takes 0.2 ms per version |
+
+### What remains
+
+The step is 45% of a version, and its profile is flat: matrix kernels take about a sixth, and the rest is thousands of small NumPy calls. Events are 30%, and about 17 of their 30 µs per update are the ledger's own check-in and admission. Overlapping the two would need policies to return the pace before the model, which changes their interface. The default policy's pace depends only on headers, so it could.
