@@ -36,4 +36,6 @@ The scatter that remains is the training's own. The loss still falls by a fifth 
 | Time the first partial buffer from its first update | A user's first upload would wait for the whole timeout, only to match a simulator |
 | No covariance sample from a version of one update | In the 550 s runs it lowered the loss of five of six seeds, by 9% on average. Those seeds were the worst ones, so part of that is regression to the mean |
 
+After the change, six new seeds (11 to 16) gave real-to-virtual ratios of 1.10, 0.86, 0.98, 0.97, 1.05 and 0.86, with a geometric mean of 0.97.
+
 The figures with the released policy are in [docs/fleet.md](../docs/fleet.md#measured).
