@@ -29,8 +29,9 @@ from fedpace.storage.failpoints import reach_failpoint
 _SEGMENT_BYTES = 8 << 20
 # A header is at most 200 bytes, which keeps the record well under MAX_RECORD_BYTES.
 _MAX_HEADER_COUNT = 2000
-# Enough to overlap hashing, replication and the append. More only make the segments smaller.
-_MAX_CONCURRENT_SEGMENTS = 3
+# Enough to overlap hashing, replication and the append. With three, a burst left the event loop
+# idle for a quarter of the time.
+_MAX_CONCURRENT_SEGMENTS = 6
 # Hashing releases the GIL. For less than this, a switch of threads costs more than it frees.
 _INLINE_BYTES = 512 << 10
 _VALIDATION_THREAD_COUNT = 2
