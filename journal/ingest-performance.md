@@ -54,6 +54,26 @@ One otherwise idle 32-core VM. All variants ran as live servers, and took turns 
 
 Slow bodies were spooled 16 KB at a time, with a burst p99 of 11.0 s; with 32 KB and `pwrite` it was 7.0 s. The first figure shared its machine with a second benchmark, so the gain is not established.
 
+## Sums in a child process
+
+At 400 cycles/s, 27% of the event loop's samples were in futex calls, handing the GIL over. The summing thread takes it for every read and every NumPy call. A child process now reads and sums; only the tasks and the totals cross a pipe.
+
+Three alternating runs of each pair, on an otherwise idle 32-core VM:
+
+| Change | Benchmark | Before | After |
+|---|---|---|---|
+| A prototype of the child | Embedded, cycles/s | 1183, 1166, 1192 | 1468, 1320, 1389 |
+| | Embedded, CPU-ms | 1.16, 1.18, 1.17 | 0.98, 1.06, 1.04 |
+| The child, with two smaller changes (the delay for a dead holder, shared barriers) | Failover burst, p99 in seconds | 11.4, 8.6, 9.0 | 8.3, 7.8, 8.5 |
+| Six segments at once, instead of three | Failover burst, p99 in seconds | 8.8, 9.3, 10.6 | 8.2, 9.3, 9.4 |
+| | Embedded, cycles/s | 1251, 1602, 1332 | 1672, 1610, 1321 |
+
+The child costs about 60 MiB. It is used for models of 10,000 to 999,999 values; those bounds are estimates, and only 50,000 was measured. `ProcessPoolExecutor` was the prototype, but it adds a tracker process and named semaphores that a SIGKILL leaves behind. If the child is dead, late or busy, a thread sums instead.
+
+Six segments are within the noise, and cost 45 MiB in the burst. They stayed because the loop was only 77% busy after the failover, with all three segments always in flight.
+
+The fault harness then found that the publisher's own share had no timeout: with its disk at 20 IOPS, no version appeared for 17 s. The local share now times out like a peer's, a holder that timed out is avoided for 30 s, and a standby takes over after 8 s instead of 30.
+
 ## What I got wrong
 
 - **"Threads are free if the work releases the GIL."** Validation in a thread made the node slower. Every NumPy or hash call in a thread must take the GIL back, and on these VMs each switch costs the event loop tens of microseconds; wake-ups and scheduling were 20% of the profile. What counts is the number of calls. Sums went from four calls per update to under one, with tiles too large for the L2 cache; alone, that is no faster (37 against 32 µs). Hashing in the loop instead is 9% slower on two cores, and up to 12% faster for three nodes; the thread stayed.
@@ -69,6 +89,6 @@ The design asked for float64, because float32 squares overflow. The float64 copy
 ## What is still missed
 
 - **1.5 CPU-ms on three nodes.** The profile is flat: interpreter 30%, kernel 30%, libcrypto 19%. Receiving replicas is 21% of the loop, because Python's `ssl` returns one record per call. Kernel TLS was not available. The next step is a separate process for replica writes, or a compiled extension.
-- **p99 of 100 ms at 400 cycles/s on two surviving nodes.** At that rate a segment holds three uploads, and the fixed cost of appends and barriers keeps the loop 85 to 100% busy. A trial of 35 s with 9 ms between batches gave p50 61 ms and p99 148 ms. I then chose 15 ms without a second trial, and the 30 minutes gave 60 to 110 ms and 145 to 300 ms in their good stretches. So that change is not shown to help at this load, and may hurt. A node also tries to reconnect to the dead peer for every segment, which is 3 to 4% of its loop.
+- **p99 of 100 ms at 400 cycles/s on two surviving nodes.** See [peak latency](peak-latency.md).
 - **`verify` over a network** reads from one node. Read-ahead across versions gave 456 updates/s on a history with 130 updates per version; before it, a different history with 12 per version gave 88 to 220.
 - Looking up all 181,000 sealed receipts of a 24-node run did not finish in 120 s, so the remote runs sample them.
