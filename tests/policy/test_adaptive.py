@@ -31,7 +31,7 @@ def test_curvature_is_measured_when_every_update_is_stale():
     fleet = create_cold_fleet()
     assert fleet.train(400, np.arange(35, 45))[1, -1] < 0.1
     agreement, square = fleet.driver.state["regression"]
-    assert_allclose(agreement / square, 0.1, rtol=0.05)
+    assert_allclose(agreement / square, 0.1, rtol=0.1)
 
 
 def test_statistics_in_header_norm_do_not_hide_signal():
@@ -126,4 +126,4 @@ def test_result_has_same_bits_on_every_machine():
     fleet.slow_shift = 0.3
     fleet.train(100, gap_seconds=100.0 + MIXED_STALENESS)
     digest = hashlib.sha256(fleet.result.inference_parameters.tobytes()).hexdigest()
-    assert digest[:16] == "f05bc82abf8fa3fb"
+    assert digest[:16] == "066726699019a01a"

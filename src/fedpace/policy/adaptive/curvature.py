@@ -19,14 +19,15 @@ from fedpace.model.arithmetic import (
     sum_values,
 )
 from fedpace.model.schema import Vector
-from fedpace.policy.adaptive.weighting import Weighting
+from fedpace.policy.adaptive.weighting import Weighting, get_homogeneity
 from fedpace.policy.averaging import MovingAverages
 from fedpace.policy.blocks import MAX_FACTOR_SIZE, Block
+from fedpace.policy.interface import PolicyState
 from fedpace.policy.orthogonalization import WEIGHT_TO_UPDATE_RATIO
 
 # Covariance samples per version. Each weighs an update by (weight * age)^_SAMPLE_EXPONENT.
 _SAMPLE_COUNT = 2
-_SAMPLE_EXPONENT = 0.65
+_SAMPLE_EXPONENT = 0.75
 _FACTOR_WINDOW = 11
 # Relative to the mean eigenvalue, for directions that no recent sample covers.
 _INPUT_RIDGE, _OUTPUT_RIDGE = 0.01, 0.03
@@ -36,9 +37,13 @@ _ROOT_ITERATION_COUNT = 14
 # The regression compares how the stale mean update and its base deviate from their recent means.
 _REGRESSION_AGE_EXPONENT = 1.75
 _TREND_WINDOW, _REGRESSION_WINDOW = 7, 200
+_MIN_BASE_CHANGE = 1e-6  # Relative to the base model.
 # Errors in A and B bias the regression toward zero. Too little compensation oscillates, and more so
-# with fewer fresh updates, so the fitted gain is multiplied by this over the freshness.
-_GAIN_RATIO = 1.25
+# with fewer fresh updates, so the fitted gain is multiplied by a ratio over the freshness.
+# The first ratio holds if stale updates agree with fresh ones, and the second if they differ.
+_HOMOGENEOUS_GAIN_RATIO, _HETEROGENEOUS_GAIN_RATIO = 0.85, 1.2
+# Multiples of the prior gain. The fit is biased upward at low rates, and then stalls the model.
+_MIN_GAIN_MULTIPLE, _MAX_GAIN_MULTIPLE = 0.75, 45.0
 _MAX_CORRECTION_RATIO = 5.0  # Of the correction's norm to an update's.
 
 
@@ -59,6 +64,12 @@ def compute_regression_weights(weighting: Weighting) -> Float64Array:
     return weights / sum_values(weights)
 
 
+def compute_gain_ratio(state: PolicyState, freshness: float) -> float:
+    """Return the multiplier of the fitted gains."""
+    reduction = (_HETEROGENEOUS_GAIN_RATIO - _HOMOGENEOUS_GAIN_RATIO) * get_homogeneity(state)
+    return (_HETEROGENEOUS_GAIN_RATIO - reduction) / freshness
+
+
 def compute_correction(
     averages: MovingAverages,
     blocks: tuple[Block, ...],
@@ -68,7 +79,7 @@ def compute_correction(
     stale_base: Vector,
     base_offset: Vector,
     typical_norm: float,
-    freshness: float,
+    gain_ratio: float,
 ) -> Float64Array:
     """Advance the model, and return the correction of updates from `base_offset` + the model.
 
@@ -77,6 +88,9 @@ def compute_correction(
     """
     update_change = stale_update - averages.advance("stale_update", stale_update, _TREND_WINDOW)
     base_change = stale_base - averages.advance("stale_base", stale_base, _TREND_WINDOW)
+    # Until a second base model is reported, the change is rounding error and would fit any gain.
+    if compute_norm(base_change) < _MIN_BASE_CHANGE * compute_norm(stale_base):
+        base_change = np.zeros_like(base_change)
     corrections, statistics = [], []
     for index, block in enumerate(blocks):
         block_samples = samples[:, block]
@@ -92,8 +106,10 @@ def compute_correction(
     energies, *regression = np.array(statistics).T
     agreements, squares = averages.accumulate("regression", regression, _REGRESSION_WINDOW)
     fitted = np.divide(agreements, squares, out=np.zeros(len(blocks)), where=squares > 0)
-    minimum_gains = _compute_minimum_gains(averages, blocks, energies, typical_norm)
-    gains = np.maximum(_GAIN_RATIO / freshness * fitted, minimum_gains)
+    prior_gains = _compute_prior_gains(averages, blocks, energies, typical_norm)
+    gains = np.maximum(gain_ratio * fitted, _MIN_GAIN_MULTIPLE * prior_gains)
+    if averages.state["scheduled_rate"]:
+        gains = np.minimum(gains, _MAX_GAIN_MULTIPLE * prior_gains)
     result = np.empty(len(base_offset))
     for block, gain, correction in zip(blocks, gains, corrections, strict=True):
         result[block] = gain * correction
@@ -161,7 +177,7 @@ def _apply_factors(
     return products if right is None else multiply_matrices(products, right)
 
 
-def _compute_minimum_gains(
+def _compute_prior_gains(
     averages: MovingAverages, blocks: tuple[Block, ...], energies: Float64Array, norm: float
 ) -> Float64Array:
     """Return the gains that limit the movement before any feedback has arrived."""

@@ -8,7 +8,7 @@ import numpy as np
 
 from fedpace.model.arithmetic import Float64Array, compute_dot, compute_power, sum_values
 from fedpace.model.schema import Vector
-from fedpace.policy.adaptive import curvature, pacing, rate, weighting
+from fedpace.policy.adaptive import curvature, dynamics, pacing, rate, weighting
 from fedpace.policy.adaptive.divergence import Guard, update_guard
 from fedpace.policy.adaptive.initialization import detect_untrained
 from fedpace.policy.averaging import MovingAverages, blend_values
@@ -25,18 +25,18 @@ from fedpace.policy.orthogonalization import (
 # The rows of the weights and of their sums.
 _MEAN, _STALE, _GROUPS, _SAMPLES = 0, 1, slice(2, 4), slice(4, None)
 
-# Windows are in versions. The constants were tuned on seeds 0 to 2; see journal/policy-tuning.md.
+# Windows are in versions. The constants were tuned on seeds 0 to 4; see journal/policy-speedup.md.
 _MOMENTUM_WINDOW = 5
 _SUMMARY_WINDOW = 50
 # How much of each step is subtracted from the momentum's base offset.
-_TRANSPORT_SHARE = 0.8
+_TRANSPORT_SHARE = 0.9
 # Snapshots reach back this far even while all updates are fresh, for slow ones still in flight.
 _MIN_HISTORY_AGE = 1024
 # Freshness is the weighted mean of (1 + staleness)^-1/2 over its value in a typical mixed fleet.
 _TYPICAL_INVERSE_ROOT_AGE = 0.4
 # The step is multiplied by min(freshness, _MAX_FRESHNESS)^_FRESHNESS_EXPONENT, and by
 # (count / (count + _HALF_STEP_COUNT))^_COUNT_EXPONENT for the effective update count.
-_MAX_FRESHNESS, _FRESHNESS_EXPONENT = 1.2, 1.45
+_MAX_FRESHNESS, _FRESHNESS_EXPONENT = 1.2, 1.5
 _HALF_STEP_COUNT, _COUNT_EXPONENT = 4, 0.7
 # The inference weights average over a fraction of the progress age, plus part of the staleness.
 _AVERAGING_FRACTION, _AVERAGING_AGE_RATIO, _MAX_AVERAGING_WINDOW = 0.08, 0.4, 1000
@@ -109,7 +109,18 @@ class AdaptivePolicy(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
         shares = np.array([row / sum_values(row) for row in weights[[_MEAN, _STALE]]])
         offsets = sum_base_offsets(state, context, batch.staleness, shares)
-        direction = _compute_direction(averages, context, factors, sums, offsets, norm, summary)
+        gains = dynamics.compute_gains(state, summary.mean_age)
+        transient = gains.transient * dynamics.update_transient_offset(averages, context.parameters)
+        direction = _compute_direction(
+            averages,
+            context,
+            factors,
+            sums=sums,
+            offsets=offsets,
+            transient_offset=transient,
+            typical_norm=norm,
+            gain_ratio=curvature.compute_gain_ratio(state, summary.freshness),
+        )
         window = rate.compute_signal_window(summary.effective_count)
         has_seen_slow = pacing.has_seen_slow_devices(averages.state, self.admitted_delay_seconds)
         has_seen_slow &= averages.step_count > 2 * window  # The guard needs that many updates.
@@ -131,12 +142,15 @@ class AdaptivePolicy(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         )
         step_size = self._compute_step_size(summary) * relative_rate * averages.trusted_share
         parameters = apply_orthogonal_step(context, averages.state["scales"], direction, step_size)
+        inference_share = _compute_inference_share(averages, guard, progress_age, summary)
+        # The inference weights lag by one averaging window, so they give the mean recent step.
+        parameters += gains.momentum * inference_share * (context.parameters - state["inference"])
+        parameters += gains.pull * averages.trusted_share * offsets[_MEAN]
         if guard.is_holding:
             parameters = state["inference"]
         step = parameters - context.parameters
         averages.state["offset"] = averages.state["offset"] - _TRANSPORT_SHARE * step
 
-        inference_share = _compute_inference_share(averages, guard, progress_age, summary)
         inference = averages.state["inference"] = blend_values(
             state["inference"], parameters, inference_share
         )
@@ -185,10 +199,12 @@ def _compute_direction(
     averages: MovingAverages,
     context: StepContext,
     factors: weighting.Weighting,
+    *,
     sums: Vector,
     offsets: Vector,
+    transient_offset: Vector,
     typical_norm: float,
-    summary: _Summary,
+    gain_ratio: float,
 ) -> Vector:
     """Return the momentum of the mean update, corrected for the distance from its base models."""
     latest_offset = offsets[_MEAN] * np.float32(sum_values(factors.clipped))
@@ -201,8 +217,8 @@ def _compute_direction(
         samples=sums[_SAMPLES],
         stale_update=sums[_STALE],
         stale_base=context.parameters + offsets[_STALE],
-        base_offset=blend_values(offset, latest_offset, LATEST_SHARE),
+        base_offset=blend_values(offset, latest_offset, LATEST_SHARE) + transient_offset,
         typical_norm=typical_norm,
-        freshness=summary.freshness,
+        gain_ratio=gain_ratio,
     )
     return direction

@@ -26,7 +26,7 @@ from fedpace.policy.averaging import MovingAverages
 from fedpace.policy.interface import PolicyState, UpdateBatch
 
 # The scheduled rate is 1 / sqrt(1 + versions / _DECAY_VERSIONS) after a full restart.
-_DECAY_VERSIONS = 90
+_DECAY_VERSIONS = 130
 _MIN_RATE = 0.0003
 # The signal, the mean cosine between updates, is measured over at least this much.
 _MIN_SIGNAL_WINDOW, _MIN_SIGNAL_UPDATE_COUNT = 16, 100
@@ -99,6 +99,9 @@ def update_rate(
         restart = (norm_jump - _MIN_NORM_JUMP) / (_FULL_NORM_JUMP - _MIN_NORM_JUMP)
         scheduled = max(scheduled, min(1.0, restart))
     state["scheduled_rate"] = np.array(scheduled)
+    if scheduled:
+        # The versions since a full restart would have given this rate.
+        state["schedule_age"] = np.array(_DECAY_VERSIONS * (1 / (scheduled * scheduled) - 1))
 
     strength = min(1.0, signal / _STRONG_SIGNAL)
     growth = _compute_growth(state, strength, guard)

@@ -1,4 +1,4 @@
-"""Each update's weight: participation * trust * (1 + staleness)^-exponent * clipping.
+"""Each update's weight: participation * trust * recency * (age + offset)^-exponent * clipping.
 
 The exponent follows the measured difference between stale and fresh updates. If they agree on
 average, stale ones add only delay and are discounted. If not, slow devices hold their own data.
@@ -25,17 +25,21 @@ from fedpace.policy.averaging import MovingAverages
 from fedpace.policy.interface import PolicyState, UpdateBatch
 
 # The minimum keeps the weight strictly decreasing in staleness.
-_MIN_EXPONENT, _EXPONENT_RANGE = 0.02, 0.75
+_MIN_EXPONENT, _EXPONENT_RANGE = 0.02, 0.7
+_AGE_OFFSET = 3
 # At the full rate, this heterogeneity leaves half of _EXPONENT_RANGE.
-_HETEROGENEITY_SCALE, _MIN_HETEROGENEITY_RATE = 0.04, 0.04
-_HETEROGENEITY_WINDOW = 100
+_HETEROGENEITY_SCALE, _MIN_HETEROGENEITY_RATE = 0.06, 0.04
+_HETEROGENEITY_WINDOW = 150
+# Recency is 1/2 at this share of the schedule's age plus the offset.
+_RECENT_AGE_SHARE, _SCHEDULE_AGE_OFFSET = 0.33, 30
 # Participation is (gap ratio + offset)^exponent. The ratio is the time since the device's previous
 # job over the typical such time. An exponent of 1 would remove the bias but add too much noise.
-_PARTICIPATION_EXPONENT = 0.6
+# It is higher where slow devices hold their own data.
+_PARTICIPATION_EXPONENT, _PARTICIPATION_EXPONENT_RANGE = 0.6, 0.2
 _GAP_RATIO_OFFSET, _FIRST_GAP_RATIO, _MAX_GAP_RATIO = 0.2, 3.0, 4.0
 _MIN_GAP_SECONDS = 1e-3
 # Multiples of the typical norm, to which an update is clipped in the step and in the statistics.
-_CLIP_RATIO, _MAX_NORM_RATIO = 1.1, 3.0
+_CLIP_RATIO, _MAX_NORM_RATIO = 1.5, 3.0
 # A version carries at most this many times the usual total weight.
 _MAX_TOTAL_RATIO = 2.0
 # Smaller norms count as zero, so that their inverses fit in float32 with room to spare.
@@ -49,7 +53,8 @@ class Weighting:
     ages: Float64Array  # 1 + staleness.
     participation: Float64Array
     trust: Float64Array
-    unclipped: Float64Array  # participation * trust * discount.
+    recency: Float64Array
+    unclipped: Float64Array  # participation * trust * recency * discount.
     clipped: Float64Array  # The weights in the receipts. They add up to about 1.
     inverse_norms: Float64Array  # 0 for an all-zero update.
     typical_norm: float  # Positive.
@@ -64,7 +69,10 @@ def compute_weighting(state: PolicyState, batch: UpdateBatch) -> Weighting:
     trust = np.ones(len(ages))
     if "age_histogram" in state:
         trust = 1 / (1 + np.square(np.square(np.square(ages / get_trusted_age(state)))))
-    unclipped = participation * trust * compute_power(ages, -get_exponent(state))
+    recency = _compute_recency(state, ages)
+    exponent = _MIN_EXPONENT + _EXPONENT_RANGE * get_homogeneity(state)
+    discount = compute_power((ages + _AGE_OFFSET) / _AGE_OFFSET, -exponent)
+    unclipped = participation * trust * recency * discount
 
     is_nonzero = batch.norm > MIN_NORM
     inverse_norms = is_nonzero / np.maximum(batch.norm, MIN_NORM)
@@ -76,7 +84,9 @@ def compute_weighting(state: PolicyState, batch: UpdateBatch) -> Weighting:
     total = sum_values(unclipped)
     divisor = max(float(state.get("typical_total", total)), total / _MAX_TOTAL_RATIO)
     clipped = unclipped * clipping / divisor
-    return Weighting(ages, participation, trust, unclipped, clipped, inverse_norms, typical_norm)
+    return Weighting(
+        ages, participation, trust, recency, unclipped, clipped, inverse_norms, typical_norm
+    )
 
 
 def get_trusted_age(state: PolicyState) -> float:
@@ -84,11 +94,12 @@ def get_trusted_age(state: PolicyState) -> float:
     return 2 * get_quantile(state["age_histogram"], 0.98) + 4
 
 
-def get_exponent(state: PolicyState) -> float:
+def get_homogeneity(state: PolicyState) -> float:
+    """Return 1 if stale and fresh updates agree on average, and about 0 if they differ."""
     # While the model moves fast, delay alone makes the two groups differ.
     rate = max(float(state.get("relative_rate", 1.0)), _MIN_HETEROGENEITY_RATE)
     ratio = float(state.get("heterogeneity", 0.0)) / (_HETEROGENEITY_SCALE * math.sqrt(rate))
-    return _MIN_EXPONENT + _EXPONENT_RANGE / (1 + ratio * ratio)
+    return 1 / (1 + ratio * ratio)
 
 
 def compute_group_weights(weighting: Weighting, batch: UpdateBatch) -> Float64Array:
@@ -151,7 +162,15 @@ def update_heterogeneity(
 def _compute_memberships(weighting: Weighting) -> Float64Array:
     """Return how much each update counts as fresh (row 0) and as stale (row 1)."""
     ages = weighting.ages
-    return np.array([1 / np.sqrt(ages), ages * ages]) * weighting.trust
+    return np.array([1 / np.sqrt(ages), ages * ages * weighting.recency]) * weighting.trust
+
+
+def _compute_recency(state: PolicyState, ages: Float64Array) -> Float64Array:
+    """The model changes most just after a restart, so updates from then describe another model."""
+    if "schedule_age" not in state:
+        return np.ones(len(ages))
+    ratios = ages / (_RECENT_AGE_SHARE * (float(state["schedule_age"]) + _SCHEDULE_AGE_OFFSET))
+    return 1 / (1 + ratios * ratios * ratios * np.sqrt(ratios))
 
 
 def _compute_participation(state: PolicyState, gap_seconds: Float64Array) -> Float64Array:
@@ -161,4 +180,5 @@ def _compute_participation(state: PolicyState, gap_seconds: Float64Array) -> Flo
     if "log_gap" in state:
         ratios = np.minimum(gaps / compute_exponential(state["log_gap"]), _MAX_GAP_RATIO)
     ratios[np.isnan(gap_seconds)] = _FIRST_GAP_RATIO
-    return compute_power(ratios + _GAP_RATIO_OFFSET, _PARTICIPATION_EXPONENT)
+    increase = _PARTICIPATION_EXPONENT_RANGE * (1 - get_homogeneity(state))
+    return compute_power(ratios + _GAP_RATIO_OFFSET, _PARTICIPATION_EXPONENT + increase)
