@@ -135,6 +135,22 @@ async def test_small_files_are_repaired_concurrently(start_stores: StartStores) 
     assert await repair == {}
 
 
+async def test_file_that_is_deleted_during_a_check_is_not_corrupt(
+    start_stores: StartStores, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    store = (await start_stores(1))["node1"]
+    extent, files = await store.append("payload", [b"x"]), store.topology.disk.files
+    find_incorrect_extents = files.find_incorrect_extents
+
+    def delete_and_find(extents: list[Extent]) -> list[Extent]:
+        files.delete_file(extent.file_name)
+        return find_incorrect_extents(extents)
+
+    monkeypatch.setattr(files, "find_incorrect_extents", delete_and_find)
+    assert await store.repairer.find_damaged([extent], reads_data=True) == [extent]
+    assert store.get_status().corrupt_count == 0
+
+
 async def test_hole_within_an_extent_is_found(start_stores: StartStores) -> None:
     cluster = await start_stores(1)
     store = cluster["node1"]

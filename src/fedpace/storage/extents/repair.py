@@ -105,6 +105,8 @@ class Repairer:
             incomplete = set(files.find_incomplete_ranges(extents))
             # A hole may still be a good copy: sparse copies and compression turn zeros into holes.
             damaged = files.find_incorrect_extents(extents if reads_data else incomplete)
+            # On a slow disk, garbage collection can delete a file between these two checks.
+            incomplete.update(files.find_incomplete_ranges(damaged))
             return damaged, [extent for extent in damaged if extent not in incomplete]
 
         damaged, corrupt = await self._disk.run_read(check_extents)
