@@ -91,6 +91,13 @@ runs each, always hitting the leader.
 An earlier series of 30, before the probe change and at a load average of up to 93, had a worst gap of
 1.17 s. Over the 50 faults, 12 of 13,370 stored records were duplicates or unacknowledged.
 
+| Start | s |
+|---|---|
+| Rejoin with 17,000 records, after Python's start (6 runs) | 0.5-1.3 |
+| Cold start until the first append (3 runs) | 0.9-1.2 |
+
+One append of 500 bytes at a time had a median latency of 3.2 ms.
+
 | Append | Per second | Client CPU, ms | CPU of three etcd members, ms |
 |---|---|---|---|
 | etcd, one at a time | 220-300 | 0.9 | 4.1-4.7 |

@@ -50,7 +50,7 @@ The stateful test first failed as flaky. `get_range` sliced the table's backing 
 
 The first long run broke the flat-memory promise: 110 MB per node at the start, and 270 to 300 MB at version 43,000. Memory rose at each seal and never fell. A seal of 8 MiB of tiny records held about 10,000 versions, every node decoded it in several background jobs, and glibc kept each new peak. Two changes went in together, so we do not know the share of each: a seal at 1,000 versions, and `malloc_trim` every five seconds. The same run then held 109 to 119 MB at version 43,000.
 
-What still grows is the list of seal descriptors, an estimated 2 KB per seal, which is also part of every snapshot. Paging it into the sealed files would bound it, but receipts, repair, garbage collection and export all walk that list, and we left it as a stated limit.
+The list of seal descriptors still grew after that, until it was [moved into pages](seal-pages.md).
 
 ## Options in the log
 

@@ -12,9 +12,9 @@ A file is deleted when no retained extent lies in it and no future record can re
 starts at a floor, which is the later of the pruned and the archived sequence. Garbage collection,
 pruning and archiving then share one code path, and repair uses the same definition.
 
-The references come from the ledger at each start, and are kept as one dictionary entry per file. A
-catalog on disk would avoid that walk, but a corrupt or stale catalog would delete live data. If a
-seal cannot be read, nothing is deleted.
+The references come from the ledger at each start, and are kept in
+[bounded memory](seal-pages.md#file-references). A catalog on disk would avoid that walk, but a
+corrupt or stale catalog would delete live data. If a seal cannot be read, nothing is deleted.
 
 ## "No future record"
 
@@ -78,7 +78,7 @@ Only sealed payloads can be archived or pruned, and the default 8 MiB of records
 them. A smaller disk would fill first. Uploads then stop, so no more records arrive and no seal is
 ever due: setting an archive would free nothing. The sealer now also seals when the unsealed payloads
 exceed half of the space left above the watermark. Sealing at a fixed payload size would have cost
-1,000 seals a day at 1 GiB, each a permanent entry in every node's state.
+1,000 seals a day at 1 GiB, each of which was then a permanent entry in every node's state.
 
 ## Keeping up
 
@@ -89,6 +89,20 @@ for the close, prune and collection steps, which each poll twice a second.
 At first every node read the whole snapshot at each prune, only to learn which extents were pending at
 the seal. That is 480 MB per node at 10 million devices. The seal now has a checksum for the
 snapshot's first part.
+
+## Figures from one-off scripts
+
+These were in the documentation until every figure there got a command. They are for the storage
+layer alone, on one VM with 32 shared cores and one virtual disk under ext4, at a load average above
+40, and from before seals had spans.
+
+| Figure | Value |
+|---|---|
+| Peak disk use at 1.0 GB/s for 40 s; one node, a version every 1.1 s, `prune_after_versions=2` | 5.4 GB |
+| Refilling an empty disk with 200 KB extents | 63 MB/s at the default limit, 92 MB/s without it |
+| Archiving to a directory, with the read-back, per node | 110 MB/s |
+| The background walk after a start | 23 CPU-µs per record: 2 minutes per day of history at 63 uploads/s |
+| Replicating a 480 MB snapshot to three nodes | 2.6 s, with 36 MB of extra memory |
 
 ## Do the tests notice?
 

@@ -1,0 +1,69 @@
+# Memory that does not grow with the seals
+
+## Problem
+
+Every seal's descriptor stayed in each node's state, and so in every later snapshot: 554 stored bytes
+and 46 Python objects per seal in memory, and a quadratic total on disk. A search for other growth
+found garbage collection's dictionary with one entry per retained file, and the lists of all sealed
+extents and all file names that it built twice a second.
+
+## Seal descriptors
+
+| Option | Outcome |
+|---|---|
+| Each seal points to the one before | Constant state, but a late retry reads one seal after another, and replay needs the opposite order. Not built |
+| An index in a local database | A second copy of the ledger that can be stale or corrupt, and that an empty disk lacks. Not built |
+| A copy-on-write B-tree | One root in the state, but the sealer must read to write, and superseded pages need an owner. Not built |
+| **An append-only tree whose top is the state's list** | No page is rewritten or read by the sealer. A page is a `ledger` extent of the seal that wrote it, so the read-back before a trim, repair, the archive and the export needed no new rule |
+
+A page carries its last sequence and version and its range of base versions, which is all that a
+search needs. An old list is a tree without pages, so no migration exists: the next seals page it.
+
+Three consequences:
+
+- The state machine cannot read pages, and it used to look up the seal of a prune record. The record
+  now carries that seal's version.
+- An earlier build ignores unknown fields. With pages in a new field it would have seen only the
+  recent seals, and deleted the files of all others. A page is therefore an array within the old
+  list, which such a build cannot decode.
+- A longer seal record can exceed the smallest `seal_bytes` by itself, and an idle node would then
+  seal forever. It no longer counts towards the next seal.
+
+A three-node cluster with 83 seals and pruning was upgraded node by node between uploads, and then
+lost one disk. All 149 receipts were unchanged, and its export replayed.
+
+## File references
+
+Rewriting garbage collection as a sweep without per-file memory would have touched every condition
+that keeps data alive. Instead the table may err in one direction: above 4,096 entries, consecutive
+file numbers share an entry. That can only delay a deletion. Entries split again as the table
+empties, or one long history would leave it coarse until the next restart.
+
+The cost: with a coarse table, a file that was never committed stays as long as its neighbours do.
+
+What still grows is one entry per kind of file for each start of a node, an estimated 1 KB.
+
+## Results
+
+The storage layer of one node, sealing in a loop, without the node's periodic `malloc_trim`:
+
+| Seals | Before: allocated Python blocks | Snapshot, bytes | After: blocks | Snapshot, bytes | Resident MiB |
+|---|---|---|---|---|---|
+| 0 | 265,512 | 1,990 | 267,096 | 2,073 | 75 |
+| 2,000 | 361,278 | 1,108,724 | 291,295 | 13,508 | 83 |
+| 4,000 | | | 283,683 | 13,864 | 106 |
+| 8,000 | | | 283,674 | 13,527 | 108 |
+| 12,000 | | | 282,288 | 14,207 | 108 |
+
+The step in resident memory after 2,000 seals came with no more Python objects. We did not find its
+cause; the scrubber's first large reads are a guess.
+
+A whole embedded node with pruning (`python -m benchmarks seals`), both builds at the same time, one
+run each, in MiB:
+
+| Seals, about | 500 | 1,150 | 1,800 | 2,400 | 3,200 |
+|---|---|---|---|---|---|
+| Before | 114 | 137 | 145 | 145 | 155 |
+| After | 113 | 132 | 131 | 133 | 129 |
+
+That is about 10 KB per seal before, five times the earlier estimate, which had counted only the list.
