@@ -23,7 +23,11 @@ def map_float(path: str) -> "memoryview[float]":
 
 
 def install_disk_delay(path: str) -> None:
-    """Serialize the server's reads, writes and fsyncs, each for the float64 seconds in `path`."""
+    """Serialize the server's reads and fsyncs, each for the float64 seconds in `path`.
+
+    A write waits in its fsync. Delaying the spool's buffered writes would block the event loop, and
+    the failed heartbeats would make this fault an ordinary pause.
+    """
     delay_seconds, lock = map_float(path), threading.Lock()
 
     def add_delay(operation: Callable[..., object]) -> Callable[..., object]:
@@ -37,7 +41,7 @@ def install_disk_delay(path: str) -> None:
 
         return call_after_delay
 
-    for name in ("preadv", "pwrite", "fsync", "fdatasync"):
+    for name in ("preadv", "fsync", "fdatasync"):
         if hasattr(os, name):
             setattr(os, name, add_delay(getattr(os, name)))
 
