@@ -63,3 +63,10 @@ Constants tuned on the main cases alone doubled the 4-hour loss with 200 correla
 - On the real readings with `correlated`, the speed-up over FedBuff with our own optimizer is 1.0 (12-hour target; one of three seeds missed it) and 1.1.
 - Fashion-MNIST with `correlated` became slower: 3.5 / 1.9 against 5.1 / 2.7. Recency discounts the slow devices' first updates there too, which is the likely cause.
 - The three terms in `dynamics.py` and the recency need the scheduled rate, so a pretrained model gains from them only after a drift. They were not tried without that condition.
+- Under the demo's slowed pace (49,664 parameters, a version every 54 s), the loss at 3 h is 29% higher than before, on six seeds. The cause was not diagnosed; the new windows count versions, not the time that the policy asked for.
+
+## On the report seeds
+
+Commit `f7f74b6` gave 4.6 on seeds 1001 to 1005, against the retuned baselines; the earlier policy had 3.0 against the earlier ones. Those seeds had been run once before, for that report, and chose no constant. The `correlated` autoencoder also became slower: 3.6 / 2.2 against 4.5 / 2.7.
+
+The update budget's saving fell from 5.3 to 3.8 times, and its cost rose from 7% to 22%. The target is now reached in 1.5 hours, and the budget can only throttle after it has measured arrivals: 17.8 of its 19.2 GB were uploaded in the first 80 minutes, presumably by jobs admitted before that.

@@ -39,8 +39,16 @@ The default policy averages over about 8% of the training time, and the baseline
 
 ## The full-scale baseline
 
-A 14-hour run with 120,000 devices and 49,664 parameters takes over half an hour, so FedBuff with Adam was tuned in the replica: 32 trials with 20,000 devices, then 5 at full scale. It needs a far smaller rate than with the small model, and several trials diverged. The best rate for the 12-hour target was the highest tried at its buffer size, and no other family was tuned, so that target may be somewhat loose.
+A 14-hour run with 120,000 devices and 49,664 parameters takes over half an hour, so FedBuff with Adam was tuned in the replica: 32 trials with 20,000 devices, then 5 at full scale. It needs a far smaller rate than with the small model, and several trials diverged. The best rate for the 12-hour target was the highest tried at its buffer size, so its neighbours were then run in the simulator, on seed 0. None was better. No other family was tuned at this scale.
 
-## What the figures were measured on
+| Change | Held loss × 1000 from hour 12 |
+|---|---|
+| None: rate 0.0004, buffer 128, exponent 0.6 | 4.27 |
+| Twice the rate | 8.67 |
+| Twice the rate and the buffer | 4.65 |
+| Exponent 0.3 | 8.56 |
+| Exponent 0.85 | Stopped at hour 8, at 6.13 against 5.06 |
 
-The benchmark ran on commit `7bed36f`. The one later change to the formulas, the freshness under a slowed pace, does nothing unless settings or load hold back a full buffer. A 2,000-device run gave the same digest with and without it; the first minutes of the large fleets would differ slightly. CPU time limited the stress checks to two or three seeds.
+## Later changes
+
+The constants above gave a speed-up of 3.0 on the report seeds, at commit `7bed36f`. [policy-speedup.md](policy-speedup.md) has the search that followed, on other seeds. The ablations here predate it.
