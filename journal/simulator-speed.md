@@ -64,7 +64,7 @@ The table gives the main process's milliseconds per version between fleet minute
 | Total | 99–106 | 48–55 | |
 | First two fleet hours, wall time | 151–165 s | 82–88 s | |
 
-Extrapolated over a day's versions, that is 8.5 to 9.5 minutes on that machine. Single runs with 12, 22 and 28 workers gave 54, 53 and 57 ms, so the default stays at 16.
+Extrapolated over a day's versions, that is 8.5 to 9.5 minutes on that machine. A whole day with the final policy then took 8 min 12 s on 26 cores of the Zen 5 machine. Single runs with 12, 22 and 28 workers gave 54, 53 and 57 ms, so the default stays at 16.
 
 Changes that were also measured alone, on the busy machine with AVX-512 kernels:
 
