@@ -11,6 +11,7 @@ The guarantees are about what clients observe while nodes fail. Unit tests share
 | Partitions on one machine | `tc` filters and `iptables` need kernel modules that not every machine has. A proxy cannot sit between etcd members without changing their addresses | One network namespace per node, routed through the scenario's own. `ip rule ... blackhole` drops silently and in one direction |
 | Power loss on one machine | SIGKILL keeps the page cache | A loop-mounted ext4 per node, `EXT4_IOC_SHUTDOWN` without a log flush, then a remount |
 | Slow disk | cgroup limits would change the host | `fsfreeze` for 0.2 to 2 s, repeatedly. Separate machines had a real cap of 20 operations/s |
+| A disk that is slow for reads too | `fsfreeze` blocks only writes | The wrapper serializes the server's reads and fsyncs with a delay |
 | Failpoints | An environment variable arms one at start, but a restarted node is rarely the publisher | A wrapper arms them live through a file, for SIGKILL or SIGSTOP. A pause exactly between checkpoint and commit is what the sequences need |
 | Clock jumps | `libfaketime` is one more program, and does not reach Go | Patch Python's clock locally; set the real clock on separate machines |
 | "Other inputs equal" in guarantee 9 | Random payloads differ in norm | Every value is plus or minus one magnitude, and a tenth of the sessions are new devices without a history |
@@ -18,7 +19,7 @@ The guarantees are about what clients observe while nodes fail. Unit tests share
 
 ## Can it fail?
 
-Each check fails on doctored histories (62 in all) and on an empty one. Writing those found one lenient check: the truth of `too_stale` used the next version's bound, and so accepted a refusal that came before the bound was lowered.
+Each check fails on doctored histories (84 in all) and on an empty one. Writing those found one lenient check: the truth of `too_stale` used the next version's bound, and so accepted a refusal that came before the bound was lowered.
 
 Three mutations of the product were also run:
 
@@ -27,6 +28,18 @@ Three mutations of the product were also run:
 | No read barrier in check-in and receipts | 1,325 violations of guarantee 10, 264 of 12 and 21 of 3 in 120 s |
 | No fsync, buffered writes | Detected at the first power loss: lost data, and 3,003 updates past the deadline |
 | No fsync, `O_DIRECT` writes | **Not detected.** The data is already on the block device, and the ledger's own fsync probably commits the ext4 journal for both. Only a device with a volatile cache would show it |
+
+A second reading, against every page of the documentation, found promises without a check and checks that could not fail:
+
+| Gap | Change |
+|---|---|
+| A run passed if every operator command failed, or if a confirmed rollback, pause or policy change had no effect | Guarantee 18 |
+| No token was revoked and no key rotated under faults, and no log was searched for secrets | Guarantee 19, and a search of the logs |
+| Nothing showed that an upload had ever resumed | Guarantee 20 |
+| Devices downloaded only the newest training weights, so a run passed with an unused archive | Downloads of old and of inference weights; guarantee 21 |
+| `pruning` did not check that acknowledged updates keep their receipts, or that anything was pruned | Guarantee 22 |
+| On separate machines with default settings, the deadline was 3,615 s unless an option lowered it: longer than any run | Such a recording is refused |
+| `rate_limited` always counted as true | It needs that many recorded requests |
 
 ## Bugs found in the product
 
@@ -45,11 +58,27 @@ No run lost, duplicated or changed an acknowledged update. The findings were abo
 | A history failed `verify` at version 1 under a commit made minutes later | The ledger logged the policy's name with empty options, and a default had changed | `c31c283`: every option is logged. A change of the policy's code still needs the stored-export test |
 | `fedpace export` ended when its node was paused or cut off | One attempt's idle timeout of 30 s exceeded the deadline of 20 s, so no other node was tried | `c31c283` |
 | "0 of 2 copies were stored" beside two that were, and uvloop tracebacks for reset connections | A stale count at the timeout; uvloop's own report | `e1f67d4` |
+| With the publisher's disk at 20 operations/s, no version appeared for 17.4 s, and 318 updates missed the deadline of 16 s (guarantees 5 and 16; separate machines, `43039aa`) | The publisher's own share of the sums had no timeout, and a standby waited 30 s for a publisher that answered heartbeats | `711e09e`, `09e2676`: the share times out, and takeover comes after 8 s. The longest gap fell to 7.2 s |
+| After a power loss three minutes after the installation, no node started: `node.toml` was empty | Nothing had fsynced the copied directory | `serve` fsyncs it, and the guide uses `rsync --fsync` |
+| `fedpace resume` took 64 s while other commands took 1.5 s | An administration request waited 60 s on one stalled connection. Why it stalled was not established | `b2e3d0c`: 10 s. No command failed in the final runs |
+| `fedpace pause` succeeded with updates still pending; found by reading | It returned at its deadline | It fails |
+| 126 reports of a corrupt copy on a slow but intact disk | Probably a file deleted between the check for holes and the read | Fixed in `f7f74b6`; see below |
 | The deployment guide used `rsync` and `fedpace` without installing them on every machine | Found by following it on three new machines | The guide now installs both |
+
+A replaced node that missed the harness's 90 s, and a walk of over 90 s after 100,000 versions, led to the changes in [restoring-a-node.md](restoring-a-node.md). The limit was left as it is. Data directories that `43039aa` wrote, with 70 seals each, were opened by `36ddc28` and then lost disks under load: without retention, with an archive, and with pruning. That gave 27 faults, 17,203 acknowledged updates and no violation.
+
+## Earlier results
+
+At `dd3ab88`, before guarantees 18 to 22 had checks: 1,779 faults and 1,952,597 acknowledged updates without a violation, 108 and 275,947 of them on separate machines. The slow publisher was already in that code. At `df9c76b`, `long_history` on tmpfs reached 104,400 versions, with 2.9 to 3.6% growth of memory, 4.0 MB in etcd and a restart in 2.2 s.
 
 ## Still open
 
-Restoring a node is slow for histories of small updates. After the fix above, a replaced node repaired about 540 extents/s under 300 uploads/s on a busy machine, and missed the harness's 90 s once, with 130,000 updates of history. After 100,000 versions, the walk at a plain restart also took over 90 s with nothing missing. No data is at risk from one fault, but the time until the next disk may be lost, and that of a rolling restart, grows with the history that is neither archived nor pruned. The limit of 90 s was left as it is.
+All at `f7f74b6`. No limit was changed.
+
+- **`long_history` failed the check of etcd's database,** on cores whose load varied. The file's size followed the most records that any seal had covered so far: 3,731 and 2.0 MB, 7,277 and 3.4 MB, 14,223 and 6.5 MB, 16,061 and 7.5 MB. Then 22 seals of about 2,600 records left it unchanged. So it is a high-water mark and not a function of the history, but a run on idle cores has to confirm that. Resident memory grew by up to 8.2% in the same run, against 3.6% on tmpfs at `df9c76b`, and was level over the last two fifths.
+- **`slow_disks` missed the deadline on saturated cores** (about 19 s against 16 s), and passed on the same cores when they were idle, with gaps of at most 5.7 s. While steps took 6 s, the voters took the publisher's role from each other four times in 15 s. Each publisher also has to discover a slow holder by its own timeout of 5 s; sharing that in the heartbeats would add margin.
+- **One report of a corrupt copy** appeared in a run of `slow_disks`, which corrupts nothing and has no archive. The history and the replay were correct. Its log was not kept, so the fix for the 126 reports may be incomplete.
+- **Not in any history under faults:** `rotate-key --retire`, the evaluation hook, and `import`.
 
 ## Faults of the harness itself
 
@@ -63,5 +92,7 @@ Restoring a node is slow for histories of small updates. After the fix above, a 
 | On contended cores, TLS scenarios acknowledged 20 to 30 times fewer updates | The recorder's own P-384 handshakes | It offers P-256, except in `failover` and on separate machines, which keep the costlier default that found the stall |
 | `data_lost` was once absent right after `verify` had failed | The test read the status once, but a background job sets that code | It waits for the code |
 | On contended cores, `failover` acknowledged 509 updates in a minute, with stalls of 15 s | Each of two recorder processes had up to 460 sessions to reconnect within a 1 s timeout, at 4 ms each | Six processes with the same total load, timeout and curve. It then passed on the same cores |
-| The time limit ended `five_nodes` during its export | Receipts and the export took over 40% of the load's duration, and 30% plus 40 s was reserved | 80% plus 40 s. The whole suite has not been run since |
+| The time limit ended `five_nodes` during its export | Receipts and the export took over 40% of the load's duration, and 30% plus 40 s was reserved | 80% plus 40 s. |
+| `slow_disks` passed on the commit whose stall it was written for | It also delayed the spool's buffered writes, which run on the event loop. Heartbeats failed, and a standby took over | Only reads and fsyncs are delayed. It then showed gaps of 16.1 and 19.6 s on that commit |
+| A fault meant for the publisher hit another node | The status had timed out, and the fallback was the first node | It waits for a status |
 | One history of 186,000 updates on separate machines could not be checked | The next faults were started during its export | It is not counted |
