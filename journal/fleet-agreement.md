@@ -38,4 +38,4 @@ The scatter that remains is the training's own. The loss still falls by a fifth 
 
 After the change, six new seeds (11 to 16) gave real-to-virtual ratios of 1.10, 0.86, 0.98, 0.97, 1.05 and 0.86, with a geometric mean of 0.97.
 
-The figures with the released policy are in [docs/fleet.md](../docs/fleet.md#measured).
+The figures with the released policy (`f7f74b6`) are in [docs/fleet.md](../docs/fleet.md#measured). Its real and virtual means also agree, but its three-hour loss scatters more. On seeds 11 to 16 its virtual three-hour loss is also 1.01 to 1.55 times that of the earlier policy, 1.29 as a geometric mean. That was not diagnosed.
