@@ -75,9 +75,9 @@ At `dd3ab88`, before guarantees 18 to 22 had checks: 1,779 faults and 1,952,597 
 
 All at `f7f74b6`. No limit was changed.
 
-- **`long_history` failed the check of etcd's database,** on cores whose load varied. The file's size followed the most records that any seal had covered so far: 3,731 and 2.0 MB, 7,277 and 3.4 MB, 14,223 and 6.5 MB, 16,061 and 7.5 MB. Then 22 seals of about 2,600 records left it unchanged. So it is a high-water mark and not a function of the history, but a run on idle cores has to confirm that. Resident memory grew by up to 8.2% in the same run, against 3.6% on tmpfs at `df9c76b`, and was level over the last two fifths.
+- **`long_history` failed the check of etcd's database,** on cores whose load varied. The file's size followed the most records that any seal had covered so far: 3,731 and 2.0 MB, 7,277 and 3.4 MB, 14,223 and 6.5 MB, 16,061 and 7.5 MB. Then 22 seals of about 2,600 records left it unchanged. So it is a high-water mark and not a function of the history, and a shorter run on idle cores, with a third as many updates, stayed at 2.1 MB. That agrees, but does not replace the full run. Resident memory grew by up to 8.2% in the same run, against 3.6% on tmpfs at `df9c76b`, and was level over the last two fifths.
 - **`slow_disks` missed the deadline on saturated cores** (about 19 s against 16 s), and passed on the same cores when they were idle, with gaps of at most 5.7 s. While steps took 6 s, the voters took the publisher's role from each other four times in 15 s. Each publisher also has to discover a slow holder by its own timeout of 5 s; sharing that in the heartbeats would add margin.
-- **One report of a corrupt copy** appeared in a run of `slow_disks`, which corrupts nothing and has no archive. The history and the replay were correct. Its log was not kept, so the fix for the 126 reports may be incomplete.
+- **One report of a corrupt copy** appeared in a run of `slow_disks`, which corrupts nothing and has no archive. The history and the replay were correct. Its log was not kept, so the fix for the 126 reports may be incomplete. Three more runs had none.
 - **Not in any history under faults:** `rotate-key --retire`, the evaluation hook, and `import`.
 
 ## Faults of the harness itself
