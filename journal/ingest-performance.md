@@ -68,6 +68,20 @@ Three alternating runs of each pair, on an otherwise idle 32-core VM:
 | Six segments at once, instead of three | Failover burst, p99 in seconds | 8.8, 9.3, 10.6 | 8.2, 9.3, 9.4 |
 | | Embedded, cycles/s | 1251, 1602, 1332 | 1672, 1610, 1321 |
 
+The whole of commit f7f74b6, which also has a changed policy, against dd3ab88:
+
+| | dd3ab88 | f7f74b6 |
+|---|---|---|
+| Embedded, cycles/s | 1465, 1507, 1389 | 1443, 1665, 1496 |
+| Flower, right after each | 726, 657, 694 | 685, 753, 735 |
+| Three nodes on one machine, cycles/s | 2021, 1703, 1660 | 1645, 1735, 1661 |
+| The same, CPU-ms | 2.50, 2.95, 3.01 | 3.16, 3.00, 3.15 |
+| Failover burst, p99 in seconds | 9.4, 10.2, 10.3 | 10.1, 8.8, 7.9 |
+| 24 nodes at saturation, on different VMs | 8430, 8712, 8713 | 7594, 8071, 7460 |
+| 24 nodes at 5,500/s, p99 in seconds, on different VMs | 0.38 | 1.9 |
+
+So the burst improved, but the prototype's 17% on the embedded node did not survive: 2% by the medians, within the noise, and three nodes use more CPU. I did not find out whether the first gain was chance, or later changes used it up. The 24 nodes were slower too. Their load came from 18 machines of 4 cores, beside four other clusters, and the old commit was not run there, so a regression is not excluded.
+
 The child costs about 60 MiB. It is used for models of 10,000 to 999,999 values; those bounds are estimates, and only 50,000 was measured. `ProcessPoolExecutor` was the prototype, but it adds a tracker process and named semaphores that a SIGKILL leaves behind. If the child is dead, late or busy, a thread sums instead.
 
 Six segments are within the noise, and cost 45 MiB in the burst. They stayed because the loop was only 77% busy after the failover, with all three segments always in flight.

@@ -12,7 +12,7 @@ The same code had a p99 of 130 ms on one set of VMs and 460 ms on another, and e
 
 ## The overload episodes
 
-They come from the VMs' hosts. One of the four clusters had such episodes with both the old and the new code. During them its event loops were 57 to 65% busy, as at any other time. One of its VMs was losing CPU time to its host, and the tunnel that carries its traffic runs on those CPUs. That VM counted 48,439 TCP retransmission timeouts; the seven other servers had 15 to 1,645. A write to the peer then stalled for up to 2 s, and bodies took seconds to arrive.
+Those that I reproduced come from the VMs' hosts. One of the four clusters had such episodes with both the old and the new code. During them its event loops were 57 to 65% busy, as at any other time. One of its VMs was losing CPU time to its host, and the tunnel that carries its traffic runs on those CPUs. That VM counted 48,439 TCP retransmission timeouts; the seven other servers had 15 to 1,645. A write to the peer then stalled for up to 2 s, and bodies took seconds to arrive.
 
 | Steal time of a node, in cores | Intervals of 5 s | Receiving a body, p50 | Commit, p50 | Commit, p95 |
 |---|---|---|---|---|
@@ -56,4 +56,8 @@ The two series had 216 and 312 slices. Standard errors are about 3% for the medi
 
 ## What would meet the target
 
-No setting does on these VMs. The event loop would have to do less per cycle: a separate process for incoming replicas, or a compiled request path. More nodes have the same effect. [Performance](../docs/performance.md#woodmeres-peak) has the current figures.
+No setting does on these VMs. The event loop would have to do less per cycle: a separate process for incoming replicas, or a compiled request path. Six nodes halved the p99, to 239 ms. Over loopback on an idle machine, the old code had a p99 of 46 to 49 ms and the new code 41 to 47 ms.
+
+Three further runs of 30 minutes had a p99 of about 0.5 s instead of 21 s, and a median no better than before. I attribute the difference to the hosts, not to the changes. Steal time does not explain everything: each run had a p99 of 1.5 to 2.3 s in its first minute, with little of it. On three of the eleven nodes, the child's first call also timed out then.
+
+[Performance](../docs/performance.md#woodmeres-peak) has the current figures.
