@@ -10,7 +10,7 @@ import math
 import numpy as np
 
 from fedpace.model.arithmetic import compute_dot, multiply_matrices, sum_values
-from fedpace.model.schema import Vector
+from fedpace.model.schema import Vector, split_tensors
 from fedpace.policy.blocks import create_blocks
 from fedpace.policy.interface import StepContext
 
@@ -24,8 +24,7 @@ _MAX_BOUND_GAP = 8.0
 def detect_untrained(context: StepContext) -> bool:
     if not context.parameters.any():
         return True
-    stops = np.cumsum([math.prod(shape) for shape in context.shapes])
-    tensors = map(np.reshape, np.split(context.parameters, stops[:-1]), context.shapes)
+    tensors = split_tensors(context.parameters, context.shapes)
     matrices = (context.parameters[block] for block in create_blocks(context.shapes))
     scores = [
         _measure_concentration(item) for item in matrices if min(item.shape) >= _MIN_TESTED_SIDE

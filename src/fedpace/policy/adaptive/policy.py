@@ -61,7 +61,7 @@ class AdaptivePolicy(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     # A pretrained model stays unchanged while the devices' local training diverges on it.
     divergence_guard: bool = True
     # Declares version 0 untrained, which saves about two hours where the weights cannot show it.
-    # It damages a trained model; see journal/policy-rate.md.
+    # It damages a trained model; see journal/pretrained-models.md.
     untrained_start: bool = False
 
     def initialize_state(self, context: StepContext) -> PolicyState:
