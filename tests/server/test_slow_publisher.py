@@ -13,7 +13,9 @@ from fedpace.aggregation.selection import select_updates
 from fedpace.aggregation.step import plan_step
 from fedpace.errors import UnavailableError
 from fedpace.ledger.records import ClaimRecord, decode_value, encode_value
-from fedpace.server.publication import leadership, summation
+from fedpace.server.publication import leadership, sum_scheduler, summation
+from fedpace.server.publication.missing_segments import MissingSegments
+from fedpace.server.publication.publisher import Publisher
 from fedpace.server.publication.sum_process import SumProcess
 from tests.support.core import NODE_NAMES, MemoryCoordinator
 from tests.support.waiting import wait_until_async
@@ -28,6 +30,7 @@ class Holders:
     def __init__(self, coordinator):
         self.coordinator, self.is_peer_working = coordinator, True
         self.is_disk_working, self.local_read_count = threading.Event(), 0
+        self.peer_call_count = 0
 
     def get_holders(self, _):
         return list(NODE_NAMES)
@@ -38,6 +41,7 @@ class Holders:
         return self.coordinator.contents[extent]
 
     async def call(self, member, name, body, timeout_seconds):
+        self.peer_call_count += 1
         if not self.is_peer_working:
             raise UnavailableError("the peer failed")
         tasks, coordinator = decode_value(body, list[SegmentTask]), self.coordinator
@@ -62,8 +66,8 @@ def holders(coordinator):
 
 @pytest.fixture
 def check_totals(coordinator, holders, tmp_path, monkeypatch):
-    monkeypatch.setattr(summation, "_BASE_TIMEOUT_SECONDS", 0.3)
-    monkeypatch.setattr(summation, "_SLOW_HOLDER_SECONDS", 1e6)
+    monkeypatch.setattr(sum_scheduler, "_BASE_HEDGE_SECONDS", 0.3)
+    monkeypatch.setattr(sum_scheduler, "_SLOW_HOLDER_SECONDS", 1e6)
     plan = plan_step(select_updates(coordinator.state, 10.0), coordinator.read_checkpoint())
     replica = SimpleNamespace(node_name=LOCAL_NAME, state=coordinator.state)
     with closing(SumProcess(tmp_path, coordinator.schema)) as sum_process:
@@ -88,9 +92,33 @@ async def test_peer_sums_the_share_of_a_hung_local_disk(check_totals, holders):
 async def test_slow_local_disk_is_awaited_when_no_peer_can_sum(check_totals, holders):
     holders.is_peer_working = False
     check = asyncio.create_task(check_totals())
-    await wait_until_async(lambda: holders.local_read_count > 1)
+    await wait_until_async(lambda: holders.peer_call_count == 2)  # Its share, and the hedge.
     holders.is_disk_working.set()
     await check
+
+
+@pytest.mark.parametrize("event", ["publication", "rollback"])
+async def test_publisher_cancels_a_step_that_the_ledger_would_ignore(coordinator, event):
+    is_reading = asyncio.Event()
+
+    async def read_forever(_):
+        is_reading.set()
+        await asyncio.Event().wait()
+
+    replica = SimpleNamespace(
+        state=coordinator.state, incarnation=1, clock=SimpleNamespace(get_time=lambda: 100.0)
+    )
+    store = SimpleNamespace(read=read_forever)
+    publisher = Publisher(replica, store, None, MissingSegments(replica, store))
+    step = asyncio.create_task(publisher.publish_version())
+    await is_reading.wait()
+    if event == "publication":
+        coordinator.publish_version(node=PEER_NAME)
+    else:
+        entry = coordinator.state.get_current_entry()
+        assert coordinator.apply_record(coordinator.prepare_rollback(entry))
+    await wait_until_async(step.done)
+    assert step.exception() is None
 
 
 async def test_standby_replaces_a_stalled_publisher_within_the_failover_margin(
@@ -116,5 +144,6 @@ async def test_standby_replaces_a_stalled_publisher_within_the_failover_margin(
     )
     await leadership.Leadership(replica, MONITOR, None)._watch_publisher()
     assert coordinator.state.metadata.publisher == LOCAL_NAME
-    # The sum's timeout comes first. The margin of 15 s also covers the successor's timeout.
-    assert summation._BASE_TIMEOUT_SECONDS < clock.seconds < 15 - summation._BASE_TIMEOUT_SECONDS
+    # A sum's timeout comes first. The margin of 15 s also covers the successor's timeout.
+    timeout_seconds = sum_scheduler._BASE_HEDGE_SECONDS + sum_scheduler._LATE_CALL_SECONDS
+    assert timeout_seconds < clock.seconds < 15 - timeout_seconds

@@ -12,6 +12,9 @@ from fedpace.ledger.records import Extent
 from fedpace.model.encoding import ByteBuffer, Encoding, decode_vector, get_payload_length
 from fedpace.model.schema import ModelSchema, Vector
 
+# The totals, and the sequences of the unreadable segments.
+SumResult = tuple[IntegerArray, list[int]]
+
 
 class SegmentTask(msgspec.Struct, frozen=True, array_like=True):
     """The lists have one element per applied update of the segment."""
@@ -51,11 +54,8 @@ def sum_segments(
     schema: ModelSchema,
     tasks: Sequence[SegmentTask],
     read_segment: Callable[[Extent], ByteBuffer | None],
-) -> tuple[IntegerArray, list[int]]:
-    """Return the totals of one or more tasks, and the sequences of the unreadable segments.
-
-    Segments are read one at a time, and an unreadable one adds nothing to the totals.
-    """
+) -> SumResult:
+    """Sum one or more tasks, reading one segment at a time. An unreadable one adds nothing."""
     unreadable_sequences = []
 
     def generate_updates() -> Iterator[Vector]:

@@ -17,6 +17,7 @@ from fedpace.aggregation.step import Publication, StepFailedError, finish_step, 
 from fedpace.errors import CorruptionError, UnavailableError
 from fedpace.ledger.records import Extent, VersionEntry
 from fedpace.ledger.updates import Outcome
+from fedpace.server.publication.cancellation import run_while
 from fedpace.server.publication.missing_segments import MissingSegments
 from fedpace.server.publication.summation import Summation
 from fedpace.server.replication.replica import Replica
@@ -40,8 +41,12 @@ class Publisher:
         replica = self._replica
         incarnation = replica.incarnation
         selection = select_updates(replica.state, replica.clock.get_time())
-        parent = await self._load_checkpoint(selection)
-        publication = await self._compute_publication(selection, parent)
+        # After a takeover, the previous publisher may still finish first. Waiting for the obsolete
+        # step would delay the next version, and cause another takeover.
+        step = await run_while(lambda: self._is_current(selection), self._run_step(selection))
+        if step is None or not self._is_current(selection):
+            return
+        parent, publication = step
         reach_failpoint("publication.after_sums")
 
         schema, checkpoint = selection.schema, publication.checkpoint
@@ -75,7 +80,21 @@ class Publisher:
                 duration_seconds=round(replica.clock.get_time() - entry.time_seconds, 3),
             )
 
-    async def _load_checkpoint(self, selection: Selection) -> Checkpoint:
+    def _is_current(self, selection: Selection) -> bool:
+        """Return whether the ledger could still accept a version that is built on `selection`."""
+        metadata = self._replica.state.metadata
+        return (
+            metadata.version == selection.parent.version
+            and metadata.control_epoch == selection.control_epoch
+        )
+
+    async def _run_step(self, selection: Selection) -> tuple[Checkpoint, Publication] | None:
+        if (parent := await self._load_checkpoint(selection)) is None:
+            return None
+        return parent, await self._compute_publication(selection, parent)
+
+    async def _load_checkpoint(self, selection: Selection) -> Checkpoint | None:
+        """Return None if the policy state was deleted because a newer version exists."""
         entry = selection.parent
         if self._last_published is not None and self._last_published[0] == entry:
             return self._last_published[1]
@@ -88,8 +107,8 @@ class Publisher:
             policy = decode_policy(await self._store.read(entry.policy_state))
         except CorruptionError as error:
             await self._replica.synchronize()
-            if self._replica.state.metadata.version != entry.version:
-                raise UnavailableError(f"version={entry.version} was superseded") from error
+            if not self._is_current(selection):
+                return None
             _logger.error("policy state is lost", version=entry.version, cause=str(error))
             return checkpoint
         return replace(checkpoint, policy=policy)

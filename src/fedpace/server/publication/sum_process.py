@@ -17,13 +17,10 @@ from typing import IO, cast
 import structlog
 from threadpoolctl import threadpool_limits
 
-from fedpace.aggregation.segments import SegmentTask, sum_segments
-from fedpace.aggregation.sums import IntegerArray
+from fedpace.aggregation.segments import SegmentTask, SumResult, sum_segments
 from fedpace.model.schema import ModelSchema
 from fedpace.server.allocator import configure_allocator
 from fedpace.storage.extents.local import LocalFiles
-
-SumResult = tuple[IntegerArray, list[int]]
 
 # Values per model. Smaller updates need few calls each, and larger ones few calls per byte.
 _MODEL_SIZES = range(10_000, 1_000_000)

@@ -1,0 +1,143 @@
+"""Decides which holder sums which segments, and hedges a call that is late.
+
+Each segment is added exactly once. A call returns one total for its whole share, so accepting a
+result cancels every other call that has one of its segments.
+"""
+
+import asyncio
+import statistics
+import time
+from collections import defaultdict, deque
+from collections.abc import Callable, Coroutine, Iterable
+from dataclasses import dataclass
+from typing import Any
+
+import structlog
+
+from fedpace.aggregation.segments import SegmentTask, SumResult
+from fedpace.aggregation.sums import IntegerArray
+from fedpace.ledger.records import Extent
+
+# A call is late after the base, twice the median of recent calls, and the time for its bytes. The
+# median keeps nodes that are all short of CPU from repeating each other's work.
+_BASE_HEDGE_SECONDS = 1.0
+_RECENT_CALL_COUNT = 9
+_MINIMUM_BYTES_PER_SECOND = 20e6
+# A late call continues for this long, in case no other holder has its segments.
+_LATE_CALL_SECONDS = 4.0
+# For this long, a holder that lost to a hedge gets only segments with no other holder left to try.
+_SLOW_HOLDER_SECONDS = 30.0
+
+# Takes a holder, its share and a timeout in seconds. Returns None if the holder failed.
+SumFunction = Callable[[str, list[SegmentTask], float], Coroutine[Any, Any, SumResult | None]]
+
+_logger = structlog.get_logger()
+
+
+@dataclass(frozen=True)
+class _Call:
+    holder: str
+    sequences: set[int]
+    start_time: float
+    hedge_time: float
+
+
+_Calls = dict[asyncio.Task[SumResult | None], _Call]
+
+
+class SumScheduler:
+    def __init__(
+        self, list_reachable_holders: Callable[[Extent], list[str]], sum_on_node: SumFunction
+    ) -> None:
+        self._list_reachable_holders, self._sum_on_node = list_reachable_holders, sum_on_node
+        self._recent_seconds = deque([0.0], _RECENT_CALL_COUNT)
+        self._slow_end_times: defaultdict[str, float] = defaultdict(float)  # By holder.
+
+    async def add_totals(self, tasks: list[SegmentTask], totals: IntegerArray) -> list[SegmentTask]:
+        """Add the sums of `tasks` to `totals`. Return the tasks that no holder could sum."""
+        remaining = {task.sequence: task for task in tasks}
+        tried_sequences: defaultdict[str, set[int]] = defaultdict(set)  # By holder.
+        calls: _Calls = {}
+        try:
+            while True:
+                now = time.monotonic()
+                timely = (call.sequences for call in calls.values() if now < call.hedge_time)
+                waiting = [remaining[item] for item in sorted(set(remaining).difference(*timely))]
+                for holder, share in self._assign_tasks(waiting, tried_sequences).items():
+                    self._start_call(calls, holder, share)
+                if not calls:
+                    return list(remaining.values())
+                delays = (call.hedge_time - now for call in calls.values() if now < call.hedge_time)
+                done, _ = await asyncio.wait(
+                    calls, timeout=min(delays, default=None), return_when=asyncio.FIRST_COMPLETED
+                )
+                for future in done:
+                    # An earlier result of this batch may have cancelled the call.
+                    if future in calls:
+                        for sequence in self._finish_call(calls, future, totals, tried_sequences):
+                            del remaining[sequence]
+        finally:
+            for future in calls:
+                future.cancel()
+
+    def _assign_tasks(
+        self, tasks: Iterable[SegmentTask], tried_sequences: dict[str, set[int]]
+    ) -> dict[str, list[SegmentTask]]:
+        """Give each task to its least loaded holder that is reachable and not tried yet."""
+        shares: dict[str, list[SegmentTask]] = defaultdict(list)
+        assigned_bytes: dict[str, int] = defaultdict(int)
+        now = time.monotonic()
+        for task in tasks:
+            candidates = [
+                (now < self._slow_end_times[holder], assigned_bytes[holder], index, holder)
+                for index, holder in enumerate(self._list_reachable_holders(task.extent))
+                if task.sequence not in tried_sequences[holder]
+            ]
+            if candidates:
+                holder = min(candidates)[-1]
+                tried_sequences[holder].add(task.sequence)
+                shares[holder].append(task)
+                assigned_bytes[holder] += task.extent.length
+        return shares
+
+    def _start_call(self, calls: _Calls, holder: str, share: list[SegmentTask]) -> None:
+        hedge_seconds = (
+            _BASE_HEDGE_SECONDS
+            + 2 * statistics.median(self._recent_seconds)
+            + sum(task.extent.length for task in share) / _MINIMUM_BYTES_PER_SECOND
+        )
+        call = self._sum_on_node(holder, share, hedge_seconds + _LATE_CALL_SECONDS)
+        sequences, now = {task.sequence for task in share}, time.monotonic()
+        calls[asyncio.create_task(call)] = _Call(holder, sequences, now, now + hedge_seconds)
+
+    def _finish_call(
+        self,
+        calls: _Calls,
+        future: asyncio.Task[SumResult | None],
+        totals: IntegerArray,
+        tried_sequences: dict[str, set[int]],
+    ) -> set[int]:
+        """Add the call's result to `totals`, and return the sequences that it covers."""
+        call, now = calls.pop(future), time.monotonic()
+        if (result := future.result()) is None:
+            if now >= call.hedge_time:
+                self._mark_slow(call)
+            return set()
+        partial_totals, unreadable_sequences = result
+        totals += partial_totals.reshape(totals.shape)
+        summed_sequences = call.sequences.difference(unreadable_sequences)
+        self._recent_seconds.append(now - call.start_time)
+        for other_future, other in list(calls.items()):
+            if not summed_sequences.isdisjoint(other.sequences):
+                other_future.cancel()
+                del calls[other_future]
+                # The rest of its share may have no other holder.
+                tried_sequences[other.holder] -= other.sequences
+                if other.start_time < call.start_time:
+                    self._mark_slow(other)
+        return summed_sequences
+
+    def _mark_slow(self, call: _Call) -> None:
+        now = time.monotonic()
+        _logger.warning("slow holder", holder=call.holder, seconds=round(now - call.start_time, 1))
+        self._slow_end_times[call.holder] = now + _SLOW_HOLDER_SECONDS

@@ -1,0 +1,80 @@
+"""Segment n sums to 2**n, so the total shows which segments were added, and how often."""
+
+import asyncio
+import random
+
+import numpy as np
+import pytest
+
+from fedpace.aggregation.segments import SegmentTask
+from fedpace.ledger.records import Extent
+from fedpace.server.publication import sum_scheduler
+from fedpace.server.publication.sum_scheduler import SumScheduler
+
+HOLDERS = ("first", "second", "third")
+
+
+@pytest.fixture(autouse=True)
+def hedge_at_once(monkeypatch):
+    monkeypatch.setattr(sum_scheduler, "_BASE_HEDGE_SECONDS", 0)
+
+
+def compute_result(tasks, unreadable_sequences=()):
+    sequences = {task.sequence for task in tasks}
+    total = sum(2**sequence for sequence in sequences.difference(unreadable_sequences))
+    return np.array([total]), list(sequences.intersection(unreadable_sequences))
+
+
+async def run_scheduler(sum_on_node, holders_by_sequence):
+    """Return the total, and the sequences that no holder could sum."""
+    tasks = [
+        SegmentTask(sequence, Extent("payload", sequence, 1, 0, holders), [], [], [], [])
+        for sequence, holders in enumerate(holders_by_sequence)
+    ]
+    totals = np.zeros(1, np.int64)
+    scheduler = SumScheduler(lambda extent: list(extent.holders), sum_on_node)
+    remaining_tasks = await scheduler.add_totals(tasks, totals)
+    return totals[0], {task.sequence for task in remaining_tasks}
+
+
+@pytest.mark.parametrize("seed", range(40))
+async def test_each_readable_segment_is_added_once_in_any_order_of_results(seed):
+    generator = random.Random(seed)
+    holders_by_sequence = [tuple(generator.sample(HOLDERS, 2)) for _ in range(20)]
+    unreadable = {holder: set(generator.sample(range(20), 4)) for holder in HOLDERS}
+    failed_holder = generator.choice([*HOLDERS, None, None])
+
+    async def sum_on_node(holder, tasks, _):
+        await asyncio.sleep(generator.choice([0, 0, 0.001, 0.005]))
+        return None if holder == failed_holder else compute_result(tasks, unreadable[holder])
+
+    expected_remaining = {
+        sequence
+        for sequence, holders in enumerate(holders_by_sequence)
+        if all(holder == failed_holder or sequence in unreadable[holder] for holder in holders)
+    }
+    expected_total = sum(2**sequence for sequence in set(range(20)) - expected_remaining)
+    result = await run_scheduler(sum_on_node, holders_by_sequence)
+    assert result == (expected_total, expected_remaining)
+
+
+async def test_late_call_counts_if_its_hedge_hangs():
+    is_hedged = asyncio.Event()
+
+    async def sum_on_node(holder, tasks, _):
+        if holder == "second":
+            is_hedged.set()
+            await asyncio.Event().wait()
+        await is_hedged.wait()
+        return compute_result(tasks)
+
+    assert await run_scheduler(sum_on_node, [("first", "second")]) == (1, set())
+
+
+async def test_cancelled_holder_sums_the_segments_that_only_it_has():
+    async def sum_on_node(holder, tasks, _):
+        if holder == "first" and len(tasks) == 2:
+            await asyncio.Event().wait()
+        return compute_result(tasks)
+
+    assert await run_scheduler(sum_on_node, [("first", "second"), ("first",)]) == (3, set())
