@@ -3,6 +3,7 @@
 import resource
 import shutil
 import signal
+from collections.abc import Callable
 from pathlib import Path
 
 import pytest
@@ -49,6 +50,31 @@ async def test_corrupt_wal_is_reported_instead_of_shortening_log(tmp_path: Path)
     wal_path.write_bytes(wal_path.read_bytes().replace(b"number 010", b"number 999", 1))
     with pytest.raises(CorruptionError, match="ends at record 10, but record 20 was committed"):
         await read_all_records(path)
+
+
+@pytest.mark.parametrize(
+    ("suffix", "damage_content"),
+    [
+        pytest.param("-wal", lambda data: data.replace(b"number 010", b"number 999", 1), id="row"),
+        pytest.param("-wal", lambda data: data.replace(b"TABLE", b"CABLE", 1), id="first_commit"),
+        pytest.param("-wal", lambda data: b"\0" + data[1:], id="wal_header"),
+        pytest.param("", lambda data: b"", id="empty_database"),
+    ],
+)
+async def test_refused_start_keeps_the_damaged_files(
+    tmp_path: Path, suffix: str, damage_content: Callable[[bytes], bytes]
+):
+    path = await copy_open_log(tmp_path / "a name with ? and %41")
+    paths, damaged_path = [path, Path(f"{path}-wal"), Path(f"{path}-head")], Path(f"{path}{suffix}")
+    original = damaged_path.read_bytes()
+    damaged_path.write_bytes(damage_content(original))
+    expected = [item.read_bytes() for item in paths]
+    for _ in range(2):
+        with pytest.raises(CorruptionError, match="but record 20 was committed"):
+            await read_all_records(path)
+        assert [item.read_bytes() for item in paths] == expected
+    damaged_path.write_bytes(original)
+    assert await read_all_records(path) == RECORDS
 
 
 @pytest.mark.parametrize(

@@ -40,6 +40,17 @@ CREATE TABLE IF NOT EXISTS manifest (id INTEGER PRIMARY KEY CHECK (id = 0), valu
 """
 
 
+def _select_manifest(connection: sqlite3.Connection) -> Manifest | None:
+    row = connection.execute("SELECT value FROM manifest").fetchone()
+    return None if row is None else decode_manifest(row[0])
+
+
+def _select_head(connection: sqlite3.Connection) -> int | None:
+    manifest = _select_manifest(connection)
+    (last,) = connection.execute("SELECT max(sequence) FROM records").fetchone()
+    return None if manifest is None else max(manifest.sequence, last or 0)
+
+
 class _Database:
     """The blocking half of the log. `head` is None until the log is initialized.
 
@@ -50,6 +61,7 @@ class _Database:
 
     def __init__(self, path: Path) -> None:
         self._path = path
+        self._wal_path = path.with_name(f"{path.name}-wal")
         self._head_path = path.with_name(f"{path.name}-head")
         self._connection: sqlite3.Connection | None = None
         self._head_descriptor = -1
@@ -60,32 +72,49 @@ class _Database:
             self._path.parent.mkdir(parents=True, exist_ok=True)
             self._head_descriptor = os.open(self._head_path, os.O_RDWR | os.O_CREAT, 0o600)
             try:
+                committed_head = self._read_committed_head()
+                if committed_head and self._wal_path.exists():
+                    self._verify_head(self._read_head_without_writing(), committed_head)
                 self._connection = sqlite3.connect(self._path, isolation_level=None)
                 self._connection.executescript(_SCHEMA)
-                self._load_head()
+                head = _select_head(self._connection)
+                self._verify_head(head, committed_head)
+                self.head = head
             except BaseException:
                 self.close()
                 raise
         return self._connection
 
-    def _load_head(self) -> None:
-        manifest = self.read_manifest()
-        (last,) = self.get_connection().execute("SELECT max(sequence) FROM records").fetchone()
-        head = None if manifest is None else max(manifest.sequence, last or 0)
+    def _read_committed_head(self) -> int:
         try:
             value = os.pread(self._head_descriptor, 64, 0)
-            committed_head = int.from_bytes(verify_checksum(value, str(self._head_path)), "little")
+            return int.from_bytes(verify_checksum(value, str(self._head_path)), "little")
         except CorruptionError:
-            committed_head = 0  # Empty, or torn by a power loss.
+            return 0  # Empty, or torn by a power loss.
+
+    def _read_head_without_writing(self) -> int | None:
+        """Leave the database and its write-ahead log unchanged, since they may be damaged.
+
+        A read-write connection overwrites the frames after the damage with its first commit. When
+        it closes, it copies the frames before the damage into the database and deletes the log.
+        """
+        # Even a read-only connection deletes the log of an empty database.
+        if not self._path.exists() or self._path.stat().st_size == 0:
+            return None
+        uri = f"{self._path.absolute().as_uri()}?mode=ro"
+        with closing(sqlite3.connect(uri, uri=True)) as connection:
+            has_schema = connection.execute("PRAGMA table_info(manifest)").fetchall()
+            return _select_head(connection) if has_schema else None
+
+    def _verify_head(self, head: int | None, committed_head: int) -> None:
         if (head or 0) < committed_head:
             raise CorruptionError(
-                f"{self._path} ends at record {head}, but record {committed_head} was committed"
+                f"{self._path} ends at record {head or 0}, "
+                f"but record {committed_head} was committed"
             )
-        self.head = head
 
     def read_manifest(self) -> Manifest | None:
-        row = self.get_connection().execute("SELECT value FROM manifest").fetchone()
-        return None if row is None else decode_manifest(row[0])
+        return _select_manifest(self.get_connection())
 
     def initialize_log(self, manifest: Manifest) -> None:
         if self.read_manifest() is None:
