@@ -62,10 +62,10 @@ Another model, which also wrote none of the code, read all of `src/` and the C c
 | Transfer codings, RFC 9112 6.1 | The same | **Mismatch.** llhttp accepts `gzip, chunked` and passes on the compressed bytes. It is now 400. The RFC suggests 501, but our clients repeat every 5xx |
 | `Content-Range` on `PUT` | Reading the C client against the receiver | The C client sent it with every upload, and a node writes every ranged body to its spool. A whole payload is now a plain `PUT`, for 20 bytes of flash |
 | Member records | Reading | The API accepted the removal of a voter or of the embedded node, which then exits at every start. Only the command line checked this. It is the first pass's pattern again: valid to write, but fatal to apply |
+| SQLite's WAL at close | `sqlite3WalClose` in SQLite's source, and an experiment with 3.40.1 | **Mismatch.** The connection that found a damaged WAL copied the frames before the damage into the database and deleted the WAL. We first left that, because Python 3.11 cannot turn off the checkpoint at close. But it needs an exclusive lock, which a read-only connection cannot take, so that now does the check. The tests found two more ways to lose the WAL: `CREATE TABLE IF NOT EXISTS` overwrites it if its first commit is damaged, and SQLite deletes it beside an empty database |
+| `Retry-After`, RFC 9110 10.2.3 | Reading | **Mismatch.** Both clients ignored the date form, which only a proxy would send. The Python client now obeys it. The C client has no clock, and keeps its own backoff |
 
 Left as they are:
 
-- When the embedded node finds a damaged SQLite WAL, closing the database deletes that file, with the commits behind the damage. The node still refuses to start, because the head file is ahead. SQLite cannot read those commits, and Python 3.11 cannot turn off the checkpoint at close.
 - If etcd's hashes differ but every record has its checksum, a member counts as intact. The known causes of such a divergence are in the versions that are now refused.
-- The Python and C clients ignore the date form of `Retry-After`, which only a proxy would send, and use their own backoff.
 - A chunked request always ends its connection.

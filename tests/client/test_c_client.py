@@ -144,6 +144,17 @@ def test_retry_after_is_obeyed_and_nodes_alternate(run_call):
     assert re.findall(rb"host: node(.)", result["requests"]) == [b"1", b"2", b"1"]
 
 
+def test_retry_after_date_falls_back_to_the_backoff(run_call):
+    def get_sleeps(*header_lines: str) -> list[int]:
+        failures = [format_response(503, "", *header_lines)] * 2
+        script = DISCONNECT.join([*failures, format_vector("train")])
+        result = run_call("check-in", script, attempt_count=3)
+        assert (result["result"], len(result["sleeps"])) == ("ok", 2)
+        return list(result["sleeps"])
+
+    assert get_sleeps("Retry-After: Fri, 31 Dec 2100 23:59:59 GMT") == get_sleeps()
+
+
 def test_long_retry_after_is_left_to_the_firmware(run_call):
     script = format_vector("temporary_refusal", retry_after_seconds=3600)
     result = run_call("check-in", script, attempt_count=3)

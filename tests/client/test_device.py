@@ -3,6 +3,8 @@
 import asyncio
 import contextlib
 import re
+import time
+from email.utils import formatdate
 from types import SimpleNamespace
 
 import msgspec
@@ -139,6 +141,40 @@ async def test_retry_after_beyond_the_deadline_ends_the_call(nodes, create_clien
     with pytest.raises(UnavailableError, match="deadline_seconds=30"):
         await client.check_in()
     assert len(nodes.requests) == 2
+
+
+@pytest.mark.parametrize(
+    ("retry_after", "expected_seconds"),
+    [
+        ("Sun, 06 Nov 1994 08:49:37 GMT", 7),
+        ("Sunday, 06-Nov-94 08:49:37 GMT", 7),
+        ("Sun Nov  6 08:49:37 1994", 7),
+        ("Sun, 06 Nov 1994 08:49:00 GMT", 0),
+        ("Sun, 99999999999 Nov 1994 08:49:37 GMT", 0),
+        ("soon", 0),
+    ],
+)
+async def test_retry_after_date_counts_from_the_date_of_the_response(
+    create_client, retry_after, expected_seconds
+):
+    header_lines, errors = (
+        ["Date: Sun, 06 Nov 1994 08:49:30 GMT", f"Retry-After: {retry_after}"],
+        [],
+    )
+    client = create_client(
+        format_response(503, "proxy", *header_lines), format_vector("train"), on_retry=errors.append
+    )
+    await client.check_in()
+    assert [error.retry_after_seconds for error in errors] == [expected_seconds]
+
+
+async def test_retry_after_date_without_a_date_field_uses_the_local_clock(create_client):
+    header_line, errors = f"Retry-After: {formatdate(time.time() + 3600, usegmt=True)}", []
+    client = create_client(
+        format_response(503, "proxy", header_line), format_vector("train"), on_retry=errors.append
+    )
+    await client.check_in()
+    assert errors[0].retry_after_seconds == pytest.approx(3600, abs=60)
 
 
 @pytest.mark.parametrize("is_paused", [True, False], ids=["paused", "without_quorum"])

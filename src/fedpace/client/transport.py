@@ -6,6 +6,8 @@ import ssl
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
 from dataclasses import dataclass, field
+from datetime import UTC
+from email.utils import parsedate_to_datetime
 from typing import Any, TypeVar
 
 import aiohttp
@@ -253,10 +255,30 @@ async def _stream_body(exchange: Exchange) -> AsyncIterator[memoryview]:
         yield chunk
 
 
+def _parse_retry_after(headers: Mapping[str, str]) -> float:
+    """Return the delay in seconds (RFC 9110, 10.2.3), or 0 if the field is absent or invalid.
+
+    A date counts from the response's Date field where there is one: the local clock may be wrong.
+    """
+    value = headers.get("retry-after", "")
+    if value.isdecimal():
+        return float(value)
+    if (retry_time := _parse_http_date(value)) is None:
+        return 0.0
+    return max(0.0, retry_time - (_parse_http_date(headers.get("date", "")) or time.time()))
+
+
+def _parse_http_date(value: str) -> float | None:
+    """Return the Unix time, or None if `value` is invalid. Every form of HTTP-date is in UTC."""
+    try:
+        return parsedate_to_datetime(value).replace(tzinfo=UTC).timestamp()
+    except (ValueError, OverflowError):
+        return None
+
+
 def _convert_failure(exchange: Exchange) -> Exception:
     is_transient = exchange.status in RETRYABLE_STATUSES or exchange.status >= 500
-    header = exchange.response_headers.get("retry-after", "")
-    retry_after_seconds = float(header) if header.isdecimal() else 0.0
+    retry_after_seconds = _parse_retry_after(exchange.response_headers)
     try:
         refusal = exchange.decode_response(Refusal)
     except ProtocolError as error:
