@@ -70,3 +70,13 @@ own process made, and reads any other.
 - "A read that finds no copy should queue a repair, and a failed repair should start a walk." Two
   nodes that both lacked an extent then kept each other walking, each by asking the other. Known
   failures now wait for their backoff.
+- "A copy is corrupt if it has no hole before and after the read that fails." That was the first fix
+  for false reports on a slow disk, and one more report followed, whose log was lost. The three checks
+  each opened the file by name. A superseded policy state can be deleted after the first, and written
+  again by a late third copy or a repair before the last. The check now holds a descriptor
+  throughout, and reports only a file that is still linked. A test forces that order; in the fault
+  scenario we saw only its first half, a policy state deleted during a check of 425 extents.
+- "The false report is a read beside a write in progress." 32,735 checks beside concurrent direct and
+  buffered writes to the same files gave none on ext4. One other cause is possible, by reading, and
+  was left: repairing the neighbours of a receipt bucket of under two blocks fills its blocks with
+  zeros. Neither can damage data. The report only sets a counter, and a repair writes verified bytes.

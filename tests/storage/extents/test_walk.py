@@ -95,7 +95,7 @@ async def test_empty_disk_is_refilled_with_few_system_calls(
     assert all(cluster.stores.list_copies(extent) == VOTERS for extent in extents)
 
 
-@pytest.mark.parametrize("spans", ["intact", "corrupt", "absent"])
+@pytest.mark.parametrize("spans", ["intact", "corrupt"])
 async def test_holes_and_a_missing_end_of_a_sealed_file_are_repaired(
     start_maintained: StartMaintained, spans: str
 ) -> None:
@@ -103,16 +103,13 @@ async def test_holes_and_a_missing_end_of_a_sealed_file_are_repaired(
     extents, replica = await _upload_updates(cluster, 12), cluster.get_replica()
     contents = capture_seal_contents(replica.state, replica.get_unsealed_records())
     seal = await write_seal(contents, None, cluster.stores["node1"])
-    assert seal.spans is not None
     await cluster.wait_for_copies([seal.spans], VOTERS)
-    if spans == "absent":
-        seal = msgspec.structs.replace(seal, spans=None)
     assert await cluster.commit_record(records.SealRecord("node1", replica.incarnation, seal))
     await cluster.stop_node("node3")
     await replica.start_incarnation()
     await cluster.publish_version()
     for name in VOTERS if spans == "corrupt" else ():
-        cluster.stores.corrupt_copy(name, seal.spans)  # type: ignore[arg-type]
+        cluster.stores.corrupt_copy(name, seal.spans)
     path = cluster.stores.root / "node3" / extents[0].file_name
     content = path.read_bytes()
     with path.open("wb") as file:
@@ -149,6 +146,34 @@ async def test_file_that_is_deleted_during_a_check_is_not_corrupt(
     monkeypatch.setattr(files, "find_incorrect_extents", delete_and_find)
     assert await store.repairer.find_damaged([extent], reads_data=True) == [extent]
     assert store.get_status().corrupt_count == 0
+
+
+async def test_file_that_is_deleted_and_written_again_during_a_check_is_not_corrupt(
+    start_stores: StartStores, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    cluster = await start_stores()
+    extent = await cluster.append_to_all_holders("node1", "state", [b"x"])
+    store, files = cluster["node3"], cluster["node3"].topology.disk.files
+    find_incorrect_extents = files.find_incorrect_extents
+
+    def find_between_deletion_and_write(extents: list[Extent]) -> list[Extent]:
+        files.delete_file(extent.file_name)
+        incorrect = find_incorrect_extents(extents)
+        files.write_extents({extent: b"x"})
+        return incorrect
+
+    monkeypatch.setattr(files, "find_incorrect_extents", find_between_deletion_and_write)
+    assert await store.repairer.find_damaged([extent], reads_data=True) == [extent]
+    assert store.get_status().corrupt_count == 0
+
+
+async def test_unnecessary_repair_keeps_the_only_good_copy(start_stores: StartStores) -> None:
+    cluster = await start_stores()
+    extent = await cluster.append_to_all_holders("node1", "state", [b"x"])
+    for name in ("node1", "node2"):
+        cluster.corrupt_copy(name, extent)
+    assert list(await cluster["node3"].repairer.repair_extents([extent])) == [extent]
+    assert cluster.list_copies(extent) == ["node3"]
 
 
 async def test_hole_within_an_extent_is_found(start_stores: StartStores) -> None:

@@ -9,7 +9,7 @@ import errno
 import math
 import os
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from itertools import groupby
 from pathlib import Path
 from typing import TypeVar
@@ -85,12 +85,34 @@ class LocalFiles:
 
         Its system calls are per file and per hole, not per range.
         """
-        nonempty = sorted((item for item in ranges if item.length), key=_get_position)
         return [
             item
-            for file_name, file_ranges in groupby(nonempty, key=lambda item: item.file_name)
-            for item in self._find_holes(file_name, list(file_ranges))
+            for file_name, file_ranges in _group_by_file(ranges)
+            for item in self._find_holes(file_name, file_ranges)
         ]
+
+    def find_damaged_extents(
+        self, extents: Iterable[Extent], *, reads_data: bool
+    ) -> dict[Extent, bool]:
+        """Map each extent that is missing to False, and with `reads_data` each corrupt one to True.
+
+        An extent is corrupt if one file had no hole in its range and then failed to return it.
+        Comparing two files of the same name would report an intact disk:
+
+        1. The check for holes finds the extent complete.
+        2. Garbage collection deletes the file, so the read fails.
+        3. A late third copy or a repair creates the file again.
+        """
+        damaged = {}
+        for file_name, file_extents in _group_by_file(extents):
+            with self._watch_file(file_name) as is_same_file:
+                incomplete = set(self._find_holes(file_name, file_extents))
+                # A hole may be a good copy: sparse copies and compression turn zeros into holes.
+                for extent in self.find_incorrect_extents(
+                    file_extents if reads_data else incomplete
+                ):
+                    damaged[extent] = extent not in incomplete and is_same_file()
+        return damaged
 
     def find_incorrect_extents(self, extents: Iterable[Extent]) -> list[Extent]:
         """Return the extents that are missing or fail their checksum, with one read per run."""
@@ -204,6 +226,16 @@ class LocalFiles:
             self._durable_names.add(file_name)
 
     @contextlib.contextmanager
+    def _watch_file(self, file_name: str) -> Iterator[Callable[[], bool]]:
+        """Yield a function that returns whether the file existed at entry and is not deleted."""
+        with contextlib.ExitStack() as stack:
+            try:
+                descriptor = stack.enter_context(self._open_file(file_name, os.O_RDONLY))
+            except OSError:
+                descriptor = None
+            yield lambda: descriptor is not None and os.fstat(descriptor).st_nlink > 0
+
+    @contextlib.contextmanager
     def _open_file(self, file_name: str, flags: int) -> Iterator[int]:
         if parse_file_name(file_name) is None:
             raise CorruptionError(f"file_name={file_name!r} is not the name of an extent file")
@@ -225,6 +257,13 @@ class LocalFiles:
                 self._durable_names.discard(file_name)
                 return self._open_descriptor(file_name, flags | os.O_CREAT)
             raise
+
+
+def _group_by_file(ranges: Iterable[_Range]) -> Iterator[tuple[str, list[_Range]]]:
+    """Yield each file's name and its non-empty ranges, in the order of their offsets."""
+    ordered = sorted((item for item in ranges if item.length), key=_get_position)
+    for file_name, file_ranges in groupby(ordered, key=lambda item: item.file_name):
+        yield file_name, list(file_ranges)
 
 
 def _get_position(item: ByteRange) -> tuple[str, int]:

@@ -4,6 +4,7 @@ import asyncio
 import time
 from collections import OrderedDict
 from collections.abc import Callable, Sequence
+from functools import partial
 
 import structlog
 
@@ -99,23 +100,15 @@ class Repairer:
         """Return the extents that are missing here, or with `reads_data` also the corrupt ones."""
         if not extents:
             return []
-        files = self._disk.files
-
-        def check_extents() -> tuple[list[Extent], list[Extent]]:
-            incomplete = set(files.find_incomplete_ranges(extents))
-            # A hole may still be a good copy: sparse copies and compression turn zeros into holes.
-            damaged = files.find_incorrect_extents(extents if reads_data else incomplete)
-            # On a slow disk, garbage collection can delete a file between these two checks.
-            incomplete.update(files.find_incomplete_ranges(damaged))
-            return damaged, [extent for extent in damaged if extent not in incomplete]
-
-        damaged, corrupt = await self._disk.run_read(check_extents)
-        for extent in set(corrupt) - self._reported_extents:
+        find_extents = partial(self._disk.files.find_damaged_extents, reads_data=reads_data)
+        damaged = await self._disk.run_read(find_extents, extents)
+        corrupt = {extent for extent, is_corrupt in damaged.items() if is_corrupt}
+        for extent in corrupt - self._reported_extents:
             if len(self._reported_extents) < MAX_QUEUE_LENGTH:
                 self._reported_extents.add(extent)
             self._status.corrupt_count += 1
             _logger.warning("local copy is corrupt", extent=describe_extent(extent))
-        return damaged
+        return list(damaged)
 
     async def repair_extents(self, extents: Sequence[Extent]) -> dict[Extent, FedpaceError]:
         """Fetch a copy of each extent, at the repair rate. Return the failures."""
