@@ -243,28 +243,13 @@ def _apply_metadata_record(metadata: Metadata, record: Record) -> bool:
                 metadata.archive_urls.append(record.url)
             archived = metadata.archived_sequences
             archived[record.node] = max(archived.get(record.node, 0), record.sequence)
-        case records.PruneRecord():
-            return _apply_prune(metadata, record)
+        case records.PruneRecord(sequence, version) if (
+            sequence > metadata.pruned_sequence and is_prunable(metadata, sequence, version)
+        ):
+            metadata.pruned_sequence, metadata.pruned_version = sequence, version
         case _:
             return False
     return True
-
-
-def _apply_prune(metadata: Metadata, record: records.PruneRecord) -> bool:
-    if record.version is None:
-        # Written before seals were paged: it means the newest allowed seal up to its sequence.
-        candidates = [
-            (seal.sequence, seal.version)
-            for seal in metadata.seals
-            if seal.sequence <= record.sequence
-        ]
-    else:
-        candidates = [(record.sequence, record.version)]
-    for sequence, version in reversed(candidates):
-        if sequence > metadata.pruned_sequence and is_prunable(metadata, sequence, version):
-            metadata.pruned_sequence, metadata.pruned_version = sequence, version
-            return True
-    return False
 
 
 def _restart_from_version(state: LedgerState, entry: VersionEntry) -> None:

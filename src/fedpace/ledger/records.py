@@ -130,8 +130,8 @@ class Seal(msgspec.Struct, frozen=True):
     snapshot: Extent
     snapshot_metadata: Extent  # The first part of `snapshot`, which every node reads at a prune.
     policy_state: Extent | None
-    pages: tuple[SealPage, ...] = ()
-    spans: Extent | None = None  # The byte ranges that `records` refer to. Older seals lack it.
+    pages: tuple[SealPage, ...]
+    spans: Extent  # The byte ranges that `records` refer to.
 
     @property
     def seal_count(self) -> int:
@@ -139,9 +139,8 @@ class Seal(msgspec.Struct, frozen=True):
 
     def get_ledger_extents(self) -> list[Extent]:
         """Return the extents that pruning never deletes."""
-        extents = [self.records, self.receipts, self.index, self.versions]
-        extents += [page.extent for page in self.pages]
-        return extents if self.spans is None else [*extents, self.spans]
+        pages = [page.extent for page in self.pages]
+        return [self.records, self.receipts, self.index, self.versions, *pages, self.spans]
 
     def get_extents(self) -> list[Extent]:
         extents = [*self.get_ledger_extents(), self.snapshot]
@@ -297,11 +296,11 @@ class ArchiveRecord(_Record, frozen=True, tag="archive"):
 class PruneRecord(_Record, frozen=True, tag="prune"):
     """Replay now starts at the seal with this `sequence`; earlier payloads may be deleted.
 
-    `version` is that seal's. Records from before seals were paged lack it.
+    `version` is that seal's, since the state machine cannot read a seal that is in a page.
     """
 
     sequence: int
-    version: int | None = None
+    version: int
 
 
 class RestoreRecord(_Record, frozen=True, tag="restore"):

@@ -20,9 +20,7 @@ async def encode_spans(records: EncodedRecords) -> bytes:
 
 
 async def read_spans(read_extent: ReadExtentFunction, seal: Seal) -> list[Span] | None:
-    """Return None if the seal has no readable spans. The caller then reads its records."""
-    if seal.spans is None:
-        return None
+    """Return None if the spans are unreadable. The caller then reads the seal's records."""
     try:
         return decode_value(await read_extent(seal.spans), list[Span])
     except FedpaceError:

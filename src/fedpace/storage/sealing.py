@@ -25,8 +25,6 @@ from fedpace.storage.seal_spans import encode_spans
 
 RECEIPT_DTYPE = np.dtype(RECEIPT_FIELDS)
 _RECEIPTS_PER_BUCKET = 1024
-# Bounds the SealRecord while a long list from before seals were paged is moved into pages.
-_MAX_PAGES_PER_SEAL = 64
 
 # The offset within the receipts extent, the length and the checksum of each bucket.
 BucketIndex = list[tuple[int, int, int]]
@@ -113,7 +111,7 @@ async def write_seal(
 
 async def _write_pages(entries: list[SealEntry], store: ExtentStore) -> tuple[SealPage, ...]:
     pages: list[SealPage] = []
-    while len(pages) < _MAX_PAGES_PER_SEAL and (selected := select_page_entries(entries)):
+    while selected := select_page_entries(entries):
         pages.append(build_page(selected, await store.append("ledger", [encode_value(selected)])))
         replace_with_page(entries, pages[-1])
     return tuple(pages)

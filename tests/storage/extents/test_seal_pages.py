@@ -106,7 +106,7 @@ async def test_receipts_versions_and_lineage_are_found_after_a_restart(
         assert [update.device_id for update in step.updates] == [device_id]
 
 
-async def test_list_from_before_paging_is_paged_by_the_next_seal(
+async def test_one_seal_writes_the_pages_of_several_levels(
     start_maintained: StartMaintained, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     cluster = await start_maintained(1)
@@ -152,16 +152,19 @@ async def test_pruning_stops_at_a_seal_within_a_page(start_maintained: StartMain
     assert not await cluster.commit_record(records.PruneRecord(too_new.sequence, too_new.version))
 
 
-async def test_prune_record_without_a_version_takes_the_newest_allowed_seal(
+async def test_prune_record_is_valid_once_and_only_for_an_allowed_seal(
     start_maintained: StartMaintained,
 ) -> None:
     cluster = await start_maintained(1)
     assert await cluster.commit_record(records.ClaimRecord("another node", None))
     seals = (await _History(cluster).add_seals(4)).seals
     await cluster.set_retention(RetentionSettings(prune_after_versions=2))
-    assert await cluster.commit_record(records.PruneRecord(seals[3].sequence))
+    older, allowed, too_new = (
+        records.PruneRecord(seal.sequence, seal.version) for seal in seals[1:4]
+    )
+    results = [await cluster.commit_record(item) for item in (too_new, allowed, allowed, older)]
+    assert results == [False, True, False, False]
     assert cluster.metadata.pruned_sequence == seals[2].sequence
-    assert not await cluster.commit_record(records.PruneRecord(seals[3].sequence))
 
 
 @pytest.mark.usefixtures("small_pages")
