@@ -30,7 +30,8 @@ Three consequences:
   seal forever. It no longer counts towards the next seal.
 
 A three-node cluster with 83 seals and pruning was upgraded node by node between uploads, and then
-lost one disk. All 149 receipts were unchanged, and its export replayed.
+lost one disk. All 149 receipts were unchanged, and its export replayed. No release wrote the earlier
+form, so the code that read seals without spans and prune records without a version was later removed.
 
 ## File references
 
@@ -41,7 +42,12 @@ empties, or one long history would leave it coarse until the next restart.
 
 The cost: with a coarse table, a file that was never committed stays as long as its neighbours do.
 
-What still grows is one entry per kind of file for each start of a node, an estimated 1 KB.
+What still grows is one entry per kind of file for each start of a node. We estimated 1 KB;
+`tracemalloc` over 20,000 simulated starts gave 3.4 KB, or 1.7 KB once an archive or pruning has
+removed all but the `ledger` files. A table of the highest file numbers had kept every incarnation,
+though the fence already closes the files of all but the latest. Without those it is 2.2 and 0.5 KB.
+The rest tells a fenced incarnation's committed files from its uncommitted ones. Merging incarnations
+would bound it, but keep uncommitted files forever. A start that commits no file adds nothing.
 
 ## Results
 

@@ -4,7 +4,8 @@ from fedpace.errors import CorruptionError
 from fedpace.ledger import records
 from fedpace.ledger.records import Seal
 from fedpace.ledger.settings import EvaluationSettings, RetentionSettings
-from fedpace.storage.extents import allocation
+from fedpace.storage.extents import allocation, garbage
+from fedpace.storage.extents.names import FileName
 from tests.support.extent_cluster import VOTERS
 from tests.support.maintained_cluster import MaintainedCluster, StartMaintained
 from tests.support.waiting import wait_until_async
@@ -76,7 +77,6 @@ async def test_unreadable_seal_stops_all_deletion(start_maintained: StartMaintai
     extent = await cluster.upload_update()
     await cluster.publish_version()
     seal = await cluster.seal_history()
-    assert seal.spans is not None
     cluster.stores.corrupt_copy("node1", seal.spans)
     await cluster.collect_garbage()  # The records take the place of the spans.
     cluster.stores.corrupt_copy("node1", seal.records)
@@ -207,3 +207,18 @@ async def test_file_that_is_still_written_is_not_pruned(start_maintained: StartM
     await cluster.collect_garbage()
     assert await cluster.commit_record(record)
     assert len(cluster.stores.list_copies(record.extent)) >= 2
+
+
+def test_highest_file_numbers_do_not_grow_with_the_starts_of_a_node() -> None:
+    numbers = garbage._HighestNumbers()
+    # A rollback refers to a file of an earlier incarnation.
+    for incarnation, number in [*((index, 5) for index in range(100)), (3, 9)]:
+        numbers.add_file(str(FileName("model", "node1", incarnation, "abcdabcd", number)))
+    assert len(numbers) == 1
+    closed = [
+        (incarnation, number)
+        for incarnation in (99, 100)
+        for number in (4, 5, 6)
+        if numbers.is_closed(FileName("model", "node1", incarnation, "abcdabcd", number))
+    ]
+    assert closed == [(99, 4)]

@@ -28,17 +28,26 @@ _INTERVAL_SECONDS_PER_FILE = 1e-4
 
 
 class _HighestNumbers:
-    """The highest file number that a valid record refers to, per kind and incarnation."""
+    """The highest file number that a valid record refers to, per kind and writer.
+
+    Only the writer's latest incarnation is kept, since its StartRecord fenced the earlier ones.
+    """
 
     def __init__(self) -> None:
-        self._numbers: dict[tuple[str, str, int], int] = {}
+        self._numbers: dict[tuple[str, str], tuple[int, int]] = {}  # Incarnation and file number.
+
+    def __len__(self) -> int:
+        return len(self._numbers)
 
     def add_file(self, file_name: str) -> None:
         if name := parse_file_name(file_name):
-            self._numbers[name[:3]] = max(self._numbers.get(name[:3], -1), name.number)
+            highest = self._numbers.get(name[:2], (-1, -1))
+            self._numbers[name[:2]] = max(highest, (name.incarnation, name.number))
 
     def is_closed(self, name: FileName) -> bool:
-        highest_number = self._numbers.get(name[:3], -1)
+        incarnation, highest_number = self._numbers.get(name[:2], (-1, -1))
+        if name.incarnation != incarnation:
+            return False
         if name.kind in ("state", "snapshot"):  # These files hold one extent each.
             return name.number <= highest_number
         return name.kind == "model" and name.number < highest_number
