@@ -3,7 +3,7 @@
 import math
 from collections.abc import Iterable, Sequence
 from functools import cached_property
-from typing import Literal
+from typing import Literal, TypeVar
 
 import msgspec
 import numpy as np
@@ -13,6 +13,7 @@ from fedpace.errors import InputError
 
 Vector = NDArray[np.float32]
 Shape = tuple[int, ...]
+_Scalar = TypeVar("_Scalar", bound=np.generic)
 
 # Only "parameter" tensors reach the policy. "statistic" and "variance" tensors are averaged
 # outside it, with variances kept non-negative. "constant" tensors never change.
@@ -67,7 +68,7 @@ class ModelSchema(msgspec.Struct, frozen=True, dict=True, forbid_unknown_fields=
         return {tensor.name: view for tensor, view in zip(self.tensors, views, strict=True)}
 
 
-def split_tensors(vector: Vector, shapes: Sequence[Shape]) -> list[Vector]:
+def split_tensors(vector: NDArray[_Scalar], shapes: Sequence[Shape]) -> list[NDArray[_Scalar]]:
     """Return one view into `vector` per shape."""
     views, offset = [], 0
     for shape in shapes:

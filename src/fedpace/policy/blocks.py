@@ -12,7 +12,7 @@ from functools import lru_cache
 import numpy as np
 from numpy.typing import NDArray
 
-from fedpace.model.schema import Shape
+from fedpace.model.schema import Shape, split_tensors
 
 # Positions in the flat parameter vector, in the shape of one matrix.
 Block = NDArray[np.intp]
@@ -42,19 +42,17 @@ def _count_tiles(length: int, width: int) -> int:
 
 
 def _create_layers(shapes: tuple[Shape, ...]) -> Iterator[Block]:
-    stops = np.cumsum([math.prod(shape) for shape in shapes])
-    tensors = np.split(np.arange(stops[-1]), stops[:-1])
+    tensors = split_tensors(np.arange(sum(map(math.prod, shapes))), shapes)
     # Of equally good layouts, max() returns the first.
     layouts = [(axis, offset) for offset in (1, -1) for axis in (0, -1)]
     output_axis, offset = max(layouts, key=lambda layout: len(_find_biases(shapes, *layout)))
     biases = _find_biases(shapes, output_axis, offset)
-    for index, (shape, tensor) in enumerate(zip(shapes, tensors, strict=True)):
-        if len(shape) >= 2:
-            outputs_last = np.moveaxis(tensor.reshape(shape), output_axis, -1)
-            layer = outputs_last.reshape(-1, shape[output_axis])
+    for index, tensor in enumerate(tensors):
+        if tensor.ndim >= 2:
+            layer = np.moveaxis(tensor, output_axis, -1).reshape(-1, tensor.shape[output_axis])
             yield np.vstack([layer, tensors[biases[index]]]) if index in biases else layer
         elif index not in biases.values():
-            yield tensor[:, None]
+            yield tensor.reshape(-1, 1)
 
 
 def _find_biases(shapes: tuple[Shape, ...], output_axis: int, offset: int) -> dict[int, int]:

@@ -140,14 +140,16 @@ class AdaptivePolicy(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
             has_seen_slow_devices=has_seen_slow,
             guard=guard,
         )
-        step_size = self._compute_step_size(summary) * relative_rate * averages.trusted_share
-        parameters = apply_orthogonal_step(context, averages.state["scales"], direction, step_size)
         inference_share = _compute_inference_share(averages, guard, progress_age, summary)
-        # The inference weights lag by one averaging window, so they give the mean recent step.
-        parameters += gains.momentum * inference_share * (context.parameters - state["inference"])
-        parameters += gains.pull * averages.trusted_share * offsets[_MEAN]
         if guard.is_holding:
             parameters = state["inference"]
+        else:
+            step_size = self._compute_step_size(summary) * relative_rate * averages.trusted_share
+            scales, lag = averages.state["scales"], context.parameters - state["inference"]
+            parameters = apply_orthogonal_step(context, scales, direction, step_size)
+            # The inference weights lag by one averaging window, so they give the mean recent step.
+            parameters += gains.momentum * inference_share * lag
+            parameters += gains.pull * averages.trusted_share * offsets[_MEAN]
         step = parameters - context.parameters
         averages.state["offset"] = averages.state["offset"] - _TRANSPORT_SHARE * step
 
