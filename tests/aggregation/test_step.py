@@ -49,6 +49,15 @@ def test_class_without_the_policy_methods_is_refused():
         create_policy(PolicySpec("builtins:object"))
 
 
+@pytest.mark.parametrize(
+    ("name", "option"), [("os:mkdir", "path"), ("logging:FileHandler", "filename")]
+)
+def test_attribute_that_is_not_a_policy_class_is_never_called(tmp_path, name, option):
+    with pytest.raises(InputError, match=r"not a class|lacks a method"):
+        create_policy(PolicySpec(name, {option: str(tmp_path / "created")}))
+    assert list(tmp_path.iterdir()) == []
+
+
 def test_statistics_and_constants_bypass_the_policy():
     roles = ["constant", "parameter", "statistic", "variance"]
     schema = ModelSchema(tuple(TensorSpec(role, (1,), role) for role in roles))

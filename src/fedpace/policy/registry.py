@@ -23,10 +23,13 @@ def create_policy(spec: PolicySpec) -> Policy:
         if spec.name in BUILT_IN_POLICIES:
             return msgspec.convert(spec.options, BUILT_IN_POLICIES[spec.name])
         if ":" in spec.name:
-            policy = pkgutil.resolve_name(spec.name)(**spec.options)
-            if not isinstance(policy, Policy):
+            policy_type = pkgutil.resolve_name(spec.name)
+            # Checked before the call, since `spec` may come from an untrusted export.
+            if not isinstance(policy_type, type):
+                raise TypeError("it is not a class")
+            if not issubclass(policy_type, Policy):
                 raise TypeError("it lacks a method of fedpace.policy.interface.Policy")
-            return policy
+            return policy_type(**spec.options)
     except Exception as error:  # A user's module or constructor can raise anything.
         advice = "; check PYTHONPATH" if isinstance(error, ModuleNotFoundError) else ""
         raise InputError(f"cannot create policy {spec.name!r}: {error}{advice}") from error
