@@ -95,6 +95,19 @@ def test_finer_clock_columns_are_not_read_as_several_days(tmp_path: Path) -> Non
         read_text(tmp_path, format_rows(LAYOUTS["day_per_row"]), readings_per_day=12)
 
 
+def test_finer_numbered_columns_are_not_read_as_overlapping_days(tmp_path: Path) -> None:
+    header = ["id", "date", *(f"V{hour + 1}" for hour in HOURS)]
+
+    def format_days(*days: int) -> str:
+        rows = [["a", f"2026-03-{day:02d}", *SERIES["a"]] for day in days]
+        return format_rows([header, *rows, ["Total", "", *HOURS]])
+
+    assert read_text(tmp_path, format_days(3, 1)) == {"a": 2 * SERIES["a"]}
+    with pytest.raises(InputError, match=r"2 days at readings_per_day=24, .* gap_days=1"):
+        read_text(tmp_path, format_days(1, 9, 2))
+    assert read_text(tmp_path, format_days(1, 2), readings_per_day=48) == {"a": 2 * SERIES["a"]}
+
+
 def test_file_whose_meters_are_mostly_coarser_is_refused(tmp_path: Path) -> None:
     rows = [[time, hour, *[hour if hour % 2 else ""] * 2] for hour, time in enumerate(TIMES)]
     with pytest.raises(InputError, match=r"2 of 3 meters have no day .* fullest day has 12"):

@@ -62,7 +62,7 @@ def read_readings(options: ReadingsOptions) -> dict[str, Array]:
         reader = _ReadingsReader(table, options)
         meter_index, time_index = reader.find_column(meter_names), reader.find_column(time_names)
         if meter_index is not None and reader.has_reading_columns():
-            days = reader.read_day_rows(meter_index)
+            days = reader.read_day_rows(meter_index, time_index)
         elif time_index is not None:
             days = reader.read_time_rows(meter_index, time_index)
         else:
@@ -103,7 +103,7 @@ class _ReadingsReader:
     def has_reading_columns(self) -> bool:
         return 2 * len(self._reading_indexes) > len(self._table.columns)
 
-    def read_day_rows(self, meter_index: int) -> dict[str, Float64Array]:
+    def read_day_rows(self, meter_index: int, time_index: int | None) -> dict[str, Float64Array]:
         width, indexes = self._options.readings_per_day, self._reading_indexes
         if len(indexes) % width:
             raise InputError(
@@ -117,9 +117,21 @@ class _ReadingsReader:
                 f"readings_per_day={width}; set it to the file's resolution"
             )
         values: dict[str, array[float]] = defaultdict(lambda: array("d"))
+        start_days: dict[str, list[int]] = defaultdict(list)
+        day_count = len(indexes) // width
         for line_number, cells in self._table.rows:
             meter = self._get_meter(cells[meter_index], line_number)
             values[meter].extend(self._parse_value(cells, index, line_number) for index in indexes)
+            if day_count > 1 and time_index is not None and meter.casefold() not in _TOTAL_NAMES:
+                seconds = self._parse_row_time(cells[time_index], line_number)
+                start_days[meter].append(seconds // _DAY_SECONDS)
+        for meter, days in start_days.items():
+            if (gap_days := np.diff(sorted(days)).min(initial=day_count)) < day_count:
+                raise InputError(
+                    f"{self._options.path}: a row holds {day_count} days at "
+                    f"readings_per_day={width}, but two rows of meter {meter!r} start "
+                    f"gap_days={gap_days} apart; set readings_per_day to the file's resolution"
+                )
         return {meter: np.array(row).reshape(-1, width) for meter, row in values.items()}
 
     def read_time_rows(self, meter_index: int | None, time_index: int) -> dict[str, Float64Array]:
@@ -170,16 +182,7 @@ class _ReadingsReader:
             if cells[0].casefold() in _TOTAL_NAMES:
                 continue
             text = " ".join(cells[index] for index in time_indexes)
-            if not text.strip():
-                raise self._create_error(line_number, "the time is empty")
-            try:
-                seconds = self._parse_time(text)
-            except ValueError as error:
-                raise self._create_error(
-                    line_number,
-                    f"time {text!r} does not match {self._options.time_format or 'ISO 8601'}; "
-                    "set time_format, for example to '%d.%m.%Y %H:%M' or '%m/%d/%Y %H:%M'",
-                ) from error
+            seconds = self._parse_row_time(text, line_number)
             for index in value_indexes:
                 meter = columns[index] if meter_index is None else cells[meter_index]
                 value = self._parse_value(cells, index, line_number)
@@ -196,6 +199,18 @@ class _ReadingsReader:
             names = [self._table.columns[index] for index in indexes]
             raise InputError(f"{self._options.path}: set value_column to one of {names}")
         return index
+
+    def _parse_row_time(self, text: str, line_number: int) -> int:
+        if not text.strip():
+            raise self._create_error(line_number, "the time is empty")
+        try:
+            return self._parse_time(text)
+        except ValueError as error:
+            raise self._create_error(
+                line_number,
+                f"time {text!r} does not match {self._options.time_format or 'ISO 8601'}; "
+                "set time_format, for example to '%d.%m.%Y %H:%M' or '%m/%d/%Y %H:%M'",
+            ) from error
 
     def _compute_seconds(self, text: str) -> int:
         """Ignores a UTC offset, because load follows the local day."""
