@@ -7,14 +7,17 @@ import shutil
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
+import msgspec
 import numpy as np
 import pytest
 
 from fedpace.deployment.connection import load_connection
 from fedpace.deployment.readiness import wait_for_redundancy
+from fedpace.ledger.records import MemberRecord
 from tests.support.installations import restart_node, run_fedpace
 from tests.support.traffic import (
     FAST_SETTINGS,
+    call_admin,
     open_device,
     run_json,
     upload_and_resolve,
@@ -51,6 +54,10 @@ def upload_continuously(connection):
 def wait_for_nodes(cluster):
     cluster.wait_until_ready()
     asyncio.run(wait_for_redundancy(load_connection(cluster.directory), 200))
+
+
+def get_metadata(cluster):
+    return call_admin(cluster.connection, lambda client: client.get_metadata())
 
 
 def get_error(*arguments):
@@ -118,6 +125,35 @@ def test_replaced_voter_catches_up_and_votes(start_cluster, host):
     assert upload_and_resolve(load_connection(directory), "b").status == "applied"
     assert_history_replays(cluster)
     shutil.rmtree(directory / "retired")
+
+
+def test_old_machine_of_a_moved_node_does_not_fence_the_replacement(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=3, settings=SETTINGS)
+    directory, old_directory = cluster.directory, tmp_path / "old"
+    cluster.kill_node("node2")
+    (directory / "node2").rename(old_directory)
+    run_fedpace("node", "replace", directory, "node2", "--host", "127.0.0.2", "--yes")
+    cluster.start_node("node2")
+    wait_for_nodes(cluster)
+    expected = get_metadata(cluster).incarnations
+    assert "node2 was replaced" in run_fedpace("serve", old_directory, expected_status=1).stderr
+    assert get_metadata(cluster).incarnations == expected
+    shutil.rmtree(old_directory)
+
+
+def test_running_node_exits_when_its_name_moves(start_cluster):
+    """`node replace` cannot tell a node behind a partition from a stopped one."""
+    cluster = start_cluster(node_count=3, settings=SETTINGS)
+    metadata = get_metadata(cluster)
+    member = msgspec.structs.replace(metadata.members["node2"], host="127.0.0.2")
+
+    def build_record(current):
+        is_moved = current.members["node2"] == member
+        return None if is_moved else MemberRecord(current.control_epoch, "node2", member)
+
+    call_admin(cluster.connection, lambda client: client.change_metadata(build_record))
+    assert cluster.processes["node2"].wait(60) == 1
+    assert "node2 was replaced" in cluster.get_log_path("node2").read_text()
 
 
 def test_embedded_node_has_no_membership(start_cluster):

@@ -13,6 +13,7 @@ from typing import Any
 import structlog
 import uvloop
 
+from fedpace.errors import FedpaceError
 from fedpace.model.encoding import get_max_payload_length
 from fedpace.server.activity import Activity
 from fedpace.server.allocator import configure_allocator, release_memory_periodically
@@ -28,6 +29,7 @@ from fedpace.server.http.routing import Router
 from fedpace.server.http.server import check_port_is_free, serve_http
 from fedpace.server.replication.replica import Replica
 from fedpace.server.wiring import open_storage, start_services
+from fedpace.storage.retries import retry_until_available
 from fedpace.storage.tls import TlsFiles
 
 _DRAIN_SECONDS = 10.0
@@ -100,6 +102,12 @@ async def _serve_node(
                 max_discard_bytes=get_max_payload_length(replica.state.metadata.schema),
             )
         )
+        await retry_until_available(
+            replica.synchronize,
+            _MEMBERSHIP_CHECK_SECONDS,
+            lambda error: _logger.warning("catching up with the ledger", cause=str(error)),
+        )
+        _check_not_replaced(config, replica)
         await replica.start_incarnation()
         services = start_services(
             directory, config, authenticator, activity, replica, storage, stack, group
@@ -114,7 +122,22 @@ async def _serve_node(
         )
         while True:
             await asyncio.sleep(_MEMBERSHIP_CHECK_SECONDS)
+            _check_not_replaced(config, replica)
             storage.set_members(replica.state.metadata.members.values())
             # A delayed copy of a StartRecord fences this node, and so does its removal.
             if replica.is_fenced():
                 await replica.start_incarnation()
+
+
+def _check_not_replaced(config: NodeConfig, replica: Replica) -> None:
+    """Raise if this node's name has moved to another host. `replica` must have caught up.
+
+    The old machine would otherwise fence its replacement, count its own disk as the replacement's
+    copy of an upload, and take over the etcd member whenever the replacement restarts.
+    """
+    member, host = replica.state.metadata.members.get(config.name), config.get_own_member().host
+    if not replica.is_embedded and member is not None and member.host != host:
+        raise FedpaceError(
+            f"{config.name} was replaced: the ledger has host={member.host!r}, but node.toml has "
+            f"host={host!r}; disable the node on this machine"
+        )
