@@ -5,7 +5,10 @@ import ssl
 
 import pytest
 
-from fedpace.deployment.certificates import create_authority, load_authority
+from fedpace.deployment.certificates import create_authority, load_authority, read_aliases
+from fedpace.deployment.node_files import load_node_config, write_node_files
+from fedpace.server.directory import NodeDirectory
+from tests.support.installations import create_test_installation, run_fedpace
 
 
 def complete_handshake(client_files, server_files, host):
@@ -44,3 +47,13 @@ def test_node_of_another_installation_is_refused(tmp_path):
     other.authority_path.write_bytes(own.authority_path.read_bytes())
     with pytest.raises(ssl.SSLCertVerificationError):
         complete_handshake(other, own, "localhost")
+
+
+def test_renewal_and_replacement_keep_the_aliases(tmp_path):
+    connection, node = create_test_installation(tmp_path), NodeDirectory(tmp_path / "node1")
+    run_fedpace("node", "certify", tmp_path, "node1", "--aliases", "127.0.0.9")
+    run_fedpace("node", "certify", tmp_path, "node1")
+    write_node_files(node, load_node_config(node), connection.admin_directory)
+    assert read_aliases(node.credentials_directory) == ["127.0.0.9"]
+    run_fedpace("node", "certify", tmp_path, "node1", "--aliases", "")
+    assert read_aliases(node.credentials_directory) == []

@@ -8,6 +8,7 @@ from fedpace.deployment.launcher import LocalCluster
 from fedpace.deployment.overrides import override_settings
 from fedpace.ledger.settings import Settings
 from tests.support.installations import run_fedpace
+from tests.support.protocol_vectors import REPOSITORY_DIRECTORY
 from tests.support.raw_device import RawDevice, assert_refusal
 from tests.support.traffic import FAST_SETTINGS, run_json, upload_and_resolve
 from tests.support.waiting import wait_until
@@ -21,6 +22,25 @@ def test_paused_export_does_not_reuse_version_numbers_by_default(start_cluster, 
     result = run_fedpace("import", export, tmp_path / "restored", expected_status=1)
     assert "--next-version" in result.stderr
     assert "--keep-version" in result.stderr
+
+
+def test_move_does_not_lower_the_inference_version(start_cluster, tmp_path, monkeypatch):
+    """A paused installation still offers its last version once the hook has scored it."""
+    monkeypatch.setenv("PYTHONPATH", str(REPOSITORY_DIRECTORY), prepend=":")
+    monkeypatch.setenv("RELEASE_PATH", str(release_path := tmp_path / "release"))
+    hook = "evaluation.hook=tests.support.hooks:wait_for_release"
+    source = start_cluster(settings=[*FAST_SETTINGS, hook])
+    upload_and_resolve(source.connection, "meter")
+    run_fedpace("pause", source.directory, "--yes")
+    run_fedpace("export", source.directory, tmp_path / "early")
+    arguments = tmp_path / "moved", "--keep-version"
+    result = run_fedpace("import", tmp_path / "early", *arguments, expected_status=1)
+    assert "before the hook had scored version=1" in result.stderr
+
+    release_path.touch()
+    wait_until(lambda: RawDevice(source.connection, "meter").check_in()["inference_version"] == 1)
+    run_fedpace("export", source.directory, tmp_path / "late")
+    run_fedpace("import", tmp_path / "late", *arguments)
 
 
 def test_token_revoked_after_the_export_stays_revoked(start_cluster, tmp_path):
@@ -56,6 +76,7 @@ def test_offline_export_reads_the_archive(start_cluster, tmp_path):
     files_directory = source.directory / "node1/data/files"
     wait_until(lambda: len(list(files_directory.glob("payload-*"))) < 6)
     source.stop_nodes()
+    assert not any(path.stat().st_mode & 0o077 for path in archive.rglob("*"))
     run_fedpace("export", "--offline", source.directory, tmp_path / "export")
     assert run_json("verify", tmp_path / "export")["update_count"] == 6
 

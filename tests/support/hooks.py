@@ -1,6 +1,7 @@
 """Evaluation hooks for tests."""
 
 import os
+import time
 
 
 def measure_distance(tensors):
@@ -11,3 +12,10 @@ def measure_distance(tensors):
     if value > 50:
         raise ValueError(f"value={value} is too large")
     return {"loss": 1 + abs(value - 1), "value": value}
+
+
+def wait_for_release(tensors):
+    """Blocks until the file that $RELEASE_PATH names exists."""
+    while not os.path.exists(os.environ["RELEASE_PATH"]):
+        time.sleep(0.05)
+    return 1.0

@@ -91,7 +91,9 @@ def replace_member(
     )
     typer.echo(f"Replaced {name}. Next: copy {node.root} to its host, and run `fedpace serve`.")
     for changed_node in changed_nodes:
-        typer.echo(f"Also copy {changed_node.config_path} to its host; it needs no restart.")
+        typer.echo(f"Also copy {changed_node.config_path} to its host.")
+    if changed_nodes:
+        typer.echo("The nodes that got a new node.toml report config_outdated until they restart.")
     typer.echo("If the old disk is readable, keep it until `fedpace node wait` succeeds.")
 
 
@@ -114,8 +116,12 @@ def certify_member(
     directory: InstallationArgument,
     name: _NameArgument,
     aliases: Annotated[
-        str, typer.Option(help="Further host names, such as a load balancer's, comma-separated.")
-    ] = "",
+        str | None,
+        typer.Option(
+            help="Further host names, such as a load balancer's, comma-separated. "
+            "Default: those of the present certificate."
+        ),
+    ] = None,
 ) -> None:
     """Write a new certificate and key for a node. It uses them from its next start."""
     from fedpace.deployment.connection import load_connection
@@ -124,5 +130,6 @@ def certify_member(
 
     connection = load_connection(directory)
     node = NodeDirectory(connection.installation_directory / name)
-    write_certificate(node, load_node_config(node), connection.admin_directory, split_list(aliases))
+    names = None if aliases is None else split_list(aliases)
+    write_certificate(node, load_node_config(node), connection.admin_directory, names)
     typer.echo(f"Next: copy {node.credentials_directory} to the node's host, and restart it.")

@@ -87,6 +87,20 @@ def load_authority(directory: Path) -> CertificateAuthority:
     return CertificateAuthority(certificate, key)
 
 
+def read_aliases(directory: Path) -> list[str]:
+    """Return the names in a node's certificate other than its host, which is first, and loopback.
+
+    A missing or damaged certificate has none, so that it can be issued again.
+    """
+    try:
+        content = TlsFiles(directory).certificate_path.read_bytes()
+        extensions = x509.load_pem_x509_certificate(content).extensions
+        _, *names = extensions.get_extension_for_class(x509.SubjectAlternativeName).value
+    except (FileNotFoundError, ValueError, x509.ExtensionNotFound):
+        return []
+    return [str(name.value) for name in names if str(name.value) not in _LOOPBACK_HOSTS]
+
+
 def _create_builder(
     subject: x509.Name, key: ec.EllipticCurvePrivateKey, *, is_authority: bool
 ) -> x509.CertificateBuilder:

@@ -45,6 +45,8 @@ def read_device_ids(path: Path, column: str | None = None) -> list[str]:
                     "spreadsheet has rounded; format the column as text and export it again"
                 )
             device_ids[device_id] = None
+    if device_ids and next(reversed(device_ids)).casefold() == "total":
+        device_ids.popitem()  # A spreadsheet's summary row.
     if not device_ids:
         raise InputError(f"{path} has no rows below its header")
     return list(device_ids)

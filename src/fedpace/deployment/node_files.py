@@ -7,7 +7,7 @@ from pathlib import Path
 import msgspec
 import tomli_w
 
-from fedpace.deployment.certificates import load_authority
+from fedpace.deployment.certificates import load_authority, read_aliases
 from fedpace.deployment.connection import create_directory_error
 from fedpace.deployment.credentials import write_root_secret
 from fedpace.deployment.private_files import write_private_file
@@ -28,8 +28,14 @@ def write_node_files(directory: NodeDirectory, config: NodeConfig, admin_directo
 
 
 def write_certificate(
-    directory: NodeDirectory, config: NodeConfig, admin_directory: Path, aliases: Sequence[str] = ()
+    directory: NodeDirectory,
+    config: NodeConfig,
+    admin_directory: Path,
+    aliases: Sequence[str] | None = None,
 ) -> None:
+    """With `aliases=None`, the new certificate keeps the aliases of the one that it replaces."""
+    if aliases is None:
+        aliases = read_aliases(directory.credentials_directory)
     for alias in aliases:
         if not is_valid_host(alias):
             raise InputError(f"an alias must be a host name or an IP address, got {alias!r}")

@@ -16,6 +16,7 @@ from fedpace.server.node import run_node
 
 def run_node_process(path: Path, *, log_level: str, stop_with_parent: bool) -> None:
     """Serve the node at `path` until SIGTERM or SIGINT."""
+    os.umask(0o077)  # A directory archive is outside the node's private directory.
     directory = find_node_directory(path)
     config = load_node_config(directory)
     sync_node_files(directory)

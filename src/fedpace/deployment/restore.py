@@ -12,7 +12,7 @@ from fedpace.deployment.layout import Layout
 from fedpace.errors import InputError
 from fedpace.ledger.machine import apply_record
 from fedpace.ledger.records import RestoreRecord, encode_value
-from fedpace.ledger.state import LedgerState
+from fedpace.ledger.state import LedgerState, Metadata
 from fedpace.server.bootstrap import open_offline_store, write_bootstrap
 from fedpace.storage.export import FILES_DIRECTORY_NAME, open_export
 
@@ -83,11 +83,24 @@ def _check_next_version(state: LedgerState, next_version: int | None, keep_versi
             "devices may hold later versions; set --next-version above any that was ever published"
             + _suggest_next_version(state)
         )
+    if keep_version and _is_evaluation_pending(state.metadata):
+        raise InputError(
+            f"the export was taken before the hook had scored version={version}, so devices may "
+            "hold later inference weights; export again once `fedpace versions` shows its "
+            f"evaluation, or set --next-version above {version}"
+        )
     if next_version is not None and not version < next_version <= _MAX_VERSION:
         raise InputError(
             f"next_version must be above the export's version={version} and at most "
             f"{_MAX_VERSION}, got {next_version}"
         )
+
+
+def _is_evaluation_pending(metadata: Metadata) -> bool:
+    """Return whether the hook can still raise the inference version, which a pause allows."""
+    scored_version = metadata.evaluations[-1].version if metadata.evaluations else -1
+    is_decided = metadata.version <= max(scored_version, metadata.inference_version)
+    return bool(metadata.settings.evaluation.hook) and not is_decided
 
 
 def _suggest_next_version(state: LedgerState) -> str:
