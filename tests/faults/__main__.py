@@ -10,6 +10,7 @@ import sys
 import tempfile
 import time
 from collections import Counter
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -34,6 +35,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--seconds", type=float, help="load per scenario; default: fit 15 minutes")
     parser.add_argument("--jobs", type=int, default=min(max(_CPU_COUNT // 3, 1), 4))
+    parser.add_argument("--busy-loops", type=int, default=0, help="per core, to saturate the CPU")
     parser.add_argument("--output-directory", type=Path, help="for histories and node logs")
     parser.add_argument("--in-process", action="store_true", help=argparse.SUPPRESS)
     arguments = parser.parse_args()
@@ -67,6 +69,18 @@ def run_in_subprocess(
     report = msgspec.json.decode((directory / "report.json").read_bytes(), type=Report)
     print(format_report(report), flush=True)
     return report
+
+
+@contextlib.contextmanager
+def run_busy_loops(count_per_core: int) -> Iterator[None]:
+    """Compete for each core that this process may use. A loop also ends when its parent dies."""
+    code = f"import os\nwhile os.getppid() == {os.getpid()}: sum(range(100_000))"
+    with contextlib.ExitStack() as stack:
+        for core in sorted(os.sched_getaffinity(0)) * count_per_core if count_per_core else []:
+            process = stack.enter_context(subprocess.Popen([sys.executable, "-c", code]))
+            stack.callback(process.kill)
+            os.sched_setaffinity(process.pid, [core])
+        yield
 
 
 def is_supported(name: str) -> bool:
@@ -107,7 +121,7 @@ def run_suite(arguments: argparse.Namespace) -> int:
                 name, output_directory, arguments.seed, seconds, deadline
             )
 
-    with ThreadPoolExecutor(arguments.jobs) as executor:
+    with run_busy_loops(arguments.busy_loops), ThreadPoolExecutor(arguments.jobs) as executor:
         list(executor.map(run_named_scenario, range(len(names)), names))
     if skipped := [name for name in requested if name not in results]:
         print(f"skipped, for lack of root, namespaces, cores or time: {skipped}", flush=True)

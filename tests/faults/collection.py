@@ -73,7 +73,7 @@ def run_operator(operator: Operator, changes: Changes) -> Iterator[None]:
     stop = threading.Event()
     threads = [
         threading.Thread(target=operator.run_commands, args=(stop, changes)),
-        threading.Thread(target=operator.change_credentials, args=(stop,)),
+        threading.Thread(target=operator.change_credentials, args=(stop, changes)),
     ]
     for thread in threads:
         thread.start()

@@ -3,9 +3,10 @@
 Version v is published at time 10 v. Version 1 applies a and b. Version 2 applies c, which is
 fresh, and d, which is one version stale. The bound is lowered from 1 to 0 at time 24, so that
 version 3 rejects e. Version 4 is a rollback to version 1. Uploads are paused from 31 to 33. A token
-is revoked at time 26, and version 0 is archived before version 3.
+is revoked and key 0 retired at time 26, and version 0 is archived before version 3.
 """
 
+import copy
 import math
 
 from tests.faults.checks import CHECKS
@@ -26,7 +27,8 @@ from tests.faults.history import (
     Run,
     Update,
 )
-from tests.faults.scenario import PRUNING_GUARANTEE
+from tests.faults.injection.evaluation_hook import compute_loss
+from tests.faults.scenario import EVALUATION_GUARANTEE, IMPORT_GUARANTEE, PRUNING_GUARANTEE
 
 _MODEL_DIGESTS = ["model0", "model1", "model2", "model3", "model1"]
 
@@ -78,6 +80,9 @@ def _create_probes() -> list[Request]:
     return [
         Request("token_probe", 0, 20, 20.1, "r", 0, 200, Response(version=2)),
         Request("token_probe", 0, 29, 29.1, "r", 0, 401, refusal),
+        Request("key_probe", 0, 20, 20.1, "k", 0, 200, Response(version=2)),
+        Request("key_probe", 0, 29, 29.1, "k", 0, 401, refusal),
+        Request("key_probe", 0, 30, 30.1, "k", 1, 200, Response(version=3)),
         Request(
             "inference_download", 0, 35, 35.1, "o", 0, 200, Response(digest="model0"), None, True
         ),
@@ -91,6 +96,42 @@ def create_pruned_history() -> History:
     refusal = Response("refused", "pruned")
     history.requests.append(Request("download", 0, 44.5, 44.6, "o", 1, 410, refusal))
     return history
+
+
+def create_evaluated_history() -> History:
+    """Version 2 is within the ratio of version 0's loss, but not of version 1's, the best."""
+    history = create_history()
+    history.records = []
+    for row, digest in zip(history.versions, ["8", "0", "c", "1", "0"], strict=True):
+        row.inference_digest = digest.ljust(64, "0")
+        if 0 < row.version < 4:
+            scores = {"loss": compute_loss(row.inference_digest) or 0}
+            history.records += [
+                LedgerRecord("publication", entry=LedgerEntry(row.version)),
+                LedgerRecord(
+                    "evaluation", version=row.version, scores=scores, is_accepted=row.version != 2
+                ),
+            ]
+    for request in history.requests:
+        if request.response.inference_version == 2:
+            request.response.inference_version = 1
+    return history
+
+
+def create_imported_history() -> History:
+    """Versions 0 and 1 are imported at time 15."""
+    history = create_history()
+    history.run.events.append(Event("import", 14, 15, [0, 1, 2]))
+    history.imported_updates = [copy.deepcopy(history.updates[:2])]
+    history.imported_versions = [copy.deepcopy(history.versions[:2])]
+    return history
+
+
+HISTORY_VARIANTS = {
+    PRUNING_GUARANTEE: create_pruned_history,
+    EVALUATION_GUARANTEE: create_evaluated_history,
+    IMPORT_GUARANTEE: create_imported_history,
+}
 
 
 def create_history() -> History:
@@ -145,12 +186,13 @@ def create_history() -> History:
         parameter_count=4,
         initial_max_staleness=1,
         resolution_deadline_seconds=11,
-        guarantees=[number for number in CHECKS if number != PRUNING_GUARANTEE],
+        guarantees=[number for number in CHECKS if number not in HISTORY_VARIANTS],
         load_end=45,
         events=[
             Event("partition_node", 10.5, 14, [2]),
             Event("set_max_staleness", 24, 25, [], 0),
             Event("revoke", 26, 27, [], "r"),
+            Event("retire_keys", 26, 27, [], 1),
             Event("set_policy", 26, 27, [], "fedbuff"),
             Event("confirmed_pause", 31, 33),
             Event("rollback", 39.5, 40, [], 1),

@@ -1,19 +1,24 @@
 """Record and check a history of an installation on other machines, whose faults you inject.
 
     python -m tests.faults.external record INSTALLATION OUTPUT --seconds 300
-    python -m tests.faults.external check OUTPUT faults.csv --node-logs *.log
+    python -m tests.faults.external check OUTPUT faults.csv --node-logs node[123].log
 
-The installation must be new. Each line of faults.csv is `kind,node indexes,start,end`, with
-indexes from 0 and separated by spaces, and times in seconds after --origin, a Unix time. A
-partition's kind contains "partition"; a full disk's is "disk_full".
+The installation must be new. SIGUSR1 ends the load early. Evaluations are checked if the nodes have
+evaluation.hook=tests.faults.injection.evaluation_hook:score_model.
+
+Each line of faults.csv is `kind,node indexes,start,end`, with indexes from 0 and separated by
+spaces, and times in seconds after --origin, a Unix time. A partition's kind contains "partition".
+The kinds that can damage a file are "corrupt_file", "power_loss" and "disk_full". Give one log per
+node, in the order of the indexes.
 """
 
 import argparse
 import contextlib
 import csv
 import json
+import signal
 import sys
-import time
+import threading
 from pathlib import Path
 
 import msgspec
@@ -22,6 +27,7 @@ from fedpace.deployment.connection import load_connection
 from tests.faults.checks.evidence import Evidence
 from tests.faults.collection import collect_evidence, record_load, run_operator
 from tests.faults.history import Event, Run, load_history, write_run
+from tests.faults.injection.evaluation_hook import HOOK_SETTINGS
 from tests.faults.injection.operator import Changes, Operator, run_fedpace
 from tests.faults.node_logs import find_log_errors
 from tests.faults.recording.devices import Workload
@@ -30,9 +36,11 @@ from tests.faults.scenario import (
     ARCHIVE_GUARANTEE,
     COMMON_GUARANTEES,
     DEADLINE_MARGIN_SECONDS,
+    EVALUATION_GUARANTEE,
     OPERATOR_GUARANTEES,
     PARTITION_GUARANTEE,
     RESUMPTION_GUARANTEE,
+    RETIREMENT_GUARANTEE,
 )
 
 
@@ -52,7 +60,9 @@ def record_run(arguments: argparse.Namespace) -> int:
             f"show in --seconds={arguments.seconds}; pass --maximum-interval-seconds"
         )
     if arguments.operator:
-        run.guarantees += OPERATOR_GUARANTEES
+        run.guarantees += [*OPERATOR_GUARANTEES, RETIREMENT_GUARANTEE]
+    if f"evaluation.hook={settings['evaluation']['hook']}" in HOOK_SETTINGS:
+        run.guarantees.append(EVALUATION_GUARANTEE)
     if settings["retention"]["archive_url"]:
         run.guarantees.append(ARCHIVE_GUARANTEE)
     directory.mkdir(parents=True)
@@ -61,8 +71,11 @@ def record_run(arguments: argparse.Namespace) -> int:
         device_count=arguments.device_count // arguments.processes,
         timeout_seconds=arguments.timeout_seconds,
         tls_curve="",
+        follows_credentials=True,
     )
     workloads, seed = [workload] * arguments.processes, arguments.seed
+    stop = threading.Event()
+    signal.signal(signal.SIGUSR1, lambda *_: stop.set())
     with contextlib.ExitStack() as stack:
         stack.enter_context(record_load(directory, installation, run, workloads, seed))
         if arguments.operator:
@@ -70,9 +83,10 @@ def record_run(arguments: argparse.Namespace) -> int:
                 low_bounds=arguments.low_bounds,
                 high_bounds=arguments.high_bounds,
                 policies=arguments.policies,
+                retires_keys=True,
             )
             stack.enter_context(run_operator(Operator(installation, run, seed), changes))
-        time.sleep(arguments.seconds)
+        stop.wait(arguments.seconds)
     collect_evidence(directory, installation, run, replay_count=1)
     write_run(directory, run)
     return 0
@@ -91,7 +105,7 @@ def check_run(arguments: argparse.Namespace) -> int:
             run.events.append(event)
     if any("partition" in event.kind for event in run.events):
         run.guarantees.append(PARTITION_GUARANTEE)
-    run.errors += find_log_errors(arguments.node_logs)
+    run.errors += find_log_errors(arguments.node_logs, run.events)
     report = create_report(arguments.directory.name, Evidence(history))
     (arguments.directory / "report.json").write_bytes(msgspec.json.encode(report))
     print(format_report(report))

@@ -15,6 +15,8 @@ RequestKind = Literal[
     "final_receipt",
     # A check-in of one of REVOCABLE_DEVICE_IDS, with a token that predates any revocation.
     "token_probe",
+    # A check-in with a token of the current or an earlier key.
+    "key_probe",
 ]
 _Row = TypeVar("_Row")
 
@@ -54,7 +56,7 @@ class Response(msgspec.Struct, omit_defaults=True, repr_omit_defaults=True, gc=F
 
 
 class Request(msgspec.Struct, array_like=True, gc=False):
-    """`version` is the base version of an upload or receipt, or the version of a download."""
+    """`version` is an upload's or receipt's base version, a download's version, or a key_id."""
 
     kind: RequestKind
     node_index: int
@@ -135,13 +137,16 @@ class LedgerEntry(msgspec.Struct):
 
 
 class LedgerRecord(msgspec.Struct, gc=False):
-    """The fields of `seal`, `archive` and `publication` records that the checks read."""
+    """The fields of `seal`, `archive`, `publication` and `evaluation` records that are checked."""
 
     type: str
     node: str = ""
     sequence: int = 0
     seal: LedgerSeal | None = None
     entry: LedgerEntry | None = None
+    version: int | None = None
+    scores: dict[str, float] = {}
+    is_accepted: bool = False
 
 
 class _RecordLine(msgspec.Struct, gc=False):
@@ -197,6 +202,9 @@ class History(msgspec.Struct):
     updates: list[LedgerUpdate]
     versions: list[LedgerVersion]
     records: list[LedgerRecord] = []
+    # The rows of each export that was imported during the run.
+    imported_updates: list[list[LedgerUpdate]] = []
+    imported_versions: list[list[LedgerVersion]] = []
 
 
 def read_lines(path: Path, row_type: type[_Row]) -> list[_Row]:
@@ -211,10 +219,13 @@ def write_run(directory: Path, run: Run) -> None:
 def load_history(directory: Path) -> History:
     paths = sorted(directory.glob("requests-*.jsonl"))
     record_lines = read_lines(directory / "export" / "records.jsonl", _RecordLine)
+    imports = sorted(directory.glob("import-*"), key=lambda path: (len(path.name), path.name))
     return History(
         run=msgspec.json.decode((directory / "run.json").read_bytes(), type=Run),
         requests=[request for path in paths for request in read_lines(path, Request)],
         updates=read_lines(directory / "export" / "updates.jsonl", LedgerUpdate),
         versions=read_lines(directory / "export" / "versions.jsonl", LedgerVersion),
         records=[line.record for line in record_lines],
+        imported_updates=[read_lines(path / "updates.jsonl", LedgerUpdate) for path in imports],
+        imported_versions=[read_lines(path / "versions.jsonl", LedgerVersion) for path in imports],
     )

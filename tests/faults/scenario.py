@@ -22,6 +22,7 @@ from tests.faults.report import Report, create_report
 COMMON_GUARANTEES = (*range(1, 14), 15, 16)
 PARTITION_GUARANTEE, RESUMPTION_GUARANTEE, ARCHIVE_GUARANTEE, PRUNING_GUARANTEE = 14, 20, 21, 22
 OPERATOR_GUARANTEES = (18, 19)
+RETIREMENT_GUARANTEE, EVALUATION_GUARANTEE, IMPORT_GUARANTEE = 23, 24, 25
 INITIAL_MAX_STALENESS = 20
 # The resolution deadline is maximum_interval_seconds plus this.
 DEADLINE_MARGIN_SECONDS = 15.0
@@ -76,7 +77,10 @@ def run_scenario(
             workloads = list(scenario.workloads)
             stack.enter_context(record_load(directory, installation, run, workloads, seed))
             if scenario.has_operator:
-                changes = Changes(policies=scenario.policies)
+                changes = Changes(
+                    policies=scenario.policies,
+                    retires_keys=RETIREMENT_GUARANTEE in scenario.guarantees,
+                )
                 stack.enter_context(run_operator(cluster.operator, changes))
             try:
                 _inject_faults(cluster, scenario, seconds)

@@ -4,8 +4,9 @@ import functools
 import signal
 from dataclasses import replace
 
-from tests.faults.injection import disk_faults, faults, membership, sequences
+from tests.faults.injection import disk_faults, faults, imports, membership, sequences
 from tests.faults.injection.cluster import Cluster
+from tests.faults.injection.evaluation_hook import HOOK_SETTINGS
 from tests.faults.injection.faults import get_failpoint_faults
 from tests.faults.injection.resources import accumulate_versions
 from tests.faults.recording.devices import Workload
@@ -13,10 +14,13 @@ from tests.faults.report import Report
 from tests.faults.scenario import (
     ARCHIVE_GUARANTEE,
     COMMON_GUARANTEES,
+    EVALUATION_GUARANTEE,
+    IMPORT_GUARANTEE,
     OPERATOR_GUARANTEES,
     PARTITION_GUARANTEE,
     PRUNING_GUARANTEE,
     RESUMPTION_GUARANTEE,
+    RETIREMENT_GUARANTEE,
     Scenario,
 )
 
@@ -90,6 +94,14 @@ _BASE = Scenario(
     guarantees=_WITH_ARCHIVE,
 )
 _UNARCHIVED = replace(_BASE, has_archive=False, guarantees=_WITHOUT_ARCHIVE)
+_EVALUATED = replace(
+    _BASE,
+    settings=(*FAST_SETTINGS, *HOOK_SETTINGS),
+    workloads=(Workload(sessions_per_second=300, follows_credentials=True),),
+    guarantees=(*_WITH_ARCHIVE, RETIREMENT_GUARANTEE, EVALUATION_GUARANTEE),
+    # The first keys are retired after about 25 s.
+    minimum_seconds=60,
+)
 _FAILOVER = Scenario(
     faults=[
         functools.partial(fail_one_node, kind=kind)
@@ -202,6 +214,19 @@ DEFAULT_SCENARIOS = {
         prune_after_versions=20,
         faults=[faults.kill_node, faults.kill_all_nodes, *disk_faults.DATA_LOSS_FAULTS],
         guarantees=(3, 4, 10, 13, 15, 16, 19, RESUMPTION_GUARANTEE, PRUNING_GUARANTEE),
+    ),
+    "evaluation": replace(
+        _EVALUATED,
+        faults=[
+            *faults.PROCESS_FAULTS,
+            *faults.CLUSTER_PROCESS_FAULTS,
+            faults.kill_hook,
+            disk_faults.erase_disk,
+            disk_faults.restore_old_disk,
+        ],
+    ),
+    "import": replace(
+        _EVALUATED, faults=imports.IMPORTS, guarantees=(*_EVALUATED.guarantees, IMPORT_GUARANTEE)
     ),
     "failover": _FAILOVER,
 }

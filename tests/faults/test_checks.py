@@ -10,12 +10,11 @@ from msgspec.structs import replace
 from tests.faults.checks import CHECKS, check_guarantees
 from tests.faults.checks.evidence import Evidence, subtract_intervals
 from tests.faults.checks.model_steps import compute_step_error
-from tests.faults.example_history import create_history, create_pruned_history, create_request
+from tests.faults.example_history import HISTORY_VARIANTS, create_history, create_request
 from tests.faults.history import Event, History, LedgerUpdate, Request, Response, Update
 from tests.faults.node_logs import find_log_errors
 from tests.faults.recording.payloads import generate_signs
 from tests.faults.report import create_report, measure_stalls
-from tests.faults.scenario import PRUNING_GUARANTEE
 
 Change = Callable[[History], object]
 
@@ -83,6 +82,23 @@ def add_refusal(time: float, base_version: int, http_status: int, reason: str | 
     update, response = Update("h", base_version, "h", 96), Response("refused", reason)
     request = create_request("upload", time, update, http_status, response)
     return lambda history: history.requests.append(request)
+
+
+def change_evaluation(version: int, **fields: object) -> Change:
+    return lambda history: set_fields(history.records[2 * version - 1], **fields)
+
+
+def stop_scoring(history: History) -> None:
+    history.run.resolution_deadline_seconds = 9
+    change_evaluation(3, scores={}, is_accepted=False)(history)
+    for request in history.requests:
+        if request.response.inference_version == 3:
+            request.response.inference_version = 1
+
+
+def accept_regression(history: History) -> None:
+    change_evaluation(2, is_accepted=True)(history)
+    history.records[3:3] = [replace(history.records[3], is_accepted=False)]
 
 
 def use_policy_without_formula(history: History) -> None:
@@ -153,6 +169,7 @@ DOCTORED_HISTORIES: list[tuple[int, str, Change]] = [
     (12, "disk not full", add_refusal(22, 2, 503, "disk_full")),
     (12, "rate not exceeded", add_refusal(22, 2, 429, "rate_limited")),
     (12, "token not revoked", change_event("revoke", value="other")),
+    (12, "key not retired", change_response("key_probe", 30, "k", 401, reason="unauthenticated")),
     (12, "internal error", add_refusal(22, 2, 500, None)),
     (13, "acknowledged", change_response("upload", 23, "g", 200)),
     (13, "applied", add_row("a", device_id="g", base_version=2, digest="nan")),
@@ -188,6 +205,21 @@ DOCTORED_HISTORIES: list[tuple[int, str, Change]] = [
     (22, "pruned too early", change_request("download", 44.5, "o", version=2)),
     (22, "never pruned", remove_requests(lambda item: item.response.reason == "pruned")),
     (22, "no replay", change_run(replays=[])),
+    (23, "retired key accepted", change_response("key_probe", 29, "k", 200)),
+    (24, "regression accepted", accept_regression),
+    (24, "good version rejected", change_evaluation(3, is_accepted=False)),
+    (24, "other weights scored", change_evaluation(1, scores={"loss": 1.01})),
+    (24, "rejected version offered", change_response("check_in", 25, inference_version=2)),
+    (24, "accepted version withheld", change_response("check_in", 25, inference_version=0)),
+    (24, "rollback withheld", change_response("check_in", 42, inference_version=3)),
+    (24, "scoring stopped", stop_scoring),
+    (25, "receipt changed", change_response("final_receipt", 48, "a", version=2)),
+    (25, "receipt forgotten", change_response("final_receipt", 48, "a", 404, status="refused")),
+    (25, "version changed", change_version(1, digest="other")),
+    (25, "old version missing", change_response("inference_download", 35, "o", 404, digest=None)),
+    (25, "no old download", remove_requests(lambda item: item.kind == "inference_download")),
+    (25, "no later update", lambda history: set_fields(history, updates=history.updates[:2])),
+    (25, "no export", lambda history: history.imported_versions.clear()),
 ]
 
 
@@ -195,8 +227,9 @@ def test_correct_history_passes_every_check() -> None:
     report = create_report("example", Evidence(create_history()))
     assert report.violations == []
     assert (report.fault_count, report.acknowledged_count) == (1, 5)
-    assert list(report.evidence_counts) == list(range(1, 22))
-    assert CHECKS[PRUNING_GUARANTEE](Evidence(create_pruned_history())).violations == []
+    assert list(report.evidence_counts) == [*range(1, 22), 23]
+    for number, create_variant in HISTORY_VARIANTS.items():
+        assert CHECKS[number](Evidence(create_variant())).violations == []
 
 
 def test_every_guarantee_has_a_doctored_history() -> None:
@@ -208,7 +241,7 @@ def test_every_guarantee_has_a_doctored_history() -> None:
     [pytest.param(n, change, id=f"{n}-{name}") for n, name, change in DOCTORED_HISTORIES],
 )
 def test_doctored_history_fails_its_check(number: int, change: Change) -> None:
-    history = create_pruned_history() if number == PRUNING_GUARANTEE else create_history()
+    history = HISTORY_VARIANTS.get(number, create_history)()
     change(history)
     assert CHECKS[number](Evidence(history)).violations
 
@@ -256,4 +289,16 @@ def test_step_error_detects_a_missing_or_repeated_update(factor: float, is_corre
 )
 def test_log_must_have_no_token_or_traceback(line: str, error_count: int, tmp_path: Path) -> None:
     (tmp_path / "node.log").write_text(f"{line}\n")
-    assert len(find_log_errors([tmp_path / "node.log"])) == error_count
+    assert len(find_log_errors([tmp_path / "node.log"], [])) == error_count
+
+
+@pytest.mark.parametrize(
+    ("kind", "node_index", "error_count"),
+    [("corrupt_file", 0, 0), ("corrupt_file", 1, 1), ("empty_disk", 0, 1)],
+)
+def test_only_a_damaged_node_may_report_a_corrupt_copy(
+    kind: str, node_index: int, error_count: int, tmp_path: Path
+) -> None:
+    (tmp_path / "node.log").write_text('{"event": "local copy is corrupt"}\n')
+    events = [Event(kind, 1, 2, [node_index])]
+    assert len(find_log_errors([tmp_path / "node.log"], events)) == error_count

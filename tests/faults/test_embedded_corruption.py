@@ -13,6 +13,7 @@ from tests.faults.checks.evidence import Evidence
 from tests.faults.collection import record_load
 from tests.faults.history import History, Request, read_lines
 from tests.faults.injection.operator import run_fedpace
+from tests.faults.node_logs import find_log_errors
 from tests.faults.recording.client import RecordingClient
 from tests.faults.recording.devices import Workload
 from tests.faults.scenario import Scenario, create_cluster
@@ -31,7 +32,8 @@ def test_corrupt_file_is_reported_and_never_served(file_kind: str, tmp_path: Pat
         node.stop()
         # The largest file starts with a payload, or with version 1, which nothing else needs.
         paths = (node.data_directory / "files").glob(f"{file_kind}-*")
-        with max(paths, key=lambda path: path.stat().st_size).open("r+b") as file:
+        path = max(paths, key=lambda path: path.stat().st_size)
+        with cluster.record_fault("corrupt_file", node), path.open("r+b") as file:
             file.seek(100)
             file.write(b"corrupt!")
         node.start()
@@ -46,6 +48,8 @@ def test_corrupt_file_is_reported_and_never_served(file_kind: str, tmp_path: Pat
     finally:
         cluster.stop_nodes()
     assert cluster.run.errors == []
+    # Without the recorded fault, the harness finds the node's report in its log.
+    assert len(find_log_errors([node.log_path], [])) == 1
     requests = read_lines(tmp_path / "requests-0.jsonl", Request)
     published = {
         item.response.version: item.response.digest for item in requests if item.kind == "check_in"

@@ -5,6 +5,7 @@ from collections.abc import Callable
 from tests.faults.checks import (
     availability,
     commands,
+    evaluation,
     outcomes,
     retention,
     staleness,
@@ -36,6 +37,9 @@ CHECKS: dict[int, Callable[[Evidence], Verdict]] = {
     20: outcomes.check_resumed_uploads,
     21: retention.check_archived_versions,
     22: retention.check_pruned_history,
+    23: commands.check_retired_keys,
+    24: evaluation.check_evaluations,
+    25: retention.check_imports,
 }
 
 

@@ -1,8 +1,9 @@
-"""Guarantees 18 and 19: the operator's commands take effect."""
+"""Guarantees 18, 19 and 23: the operator's commands take effect."""
 
 import bisect
 
 from tests.faults.checks.evidence import Evidence, Verdict
+from tests.faults.history import Event, Request
 
 
 def check_control_commands(evidence: Evidence) -> Verdict:
@@ -66,8 +67,25 @@ def check_revocations(evidence: Evidence) -> Verdict:
     for request in evidence.requests:
         event = revocations.get(request.device_id)
         if event and event.is_confirmed and request.http_status in (200, 401):
-            check_in = evidence.find_next_check_in(request.node_index, event.end)
-            if check_in and check_in.end < request.start:
-                is_refused = request.http_status == 401
-                verdict.require(is_refused, "a revoked token was accepted", request, event)
+            _require_refusal(evidence, verdict, request, event)
     return verdict
+
+
+def check_retired_keys(evidence: Evidence) -> Verdict:
+    """23. As 19, for the tokens of every key below the one that a retirement kept."""
+    verdict = Verdict()
+    retirements = [event for event in evidence.get_events("retire_keys") if event.is_confirmed]
+    for request in evidence.requests:
+        if request.kind == "key_probe" and request.http_status in (200, 401):
+            for event in retirements:
+                if request.version < int(event.value or 0):
+                    _require_refusal(evidence, verdict, request, event)
+                    break
+    return verdict
+
+
+def _require_refusal(evidence: Evidence, verdict: Verdict, request: Request, event: Event) -> None:
+    check_in = evidence.find_next_check_in(request.node_index, event.end)
+    if check_in and check_in.end < request.start:
+        is_refused = request.http_status == 401
+        verdict.require(is_refused, "an invalidated token was accepted", request, event)

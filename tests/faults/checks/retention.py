@@ -1,4 +1,4 @@
-"""Guarantees 21 and 22: the archive keeps every version, and pruning keeps what it promises."""
+"""Guarantees 21, 22 and 25: the archive, pruning and an import keep what they promise."""
 
 import bisect
 
@@ -15,7 +15,8 @@ def check_archived_versions(evidence: Evidence) -> Verdict:
         if record.seal:
             seal_versions[record.seal.sequence] = record.seal.version
         elif record.type == "archive" and record.node == "*":
-            archived_version = seal_versions[record.sequence]
+            # The seal that an import writes has no record.
+            archived_version = seal_versions.get(record.sequence, archived_version)
         elif record.entry:
             times.append(evidence.get_publication_time(record.entry.version))
             archived_versions.append(archived_version)
@@ -62,4 +63,49 @@ def check_pruned_history(evidence: Evidence) -> Verdict:
         "replay did not reproduce the last prune_after_versions versions",
         evidence.run.replays,
     )
+    return verdict
+
+
+def check_imports(evidence: Evidence) -> Verdict:
+    """25. An imported cluster serves the export's receipts and versions, and continues them."""
+    verdict, history = Verdict(), evidence.history
+    events = evidence.get_events("import")
+    if len(events) != len(history.imported_versions):
+        verdict.require(False, "an import has no export, or an export no import", events)
+    for event, updates, versions in zip(
+        events, history.imported_updates, history.imported_versions, strict=False
+    ):
+        verdict.require(
+            updates and versions == history.versions[: len(versions)],
+            "an imported export is empty, or its versions differ from the final ledger's",
+            event,
+        )
+        for row in updates:
+            receipt = evidence.final_receipts.get((row.device_id, row.base_version))
+            verdict.require(
+                receipt and get_outcome(receipt.response) == get_outcome(row),
+                "a final receipt differs from the imported export",
+                row,
+                receipt,
+            )
+        last_version = max((row.version for row in versions), default=0)
+        downloads = [
+            request
+            for request in evidence.downloads
+            if request.start > event.end
+            and request.version < last_version
+            and request.http_status in (200, 404, 410)
+        ]
+        verdict.require(downloads, "no earlier version was downloaded after an import", event)
+        for request in downloads:
+            verdict.require(
+                request.response.digest == evidence.get_expected_digest(request),
+                "an imported version is missing, or differs from the export",
+                request,
+            )
+        verdict.require(
+            max(evidence.applied_rows, default=0) > last_version,
+            "no update was applied after an import",
+            event,
+        )
     return verdict

@@ -110,6 +110,11 @@ class _ReasonOracle:
                 event.value == request.device_id and event.start < request.end
                 for event in evidence.get_events("revoke")
             )
+        if request.kind == "key_probe":
+            return reason == "unauthenticated" and any(
+                request.version < int(event.value or 0) and event.start < request.end
+                for event in evidence.get_events("retire_keys")
+            )
         if reason in ("paused", "disk_full"):
             kinds = ["pause_uploads"] if reason == "paused" else ["disk_full", "disk_watermark"]
             lag_seconds = _LAG_SECONDS if reason == "disk_full" else 0

@@ -1,7 +1,6 @@
 """The nodes of one scenario, restarted as a service manager would, and the log of their faults."""
 
 import contextlib
-import itertools
 import math
 import random
 import signal
@@ -28,7 +27,7 @@ class Cluster:
         self.generator = random.Random(seed)
         self._control_directory = directory / "control"
         self._control_directory.mkdir()
-        self._node_indexes = itertools.count()
+        self._log_paths: list[Path] = []
         self.nodes = [self.create_node() for _ in range(run.node_count)]
         # No fault starts after this time.
         self.deadline = math.inf
@@ -37,10 +36,13 @@ class Cluster:
         self.failing_nodes: set[Node] = set()
 
     def create_node(self) -> Node:
-        index = next(self._node_indexes)
+        index = len(self._log_paths)
         prefix = self._network.get_prefix(index) if self._network else []
         directory = self.operator.directory / f"node{index + 1}"
-        return Node(index, directory, self._control_directory, prefix)
+        node = Node(index, directory, self._control_directory, prefix)
+        node.log_path.touch()
+        self._log_paths.append(node.log_path)
+        return node
 
     def start_nodes(self) -> None:
         for node in self.nodes:
@@ -129,7 +131,7 @@ class Cluster:
         """Kill every node, and report the errors in the logs."""
         for node in self.nodes:
             node.stop()
-        self.run.errors += find_log_errors(sorted(self._control_directory.parent.glob("*.log")))
+        self.run.errors += find_log_errors(self._log_paths, self.run.events)
 
     def _restart_exited_nodes(self) -> None:
         for node in self.nodes:

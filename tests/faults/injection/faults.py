@@ -57,6 +57,13 @@ def kill_child(cluster: Cluster, part: Part) -> None:
         cluster.supervise_nodes(1, 2)
 
 
+def kill_hook(cluster: Cluster) -> None:
+    node = cluster.get_publisher()
+    with cluster.record_fault("kill_hook", node):
+        node.send_signal(signal.SIGKILL, "hook")
+        cluster.supervise_nodes(1, 2)
+
+
 def keep_node_down(cluster: Cluster) -> None:
     """Outlast the resolution deadline, so that a stall during the fault is a violation."""
     node, seconds = cluster.choose_node(), cluster.run.resolution_deadline_seconds + 2

@@ -1,4 +1,4 @@
-"""One node's processes: the server, its etcd member, and for some models a child that sums."""
+"""One node's processes: the server, its etcd member, and children that sum or run the hook."""
 
 import contextlib
 import shutil
@@ -16,7 +16,13 @@ from fedpace.server.publication import sum_process
 from fedpace.storage.etcd.process import has_terminated
 from tests.faults.injection.isolation import Disk
 
-Part = Literal["server", "etcd", "sum_process", "all"]
+Part = Literal["server", "etcd", "sum_process", "hook", "all"]
+# The start of a command-line argument that only this child has.
+_CHILD_ARGUMENTS = {
+    "etcd": "--data-dir",
+    "sum_process": sum_process.__name__,
+    "hook": "--multiprocessing-fork",
+}
 
 
 class Node:
@@ -56,8 +62,8 @@ class Node:
             children = server.children(recursive=True)
         except psutil.NoSuchProcess:
             return []
-        if part in ("etcd", "sum_process"):
-            return [child for child in children if _is_sum_process(child) == (part != "etcd")]
+        if part in _CHILD_ARGUMENTS:
+            return [child for child in children if _has_argument(child, _CHILD_ARGUMENTS[part])]
         return [server] if part == "server" else [server, *children]
 
     def send_signal(self, signal_number: signal.Signals, part: Part = "all") -> None:
@@ -104,9 +110,9 @@ class Node:
         _copy_directory(self._backup_directory, self.data_directory)
 
 
-def _is_sum_process(process: psutil.Process) -> bool:
+def _has_argument(process: psutil.Process, argument: str) -> bool:
     with contextlib.suppress(psutil.NoSuchProcess):
-        return sum_process.__name__ in process.cmdline()
+        return any(item.startswith(argument) for item in process.cmdline())
     return False
 
 

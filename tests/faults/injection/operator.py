@@ -9,7 +9,7 @@ import sys
 import threading
 import time
 import urllib.request
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -25,6 +25,8 @@ class Changes:
     low_bounds: Sequence[int] = (1, 5, 15)
     high_bounds: Sequence[int] = (25, 1000)
     policies: Sequence[str] = ()
+    # This needs a workload with `follows_credentials`.
+    retires_keys: bool = False
 
 
 def run_fedpace(
@@ -54,6 +56,11 @@ class Operator:
         self._generator = random.Random(seed)
         # Settings and rollbacks are serialized, so that their order in the ledger is known.
         self._lock = threading.Lock()
+        # Each is held during a command, by `run_commands` and by `change_credentials`.
+        self._commands_lock, self.credentials_lock = threading.Lock(), threading.Lock()
+
+    def reload_connection(self) -> None:
+        self._connection = load_connection(self.directory)
 
     def get_status(self, node_index: int) -> dict[str, Any] | None:
         """Return the status of a node that is ready, or None."""
@@ -92,9 +99,18 @@ class Operator:
         time.sleep(self._generator.uniform(0, 2))
         if is_confirmed:
             self._run.events.append(Event("confirmed_pause", paused_time, time.monotonic()))
-        while not self._try_command(["resume"], []) and time.monotonic() < start + 180:
-            time.sleep(0.5)
-        self._run.events.append(Event("pause_uploads", start, time.monotonic()))
+        self._resume_uploads(start)
+
+    @contextlib.contextmanager
+    def hold_pause(self) -> Iterator[None]:
+        """Keep uploads paused during the block, with no rollback or change of settings."""
+        with self._commands_lock:
+            start = time.monotonic()
+            try:
+                run_fedpace("pause", self.directory, "--yes")
+                yield
+            finally:
+                self._resume_uploads(start)
 
     def run_commands(self, stop: threading.Event, changes: Changes) -> None:
         """Change the running system until `stop`, at times independent of the faults."""
@@ -111,23 +127,42 @@ class Operator:
             for command in generator.sample(commands, len(commands)):
                 if stop.wait(generator.uniform(2, 10)):
                     return
-                command()
+                with self._commands_lock:
+                    command()
 
-    def change_credentials(self, stop: threading.Event) -> None:
-        """Revoke one device after another, and sometimes rotate the key, until `stop`."""
+    def change_credentials(self, stop: threading.Event, changes: Changes) -> None:
+        """Revoke one device after another, and sometimes rotate or retire keys, until `stop`.
+
+        A retirement comes 10 s after a confirmed rotation, when no request with an earlier key
+        is still waiting for its response.
+        """
+        is_rotated = False
         for index, device_id in enumerate(REVOCABLE_DEVICE_IDS):
             if stop.wait(10 if index else 1):
                 return
-            self._record_command("revoke", device_id, ["revoke"], [device_id])
-            if index % 4 == 1:
-                self._record_command("rotate_key", None, ["rotate-key"], [])
+            with self.credentials_lock:
+                self._record_command("revoke", device_id, ["revoke"], [device_id])
+                if index % 4 == 1:
+                    is_rotated = self._record_command("rotate_key", None, ["rotate-key"], [])
+                elif is_rotated and changes.retires_keys:
+                    key_id = load_connection(self.directory).issuer.state.current_key_id
+                    is_rotated = not self._record_command(
+                        "retire_keys", key_id, ["rotate-key"], ["--retire"]
+                    )
+
+    def _resume_uploads(self, pause_time: float) -> None:
+        deadline = time.monotonic() + 180
+        while not self._try_command(["resume"], []) and time.monotonic() < deadline:
+            time.sleep(0.5)
+        self._run.events.append(Event("pause_uploads", pause_time, time.monotonic()))
 
     def _record_command(
         self, kind: str, value: int | str | None, command: list[str], arguments: list[str]
-    ) -> None:
+    ) -> bool:
         start = time.monotonic()
         is_confirmed = self._try_command(command, [*arguments, "--yes"])
         self._run.events.append(Event(kind, start, time.monotonic(), [], value, is_confirmed))
+        return is_confirmed
 
     def _change_setting(self, kind: str, key: str, value: int | str) -> None:
         with self._lock:

@@ -14,6 +14,7 @@ import msgspec
 import numpy as np
 
 from fedpace.deployment.connection import load_connection
+from fedpace.protocol.tokens import Claims, Role, create_token
 from tests.faults.history import INDETERMINATE, Request, RequestKind, Response, Update
 from tests.faults.recording.payloads import encode_payload
 from tests.faults.recording.transport import Delivery, Endpoint
@@ -32,18 +33,29 @@ class RecordingClient:
         timeout_seconds: float,
         tls_curve: str = "",
     ) -> None:
-        self._connection = load_connection(directory)
-        ssl_context = ssl.create_default_context(cafile=self._connection.authority_path)
-        if tls_curve:
-            ssl_context.set_ecdh_curve(tls_curve)
-        self._endpoints = [Endpoint(url, ssl_context) for url in self._connection.urls]
+        self._directory, self._tls_curve = directory, tls_curve
+        self._urls: list[str] = []
+        self._endpoints: list[Endpoint] = []
+        self.reload_connection()
         self._failure_times = [-math.inf] * len(self._endpoints)
-        self._prefix = f"/v1/models/{self._connection.model_name}"
         self._output, self._generator, self._timeout_seconds = output, generator, timeout_seconds
         self.node_count = len(self._endpoints)
         self.tensor_sizes: list[int] = []
         # The digest of every version that a check-in has returned.
         self.digests: dict[int, str] = {}
+
+    def reload_connection(self) -> None:
+        """Read the current key and URLs. Requests in progress keep their connections."""
+        connection = load_connection(self._directory)
+        self._issuer, self._gateway_token = connection.issuer, connection.gateway_token
+        self._prefix = f"/v1/models/{connection.model_name}"
+        if connection.urls != self._urls:
+            ssl_context = ssl.create_default_context(cafile=connection.authority_path)
+            if self._tls_curve:
+                ssl_context.set_ecdh_curve(self._tls_curve)
+            self.close()
+            self._urls = connection.urls
+            self._endpoints = [Endpoint(url, ssl_context) for url in self._urls]
 
     async def load_schema(self) -> None:
         while not self.tensor_sizes:
@@ -70,6 +82,16 @@ class RecordingClient:
         if request.http_status == 200 and response.version is not None and response.digest:
             self.digests[response.version] = response.digest
         return request
+
+    async def probe_key(self, role: Role) -> Request:
+        """Check in with a token of the current key, or of any earlier one."""
+        device_id, key_id = (
+            "key-holder",
+            self._generator.randint(0, self._issuer.state.current_key_id),
+        )
+        token = create_token(self._issuer.root_secret, Claims(role, device_id, key_id, 0))
+        path = f"/check-in/{device_id}"
+        return await self._get_json("key_probe", self.choose_node(), path, device_id, key_id, token)
 
     async def get_receipt(self, device_id: str, base_version: int, kind: RequestKind) -> Request:
         path = f"/updates/{base_version}/{quote(device_id, safe='')}"
@@ -129,9 +151,9 @@ class RecordingClient:
         if update.defect == "unauthenticated":
             headers["authorization"] = "Bearer invalid"
         elif update.defect == "forbidden":
-            headers["authorization"] = f"Bearer {self._connection.get_device_token('other')}"
+            headers["authorization"] = f"Bearer {self._issue_token('other')}"
         elif update.seed % 10 == 0:
-            headers["authorization"] = f"Bearer {self._connection.gateway_token}"
+            headers["authorization"] = f"Bearer {self._gateway_token}"
         device_id, version, start = update.device_id, update.base_version, time.monotonic()
         path = f"/updates/{version}/{quote(device_id, safe='')}"
         status, content = await self._send(
@@ -152,11 +174,21 @@ class RecordingClient:
         for endpoint in self._endpoints:
             endpoint.close()
 
+    def _issue_token(self, device_id: str) -> str:
+        """Return a token of the first generation, which a revocation invalidates."""
+        return self._issuer.issue_token(Role.DEVICE, device_id, generation=0)
+
     async def _get_json(
-        self, kind: RequestKind, node_index: int, path: str, device_id: str, version: int
+        self,
+        kind: RequestKind,
+        node_index: int,
+        path: str,
+        device_id: str,
+        version: int,
+        token: str = "",
     ) -> Request:
-        start = time.monotonic()
-        status, body = await self._send(node_index, "GET", path, device_id, {})
+        start, headers = time.monotonic(), {"authorization": f"Bearer {token}"} if token else {}
+        status, body = await self._send(node_index, "GET", path, device_id, headers)
         end, response = time.monotonic(), _parse_response(body)
         return self._record(
             Request(kind, node_index, start, end, device_id, version, status, response)
@@ -172,7 +204,7 @@ class RecordingClient:
         body: bytes = b"",
         delivery: Delivery = "normal",
     ) -> tuple[int, bytes]:
-        credential = {"authorization": f"Bearer {self._connection.get_device_token(device_id)}"}
+        credential = {"authorization": f"Bearer {self._issue_token(device_id)}"}
         status, content = await self._endpoints[node_index].send_request(
             method,
             self._prefix + path,

@@ -40,6 +40,8 @@ class Workload(msgspec.Struct, frozen=True, kw_only=True):
     tls_curve: str = "prime256v1"
     # Besides the devices, the recorder downloads old versions and tries revocable tokens.
     has_probes: bool = True
+    # Devices get tokens of each new key, and an imported cluster's URLs. A probe tries old keys.
+    follows_credentials: bool = False
 
 
 class Fleet:

@@ -1,8 +1,9 @@
-"""Requests that the fleet never sends: for old versions, and with tokens that get revoked."""
+"""Requests that the fleet never sends: for old versions, and with tokens that become invalid."""
 
 import asyncio
 import random
 
+from fedpace.protocol.tokens import Role
 from tests.faults.history import REVOCABLE_DEVICE_IDS
 from tests.faults.recording.client import RecordingClient
 from tests.faults.recording.devices import TEMPORARY_STATUSES
@@ -37,8 +38,12 @@ class Probes:
             await asyncio.sleep(0.5)
 
     async def try_tokens(self) -> None:
-        """The client read the token state at its start, so it issues the first generation."""
         while True:
             await asyncio.sleep(0.05)
             device_id = self._generator.choice(REVOCABLE_DEVICE_IDS)
             await self._client.check_in(device_id, self._client.choose_node(), "token_probe")
+
+    async def try_keys(self) -> None:
+        while True:
+            await asyncio.sleep(0.05)
+            await self._client.probe_key(self._generator.choice([Role.DEVICE, Role.GATEWAY]))

@@ -14,6 +14,7 @@ from typing import TypeVar
 import msgspec
 import uvloop
 
+from fedpace.errors import InputError
 from tests.faults.history import Identity
 from tests.faults.recording.client import RecordingClient
 from tests.faults.recording.devices import TEMPORARY_STATUSES, Fleet, Workload
@@ -52,6 +53,10 @@ async def record_history(config: RecorderConfig) -> None:
             )
             if workload.has_probes:
                 observers += map(group.create_task, (probes.read_history(), probes.try_tokens()))
+            if workload.follows_credentials:
+                observers += map(
+                    group.create_task, (_follow_installation(client), probes.try_keys())
+                )
             await _apply_load(fleet, workload, group)
             await _run_concurrently(probes.download_until_final, probes.sample_versions(50))
             late_retries = fleet.get_earlier_updates()[:500]
@@ -68,6 +73,14 @@ async def _observe_node(client: RecordingClient, node_index: int) -> None:
     while True:
         await client.check_in("observer", node_index)
         await asyncio.sleep(0.1)
+
+
+async def _follow_installation(client: RecordingClient) -> None:
+    while True:
+        await asyncio.sleep(0.2)
+        # The directory is absent for a moment while an import replaces it.
+        with contextlib.suppress(OSError, InputError):
+            client.reload_connection()
 
 
 async def _apply_load(fleet: Fleet, workload: Workload, group: asyncio.TaskGroup) -> None:

@@ -1,0 +1,97 @@
+"""Guarantee 24: the evaluation hook decides which versions are offered for inference."""
+
+import bisect
+import itertools
+import math
+
+from tests.faults.checks.evidence import Evidence, Verdict, subtract_intervals
+from tests.faults.history import LedgerRecord
+from tests.faults.injection.evaluation_hook import MAX_REGRESSION_RATIO, compute_loss
+
+
+def check_evaluations(evidence: Evidence) -> Verdict:
+    """24. Only a version that did not regress, or a rollback, is offered, and scoring continues."""
+    verdict = Verdict()
+    evaluations = [record for record in evidence.history.records if record.type == "evaluation"]
+    # These versions are offered without a score, and each resets the best loss.
+    initial_versions = [
+        row.version
+        for row in evidence.history.versions
+        if row.version == 0 or row.restored_version is not None
+    ]
+    verdict.require(
+        len({record.is_accepted for record in evaluations if record.scores}) == 2,
+        "the hook did not accept one version and reject another",
+    )
+    _check_decisions(evidence, verdict, evaluations, initial_versions)
+    accepted_versions = {record.version for record in evaluations if record.is_accepted}
+    offered_versions = accepted_versions.union(initial_versions)
+    # The ledger's order gives a lower bound on the offer at each version.
+    minimum_offers = {version: version for version in initial_versions}
+    last_offer = 0
+    for record in evidence.history.records:
+        if record.is_accepted and record.version is not None:
+            last_offer = record.version
+        elif record.entry:
+            minimum_offers[record.entry.version] = last_offer
+    for request in evidence.requests:
+        version, offer = request.response.version or 0, request.response.inference_version
+        if offer is not None:
+            verdict.require(
+                offer in offered_versions
+                and offer >= minimum_offers.get(version, 0)
+                and offer >= _find_initial_version(initial_versions, version),
+                "a check-in offered an unaccepted version, or withheld an accepted one",
+                request,
+            )
+    _check_progress(evidence, verdict, evaluations)
+    return verdict
+
+
+def _find_initial_version(initial_versions: list[int], version: int) -> int:
+    return initial_versions[bisect.bisect(initial_versions, version) - 1]
+
+
+def _check_decisions(
+    evidence: Evidence, verdict: Verdict, records: list[LedgerRecord], initial_versions: list[int]
+) -> None:
+    """A record without scores is always allowed to reject: a fault may have killed the hook."""
+
+    def compute_version_loss(version: int) -> float:
+        row = evidence.versions[version]
+        return compute_loss(row.inference_digest or row.digest) or math.inf
+
+    best_losses = {version: compute_version_loss(version) for version in initial_versions}
+    for record in records:
+        loss = compute_version_loss(record.version or 0)
+        initial_version = _find_initial_version(initial_versions, record.version or 0)
+        best_loss = best_losses[initial_version]
+        is_acceptable = bool(record.scores) and loss <= best_loss * (1 + MAX_REGRESSION_RATIO)
+        verdict.require(
+            record.scores.get("loss", loss) == loss and record.is_accepted == is_acceptable,
+            "an evaluation has the wrong loss, or the wrong decision for the best loss so far",
+            record,
+            loss,
+            best_loss,
+        )
+        if record.is_accepted:
+            best_losses[initial_version] = min(best_loss, loss)
+
+
+def _check_progress(evidence: Evidence, verdict: Verdict, records: list[LedgerRecord]) -> None:
+    """The hook returns at once, so no long series of versions may stay without a score."""
+    scored_versions = sorted({record.version or 0 for record in records if record.scores})
+    last_version = evidence.get_received_version(evidence.run.load_end)
+    pauses = [(event.start, event.end) for event in evidence.get_events("pause_uploads")]
+    excluded = sorted(evidence.outages + pauses)
+    for first, last in itertools.pairwise([0, *scored_versions, last_version]):
+        if first + 1 < last <= last_version:
+            interval = evidence.get_publication_time(first + 1), evidence.get_publication_time(last)
+            for start, end in subtract_intervals(interval, excluded):
+                verdict.require(
+                    end - start <= evidence.run.resolution_deadline_seconds,
+                    "no version between these two was scored, although there was a quorum",
+                    first,
+                    last,
+                    end - start,
+                )
