@@ -44,7 +44,7 @@ class Settings(_Section, frozen=True):
     maximum_interval_seconds: _Positive = 3600.0
     # An update whose payload no node can read is rejected this long after its arrival.
     payload_deadline_seconds: _Positive = 3600.0
-    # Records are sealed and trimmed from the log when they reach this size.
+    # Records are sealed and trimmed from the log at this size, or earlier in a small fleet.
     seal_bytes: Annotated[int, msgspec.Meta(ge=1024, le=256 << 20)] = 8 << 20
     retention: RetentionSettings = RetentionSettings()
     evaluation: EvaluationSettings = EvaluationSettings()

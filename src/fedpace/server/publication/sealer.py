@@ -9,8 +9,9 @@ import asyncio
 
 import structlog
 
-from fedpace.errors import UnavailableError
+from fedpace.errors import CorruptionError, UnavailableError
 from fedpace.ledger.records import SealRecord
+from fedpace.ledger.state import LedgerState
 from fedpace.model.encoding import get_max_payload_length
 from fedpace.server.replication.heartbeats import HeartbeatMonitor
 from fedpace.server.replication.replica import Replica
@@ -19,8 +20,15 @@ from fedpace.storage.failpoints import reach_failpoint
 from fedpace.storage.seal_index import open_seal_index
 from fedpace.storage.sealing import build_manifest, capture_seal_contents, write_seal
 
-# A snapshot is 48 bytes per device; this keeps it within five times the records that it replaces.
-_SEAL_BYTES_PER_DEVICE = 10
+# etcd's file keeps the size of the longest interval between two seals. _MAX_VERSION_COUNT versions
+# of one update each have about this size, so a small fleet's intervals are equal at any load.
+_SMALL_FLEET_SEAL_BYTES = 1 << 20
+# A snapshot is 48 bytes per device. The first value keeps that within half of the records that it
+# replaces. The second keeps it within five times, and overrides `seal_bytes`.
+_TARGET_SEAL_BYTES_PER_DEVICE = 100
+_MINIMUM_SEAL_BYTES_PER_DEVICE = 10
+# A snapshot also has up to `max_staleness` version entries, of about 620 bytes each.
+_SEAL_BYTES_PER_VERSION_ENTRY = 125
 # A starting node reads 7,000 to 17,000 records per second from etcd, however small they are.
 _MAX_RECORD_COUNT = 20_000
 # An unsealed version takes about 2 KB of memory, which only matters where versions are tiny.
@@ -31,6 +39,20 @@ _PRESSURE_SEAL_COUNT = 4
 _TRIM_DELAY_SECONDS = 1.0
 
 _logger = structlog.get_logger()
+
+
+def compute_seal_threshold(state: LedgerState) -> int:
+    """Return the size of the unsealed records, in bytes, at which a seal is due."""
+    device_count = len(state.devices)
+    target_bytes = max(
+        _SMALL_FLEET_SEAL_BYTES,
+        _TARGET_SEAL_BYTES_PER_DEVICE * device_count,
+        _SEAL_BYTES_PER_VERSION_ENTRY * len(state.metadata.versions),
+    )
+    return max(
+        min(target_bytes, state.metadata.settings.seal_bytes),
+        _MINIMUM_SEAL_BYTES_PER_DEVICE * device_count,
+    )
 
 
 class Sealer:
@@ -44,7 +66,14 @@ class Sealer:
         replica, incarnation = self._replica, self._replica.incarnation
         contents = capture_seal_contents(replica.state, replica.get_unsealed_records())
         extent = contents.current_entry.policy_state
-        policy_state = None if extent is None else await self._store.read(extent)
+        try:
+            policy_state = None if extent is None else await self._store.read(extent)
+        except CorruptionError:
+            # A newer version deletes this policy state. The next call captures that version.
+            await replica.synchronize()
+            if replica.state.get_current_entry().policy_state != extent:
+                return
+            raise
         seal = await write_seal(contents, policy_state, self._store)
         reach_failpoint("seal.after_files")
         if await replica.commit_record(SealRecord(replica.node_name, incarnation, seal)):
@@ -95,5 +124,5 @@ class Sealer:
         if self._store.is_short_of_space(resolved_count * get_max_payload_length(metadata.schema)):
             return True
         record_count = metadata.sequence - metadata.seals[-1].sequence
-        threshold_bytes = max(settings.seal_bytes, _SEAL_BYTES_PER_DEVICE * len(state.devices))
+        threshold_bytes = compute_seal_threshold(state)
         return self._replica.unsealed_bytes >= threshold_bytes or record_count >= _MAX_RECORD_COUNT

@@ -1,0 +1,84 @@
+"""When a seal is due, and what happens if a version overtakes it."""
+
+from types import SimpleNamespace
+
+import pytest
+
+from fedpace.errors import CorruptionError
+from fedpace.ledger.records import Seal, encode_value
+from fedpace.ledger.settings import Settings
+from fedpace.server.publication.sealer import Sealer, compute_seal_threshold
+from tests.support.core import MemoryCoordinator
+
+MIB = 1 << 20
+
+
+@pytest.mark.parametrize(
+    ("device_count", "version_count", "seal_bytes", "expected_bytes"),
+    [
+        (500, 1000, 8 * MIB, MIB),
+        (10_000, 6000, 8 * MIB, MIB),
+        (50_000, 6000, 8 * MIB, 5_000_000),
+        (120_000, 6000, 8 * MIB, 8 * MIB),
+        (10_000_000, 6000, 8 * MIB, 100_000_000),
+        (500, 40_000, 8 * MIB, 5_000_000),
+        (50, 1, 1024, 1024),
+    ],
+)
+def test_seal_threshold_scales_with_snapshot_size(
+    device_count, version_count, seal_bytes, expected_bytes
+):
+    metadata = SimpleNamespace(
+        versions=range(version_count), settings=Settings(seal_bytes=seal_bytes)
+    )
+    state = SimpleNamespace(devices=range(device_count), metadata=metadata)
+    assert compute_seal_threshold(state) == expected_bytes
+
+
+class DeletedPolicyState:
+    """The replica and the store of a node whose read of the policy state finds no copy."""
+
+    incarnation, unsealed_bytes = 1, MIB
+
+    def __init__(self):
+        self.coordinator = MemoryCoordinator()
+        self.state, self.unapplied_records, self.read_count = self.coordinator.state, [], 0
+        self.coordinator.upload_updates(("first", 0, 1))
+        self.coordinator.publish_version()
+        self.coordinator.upload_updates(("second", 1, 1))
+        extent = self.coordinator.store_bytes(b"")
+        self.state.metadata.seals = [
+            Seal(0, 0, 0, 0, (0, -1), *[extent] * 7, pages=(), spans=extent)
+        ]
+
+    def get_unsealed_records(self):
+        return list(enumerate(map(encode_value, self.coordinator.log), 1))
+
+    def is_short_of_space(self, _):
+        return False
+
+    async def synchronize(self):
+        for record in self.unapplied_records:
+            assert self.coordinator.apply_record(record)
+
+    async def read(self, _):
+        self.read_count += 1
+        raise CorruptionError("every copy is corrupt or missing")
+
+
+async def test_small_fleet_is_sealed_at_one_mib_however_few_its_versions():
+    node = DeletedPolicyState()
+    sealer = Sealer(node, node, None)
+    node.unsealed_bytes = MIB - 1
+    await sealer.seal_if_due()
+    assert node.read_count == 0
+    node.unsealed_bytes = MIB
+    with pytest.raises(CorruptionError):  # The policy state is current, so it is really lost.
+        await sealer.seal_if_due()
+
+
+async def test_superseded_policy_state_is_not_reported_as_corrupt():
+    node = DeletedPolicyState()
+    node.unapplied_records.append(node.coordinator.prepare_publication())
+    await Sealer(node, node, None).seal_if_due()
+    assert (node.read_count, node.state.metadata.version) == (1, 2)
