@@ -1,10 +1,13 @@
 """The decisions of a cold start."""
 
+import msgspec
 import pytest
 
 from fedpace.storage.etcd.gate_messages import StopReport
 from fedpace.storage.etcd.recovery_plan import (
     DataLossError,
+    DivergenceError,
+    exclude_diverged_log,
     is_new_installation,
     rank_logs,
     validate_first_log,
@@ -49,3 +52,29 @@ def test_bootstrap_needs_three_markers_and_no_election():
     assert is_new_installation(reports | {"c": create_report(1, 3, has_marker=True)})
     assert not is_new_installation(reports | {"c": create_report(2, 4, has_marker=True)})
     assert not is_new_installation(reports | {"c": StopReport("nonce", None)})
+
+
+def plan_diverged_start(third: StopReport, attempt_count: int, **changes: object) -> list[str]:
+    """The data of "a" and "b" differs. `changes` apply to the report of "b"."""
+    report = create_report(3, 12_000, commit_index=12_000)
+    reports = {"a": report, "b": msgspec.structs.replace(report, **changes), "c": third}
+    logs = rank_logs(reports, attempt_count)
+    return list(exclude_diverged_log(logs, reports, ["a", "b"], attempt_count))
+
+
+def test_diverged_members_are_paired_with_third_in_turn():
+    third = create_report(2, 11_000, commit_index=11_000)
+    assert plan_diverged_start(third, 0) == ["b", "c"]
+    assert plan_diverged_start(third, 1) == ["a", "c"]
+
+
+def test_third_member_that_needs_snapshot_cannot_decide_divergence():
+    with pytest.raises(DivergenceError, match="a and b"):
+        plan_diverged_start(create_report(2, 9000, commit_index=9000), 0, snapshot_index=10_001)
+    for third in (create_report(2, 50, commit_index=50), StopReport("nonce", None)):
+        with pytest.raises(DivergenceError):
+            plan_diverged_start(third, 0)
+
+
+def test_failed_checksum_decides_divergence_without_third_member():
+    assert plan_diverged_start(create_report(2, 50), 0, is_corrupt=True) == ["a", "c"]

@@ -3,7 +3,9 @@
 1. Every member stops, also one that is still running: it could win an election with an old log.
 2. Each reports its log, and a second round confirms that none has started since.
 3. The member with the newest log starts alone, and tells which members are voters.
-4. One other voter starts. The third rejoins by itself once these two have a quorum.
+4. One other voter starts. No client can reach either until they have compared their data. If it
+   differs, both stop, and the next attempts pair each of them with the third.
+5. Both restart with their client ports. The third rejoins by itself once these two have a quorum.
 
 A command carries the nonce of the member's report, so a restart or a newer attempt invalidates it.
 The coordinator keeps no state on disk, and an interrupted attempt is repeated from step 1.
@@ -38,19 +40,26 @@ class ColdStartCoordinator:
         self._gateway = gateway
         # Why the last attempt failed, until etcd runs again.
         self.failure = ""
+        # The first two members whose data differed, until etcd runs again.
+        self._diverged_names: list[str] = []
 
     async def run(self) -> None:
         attempt_count = 0
         while True:
             statuses = await self._client.read_statuses()
             running_count = sum(status.is_running for status in statuses.values())
+            diverged_names = recovery_plan.find_diverged_names(statuses)
             if running_count >= 2:
-                attempt_count, self.failure = 0, ""
+                attempt_count, self.failure, self._diverged_names = 0, "", []
                 await asyncio.sleep(_IDLE_POLL_SECONDS)
             elif len(statuses) < len(self._client.voters):
                 self.failure = ""
                 await asyncio.sleep(POLL_SECONDS)
+            elif any(statuses[name].phase == "starting" for name in diverged_names):
+                # It verifies its checksums, which may identify the damaged copy, and then stops.
+                await asyncio.sleep(POLL_SECONDS)
             else:
+                self._diverged_names = self._diverged_names or diverged_names
                 try:
                     await self._start_cluster(attempt_count)
                 except UnavailableError as error:
@@ -65,13 +74,18 @@ class ColdStartCoordinator:
         if recovery_plan.is_new_installation(reports):
             await self._bootstrap_cluster(reports)
             return
-        logs = recovery_plan.rank_logs(reports, attempt_count)
+        usable_logs = recovery_plan.rank_logs(reports, attempt_count)
+        logs = recovery_plan.exclude_diverged_log(
+            usable_logs, reports, self._diverged_names, attempt_count
+        )
         first_name, members = await self._start_first_member(logs, reports)
         reach_failpoint("gate.after_first_start")
         voters = list(self._client.voters.values())
         second_name, keeps_data = recovery_plan.choose_second_member(
             first_name, logs, members, voters, attempt_count
         )
+        if len(logs) < len(usable_logs) and not keeps_data:
+            raise recovery_plan.DivergenceError(self._diverged_names)
         _logger.info(
             "etcd cold start",
             positions={name: log.position for name, log in logs.items()},

@@ -1,5 +1,6 @@
 """A voter's etcd directory: the current data, the last two replaced ones, and the marker."""
 
+import re
 import shutil
 from pathlib import Path
 
@@ -9,6 +10,7 @@ from fedpace.storage.durability import sync_path
 _MAX_REPLACED_COUNT = 2
 # etcd preallocates two WAL files of 64 MB, and then receives the database.
 _REQUIRED_FREE_BYTES = 192 << 20
+_SNAPSHOT_NAME = re.compile(r"[0-9a-f]{16}-([0-9a-f]{16})\.snap")
 
 
 class MemberDirectory:
@@ -34,6 +36,12 @@ class MemberDirectory:
         for directory in (self.data_directory, self.root, self.root.parent):
             if directory.exists():
                 sync_path(directory)
+
+    def read_snapshot_index(self) -> int:
+        """Return the Raft index of the newest snapshot, from its name `TERM-INDEX.snap`, or 0."""
+        names = (path.name for path in self.data_directory.glob("member/snap/*.snap"))
+        matches = filter(None, map(_SNAPSHOT_NAME.fullmatch, names))
+        return max((int(match[1], 16) for match in matches), default=0)
 
     def reserve_space(self) -> None:
         """Raise unless a new member fits, after deleting replaced data if that is necessary."""

@@ -5,6 +5,7 @@ from typing import Literal
 import msgspec
 
 from fedpace.storage.etcd.process import InitialCluster
+from fedpace.storage.etcd.verification import Fingerprint
 from fedpace.storage.etcd.wal import WalState
 
 # waiting: etcd is stopped. joining: it catches up as a learner. starting: a cold start has started
@@ -27,6 +28,10 @@ class SupervisorStatus(msgspec.Struct):
     cold_start_failure: str = ""
     # While starting: whether the member has applied the entries that it knows to be committed.
     has_replayed_log: bool = False
+    # While starting: whether the member runs without its client port.
+    is_private: bool = False
+    # Of the member's data in the last cold start. The next cold start clears it.
+    fingerprint: Fingerprint | None = None
     process_id: int | None = None
     database_bytes: int = 0
 
@@ -43,6 +48,8 @@ class StopReport(msgspec.Struct):
     has_marker: bool = False
     # etcd cannot start from this data, or it holds a record that fails its checksum.
     is_corrupt: bool = False
+    # The Raft index of the newest snapshot. After a start, etcd has only the entries behind it.
+    snapshot_index: int = 0
 
 
 class StartCommand(msgspec.Struct):

@@ -41,6 +41,7 @@ class Header(msgspec.Struct):
 
 
 class KeyValue(msgspec.Struct):
+    key: bytes = b""
     mod_revision: int = 0
     version: int = 0
     value: bytes = b""

@@ -65,7 +65,11 @@ def get_position(value: KeyValue) -> Position:
 
 
 def decode_record(value: KeyValue, voter: Member) -> bytes:
-    return verify_checksum(value.value, f"etcd revision {value.mod_revision} on node={voter.name}")
+    description = f"etcd revision {value.mod_revision} on node={voter.name}"
+    # A member that starts from this copy would not count the value as a version of the head.
+    if value.key != HEAD_KEY:
+        raise CorruptionError(f"{description} has key={value.key!r}, expected {HEAD_KEY!r}")
+    return verify_checksum(value.value, description)
 
 
 async def commit_barrier(gateway: Gateway, voter: Member) -> None:
@@ -113,6 +117,13 @@ async def read_local_root(gateway: Gateway, voter: Member) -> Root | None:
     return _parse_root(response.kvs, voter)
 
 
+async def read_position(gateway: Gateway, voter: Member, revision: int) -> Position | None:
+    """Return the head's position as of `revision` on this member, or None if it has none."""
+    request = _create_read(revision) | {"keys_only": True}
+    values = (await gateway.call(voter, "kv/range", request, RangeResponse)).kvs
+    return get_position(values[0]) if values else None
+
+
 async def find_position(gateway: Gateway, voter: Member, version: int, later: Position) -> Position:
     """Return the position of `version`, given a `later` one.
 
@@ -120,11 +131,10 @@ async def find_position(gateway: Gateway, voter: Member, version: int, later: Po
     of manifests since `version`, and no estimate is too low.
     """
     while later.version > version:
-        request = _create_read(later.revision - (later.version - version)) | {"keys_only": True}
-        values = (await gateway.call(voter, "kv/range", request, RangeResponse)).kvs
-        if not values or not version <= values[0].version < later.version:
+        position = await read_position(gateway, voter, later.revision - (later.version - version))
+        if position is None or not version <= position.version < later.version:
             raise CorruptionError(f"etcd on node={voter.name} lacks head version={version}")
-        later = get_position(values[0])
+        later = position
     return later
 
 

@@ -1,27 +1,35 @@
 """The steps that take this node's etcd member through the gate."""
 
 import asyncio
-from collections.abc import Awaitable, Callable
+import contextlib
+from collections.abc import Awaitable, Callable, Mapping
 from typing import TypeVar
 
 from fedpace.errors import CorruptionError, InvariantError, UnavailableError
 from fedpace.ledger.records import Member
 from fedpace.storage.etcd import keyspace, membership, wal
 from fedpace.storage.etcd.directory import MemberDirectory
-from fedpace.storage.etcd.gate_messages import StartCommand
-from fedpace.storage.etcd.gateway import Gateway, get_peer_url
-from fedpace.storage.etcd.process import EtcdProcess, InitialCluster, build_command
-from fedpace.storage.etcd.verification import verify_records
+from fedpace.storage.etcd.gate_messages import StartCommand, SupervisorStatus
+from fedpace.storage.etcd.gateway import Gateway, get_client_url, get_peer_url
+from fedpace.storage.etcd.process import (
+    EtcdProcess,
+    InitialCluster,
+    build_command,
+    create_private_voter,
+)
+from fedpace.storage.etcd.verification import Fingerprint, read_fingerprint, verify_records
 from fedpace.storage.failpoints import reach_failpoint
 from fedpace.storage.retries import retry_until_available
 from fedpace.storage.tls import TlsFiles
 
 _Result = TypeVar("_Result")
+_ReadStatuses = Callable[[], Awaitable[Mapping[str, SupervisorStatus]]]
 
 # How long a learner that has caught up may take to serve clients before it is restarted.
 _ANNOUNCEMENT_SECONDS = 0.5
 # One crash may have any cause. The second from the same files marks them as corrupt.
 _MAX_CRASH_COUNT = 2
+_POLL_SECONDS = 0.02
 
 
 async def run_to_completion(function: Callable[[], _Result]) -> _Result:
@@ -42,6 +50,9 @@ class LocalMember:
         self.listen_address = ""
         self.process: EtcdProcess | None = None
         self.has_replayed_log = False
+        self.fingerprint: Fingerprint | None = None
+        # Where etcd serves clients while a cold start has not yet compared its data.
+        self.private_voter: Member | None = None
         self._tls = tls
         self._gateway = gateway
         self._crash_count = 0
@@ -78,8 +89,13 @@ class LocalMember:
         reach_failpoint("gate.after_promote")
         await self._wait_for_quorum()
 
-    async def start_cold(self, command: StartCommand, others: list[Member]) -> None:
+    async def start_cold(
+        self, command: StartCommand, others: list[Member], read_statuses: _ReadStatuses
+    ) -> None:
         """Start as the coordinator of a cold start commands, and wait for a quorum."""
+        is_bootstrap = command.initial_cluster is not None and bool(command.initial_cluster.token)
+        if not is_bootstrap:
+            self.private_voter = create_private_voter(self.voter)
         if command.initial_cluster is not None:
             await self._start_empty(command.initial_cluster)
         elif command.is_first:
@@ -89,6 +105,9 @@ class LocalMember:
             self.has_replayed_log = True
         else:
             self._start_process(InitialCluster({}))
+        if self.private_voter is not None:
+            await self.run_until_exit(self._compare_data(self.private_voter, read_statuses))
+            await self._restart_with_client_port(read_statuses)
         await self._wait_for_quorum()
         await self.run_until_exit(retry_until_available(lambda: self.verify_copy(others)))
 
@@ -99,6 +118,7 @@ class LocalMember:
             await self.process.wait_for_exit()
             self._crash_count += self.process.has_data_failure()
             self.process = None
+        self.private_voter = None
 
     async def run_until_exit(self, step: Awaitable[object]) -> None:
         """Wait for `step`. Cancel it and raise if etcd exits first."""
@@ -117,7 +137,7 @@ class LocalMember:
 
     async def verify_copy(self, others: list[Member]) -> None:
         try:
-            await verify_records(self._gateway, self.voter, others)
+            await verify_records(self._gateway, self.private_voter or self.voter, others)
         except CorruptionError:
             self._crash_count = _MAX_CRASH_COUNT
             raise
@@ -132,6 +152,37 @@ class LocalMember:
             if member.id != status.leader and not member.is_learner:
                 await membership.transfer_leadership(self._gateway, self.voter, member.id)
                 return
+
+    async def _compare_data(self, private_voter: Member, read_statuses: _ReadStatuses) -> None:
+        """Raise unless the other started member has the same data, now that both have one log."""
+        self.fingerprint = await retry_until_available(
+            lambda: read_fingerprint(self._gateway, private_voter, get_peer_url(self.voter))
+        )
+
+        async def read_other_status() -> tuple[str, SupervisorStatus]:
+            for name, status in (await read_statuses()).items():
+                # A release without fingerprints runs as soon as it has a quorum.
+                if name != self.voter.name and (status.fingerprint or status.is_running):
+                    return name, status
+            raise UnavailableError("no other member has a fingerprint")
+
+        name, status = await retry_until_available(read_other_status, _POLL_SECONDS)
+        if status.fingerprint not in (None, self.fingerprint):
+            # One attempt: a damaged revision number makes reads fail without a CorruptionError.
+            with contextlib.suppress(UnavailableError):
+                await self.verify_copy([])
+            raise UnavailableError(
+                f"etcd's data has {self.fingerprint}, but on node={name} {status.fingerprint}"
+            )
+
+    async def _restart_with_client_port(self, read_statuses: _ReadStatuses) -> None:
+        await self.stop()
+        # A leader that is about to stop would lose this member's announcement, which costs 5.8 s.
+        while True:
+            if not any(status.is_private for status in (await read_statuses()).values()):
+                break
+            await asyncio.sleep(_POLL_SECONDS)
+        self._start_process(InitialCluster({}))
 
     async def _replace_membership(self, others: list[Member]) -> tuple[int, InitialCluster]:
         """Return the new learner's ID and the member list that includes it."""
@@ -162,9 +213,10 @@ class LocalMember:
 
     async def _wait_for_index(self, raft_index: int) -> None:
         process = self._get_process()
+        ports = ((self.private_voter or self.voter).etcd_client_port, self.voter.etcd_peer_port)
 
         async def check_index() -> None:
-            url = await asyncio.to_thread(process.find_metrics_url, self.voter)
+            url = await asyncio.to_thread(process.find_metrics_url, ports)
             if url is None or await membership.read_applied_index(self._gateway, url) < raft_index:
                 raise UnavailableError(f"etcd has not applied raft_index={raft_index}")
 
@@ -188,8 +240,11 @@ class LocalMember:
         self._start_process(initial_cluster)
 
     def _start_process(self, initial_cluster: InitialCluster) -> None:
+        flags = {}
+        if self.private_voter is not None:
+            flags["listen-client-urls"] = get_client_url(self.private_voter)
         command = build_command(
-            self.directory, self.voter, self.listen_address, self._tls, initial_cluster
+            self.directory, self.voter, self.listen_address, self._tls, initial_cluster, **flags
         )
         self.process = EtcdProcess(command, self.directory.log_path)
 

@@ -15,6 +15,7 @@ import subprocess
 import sys
 import threading
 import time
+from collections.abc import Container
 from pathlib import Path
 from typing import IO
 
@@ -30,6 +31,7 @@ from fedpace.storage.tls import TlsFiles
 
 # etcd's suggested maximum. The log is trimmed long before, at a few tens of MB.
 QUOTA_BYTES = 8 << 30
+LOOPBACK = "127.0.0.1"
 
 # The lowest patch number of each supported release. Before 3.5.6, a member that is killed can skip
 # or repeat entries, which renumbers its records. 3.6 can take promoted members for learners.
@@ -151,6 +153,20 @@ def resolve_listen_address(bind_host: str, voter: Member) -> str:
     return address
 
 
+def create_private_voter(voter: Member) -> Member:
+    """Return `voter` with two unused ports on loopback, which no other node knows."""
+    with (
+        socket.create_server((LOOPBACK, 0)) as client_socket,
+        socket.create_server((LOOPBACK, 0)) as peer_socket,
+    ):
+        return msgspec.structs.replace(
+            voter,
+            host=LOOPBACK,
+            etcd_client_port=client_socket.getsockname()[1],
+            etcd_peer_port=peer_socket.getsockname()[1],
+        )
+
+
 def build_command(
     directory: MemberDirectory,
     voter: Member,
@@ -206,14 +222,13 @@ class EtcdProcess:
     def kill(self) -> None:
         self._process.kill()
 
-    def find_metrics_url(self, voter: Member) -> URL | None:
+    def find_metrics_url(self, known_ports: Container[int | None]) -> URL | None:
         """Return the URL on the port that the kernel chose, once etcd listens there."""
         with contextlib.suppress(psutil.NoSuchProcess):
             for connection in psutil.Process(self.pid).net_connections("tcp4"):
                 port = connection.laddr.port
-                is_known = port in (voter.etcd_client_port, voter.etcd_peer_port)
-                if connection.status == psutil.CONN_LISTEN and not is_known:
-                    return URL.build(scheme="https", host="127.0.0.1", port=port, path="/metrics")
+                if connection.status == psutil.CONN_LISTEN and port not in known_ports:
+                    return URL.build(scheme="https", host=LOOPBACK, port=port, path="/metrics")
         return None
 
     def describe_exit(self) -> str:

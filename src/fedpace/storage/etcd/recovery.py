@@ -6,23 +6,25 @@ The result is as new as that disk, which may lack acknowledged records.
 import asyncio
 import contextlib
 import shutil
-import socket
 import tempfile
 from collections.abc import AsyncIterator
 from pathlib import Path
-
-import msgspec
 
 from fedpace.errors import CorruptionError, InputError, UnavailableError
 from fedpace.ledger.records import Member
 from fedpace.storage.etcd import wal
 from fedpace.storage.etcd.directory import MemberDirectory
 from fedpace.storage.etcd.log import EtcdLog
-from fedpace.storage.etcd.process import EtcdProcess, InitialCluster, build_command
+from fedpace.storage.etcd.process import (
+    LOOPBACK,
+    EtcdProcess,
+    InitialCluster,
+    build_command,
+    create_private_voter,
+)
 from fedpace.storage.ledger_log import LedgerLog
 from fedpace.storage.tls import TlsFiles
 
-_LOOPBACK = "127.0.0.1"
 _START_TIMEOUT_SECONDS = 300.0
 
 
@@ -34,14 +36,14 @@ async def open_offline_log(
     with tempfile.TemporaryDirectory(prefix="fedpace-etcd-") as temporary_path:
         directory = MemberDirectory(Path(temporary_path))
         await asyncio.to_thread(_copy_data, MemberDirectory(etcd_directory), directory)
-        voter = _create_private_voter(member)
+        voter = create_private_voter(member)
         flags = {
             "force-new-cluster": "true",
             # The copy has the original's identity. It must not complete a handshake with any
             # surviving member, which could take its answers for the original's.
             "peer-trusted-ca-file": tls.certificate_path,
         }
-        command = build_command(directory, voter, _LOOPBACK, tls, InitialCluster({}), **flags)
+        command = build_command(directory, voter, LOOPBACK, tls, InitialCluster({}), **flags)
         process = EtcdProcess(command, directory.log_path)
         log = EtcdLog([voter], voter.name, tls)
         try:
@@ -63,19 +65,6 @@ def _copy_data(source: MemberDirectory, target: MemberDirectory) -> None:
     # `--force-new-cluster` discards the entries after the commit index that this member knew,
     # although the leader may have acknowledged them.
     wal.write_commit_index(target.wal_directory, state.position[1])
-
-
-def _create_private_voter(member: Member) -> Member:
-    with (
-        socket.create_server((_LOOPBACK, 0)) as client_socket,
-        socket.create_server((_LOOPBACK, 0)) as peer_socket,
-    ):
-        return msgspec.structs.replace(
-            member,
-            host=_LOOPBACK,
-            etcd_client_port=client_socket.getsockname()[1],
-            etcd_peer_port=peer_socket.getsockname()[1],
-        )
 
 
 async def _wait_until_readable(log: EtcdLog, process: EtcdProcess, etcd_directory: Path) -> None:

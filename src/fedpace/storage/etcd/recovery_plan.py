@@ -10,12 +10,14 @@ from collections.abc import Mapping, Sequence
 
 from fedpace.errors import UnavailableError
 from fedpace.ledger.records import Member
-from fedpace.storage.etcd.gate_messages import StopReport
+from fedpace.storage.etcd.gate_messages import StopReport, SupervisorStatus
 from fedpace.storage.etcd.membership import EtcdMember
 from fedpace.storage.etcd.wal import WalState
 
 # A new cluster's log starts with its membership in term 1. Elected leaders have later terms.
 _BOOTSTRAP_TERM = 1
+# etcd keeps 5,000 entries before a new snapshot. The rest is a margin for the start's own entries.
+_MAX_CATCH_UP_COUNT = 4000
 
 
 class DataLossError(UnavailableError):
@@ -23,6 +25,15 @@ class DataLossError(UnavailableError):
         super().__init__(
             f"more than one voter has lost its etcd data ({evidence}). Return a voter's current "
             "disk, or restore the installation"
+        )
+
+
+class DivergenceError(UnavailableError):
+    def __init__(self, names: Sequence[str]) -> None:
+        super().__init__(
+            f"the etcd data of {' and '.join(names)} differs, and the third voter has no recent "
+            "copy that shows which is damaged. Delete data/etcd on the damaged node, or restore "
+            "the installation"
         )
 
 
@@ -53,6 +64,38 @@ def rank_logs(reports: Mapping[str, StopReport], attempt_count: int) -> dict[str
     names = _rotate_names(names, attempt_count)
     names.sort(key=lambda name: logs[name].position, reverse=True)
     return {name: logs[name] for name in names}
+
+
+def find_diverged_names(statuses: Mapping[str, SupervisorStatus]) -> list[str]:
+    """Return the two members whose data differed in the last attempt, or none."""
+    fingerprints = {name: item.fingerprint for name, item in statuses.items() if item.fingerprint}
+    return sorted(fingerprints) if len(set(fingerprints.values())) > 1 else []
+
+
+def exclude_diverged_log(
+    logs: Mapping[str, WalState],
+    reports: Mapping[str, StopReport],
+    diverged_names: Sequence[str],
+    attempt_count: int,
+) -> dict[str, WalState]:
+    """Return `logs` without one of the two diverged members, in turn, so that the third decides.
+
+    Either log has every committed entry, since the two committed the last one together. The third
+    must catch up from the log: with the other's snapshot, it would confirm any damage.
+    """
+    if not diverged_names or any(name not in logs for name in diverged_names):
+        return dict(logs)
+    excluded_name, kept_name = _rotate_names(list(diverged_names), attempt_count)
+    required_index = max(
+        reports[kept_name].snapshot_index, logs[kept_name].position[1] - _MAX_CATCH_UP_COUNT
+    )
+    if not any(
+        log.commit_index >= required_index
+        for name, log in logs.items()
+        if name not in diverged_names
+    ):
+        raise DivergenceError(diverged_names)
+    return {name: log for name, log in logs.items() if name != excluded_name}
 
 
 def validate_first_log(name: str, log: WalState, reports: Mapping[str, StopReport]) -> None:

@@ -122,6 +122,8 @@ class EtcdSupervisor:
             cold_start_failure=failure,
             nonce=self._nonce,
             has_replayed_log=self._member.has_replayed_log,
+            is_private=self._member.private_voter is not None,
+            fingerprint=self._member.fingerprint,
             process_id=process.pid if process else None,
             database_bytes=self._health.database_bytes,
         )
@@ -229,7 +231,7 @@ class EtcdSupervisor:
                 await asyncio.wait([self._activity])
             await self._member.stop()
             self._set_phase("waiting", "etcd was stopped for a cold start")
-            self._failure_count = 0
+            self._failure_count, self._member.fingerprint = 0, None
             return msgspec.msgpack.encode(await run_to_completion(self._read_report))
 
     async def _handle_start(self, body: bytes) -> bytes:
@@ -238,7 +240,8 @@ class EtcdSupervisor:
             if command.nonce != self._nonce or self._phase != "waiting":
                 raise UnavailableError(f"node={self._client.node_name} did not stay stopped")
             others = self._client.get_other_voters()
-            self._start_activity("starting", partial(self._member.start_cold, command, others))
+            start = partial(self._member.start_cold, command, others, self._client.read_statuses)
+            self._start_activity("starting", start)
         return msgspec.msgpack.encode(self.get_status())
 
     def _read_report(self) -> StopReport:
@@ -246,7 +249,11 @@ class EtcdSupervisor:
         try:
             wal = read_wal_state(directory.wal_directory)
             return StopReport(
-                self._nonce, wal, directory.marker_path.exists(), self._member.is_corrupt
+                self._nonce,
+                wal,
+                directory.marker_path.exists(),
+                self._member.is_corrupt,
+                directory.read_snapshot_index(),
             )
         except OSError as error:
             raise UnavailableError(f"cannot read {directory.wal_directory}: {error}") from error

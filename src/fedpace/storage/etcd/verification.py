@@ -1,10 +1,16 @@
-"""Checks one member's copy of the log. A joining member inherits the leader's, damage included."""
+"""Checks one member's copy of the log. A joining member inherits the leader's, damage included.
+
+A checksum covers a record, but not its number. A starting member derives the next number from the
+keys in its database, and replays the WAL from an index that is stored there. Damage to either
+renumbers the log on that member, which only a comparison of fingerprints reveals.
+"""
 
 import asyncio
 import contextlib
 from collections.abc import Sequence
 
 import msgspec
+from yarl import URL
 
 from fedpace.errors import UnavailableError
 from fedpace.ledger.records import Member
@@ -12,15 +18,40 @@ from fedpace.storage.etcd import keyspace
 from fedpace.storage.etcd.gateway import (
     CompactedError,
     Gateway,
+    Header,
     NoSpaceError,
     decode_response,
     get_peer_url,
 )
 
+_CURRENT_REVISION = 0
+# A cold start needs the hash, also of a database that has reached its quota.
+_HASH_TIMEOUT_SECONDS = 300.0
+
 
 class _Hash(msgspec.Struct):
     hash: int
     compact_revision: int = 0
+    header: Header = msgspec.field(default_factory=Header)
+
+
+class Fingerprint(msgspec.Struct, frozen=True):
+    """Equal on all intact members that have applied the same Raft entries."""
+
+    revision: int
+    compact_revision: int
+    hash: int
+    # The oldest retained value. etcd numbers all later ones from it, but omits it from the hash.
+    first_position: keyspace.Position | None
+
+
+async def read_fingerprint(gateway: Gateway, voter: Member, peer_url: URL) -> Fingerprint:
+    """Return the fingerprint after every committed entry. No client may write meanwhile."""
+    result = await _read_hash(gateway, voter, peer_url, _CURRENT_REVISION, _HASH_TIMEOUT_SECONDS)
+    first_position = None
+    if result.compact_revision > 0:
+        first_position = await keyspace.read_position(gateway, voter, result.compact_revision)
+    return Fingerprint(result.header.revision, result.compact_revision, result.hash, first_position)
 
 
 async def verify_records(gateway: Gateway, voter: Member, others: Sequence[Member]) -> None:
@@ -32,17 +63,13 @@ async def verify_records(gateway: Gateway, voter: Member, others: Sequence[Membe
     root = await keyspace.read_local_root(gateway, voter)
     if root is None:
         return
-    own_hash, *hashes = await asyncio.gather(
-        *(_read_hash(gateway, member, root.head.revision) for member in (voter, *others))
-    )
-    other_hashes = [other_hash for other_hash in hashes if other_hash is not None]
-    if other_hashes and all(other_hash == own_hash for other_hash in other_hashes):
-        return
     # Neither a concurrent trim nor etcd 3.4's refusal of all transactions above its quota is
     # evidence of corruption, and neither may keep a member from starting.
     with contextlib.suppress(CompactedError, NoSpaceError):
         version = root.manifest.sequence - root.sequence_offset
         position = await keyspace.find_position(gateway, voter, version, root.head)
+        if others and await _compare_hashes(gateway, voter, others, root.head.revision):
+            return
         read_count = 1
         while position.version < root.head.version:
             records, position = await keyspace.read_records(
@@ -51,11 +78,26 @@ async def verify_records(gateway: Gateway, voter: Member, others: Sequence[Membe
             read_count = keyspace.compute_read_count(records)
 
 
-async def _read_hash(gateway: Gateway, voter: Member, revision: int) -> _Hash | None:
+async def _compare_hashes(
+    gateway: Gateway, voter: Member, others: Sequence[Member], revision: int
+) -> bool:
+    """Return whether at least one of `others` answers, and all that do agree with `voter`."""
+
+    async def read_optional_hash(member: Member) -> tuple[int, int] | None:
+        try:
+            result = await _read_hash(gateway, member, get_peer_url(member), revision, 3.0)
+        except UnavailableError:
+            return None
+        return result.hash, result.compact_revision
+
+    own_hash, *hashes = await asyncio.gather(*map(read_optional_hash, (voter, *others)))
+    return {other_hash for other_hash in hashes if other_hash is not None} == {own_hash}
+
+
+async def _read_hash(
+    gateway: Gateway, voter: Member, peer_url: URL, revision: int, timeout_seconds: float
+) -> _Hash:
     """Return the hash of all revisions up to `revision`, which only the peer port serves."""
-    url, body = get_peer_url(voter) / "members/hashkv", msgspec.json.encode({"revision": revision})
-    try:
-        await keyspace.commit_barrier(gateway, voter)  # It may not have applied `revision` yet.
-        return decode_response(await gateway.send_request("GET", url, body, 3.0), _Hash)
-    except UnavailableError:
-        return None
+    await keyspace.commit_barrier(gateway, voter)  # It may not have applied `revision` yet.
+    url, body = peer_url / "members/hashkv", msgspec.json.encode({"revision": revision})
+    return decode_response(await gateway.send_request("GET", url, body, timeout_seconds), _Hash)
