@@ -197,6 +197,18 @@ async def test_silent_ready_node_keeps_the_request(nodes, create_client):
     assert len(nodes.requests) == 1
 
 
+async def test_close_ends_a_probe_that_outlasted_its_request(nodes, create_client):
+    answer, nodes.readiness_response = asyncio.Future(), asyncio.Future()
+    client = create_client(answer, retry_policy=RetryPolicy(failover_seconds=1))
+    task = asyncio.create_task(client.check_in())
+    await wait_until_async(lambda: nodes.probe_count == 1)
+    [probe] = [item for item in asyncio.all_tasks() if "_probe_node" in repr(item.get_coro())]
+    answer.set_result(format_vector("train"))
+    await task
+    await client.close()
+    assert probe.cancelled()
+
+
 async def test_idle_timeout_ends_a_request_to_a_ready_node(nodes, create_client):
     policy = RetryPolicy(failover_seconds=3600, idle_timeout_seconds=0.05, deadline_seconds=0)
     with pytest.raises(UnavailableError, match="no data for"):

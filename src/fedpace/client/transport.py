@@ -99,6 +99,11 @@ class Transport:
     async def close(self) -> None:
         """Close the connections, unless the session belongs to the caller."""
         if self._owns_session and self._session is not None:
+            # A probe can outlast the request that started it.
+            probes = [probe for url in self._urls if (probe := _probes.get((self._session, url)))]
+            for probe in probes:
+                probe.cancel()
+            await asyncio.gather(*probes, return_exceptions=True)
             await self._session.close()
             self._session = None
 
