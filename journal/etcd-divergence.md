@@ -1,0 +1,55 @@
+# Members that differ with valid checksums
+
+## Problem
+
+A review noted that a member whose hash differed from the others' counted as intact if its records'
+checksums were valid. The question was whether one corrupted file can cause that. It can. A checksum
+covers a record but not its number, which the writer cannot know. With 20 records, one bit changed in
+a stopped member's `snap/db`, and a cold start:
+
+| Damaged bit | etcd's behavior | Head versions of the three members |
+|---|---|---|
+| In the name `consistent_index` | It applied its whole WAL again | 41, 21, 21 |
+| In the key of the last record | It did not count that record | 20, 21, 21. The next append reused an acknowledged sequence number |
+
+All three members passed the gate. The fault harness had not found it: it corrupts etcd's files on
+one stopped node, which then rejoins empty, so no member ever started from a damaged database.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Fail `verify_records` on different hashes | Not enough. Clients use a member as soon as it has a quorum, before the check |
+| Read the bbolt file while etcd is stopped, and compare it with the WAL | Not built. It needs a second file parser, and the WAL of a member that joined lacks the older entries |
+| Each client confirms a new member or term with a second member | Not built. It adds a round trip to every failover, and still needs a way to choose between the two |
+| Compare hashes before the quorum | Impossible: the members are at different Raft indexes, and a repeated suffix leaves the common prefix equal |
+| **Start the two without their client ports, compare, and restart** | Nothing writes, so after a barrier the two must be identical. Only a cold start pays |
+
+The fingerprint is the revision, the compaction revision, etcd's hash, and the position of the oldest
+retained value. etcd numbers all later values from that one, but leaves it out of the hash.
+
+If the two differ, each checks its records' checksums. If those do not decide, the coordinator pairs
+each with the third voter in turn. The third must catch up from the log, because a snapshot would copy
+the damage and then confirm it. If it is too far behind, nothing starts until an operator decides.
+
+A joining member inherits the leader's database, so the check before a rejoin now also covers each
+record's key and the oldest value's number.
+
+## What failed
+
+The checksum pass after a mismatch was first retried until it succeeded. In one of 44 runs with a
+flipped bit, it never did on the damaged member, and the start took 93 s through two timeouts. It is
+now tried once, and the same sequence of flips took 6 s there.
+
+## Results
+
+| Test, with real etcd | Result |
+|---|---|
+| The two cases above; 3.4.16, 3.4.23 and 3.5.16 | The damaged member's first answer is right. Both are regression tests |
+| One flipped bit in a key, a record's fields, a revision, the consistent index or a compaction revision, then a cold start; 3.4.23 and 3.5.16 | 101 runs, none with a lost or moved record or with different heads. All three ran again within 8 s, apart from the 93 s above |
+| False mismatches: kills of two or three nodes under appends and a trim every 30 ms, some inside the gate; the same versions | 0 in 105 rounds |
+| The third voter behind a snapshot | Refused with a reason. After the damaged node's data was deleted, no record was lost |
+| A cold start above the quota | Passes the gate |
+| From the start of three nodes to the first append, two cores, 14 runs each in alternating groups | 1.1-1.6 s before, 1.9-2.3 s after |
+
+The remaining cases are in the [limits](../docs/ledger.md#limits).
