@@ -94,6 +94,16 @@ def lose_sealed_copies(cluster: Cluster) -> None:
         restart_nodes(cluster, "empty_disk", [emptied], Node.erase_disk)
 
 
+def corrupt_etcd_at_cold_start(cluster: Cluster) -> None:
+    """A rejoin discards a member's disk, but a cold start may use the corrupt one."""
+
+    def damage_node(node: Node) -> None:
+        pattern = f"etcd/current/member/{cluster.generator.choice(['snap/db', 'wal/*.wal'])}"
+        node.write_log(f"{damage_file(cluster, node.data_directory, pattern)}")
+
+    restart_nodes(cluster, "corrupt_etcd_at_cold_start", cluster.voters, damage_node)
+
+
 def lose_copy_of_paused_writer(cluster: Cluster) -> None:
     """A writer counts a copy that its peer loses before the commit, then loses its own disk.
 
@@ -125,5 +135,6 @@ SEQUENCES: list[Fault] = [
     run_old_disk_hard_case,
     change_settings_during_publication,
     lose_sealed_copies,
+    corrupt_etcd_at_cold_start,
     lose_copy_of_paused_writer,
 ]
