@@ -37,6 +37,12 @@ record's key and the oldest value's number.
 
 ## What failed
 
+The first version required a catch-up from the log only after a mismatch. A review reproduced the
+reused sequence number: after any failed attempt, the next one paired the first member with the oldest
+log, which received the damaged snapshot and agreed with it. Retries now choose the oldest log only if
+it needs no snapshot. Falling back to it after several attempts would keep a cold start available
+beside one full disk and one stale voter, but would also keep that wrong answer, so the gate waits.
+
 The checksum pass after a mismatch was first retried until it succeeded. In one of 44 runs with a
 flipped bit, it never did on the damaged member, and the start took 93 s through two timeouts. It is
 now tried once, and the same sequence of flips took 6 s there.

@@ -3,10 +3,13 @@
 import msgspec
 import pytest
 
+from fedpace.ledger.records import Member
 from fedpace.storage.etcd.gate_messages import StopReport
+from fedpace.storage.etcd.membership import EtcdMember
 from fedpace.storage.etcd.recovery_plan import (
     DataLossError,
     DivergenceError,
+    choose_second_member,
     exclude_diverged_log,
     is_new_installation,
     rank_logs,
@@ -78,3 +81,20 @@ def test_third_member_that_needs_snapshot_cannot_decide_divergence():
 
 def test_failed_checksum_decides_divergence_without_third_member():
     assert plan_diverged_start(create_report(2, 50), 0, is_corrupt=True) == ["a", "c"]
+
+
+@pytest.mark.parametrize(("third_index", "expected_names"), [(10_001, "bcbc"), (10_000, "bbbb")])
+def test_retry_never_prefers_member_that_needs_snapshot(third_index, expected_names):
+    # "b" has the snapshot's entry, although it does not know that the entry is committed.
+    logs = {
+        "a": WalState(1, 1, (2, 10_002), 10_002),
+        "b": WalState(1, 2, (2, 10_002), 10_000),
+        "c": WalState(1, 3, (2, third_index), third_index),
+    }
+    report = StopReport("nonce", logs["a"], snapshot_index=10_001)
+    members = [EtcdMember(log.member_id, (), name) for name, log in logs.items()]
+    voters = [Member(name, "127.0.0.1", 1, 2, 3, 4) for name in logs]
+    choices = [
+        choose_second_member("a", logs, report, members, voters, count) for count in range(4)
+    ]
+    assert choices == [(name, True) for name in expected_names]

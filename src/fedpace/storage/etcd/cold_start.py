@@ -82,7 +82,7 @@ class ColdStartCoordinator:
         reach_failpoint("gate.after_first_start")
         voters = list(self._client.voters.values())
         second_name, keeps_data = recovery_plan.choose_second_member(
-            first_name, logs, members, voters, attempt_count
+            first_name, logs, reports[first_name], members, voters, attempt_count
         )
         if len(logs) < len(usable_logs) and not keeps_data:
             raise recovery_plan.DivergenceError(self._diverged_names)

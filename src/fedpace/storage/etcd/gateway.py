@@ -4,6 +4,7 @@ The gateway writes bytes as base64 and 64-bit integers as strings, and omits def
 """
 
 import asyncio
+import functools
 import ssl
 from collections.abc import AsyncGenerator
 from typing import Any, TypeVar
@@ -89,6 +90,11 @@ def get_peer_url(voter: Member) -> URL:
     return URL.build(scheme="https", host=voter.host, port=voter.etcd_peer_port)
 
 
+@functools.lru_cache(maxsize=128)
+def _get_method_url(voter: Member, method: str) -> URL:
+    return get_client_url(voter) / "v3" / method
+
+
 def decode_response(data: bytes, response_type: type[Response]) -> Response:
     try:
         return msgspec.json.decode(data, type=response_type, strict=False)
@@ -102,7 +108,6 @@ class Gateway:
     def __init__(self, tls: TlsFiles) -> None:
         self._context = tls.create_context(ssl.Purpose.SERVER_AUTH)
         self._session: aiohttp.ClientSession | None = None
-        self._urls: dict[tuple[Member, str], URL] = {}
 
     async def call(
         self,
@@ -114,9 +119,7 @@ class Gateway:
         timeout_seconds: float = 3.0,
     ) -> Response:
         """Call `method`, such as "kv/txn", on the member of `voter`."""
-        url = self._urls.get((voter, method))
-        if url is None:
-            url = self._urls[voter, method] = get_client_url(voter) / "v3" / method
+        url = _get_method_url(voter, method)
         data = await self.send_request("POST", url, msgspec.json.encode(request), timeout_seconds)
         return decode_response(data, response_type)
 

@@ -159,20 +159,19 @@ class LocalMember:
             lambda: read_fingerprint(self._gateway, private_voter, get_peer_url(self.voter))
         )
 
-        async def read_other_status() -> tuple[str, SupervisorStatus]:
+        async def read_other_fingerprint() -> tuple[str, Fingerprint]:
             for name, status in (await read_statuses()).items():
-                # A release without fingerprints runs as soon as it has a quorum.
-                if name != self.voter.name and (status.fingerprint or status.is_running):
-                    return name, status
+                if name != self.voter.name and status.fingerprint is not None:
+                    return name, status.fingerprint
             raise UnavailableError("no other member has a fingerprint")
 
-        name, status = await retry_until_available(read_other_status, _POLL_SECONDS)
-        if status.fingerprint not in (None, self.fingerprint):
+        name, fingerprint = await retry_until_available(read_other_fingerprint, _POLL_SECONDS)
+        if fingerprint != self.fingerprint:
             # One attempt: a damaged revision number makes reads fail without a CorruptionError.
             with contextlib.suppress(UnavailableError):
                 await self.verify_copy([])
             raise UnavailableError(
-                f"etcd's data has {self.fingerprint}, but on node={name} {status.fingerprint}"
+                f"etcd's data has {self.fingerprint}, but on node={name} {fingerprint}"
             )
 
     async def _restart_with_client_port(self, read_statuses: _ReadStatuses) -> None:

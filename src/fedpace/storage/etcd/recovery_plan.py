@@ -17,7 +17,7 @@ from fedpace.storage.etcd.wal import WalState
 # A new cluster's log starts with its membership in term 1. Elected leaders have later terms.
 _BOOTSTRAP_TERM = 1
 # etcd keeps 5,000 entries before a new snapshot. The rest is a margin for the start's own entries.
-_MAX_CATCH_UP_COUNT = 4000
+_MAX_CATCH_UP_ENTRY_COUNT = 4000
 
 
 class DataLossError(UnavailableError):
@@ -80,17 +80,13 @@ def exclude_diverged_log(
 ) -> dict[str, WalState]:
     """Return `logs` without one of the two diverged members, in turn, so that the third decides.
 
-    Either log has every committed entry, since the two committed the last one together. The third
-    must catch up from the log: with the other's snapshot, it would confirm any damage.
+    Either log has every committed entry, since the two committed the last one together.
     """
     if not diverged_names or any(name not in logs for name in diverged_names):
         return dict(logs)
     excluded_name, kept_name = _rotate_names(list(diverged_names), attempt_count)
-    required_index = max(
-        reports[kept_name].snapshot_index, logs[kept_name].position[1] - _MAX_CATCH_UP_COUNT
-    )
     if not any(
-        log.commit_index >= required_index
+        _can_catch_up(log, logs[kept_name], reports[kept_name])
         for name, log in logs.items()
         if name not in diverged_names
     ):
@@ -118,6 +114,7 @@ def is_voting_member(log: WalState | None, members: Sequence[EtcdMember]) -> boo
 def choose_second_member(
     first_name: str,
     logs: Mapping[str, WalState],
+    first_report: StopReport,
     members: Sequence[EtcdMember],
     voters: Sequence[Member],
     attempt_count: int,
@@ -136,10 +133,23 @@ def choose_second_member(
         name for name in logs if name in names and is_voting_member(logs[name], members)
     ]
     if intact_names:
-        return _rotate_names(intact_names, attempt_count)[0], True
+        # The newest of them has every committed entry, unless the faulty disk is not the first's.
+        newest_name, *older_names = intact_names
+        candidates = [newest_name] + [
+            name
+            for name in older_names
+            if _can_catch_up(logs[name], logs[first_name], first_report)
+        ]
+        return _rotate_names(candidates, attempt_count)[0], True
     if len(names) != 1:
         raise DataLossError(f"only node={first_name} has a usable log")
     return names[0], False
+
+
+def _can_catch_up(log: WalState, source_log: WalState, source_report: StopReport) -> bool:
+    """Return whether `log` needs no snapshot, with which it would copy and confirm any damage."""
+    oldest_index = source_log.position[1] - _MAX_CATCH_UP_ENTRY_COUNT
+    return log.commit_index >= max(source_report.snapshot_index, oldest_index)
 
 
 def _rotate_names(names: list[str], count: int) -> list[str]:
