@@ -103,9 +103,10 @@ async def test_database_stays_bounded_and_recovers_from_quota(new_cluster: EtcdC
 
     # A crash between the manifest and the compaction leaves covered records that fill the quota.
     # Records are counted, not calls, because a slow append is retried and stored twice.
+    # They are small, since each commit copies the last four: with 256 KiB that can fill the quota.
     sequence = first_sequence = await log.read_head()
-    while sequence < first_sequence + 20:
-        sequence = await log.append_record(os.urandom(1 << 18))
+    while sequence < first_sequence + 80:
+        sequence = await log.append_record(os.urandom(1 << 16))
     root = await keyspace.read_root(cluster.gateway, voter)
     await keyspace.replace_manifest(cluster.gateway, voter, root, Manifest(sequence, b"sealed"))
     with pytest.raises(NoSpaceError):
