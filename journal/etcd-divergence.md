@@ -43,6 +43,10 @@ log, which received the damaged snapshot and agreed with it. Retries now choose 
 it needs no snapshot. Falling back to it after several attempts would keep a cold start available
 beside one full disk and one stale voter, but would also keep that wrong answer, so the gate waits.
 
+The old machine of a moved first voter is a second coordinator until it is disabled. In a review, its
+attempts left a stale fingerprint on the new machine, which reported a false mismatch among three
+members and crashed. A fingerprint now counts only with the ID of its attempt.
+
 The checksum pass after a mismatch was first retried until it succeeded. In one of 44 runs with a
 flipped bit, it never did on the damaged member, and the start took 93 s through two timeouts. It is
 now tried once, and the same sequence of flips took 6 s there.

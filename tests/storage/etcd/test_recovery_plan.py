@@ -4,17 +4,19 @@ import msgspec
 import pytest
 
 from fedpace.ledger.records import Member
-from fedpace.storage.etcd.gate_messages import StopReport
+from fedpace.storage.etcd.gate_messages import StopReport, SupervisorStatus
 from fedpace.storage.etcd.membership import EtcdMember
 from fedpace.storage.etcd.recovery_plan import (
     DataLossError,
     DivergenceError,
     choose_second_member,
     exclude_diverged_log,
+    find_diverged_names,
     is_new_installation,
     rank_logs,
     validate_first_log,
 )
+from fedpace.storage.etcd.verification import Fingerprint
 from fedpace.storage.etcd.wal import WalState
 
 
@@ -98,3 +100,13 @@ def test_retry_never_prefers_member_that_needs_snapshot(third_index, expected_na
         choose_second_member("a", logs, report, members, voters, count) for count in range(4)
     ]
     assert choices == [(name, True) for name in expected_names]
+
+
+def test_only_fingerprints_of_one_attempt_show_divergence():
+    def create_status(attempt_id: str, revision: int) -> SupervisorStatus:
+        fingerprint = Fingerprint(revision, -1, 0, None)
+        return SupervisorStatus("waiting", "", "", fingerprint=fingerprint, attempt_id=attempt_id)
+
+    statuses = {"a": create_status("old", 18), "b": create_status("new", 19)}
+    assert find_diverged_names(statuses | {"c": create_status("new", 19)}) == []
+    assert find_diverged_names(statuses | {"c": create_status("new", 20)}) == ["b", "c"]

@@ -78,7 +78,8 @@ class ColdStartCoordinator:
         logs = recovery_plan.exclude_diverged_log(
             usable_logs, reports, self._diverged_names, attempt_count
         )
-        first_name, members = await self._start_first_member(logs, reports)
+        attempt_id = secrets.token_hex(16)
+        first_name, members = await self._start_first_member(logs, reports, attempt_id)
         reach_failpoint("gate.after_first_start")
         voters = list(self._client.voters.values())
         second_name, keeps_data = recovery_plan.choose_second_member(
@@ -92,7 +93,7 @@ class ColdStartCoordinator:
             started=[first_name, second_name],
         )
         initial_cluster = None if keeps_data else InitialCluster(map_peer_urls(members, voters))
-        command = StartCommand(reports[second_name].nonce, initial_cluster)
+        command = StartCommand(reports[second_name].nonce, initial_cluster, attempt_id=attempt_id)
         await self._client.start_member(second_name, command)
         reach_failpoint("gate.after_second_start")
         await self._wait_until_running([first_name, second_name])
@@ -116,12 +117,13 @@ class ColdStartCoordinator:
         await self._wait_until_running(list(reports))
 
     async def _start_first_member(
-        self, logs: Mapping[str, WalState], reports: dict[str, StopReport]
+        self, logs: Mapping[str, WalState], reports: dict[str, StopReport], attempt_id: str
     ) -> tuple[str, list[EtcdMember]]:
         """Start the voting member with the newest log. Return its name and its member list."""
         for name, log in logs.items():
             recovery_plan.validate_first_log(name, log, reports)
-            await self._client.start_member(name, StartCommand(reports[name].nonce, is_first=True))
+            command = StartCommand(reports[name].nonce, is_first=True, attempt_id=attempt_id)
+            await self._client.start_member(name, command)
             while not (await self._read_started_status(name)).has_replayed_log:
                 await asyncio.sleep(POLL_SECONDS / 2)
             members = await list_members(self._gateway, self._client.voters[name])

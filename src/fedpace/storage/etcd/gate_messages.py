@@ -32,6 +32,8 @@ class SupervisorStatus(msgspec.Struct):
     is_private: bool = False
     # Of the member's data in the last cold start. The next cold start clears it.
     fingerprint: Fingerprint | None = None
+    # Of that cold start. Fingerprints of different attempts are not comparable.
+    attempt_id: str = ""
     process_id: int | None = None
     database_bytes: int = 0
 
@@ -58,3 +60,5 @@ class StartCommand(msgspec.Struct):
     initial_cluster: InitialCluster | None = None
     # No log is newer, so every entry of this one will be committed.
     is_first: bool = False
+    # Shared by the two members that compare their data.
+    attempt_id: str = ""

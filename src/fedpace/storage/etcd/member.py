@@ -51,6 +51,7 @@ class LocalMember:
         self.process: EtcdProcess | None = None
         self.has_replayed_log = False
         self.fingerprint: Fingerprint | None = None
+        self.attempt_id = ""
         # Where etcd serves clients while a cold start has not yet compared its data.
         self.private_voter: Member | None = None
         self._tls = tls
@@ -93,6 +94,7 @@ class LocalMember:
         self, command: StartCommand, others: list[Member], read_statuses: _ReadStatuses
     ) -> None:
         """Start as the coordinator of a cold start commands, and wait for a quorum."""
+        self.attempt_id = command.attempt_id
         is_bootstrap = command.initial_cluster is not None and bool(command.initial_cluster.token)
         if not is_bootstrap:
             self.private_voter = create_private_voter(self.voter)
@@ -161,7 +163,8 @@ class LocalMember:
 
         async def read_other_fingerprint() -> tuple[str, Fingerprint]:
             for name, status in (await read_statuses()).items():
-                if name != self.voter.name and status.fingerprint is not None:
+                is_partner = name != self.voter.name and status.attempt_id == self.attempt_id
+                if is_partner and status.fingerprint is not None:
                     return name, status.fingerprint
             raise UnavailableError("no other member has a fingerprint")
 

@@ -5,6 +5,7 @@ newest log has them all. While only that member and one other run, no older log 
 Where the reports prove that two disks have lost data, there is no plan: an operator must decide.
 """
 
+import itertools
 from collections import Counter
 from collections.abc import Mapping, Sequence
 
@@ -68,8 +69,12 @@ def rank_logs(reports: Mapping[str, StopReport], attempt_count: int) -> dict[str
 
 def find_diverged_names(statuses: Mapping[str, SupervisorStatus]) -> list[str]:
     """Return the two members whose data differed in the last attempt, or none."""
-    fingerprints = {name: item.fingerprint for name, item in statuses.items() if item.fingerprint}
-    return sorted(fingerprints) if len(set(fingerprints.values())) > 1 else []
+    names = sorted(name for name, status in statuses.items() if status.fingerprint is not None)
+    for pair in itertools.combinations(names, 2):
+        first, second = (statuses[name] for name in pair)
+        if first.attempt_id == second.attempt_id and first.fingerprint != second.fingerprint:
+            return list(pair)
+    return []
 
 
 def exclude_diverged_log(

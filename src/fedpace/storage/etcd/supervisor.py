@@ -124,6 +124,7 @@ class EtcdSupervisor:
             has_replayed_log=self._member.has_replayed_log,
             is_private=self._member.private_voter is not None,
             fingerprint=self._member.fingerprint,
+            attempt_id=self._member.attempt_id,
             process_id=process.pid if process else None,
             database_bytes=self._health.database_bytes,
         )
