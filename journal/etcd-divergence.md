@@ -45,7 +45,9 @@ beside one full disk and one stale voter, but would also keep that wrong answer,
 
 The old machine of a moved first voter is a second coordinator until it is disabled. In a review, its
 attempts left a stale fingerprint on the new machine, which reported a false mismatch among three
-members and crashed. A fingerprint now counts only with the ID of its attempt.
+members and crashed. A fingerprint now counts only with the ID of its attempt. Three such cold starts
+then took 18 to 26 s without a crash. Two still logged one mismatch and retried: the old coordinator
+cannot stop the new machine's member, through which clients wrote during the comparison.
 
 The checksum pass after a mismatch was first retried until it succeeded. In one of 44 runs with a
 flipped bit, it never did on the damaged member, and the start took 93 s through two timeouts. It is
