@@ -121,9 +121,7 @@ async def test_publisher_cancels_a_step_that_the_ledger_would_ignore(coordinator
     assert step.exception() is None
 
 
-async def test_standby_replaces_a_stalled_publisher_within_the_failover_margin(
-    coordinator, monkeypatch
-):
+async def measure_takeover_seconds(coordinator, monkeypatch, monitor, last_step_seconds=0.0):
     clock = SimpleNamespace(seconds=0.0)
 
     def get_time():
@@ -141,9 +139,58 @@ async def test_standby_replaces_a_stalled_publisher_within_the_failover_margin(
         state=coordinator.state,
         clock=SimpleNamespace(get_time=lambda: 100.0),
         commit_record=commit_record,
+        last_step_seconds=last_step_seconds,
     )
-    await leadership.Leadership(replica, MONITOR, None)._watch_publisher()
+    await leadership.Leadership(replica, monitor, None)._watch_publisher()
     assert coordinator.state.metadata.publisher == LOCAL_NAME
+    return clock.seconds
+
+
+async def test_standby_replaces_a_stalled_publisher_within_the_failover_margin(
+    coordinator, monkeypatch
+):
+    seconds = await measure_takeover_seconds(coordinator, monkeypatch, MONITOR)
     # A sum's timeout comes first. The margin of 15 s also covers the successor's timeout.
     timeout_seconds = sum_scheduler._BASE_HEDGE_SECONDS + sum_scheduler._LATE_CALL_SECONDS
-    assert timeout_seconds < clock.seconds < 15 - timeout_seconds
+    assert timeout_seconds < seconds < 15 - timeout_seconds
+
+
+@pytest.mark.parametrize(("last_step_seconds", "extension_seconds"), [(0, 0), (2, 2), (60, 3)])
+async def test_takeover_after_failed_heartbeats_waits_for_one_step(
+    coordinator, monkeypatch, last_step_seconds, extension_seconds
+):
+    monitor = SimpleNamespace(is_reachable=lambda _: False, can_publish=lambda _: False)
+    seconds = await measure_takeover_seconds(coordinator, monkeypatch, monitor, last_step_seconds)
+    assert extension_seconds < seconds < extension_seconds + 1.5
+
+
+@pytest.mark.parametrize("winner", NODE_NAMES)
+async def test_deposed_publisher_runs_the_next_step_and_the_winner_has_the_role(
+    coordinator, winner
+):
+    winners = [LOCAL_NAME]
+
+    async def publish_version():
+        coordinator.publish_version(node=winner)
+        winners.append(winner)
+
+    async def commit_record(record):
+        return coordinator.apply_record(record)
+
+    coordinator.apply_record(ClaimRecord(PEER_NAME, None))
+    replica = SimpleNamespace(
+        node_name=LOCAL_NAME,
+        state=coordinator.state,
+        clock=SimpleNamespace(get_time=lambda: 100.0),
+        commit_record=commit_record,
+        wait_for_change=asyncio.sleep,
+        last_step_seconds=0.0,
+    )
+    publisher = SimpleNamespace(
+        publish_version=publish_version,
+        has_published_current_version=lambda: winners[-1] == LOCAL_NAME,
+    )
+    task = asyncio.create_task(leadership.Leadership(replica, MONITOR, publisher).run())
+    await wait_until_async(lambda: len(winners) == 2)
+    task.cancel()
+    assert coordinator.state.metadata.publisher == winner

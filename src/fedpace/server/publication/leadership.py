@@ -1,4 +1,8 @@
-"""Decides when this voter acts as the publisher, and runs the publisher's jobs."""
+"""Decides when this voter acts as the publisher, and runs the publisher's jobs.
+
+A standby that lags misses heartbeats too, so the node that claims the role may be the slower one.
+The previous publisher therefore keeps running steps until another node has published a version.
+"""
 
 import asyncio
 import random
@@ -16,12 +20,13 @@ from fedpace.server.replication.heartbeats import HeartbeatMonitor
 from fedpace.server.replication.replica import RETRY_SECONDS, Replica
 
 _POLL_SECONDS = 0.1
-# How long a version may be overdue before a standby claims the role: briefly where the publisher
-# fails its heartbeats, and much longer where it only makes no progress.
+# How long a publisher may fail its heartbeats before a standby claims the role. The last step's
+# duration is added, up to the maximum: nodes that are short of CPU miss heartbeats without a fault.
 _TAKEOVER_SECONDS = 0.3
+_MAX_TAKEOVER_EXTENSION_SECONDS = 3.0
+# How long a version may be overdue where the publisher only makes no progress. The time for the
+# step's bytes at this rate is added, where the policy's own work counts as so many payloads.
 _STALL_SECONDS = 8.0
-# Added to that is the time for the step's bytes at this rate, where the policy's own work counts as
-# so many payloads. A takeover does not stop the previous publisher, so it cannot prevent a version.
 _STEP_BYTES_PER_SECOND = 200e6
 _POLICY_PAYLOAD_COUNT = 100
 _MAX_STALL_SECONDS = 30.0
@@ -57,13 +62,12 @@ class Leadership:
             try:
                 if replica.state.metadata.publisher is None:
                     await replica.commit_record(ClaimRecord(replica.node_name, None))
-                elif not self.is_publisher():
+                elif not (self.is_publisher() or self._publisher.has_published_current_version()):
                     await self._watch_publisher()
                 elif wait_seconds > 0:
                     await replica.wait_for_change(min(wait_seconds, 1.0))
                 else:
-                    await self._publisher.publish_version()
-                    self._failure_time = -_FAILURE_MEMORY_SECONDS
+                    await self._publish_version()
             except FedpaceError as error:
                 _logger.warning("cannot publish", cause=str(error))
                 self._failure_time = time.monotonic()
@@ -83,6 +87,18 @@ class Leadership:
                 _logger.warning("job failed", job=job.__name__, cause=str(error))
                 await asyncio.sleep(retry_seconds)
 
+    async def _publish_version(self) -> None:
+        """Take the role back after winning a step that this node began without the role."""
+        had_role = self.is_publisher()
+        await self._publisher.publish_version()
+        self._failure_time = -_FAILURE_MEMORY_SECONDS
+        if not had_role and self._publisher.has_published_current_version():
+            await self._claim_role(self._replica.state.metadata.publisher)
+
+    async def _claim_role(self, publisher: str | None) -> None:
+        if await self._replica.commit_record(ClaimRecord(self._replica.node_name, publisher)):
+            _logger.info("took over publication", previous_publisher=publisher)
+
     def _get_seconds_until_due(self) -> float:
         return self._replica.state.get_publication_time() - self._replica.clock.get_time()
 
@@ -98,6 +114,7 @@ class Leadership:
         publisher, version = replica.state.metadata.publisher, replica.state.metadata.version
         # The jitter keeps both standbys from claiming at once.
         takeover_seconds = _TAKEOVER_SECONDS * random.uniform(1, 2)
+        takeover_seconds += min(replica.last_step_seconds, _MAX_TAKEOVER_EXTENSION_SECONDS)
         healthy_time = time.monotonic()
         stall_time = healthy_time + self._compute_stall_seconds()
         while publisher is not None:
@@ -112,8 +129,7 @@ class Leadership:
                 if self._monitor.is_reachable(publisher) or not self._is_majority_reachable():
                     continue
             if now - healthy_time > takeover_seconds or now > stall_time:
-                if await replica.commit_record(ClaimRecord(replica.node_name, publisher)):
-                    _logger.info("took over publication", previous_publisher=publisher)
+                await self._claim_role(publisher)
                 return
 
     def _is_majority_reachable(self) -> bool:

@@ -36,6 +36,10 @@ class Publisher:
         self._last_published: tuple[VersionEntry, Checkpoint] | None = None
         self._missing = missing
 
+    def has_published_current_version(self) -> bool:
+        version = self._replica.state.metadata.version
+        return self._last_published is not None and self._last_published[0].version == version
+
     async def publish_version(self) -> None:
         """Resolve the pending updates in a new version, unless the ledger moves on first."""
         replica = self._replica

@@ -47,6 +47,8 @@ class Replica:
         # Whether the last append or barrier succeeded.
         self.has_quorum = False
         self.unsealed_bytes = 0
+        # From the start of the last version's step until this node applied its record.
+        self.last_step_seconds = 0.0
         self._store, self._activity = store, activity
         self._unsealed_records: EncodedRecords = []
         # For each record being committed, the validity of every copy applied so far.
@@ -183,6 +185,8 @@ class Replica:
         self.unsealed_bytes += len(data)
         match record:
             case records.PublicationRecord(entry=entry):
+                if self.incarnation:  # Before that, this node replays old records.
+                    self.last_step_seconds = max(self.clock.get_time() - entry.time_seconds, 0.0)
                 rows = self.state.updates.copy_rows(decode_resolutions(record)[0])
                 self._activity.record_publication(entry, rows)
             case records.SealRecord(seal=seal):
