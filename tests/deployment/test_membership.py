@@ -138,6 +138,8 @@ def test_old_machine_of_a_moved_node_does_not_fence_the_replacement(start_cluste
     expected = get_metadata(cluster).incarnations
     assert "node2 was replaced" in run_fedpace("serve", old_directory, expected_status=1).stderr
     assert get_metadata(cluster).incarnations == expected
+    cluster.stop_nodes(timeout_seconds=0)  # Later starts must fail without a quorum, too.
+    assert "node2 was replaced" in run_fedpace("serve", old_directory, expected_status=1).stderr
     shutil.rmtree(old_directory)
 
 

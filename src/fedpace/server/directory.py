@@ -49,6 +49,11 @@ class NodeDirectory:
         """The first manifest. Initialization writes it, and the first start consumes it."""
         return self.data_directory / "bootstrap"
 
+    @property
+    def replaced_path(self) -> Path:
+        """Exists once the node has read in the ledger that its name has moved to another host."""
+        return self.data_directory / "replaced"
+
 
 def lock_directory(directory: NodeDirectory) -> AbstractContextManager[object]:
     """Lock the data directory until the returned context exits."""

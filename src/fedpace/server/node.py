@@ -44,6 +44,12 @@ _logger = structlog.get_logger()
 def run_node(directory: NodeDirectory, config: NodeConfig) -> None:
     """Serve until SIGTERM or SIGINT, then finish the requests in progress and return."""
     with lock_directory(directory):
+        # The etcd gate runs before the ledger is readable, and would disturb a cold start.
+        if directory.replaced_path.exists():
+            raise FedpaceError(
+                f"{config.name} was replaced on another host; disable the node on this machine. "
+                f"If it has moved back here, delete {directory.replaced_path}"
+            )
         check_port_is_free(config.get_bind_host(), config.get_own_member().port)
         configure_allocator()
         gc.freeze()
@@ -107,7 +113,7 @@ async def _serve_node(
             _MEMBERSHIP_CHECK_SECONDS,
             lambda error: _logger.warning("catching up with the ledger", cause=str(error)),
         )
-        _check_not_replaced(config, replica)
+        _check_not_replaced(directory, config, replica)
         await replica.start_incarnation()
         services = start_services(
             directory, config, authenticator, activity, replica, storage, stack, group
@@ -122,14 +128,14 @@ async def _serve_node(
         )
         while True:
             await asyncio.sleep(_MEMBERSHIP_CHECK_SECONDS)
-            _check_not_replaced(config, replica)
+            _check_not_replaced(directory, config, replica)
             storage.set_members(replica.state.metadata.members.values())
             # A delayed copy of a StartRecord fences this node, and so does its removal.
             if replica.is_fenced():
                 await replica.start_incarnation()
 
 
-def _check_not_replaced(config: NodeConfig, replica: Replica) -> None:
+def _check_not_replaced(directory: NodeDirectory, config: NodeConfig, replica: Replica) -> None:
     """Raise if this node's name has moved to another host. `replica` must have caught up.
 
     The old machine would otherwise fence its replacement, count its own disk as the replacement's
@@ -137,6 +143,7 @@ def _check_not_replaced(config: NodeConfig, replica: Replica) -> None:
     """
     member, host = replica.state.metadata.members.get(config.name), config.get_own_member().host
     if not replica.is_embedded and member is not None and member.host != host:
+        directory.replaced_path.touch()
         raise FedpaceError(
             f"{config.name} was replaced: the ledger has host={member.host!r}, but node.toml has "
             f"host={host!r}; disable the node on this machine"
