@@ -147,11 +147,14 @@ class LedgerRecord(msgspec.Struct, gc=False):
     version: int | None = None
     scores: dict[str, float] = {}
     is_accepted: bool = False
+    # The record's own position. `sequence` is that of the seal which it refers to.
+    log_sequence: int = 0
 
 
 class _RecordLine(msgspec.Struct, gc=False):
     """A line of an export's records.jsonl."""
 
+    sequence: int
     record: LedgerRecord
 
 
@@ -225,7 +228,10 @@ def load_history(directory: Path) -> History:
         requests=[request for path in paths for request in read_lines(path, Request)],
         updates=read_lines(directory / "export" / "updates.jsonl", LedgerUpdate),
         versions=read_lines(directory / "export" / "versions.jsonl", LedgerVersion),
-        records=[line.record for line in record_lines],
+        records=[
+            msgspec.structs.replace(line.record, log_sequence=line.sequence)
+            for line in record_lines
+        ],
         imported_updates=[read_lines(path / "updates.jsonl", LedgerUpdate) for path in imports],
         imported_versions=[read_lines(path / "versions.jsonl", LedgerVersion) for path in imports],
     )

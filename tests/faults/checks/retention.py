@@ -15,8 +15,10 @@ def check_archived_versions(evidence: Evidence) -> Verdict:
         if record.seal:
             seal_versions[record.seal.sequence] = record.seal.version
         elif record.type == "archive" and record.node == "*":
-            # The seal that an import writes has no record.
-            archived_version = seal_versions.get(record.sequence, archived_version)
+            archived_version = seal_versions[record.sequence]
+        elif record.type == "restore":
+            # An import seals this record and one more, and that seal has no record of its own.
+            seal_versions[record.log_sequence + 1] = max(seal_versions.values(), default=0)
         elif record.entry:
             times.append(evidence.get_publication_time(record.entry.version))
             archived_versions.append(archived_version)

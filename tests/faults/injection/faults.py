@@ -59,9 +59,10 @@ def kill_child(cluster: Cluster, part: Part) -> None:
 
 def kill_hook(cluster: Cluster) -> None:
     node = cluster.get_publisher()
-    with cluster.record_fault("kill_hook", node):
-        node.send_signal(signal.SIGKILL, "hook")
-        cluster.supervise_nodes(1, 2)
+    if node.get_processes("hook"):
+        with cluster.record_fault("kill_hook", node):
+            node.send_signal(signal.SIGKILL, "hook")
+            cluster.supervise_nodes(1, 2)
 
 
 def keep_node_down(cluster: Cluster) -> None:
