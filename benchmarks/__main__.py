@@ -21,6 +21,7 @@ _COMMANDS: dict[str, Callable[..., None]] = {
     "relay-load": relay.measure_relays,
     "init": remote.initialize_cluster,
     "load": remote.generate_load,
+    "load-burst": remote.generate_burst,
     "monitor": remote.monitor_node,
     "check": remote.check_cluster,
     "report": remote.report_results,

@@ -7,18 +7,16 @@ import subprocess
 import time
 from typing import Annotated, Any
 
-import msgspec
 from typer import Option
 
 from benchmarks import installation, options
 from benchmarks.load.processes import START_DELAY_SECONDS, LoadPlan, LoadRun
 from benchmarks.load.results import CheckFailedError, LoadResult, merge_histograms
 from benchmarks.load.workloads import Burst, CheckInProbes, Cycles
-from benchmarks.report import Report, print_report, summarize_counts
+from benchmarks.report import Report, print_report, summarize_burst, summarize_counts
 from benchmarks.resources import create_memory_sampler, split_cpus
 from fedpace.deployment.launcher import LocalCluster
 from fedpace.deployment.node_files import load_node_config
-from fedpace.protocol.messages import CheckIn
 from fedpace.server.directory import NodeDirectory
 from fedpace.storage.etcd.supervisor import find_etcd
 from fedpace.storage.tls import TlsFiles
@@ -56,7 +54,7 @@ def measure_burst(
         arguments.append(f"--set=max_staleness={_STALE_MAX_STALENESS}")
     with installation.run_local_cluster(parent_directory, server_cpus, arguments) as cluster:
         directory, connection = cluster.directory, cluster.connection
-        base = msgspec.convert(installation.fetch_json(connection, "check-in/benchmark"), CheckIn)
+        base = installation.fetch_check_in(connection)
         # Other devices advance the version while those of the burst are offline.
         ordinary_count = _run_ordinary_traffic(cluster, first_index=device_count)
         killed_name = _make_publisher_leader(cluster) if kind is BurstKind.FAILOVER else None
@@ -87,14 +85,10 @@ def measure_burst(
         acknowledged_count = result.counts.get("acknowledged_count", 0)
         installation.check_outcome_counts(connection, ordinary_count + acknowledged_count)
         verification = installation.verify_history(directory)
-    uploads = result.get_histogram("upload")
-    report = summarize_counts(result) | verification
+    report = summarize_counts(result) | verification | summarize_burst(result)
     report |= _summarize_probes(probe_result, max(result.latencies["upload"]) + 1, kill_seconds)
     report |= {
         "kill_seconds": None if killed_name is None else round(kill_seconds, 2),
-        "p50_seconds": uploads.compute_percentile(50),
-        "p99_seconds": uploads.compute_percentile(99),
-        "max_seconds": uploads.compute_percentile(100),
         "peak_memory_mib": round(memory.peak),
     }
     print_report(report)

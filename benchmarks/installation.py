@@ -11,11 +11,14 @@ from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
+import msgspec
+
 from benchmarks.load.results import CheckFailedError
 from benchmarks.resources import Sampler, pin_to_cpus
 from fedpace.deployment.connection import Connection, load_connection
 from fedpace.deployment.launcher import LocalCluster
 from fedpace.policy.interface import PolicySpec
+from fedpace.protocol.messages import CheckIn
 
 _HTTP_TIMEOUT_SECONDS = 10.0
 
@@ -83,6 +86,10 @@ def fetch_json(connection: Connection, path: str) -> Any:
         except OSError as error:
             errors.append(error)
     raise ConnectionError(f"no node answered {path}: {errors}")
+
+
+def fetch_check_in(connection: Connection) -> CheckIn:
+    return msgspec.convert(fetch_json(connection, "check-in/benchmark"), CheckIn)
 
 
 def create_backlog_sampler(connection: Connection) -> Sampler:

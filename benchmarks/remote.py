@@ -12,10 +12,15 @@ from typer import Argument, Option
 from benchmarks import installation, options
 from benchmarks.load.processes import LoadPlan, LoadRun
 from benchmarks.load.results import LoadResult, merge_results
-from benchmarks.load.workloads import Cycles
-from benchmarks.report import print_report, summarize_counts, summarize_cycles
+from benchmarks.load.workloads import Burst, Cycles
+from benchmarks.report import print_report, summarize_burst, summarize_counts, summarize_cycles
 from benchmarks.resources import create_memory_sampler, measure_cpu_seconds
 from fedpace.deployment.connection import load_connection
+
+_Directory = Annotated[Path, Argument(help="The installation, or its admin/ directory.")]
+_OutputPath = Annotated[Path, Argument(help="Where to write the result, for `report`.")]
+_MachineIndex = Annotated[int, Option(min=0, help="Of this load machine.")]
+_MachineCount = Annotated[int, Option(min=1, help="Load machines.")]
 
 
 def initialize_cluster(directory: Path, init_options: options.InitOptions = None) -> None:
@@ -24,11 +29,11 @@ def initialize_cluster(directory: Path, init_options: options.InitOptions = None
 
 
 def generate_load(
-    directory: Annotated[Path, Argument(help="The installation, or its admin/ directory.")],
-    output_path: Annotated[Path, Argument(help="Where to write the result, for `report`.")],
+    directory: _Directory,
+    output_path: _OutputPath,
     start_time: options.StartTime,
-    machine_index: Annotated[int, Option(min=0, help="Of this load machine.")] = 0,
-    machine_count: Annotated[int, Option(min=1, help="Load machines.")] = 1,
+    machine_index: _MachineIndex = 0,
+    machine_count: _MachineCount = 1,
     duration_seconds: options.DurationSeconds = 30,
     device_count: options.DeviceCount = 120_000,
     concurrency: options.Concurrency = 256,
@@ -57,6 +62,30 @@ def generate_load(
         result.add_count("peak_backlog_count", round(backlog.peak))
     output_path.write_bytes(msgspec.json.encode(result))
     print_report(summarize_counts(result) | summarize_cycles(result, 0, duration_seconds))
+
+
+def generate_burst(
+    directory: _Directory,
+    output_path: _OutputPath,
+    start_time: options.StartTime,
+    machine_index: _MachineIndex = 0,
+    machine_count: _MachineCount = 1,
+    device_count: options.DeviceCount = 15_000,
+    process_count: options.ProcessCount = 2,
+) -> None:
+    """Send this machine's share of a burst, with `Expect`. Devices are a total over machines."""
+    base = installation.fetch_check_in(load_connection(directory))
+    plan = LoadPlan(
+        directory,
+        Burst(base, device_count, expects_continue=True),
+        start_time,
+        process_count,
+        machine_index=machine_index,
+        machine_count=machine_count,
+    )
+    result = LoadRun(plan).wait_for_result()
+    output_path.write_bytes(msgspec.json.encode(result))
+    print_report(summarize_counts(result) | summarize_burst(result))
 
 
 def monitor_node(
@@ -88,10 +117,14 @@ def check_cluster(
 
 def report_results(
     paths: Annotated[list[Path], Argument(help="The results of all load machines.")],
-    stop_second: Annotated[int, Option(min=1)],
+    stop_second: Annotated[int | None, Option(min=1, help="Omit it for a burst.")] = None,
     start_second: int = 0,
 ) -> None:
     """Merge results, and print the figures of the given seconds."""
     results = [msgspec.json.decode(path.read_bytes(), type=LoadResult) for path in paths]
     result = merge_results(results)
-    print_report(summarize_counts(result) | summarize_cycles(result, start_second, stop_second))
+    if stop_second is None:
+        figures = summarize_burst(result)
+    else:
+        figures = summarize_cycles(result, start_second, stop_second)
+    print_report(summarize_counts(result) | figures)
