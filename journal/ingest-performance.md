@@ -80,7 +80,15 @@ The whole of commit f7f74b6, which also has a changed policy, against dd3ab88:
 | 24 nodes at saturation, on different VMs | 8430, 8712, 8713 | 7594, 8071, 7460 |
 | 24 nodes at 5,500/s, p99 in seconds, on different VMs | 0.38 | 1.9 |
 
-So the burst improved, but the prototype's 17% on the embedded node did not survive: 2% by the medians, within the noise, and three nodes use more CPU. I did not find out whether the first gain was chance, or later changes used it up. The 24 nodes were slower too. Their load came from 18 machines of 4 cores, beside four other clusters, and the old commit was not run there, so a regression is not excluded.
+From these, I concluded that the prototype's 17% had shrunk to 2%, and the child was nearly deleted. That was wrong: the two commits also differ in their policy. Commit 9c20554 against itself with `_MODEL_SIZES` empty, five alternating runs:
+
+| | Thread | Child |
+|---|---|---|
+| Embedded, cycles/s | 1243, 1294, 1263, 1321, 1231 | **1393, 1339, 1526, 1474, 1557** |
+| Three nodes, cycles/s | 1686, 1462, 1623, 1742, 1612 | 1698, 1619, 1734, 1893, 1770 |
+| Three nodes at 400/s over loopback, p99 in ms | 53, 64, 60, 45, 44 | 53, 44, 47, 43, 64 |
+
+The child gains 17% on two cores and 7% on three nodes. Without it, the embedded node is 1.7× Flower.
 
 The child costs about 60 MiB. It is used for models of 10,000 to 999,999 values; those bounds are estimates, and only 50,000 was measured. `ProcessPoolExecutor` was the prototype, but it adds a tracker process and named semaphores that a SIGKILL leaves behind. If the child is dead, late or busy, a thread sums instead.
 
@@ -88,12 +96,25 @@ Six segments are within the noise, and cost 45 MiB in the burst. They stayed bec
 
 The fault harness then found that the publisher's own share had no timeout: with its disk at 20 IOPS, no version appeared for 17 s. The local share now times out like a peer's, a holder that timed out is avoided for 30 s, and a standby takes over after 8 s instead of 30.
 
+## The 13% lost on 24 nodes
+
+The two figures above are from different VMs. These runs alternate on the same machines, in cycles/s. The second series on 12 machines followed the first by 20 minutes, when the hosts took up to 31% of a node's CPU time.
+
+| | dd3ab88 | a6c4632 | a6c4632, three segments at once |
+|---|---|---|---|
+| 8 nodes on one machine, tmpfs | 3385, 3916, 3903, 4092 | 3578, 3780, 3886, 4090 | |
+| 12 machines of 4 cores | 4768, 4559, 4123, 4081 | 4387, 4285, 4102, 4294 | |
+| The same, second series | 3738, 3560 | 3649, 3222, 3586, 3446 | 3913, 3726, 3425, 3311 |
+
+One commit on one set of VMs drifted by 25%, and the commits differ by 0 to 5%. Six segments do have a cost at saturation: the median check-in took 177 to 200 ms, against 142 to 156 ms with three. They stayed, for the burst.
+
 ## What I got wrong
 
 - **"Threads are free if the work releases the GIL."** Validation in a thread made the node slower. Every NumPy or hash call in a thread must take the GIL back, and on these VMs each switch costs the event loop tens of microseconds; wake-ups and scheduling were 20% of the profile. What counts is the number of calls. Sums went from four calls per update to under one, with tiles too large for the L2 cache; alone, that is no faster (37 against 32 µs). Hashing in the loop instead is 9% slower on two cores, and up to 12% faster for three nodes; the thread stayed.
 - **"The cost is in the bytes."** A cycle with 1,000 parameters costs half as much as one with 50,000. Without any socket, a cycle was 540 Python calls and 320 µs; the caches brought that to about 250.
 - **"Waking the load generator distorts the result."** A generator that never sleeps changed little.
 - **"Allocator settings will be a large gain."** They cut an aiohttp transfer from 1,336 to 426 µs in isolation, but that transport was replaced first, and the gain in a node is within the noise.
+- **"Garbage collection and `malloc_trim` cost the burst 9%."** Without both, its p99 was 7.6 to 8.8 s against 8.4 to 9.9 s, and lower in all four pairs. But that variant always ran second. Running first, it had 8.2 to 10.2 s against 8.2 to 9.1 s. The embedded node gained nothing either.
 - Transparent huge pages, and Debian's optimized Python build: no gain that two runs could show.
 
 ## The norm

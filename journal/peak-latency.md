@@ -48,6 +48,14 @@ The rest is the event loop. A cycle costs it 3 ms at this rate, against 0.7 ms o
 
 The two series had 216 and 312 slices. Standard errors are about 3% for the medians and 5% for p99, so with this many candidates some effects of two standard errors are chance; CUBIC probably was.
 
+Two later candidates ran as whole runs of 36 s, three each on four clusters. Steal time moved p99 between 0.14 and 1.5 s, so only a large effect could have shown, and none did.
+
+| Median of the three p99 values, in ms | Cluster 1 | 2 | 3 | 4 |
+|---|---|---|---|---|
+| Unchanged | 479 | 174 | 280 | 1161 |
+| No garbage collection, no `malloc_trim` | 493 | 181 | 236 | 1445 |
+| `SO_RCVLOWAT`, so that a body or a replica wakes the loop once (`experiments/receive_low_water.patch`) | 706 | 206 | 325 | 706 |
+
 ## What I got wrong
 
 - **"Half of etcd's load is barriers, so sharing them will help."** It helped no upload, and a check-in waited for the next append.
