@@ -39,6 +39,8 @@ _Range = TypeVar("_Range", bound=ByteRange)
 
 # Forgetting a name costs only one more fsync of the directory.
 _MAX_DURABLE_NAME_COUNT = 1024
+# Buffers of varying sizes fragment the heap, so a scrub raises resident memory by several of these.
+_MAX_CHECK_BYTES = 1 << 20
 
 
 class LocalFiles:
@@ -116,19 +118,21 @@ class LocalFiles:
 
     def find_incorrect_extents(self, extents: Iterable[Extent]) -> list[Extent]:
         """Return the extents that are missing or fail their checksum, with one read per run."""
-        incorrect = []
-        for run in split_into_reads(extent for extent in extents if extent.length):
-            size = self._get_size(run[0].file_name)
-            existing = [extent for extent in run if extent.offset + extent.length <= size]
-            data = self.read_span(build_span(existing)) if len(existing) > 1 else None
-            # After a read error, only the extents on the failing blocks are incorrect.
-            correct = (
-                set(filter(self._verify_extent, existing))
-                if data is None
-                else extract_verified_extents(existing, data).keys()
-            )
-            incorrect += [extent for extent in run if extent not in correct]
-        return incorrect
+        runs = split_into_reads((extent for extent in extents if extent.length), _MAX_CHECK_BYTES)
+        return [extent for run in runs for extent in self._check_run(run)]
+
+    def _check_run(self, run: list[Extent]) -> list[Extent]:
+        """Return the incorrect extents. The run's buffer is freed before the next is allocated."""
+        size = self._get_size(run[0].file_name)
+        existing = [extent for extent in run if extent.offset + extent.length <= size]
+        data = self.read_span(build_span(existing)) if len(existing) > 1 else None
+        # After a read error, only the extents on the failing blocks are incorrect.
+        correct = (
+            set(filter(self._verify_extent, existing))
+            if data is None
+            else extract_verified_extents(existing, data).keys()
+        )
+        return [extent for extent in run if extent not in correct]
 
     def _verify_extent(self, extent: Extent) -> bool:
         """Return whether the copy is correct, using one chunk of memory."""

@@ -44,9 +44,11 @@ def group_into_runs(
         yield run
 
 
-def split_into_reads(extents: Iterable[Extent]) -> Iterator[list[Extent]]:
-    """Yield runs that suit one read each. Only a run of one extent can exceed MAX_READ_BYTES."""
-    return group_into_runs(extents, max_run_bytes=MAX_READ_BYTES, max_gap_bytes=_MAX_READ_GAP_BYTES)
+def split_into_reads(
+    extents: Iterable[Extent], max_bytes: int = MAX_READ_BYTES
+) -> Iterator[list[Extent]]:
+    """Yield runs that suit one read each. Only a run of one extent can exceed `max_bytes`."""
+    return group_into_runs(extents, max_run_bytes=max_bytes, max_gap_bytes=_MAX_READ_GAP_BYTES)
 
 
 def split_into_contiguous_runs(extents: Iterable[Extent]) -> Iterator[list[Extent]]:
