@@ -88,7 +88,7 @@ class Leadership:
                 await asyncio.sleep(retry_seconds)
 
     async def _publish_version(self) -> None:
-        """Take the role back after winning a step that this node began without the role."""
+        """Take the role back if a step without it ends with no version from another node."""
         had_role = self.is_publisher()
         await self._publisher.publish_version()
         self._failure_time = -_FAILURE_MEMORY_SECONDS
