@@ -1,5 +1,6 @@
 """Damage outside the records' checksums must not renumber the log."""
 
+import contextlib
 import re
 from pathlib import Path
 
@@ -8,6 +9,7 @@ import pytest
 from fedpace.errors import CorruptionError
 from fedpace.storage.etcd import keyspace
 from fedpace.storage.etcd.verification import verify_records
+from fedpace.storage.log_encoding import add_checksum
 from tests.support.etcd_cluster import NAMES, EtcdCluster, replace_bytes
 from tests.support.waiting import poll_until, wait_until_async
 
@@ -16,6 +18,18 @@ CONSISTENT_INDEX_KEY = b"consistent_index"
 
 def get_database_path(cluster: EtcdCluster, name: str) -> Path:
     return cluster.get_directory(name).wal_directory.parent / "snap" / "db"
+
+
+async def store_records(cluster: EtcdCluster, name: str) -> tuple[Path, int, bytes]:
+    """Return the member's database, and the sequence and content of the newest record in it.
+
+    bbolt stores a bucket of under 1 KB inline, and a running etcd may read that from a copy in
+    memory. The records appended here exceed that size, so that damage to the file is visible.
+    """
+    await cluster.append_records(15)
+    path, (sequence, record) = get_database_path(cluster, name), max(cluster.acknowledged.items())
+    await wait_until_async(lambda: record in path.read_bytes())
+    return path, sequence, record
 
 
 def damage_key(path: Path, record: bytes) -> None:
@@ -50,8 +64,8 @@ async def test_diverged_member_is_not_started(cluster: EtcdCluster, damage: str)
 
 
 async def test_damaged_key_is_found_before_joining_member_inherits_it(cluster: EtcdCluster):
-    path, record = get_database_path(cluster, "node2"), list(cluster.acknowledged.values())[4]
-    await wait_until_async(lambda: record in path.read_bytes())
+    path, _, _ = await store_records(cluster, "node2")
+    record = list(cluster.acknowledged.values())[4]
 
     async def is_damage_found() -> bool:
         damage_key(path, record)  # A commit that is in progress can rewrite the page.
@@ -64,3 +78,22 @@ async def test_damaged_key_is_found_before_joining_member_inherits_it(cluster: E
         return False
 
     await poll_until(is_damage_found)
+
+
+async def test_read_barrier_ignores_a_running_member_with_a_damaged_head(cluster: EtcdCluster):
+    path, sequence, record = await store_records(cluster, "node1")
+    voter, log = cluster.voters["node1"], cluster.create_log("node1")
+    async with contextlib.AsyncExitStack() as stack:
+        stack.push_async_callback(log.close)
+        assert await log.read_head() == sequence
+        version = (await keyspace.read_head(cluster.gateway, voter)).version
+        # In protobuf: the version's tag and its one byte, then the value with its checksum.
+        value = add_checksum(record)
+        stored = b"\x20" + bytes([version]) + b"\x2a" + bytes([len(value)]) + value
+        replace_bytes(path, stored, b"\x20" + bytes([version - 1]))
+
+        async def is_damage_served() -> bool:
+            return (await keyspace.read_head(cluster.gateway, voter)).version == version - 1
+
+        await poll_until(is_damage_served)
+        assert await log.read_head() == sequence

@@ -124,6 +124,17 @@ async def read_position(gateway: Gateway, voter: Member, revision: int) -> Posit
     return get_position(values[0]) if values else None
 
 
+async def verify_position(gateway: Gateway, voter: Member, head: Position) -> None:
+    """Raise CorruptionError unless `head` follows the value before it. No checksum covers that."""
+    try:
+        previous = await read_position(gateway, voter, head.revision - 1)
+    except CompactedError:
+        return  # A manifest covers `head`, or a later record.
+    previous_version = 0 if previous is None else previous.version
+    if head.version != previous_version + 1:
+        raise _create_version_error(voter, head.version, previous_version)
+
+
 async def find_position(gateway: Gateway, voter: Member, version: int, later: Position) -> Position:
     """Return the position of `version`, given a `later` one.
 
@@ -164,10 +175,7 @@ async def read_records(
                 records.append(decode_record(value, voter))
                 after = get_position(value)
             elif get_position(value) != after:  # A manifest's revision repeats the head.
-                raise CorruptionError(
-                    f"etcd on node={voter.name} has head version={value.version} "
-                    f"after version={after.version}"
-                )
+                raise _create_version_error(voter, value.version, after.version)
         revision = revisions[-1]
     return records, after
 
@@ -186,6 +194,12 @@ async def compact_records(gateway: Gateway, voter: Member, root: Root) -> None:
         await gateway.call(voter, "kv/compaction", {"revision": position.revision}, RangeResponse)
     except CompactedError:
         return  # This or a newer manifest was compacted already.
+
+
+def _create_version_error(voter: Member, version: int, previous_version: int) -> CorruptionError:
+    return CorruptionError(
+        f"etcd on node={voter.name} has head version={version} after version={previous_version}"
+    )
 
 
 def _create_read(revision: int) -> Request:
