@@ -38,6 +38,7 @@ def read_content(directory, content, column=None):
         "```csv\ndevice_id,site\n007,a\nZähler 2,b\n```\n",
         "id,device_id\n1,007\n2,Zähler 2\n3,007\n",
         "device_id,rating\n007,1\nZähler 2,2\nTotal,3\n",
+        "device_id,rating\n007,1\nZähler 2,2\nSum,3\n",
     ],
 )
 def test_saved_variants_give_the_same_identifiers(tmp_path, content):

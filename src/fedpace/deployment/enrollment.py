@@ -9,7 +9,7 @@ from pathlib import Path
 from fedpace.deployment.credentials import TokenIssuer, validate_name
 from fedpace.deployment.private_files import open_private_file
 from fedpace.errors import InputError
-from fedpace.model.csv_files import open_csv
+from fedpace.model.csv_files import TOTAL_NAMES, open_csv
 from fedpace.protocol.tokens import Role
 
 # In order of preference.
@@ -45,8 +45,8 @@ def read_device_ids(path: Path, column: str | None = None) -> list[str]:
                     "spreadsheet has rounded; format the column as text and export it again"
                 )
             device_ids[device_id] = None
-    if device_ids and next(reversed(device_ids)).casefold() == "total":
-        device_ids.popitem()  # A spreadsheet's summary row.
+    if device_ids and next(reversed(device_ids)).casefold() in TOTAL_NAMES:
+        device_ids.popitem()
     if not device_ids:
         raise InputError(f"{path} has no rows below its header")
     return list(device_ids)

@@ -13,6 +13,7 @@ from fedpace.errors import InputError
 from fedpace.model.text_files import open_text, report_read_failure
 
 MAX_LINE_CHARACTERS = 1 << 24
+TOTAL_NAMES = frozenset({"total", "sum"})  # Of a spreadsheet's summary row or column.
 _DELIMITERS = ",;\t|"
 _FENCE_PATTERN = re.compile(r"`{3,}\w*")  # Left over from a Markdown code block.
 

@@ -21,7 +21,7 @@ from numpy.typing import NDArray
 
 from fedpace.errors import InputError
 from fedpace.model.arithmetic import Float64Array
-from fedpace.model.csv_files import CsvTable, normalize_column_name, open_csv
+from fedpace.model.csv_files import TOTAL_NAMES, CsvTable, normalize_column_name, open_csv
 from fedpace.simulation.tasks.networks import Array
 
 _METER_COLUMNS = ("meter_id", "device_id", "meter", "device", "household", "vid", "lclid", "id")
@@ -30,7 +30,6 @@ _VALUE_COLUMNS = ("value", "kwh", "reading", "consumption", "energy", "load", "p
 _READING_COLUMN = re.compile(r"[a-z_]*(?P<number>\d{1,9})|\d{1,2}:\d{2}(:\d{2})?(_[ap]m)?")
 _DAY_SECONDS = 86400
 _MISSING_VALUES = frozenset({"", "na", "n/a", "#n/a", "nan", "null", "none", "-"})
-_TOTAL_NAMES = frozenset({"total", "sum"})  # A spreadsheet's summary row or column is no meter.
 MAX_MISSING_SHARE = 0.1
 # Of a meter's times. Daylight saving repeats 1/24 of one day, and corrections a few more.
 _MAX_CONFLICT_SHARE = 0.25
@@ -70,7 +69,7 @@ def read_readings(options: ReadingsOptions) -> dict[str, Array]:
                 f"{path}: expected a column of readings per time of day, or a time column named "
                 f"{' or '.join(time_names)}; set time_column for another name"
             )
-    days = {meter: days[meter] for meter in sorted(days) if meter.casefold() not in _TOTAL_NAMES}
+    days = {meter: days[meter] for meter in sorted(days) if meter.casefold() not in TOTAL_NAMES}
     meters = _select_complete_days(days, options)
     if options.cumulative is None and 2 * sum(map(_is_cumulative, meters.values())) > len(meters):
         raise InputError(
@@ -122,7 +121,7 @@ class _ReadingsReader:
         for line_number, cells in self._table.rows:
             meter = self._get_meter(cells[meter_index], line_number)
             values[meter].extend(self._parse_value(cells, index, line_number) for index in indexes)
-            if day_count > 1 and time_index is not None and meter.casefold() not in _TOTAL_NAMES:
+            if day_count > 1 and time_index is not None and meter.casefold() not in TOTAL_NAMES:
                 seconds = self._parse_row_time(cells[time_index], line_number)
                 start_days[meter].append(seconds // _DAY_SECONDS)
         for meter, days in start_days.items():
@@ -179,7 +178,7 @@ class _ReadingsReader:
             # A long file, whose meter column would otherwise be read as one meter's values.
             raise InputError(f"{self._options.path}: set meter_column to one of {columns}")
         for line_number, cells in self._table.rows:
-            if cells[0].casefold() in _TOTAL_NAMES:
+            if cells[0].casefold() in TOTAL_NAMES:
                 continue
             text = " ".join(cells[index] for index in time_indexes)
             seconds = self._parse_row_time(text, line_number)
