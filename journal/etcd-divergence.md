@@ -65,3 +65,15 @@ now tried once, and the same sequence of flips took 6 s there.
 | From the start of three nodes to the first append, two cores, 14 runs each in alternating groups | 1.1-1.6 s before, 1.9-2.3 s after |
 
 The remaining cases are in the [limits](../docs/ledger.md#limits).
+
+## A damaged number on a running member
+
+A read barrier returns the version of the head, which no checksum covers. With that byte lowered in a running member's file, the barrier returned 9 instead of 10, so a lagging node could answer from an older state.
+
+| Option | Result |
+|---|---|
+| Require that the store's revision equals the versions of the head and of the manifest together | Not built. It reads the manifest in every barrier, and one write of a foreign key would make every member look corrupt for good |
+| Wait for the revision as well as for the version | Not built. It moves the follower's position into the barrier |
+| **Compare with the value one revision earlier, whenever revision minus version has changed** | Chosen. That difference changes only with a manifest or with damage, so it costs one read per seal and node |
+
+A test that damages a running member's file missed the damage in 4 of 19 runs. Its bucket had about 1 KB, and bbolt stores smaller ones inline; etcd probably read a copy in memory. With 15 more records, 36 of 36 runs passed.

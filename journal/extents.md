@@ -80,3 +80,7 @@ own process made, and reads any other.
   buffered writes to the same files gave none on ext4. One other cause is possible, by reading, and
   was left: repairing the neighbours of a receipt bucket of under two blocks fills its blocks with
   zeros. Neither can damage data. The report only sets a counter, and a repair writes verified bytes.
+
+## A scrub's buffers
+
+The test of flat memory failed once with 11 MB of growth, and an older commit showed the same peak at another version. The scrubber held one 2 MiB buffer while it allocated the next, and the heap stayed fragmented until its next trim. The peak above the baseline was 12.6 MB; 6.7 MB with the buffer freed first; and 4.8 MB with reads of 1 MiB or of 512 KiB. The reads are now 1 MiB.

@@ -1,0 +1,57 @@
+# Publication on nodes that are short of CPU
+
+## Problem
+
+`slow_disks` missed the deadline of guarantee 5 on cores that other jobs had saturated: 340 updates waited about 19 s against 16 s. An update can arrive just after a selection, so it waits for two steps. The deadline therefore holds only while a step, with every timeout and takeover in it, stays under about 8 s.
+
+## Method
+
+The scenario ran for 110 s on four cores, beside a number of busy loops per core. Old and new code ran at the same time on different cores, which were swapped between seeds. *Wait* is the longest time from one version's selection to the publication of the next, from the nodes' logs. A temporary patch logged the phases of each step.
+
+The level is not portable. The same cores were about three times slower while the machine's other cores were busy.
+
+## Causes
+
+| Seen in the logs | Cause |
+|---|---|
+| A step of 3 s became 9 s | A slow holder cost a fixed timeout of 5 s, and only then did others start on its share. Each new publisher paid it again |
+| A new publisher did nothing for 8 to 15 s, and then logged "version was superseded" | The previous publisher had won that version. The new one waited for the deleted policy state on its own slow disk, and its failure caused the next takeover |
+| 13 takeovers in 50 s, while one node published every version | A standby's own event loop lagged, so its heartbeats timed out. It then took the role from a node that was faster |
+
+No single phase was at fault otherwise. Sums took 40 to 50% of a step, the checkpoint 30% and the append 10%.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Share slow holders in the heartbeats | Not built. It saves only the second discovery, and a hedge makes each one cheap |
+| A shorter timeout for sums | Not built. Where every node is slow, it discards work that is almost done |
+| **Hedge** a share after 1 s, plus twice the median of recent calls, plus its bytes at 20 MB/s; and **cancel** a step whose parent is superseded | Kept (`1835918`). The two were measured only together |
+| **Wait one step longer** before a takeover, at most 3 s | Kept (`7c35ffb`) |
+| **The previous publisher continues** until another node has published | Kept (`7c35ffb`), by argument: a slower claimant can then no longer stop a faster node. It costs one duplicate step per takeover |
+| Throttle device requests while a version is overdue | Not tried. It would also slow a reconnect burst, whose steps are long |
+
+Ten busy loops per core, seeds 11 to 13:
+
+| | Wait, s | Violations | Takeovers |
+|---|---|---|---|
+| Before | 18.4, 12.9, 19.9 | 286, 0, 806 | 5, 3, 4 |
+| Hedge and cancel | 7.0, 11.9, 10.6 | 0, 0, 0 | 4, 5, 7 |
+
+Twelve per core, seeds 31 to 33:
+
+| | Wait, s | Violations | Takeovers |
+|---|---|---|---|
+| Hedge and cancel | 8.8, 14.6, 10.0 | 0, 0, 0 | 1, 5, 4 |
+| And the longer wait | 6.9, 11.1, 12.4 | 0, 0, 0 | 2, 1, 0 |
+
+## Where it still fails
+
+With 16 loops per core, steps took 10 s and the deadline was missed before and after the hedge (waits of 29 and 22 s). With 12 per core on a fully busy machine, the cluster collapsed: a peer's write took over 5 s, no checkpoint reached its quorum, and waits were 25 to 52 s. There the two runs in which the previous publisher continued were worse than the three in which it did not (51 and 52 s against 25 to 35 s), and a third never got to its load. The machine's load changed between those runs, so they do not settle whether the duplicate step hurts. No run lost or changed an update.
+
+[Guarantees](../docs/guarantees.md#results) has the levels at which the released code passes.
+
+## What I got wrong
+
+- **"The 8 s takeover causes the churn."** Most takeovers followed one missed heartbeat.
+- **"The child process for sums halved the versions of the three-node demo."** On a quiet machine, two cores published 161 to 168 versions before it existed, 155 to 166 with it and 131 to 188 without it. The same commit published 44 to 85 while the other cores were busy. The child stayed, for its [own gain](ingest-performance.md#sums-in-a-child-process).
