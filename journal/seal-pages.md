@@ -73,3 +73,16 @@ run each, in MiB:
 | After | 113 | 132 | 131 | 133 | 129 |
 
 That is about 10 KB per seal before, five times the earlier estimate, which had counted only the list.
+
+## A burst of late retries
+
+On starved cores, late retries kept timing out for 270 s after the load had ended. It was not only the cores. A receipt takes one read per seal that covers its base version, all lookups shared the disk, and a lookup continued after its client had left. So none finished in time, and the retries kept it that way.
+
+To reproduce it, 4,000 devices uploaded for one base version in 80 batches, with `seal_bytes` at 1 KiB. All then asked one embedded node for their receipts at once, with a timeout of 3 s and a retry after 1 s, for at most 45 s. One run each, on two cores:
+
+| | Answered | The last answer after | Resident memory |
+|---|---|---|---|
+| Unbounded | 450 | 3.3 s | 449 MiB |
+| Eight lookups at a time, the newest first, 503 after 10 s | 4,000 | 31.5 s | 178 MiB |
+
+Arrival order was not tried: a queue longer than the clients' timeout serves only clients that have left. Cancelling a handler when its client disconnects would need a read on every waiting connection, and would still let the live lookups slow each other down.

@@ -1,5 +1,6 @@
 """Looks up the receipts and versions that seals hold."""
 
+import asyncio
 from bisect import bisect_right
 from collections.abc import Sequence
 from functools import partial
@@ -8,13 +9,18 @@ import msgspec
 import numpy as np
 from async_lru import alru_cache
 
-from fedpace.errors import InvariantError
+from fedpace.errors import InvariantError, UnavailableError
 from fedpace.ledger.records import Extent, SealEntry, VersionEntry, decode_value
 from fedpace.storage.seal_index import ReadExtentFunction, SealIndex, read_page
 from fedpace.storage.sealing import RECEIPT_DTYPE, BucketIndex
+from fedpace.storage.slots import NewestFirstSlots
 
 _CACHED_INDEX_COUNT = 64
 _CACHED_PAGE_COUNT = 16
+# A receipt takes one read per seal that may have it. If all lookups shared the disk, a burst of
+# late retries would finish none of them before its client's timeout.
+_MAX_LOOKUP_COUNT = 8
+_MAX_WAIT_SECONDS = 10.0
 
 
 class SealReader:
@@ -25,8 +31,21 @@ class SealReader:
         self._get_page = alru_cache(_CACHED_PAGE_COUNT)(partial(read_page, read_extent))
         self._get_index = alru_cache(_CACHED_INDEX_COUNT)(self._read_index)
         self._get_versions = alru_cache(1)(self._read_versions)
+        self._lookup_slots = NewestFirstSlots(_MAX_LOOKUP_COUNT)
 
     async def find_receipt(
+        self, seals: Sequence[SealEntry], device_index: int, base_version: int
+    ) -> np.void | None:
+        deadline = asyncio.get_running_loop().time() + _MAX_WAIT_SECONDS
+        try:
+            async with self._lookup_slots.hold_slot(deadline):
+                return await self._search_seals(seals, device_index, base_version)
+        except TimeoutError:
+            raise UnavailableError(
+                f"no lookup of a sealed receipt could start within {_MAX_WAIT_SECONDS:g} seconds"
+            ) from None
+
+    async def _search_seals(
         self, seals: Sequence[SealEntry], device_index: int, base_version: int
     ) -> np.void | None:
         async for seal in SealIndex(seals, self._get_page).iterate_seals(

@@ -1,14 +1,16 @@
 """Histories whose older seals are in pages of several levels."""
 
+import asyncio
 from pathlib import Path
 
 import pytest
 
-from fedpace.errors import CorruptionError
+from fedpace.errors import CorruptionError, UnavailableError
 from fedpace.ledger import records, seal_pages
 from fedpace.ledger.records import Extent, Seal, SealPage
 from fedpace.ledger.settings import RetentionSettings
 from fedpace.server.replication.receipts import find_update
+from fedpace.storage import seal_reader
 from fedpace.storage.extents import references
 from fedpace.storage.history import HistorySource, capture_history
 from fedpace.storage.lineage import find_lineage
@@ -104,6 +106,36 @@ async def test_receipts_versions_and_lineage_are_found_after_a_restart(
         assert entry.version == version
         step = await find_lineage(source, version)
         assert [update.device_id for update in step.updates] == [device_id]
+
+
+async def test_burst_of_receipt_lookups_is_bounded_and_the_newest_is_served_first(
+    start_maintained: StartMaintained, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    cluster = await start_maintained(1)
+    history = await _History(cluster).add_seals(1)
+    device = cluster.get_replica().state.find_device(history.segments[0].headers[0].device_id)
+    is_disk_working, finished_indexes = asyncio.Event(), []
+
+    async def read_extent(extent: Extent) -> memoryview:
+        await is_disk_working.wait()
+        return await cluster.stores["node1"].read(extent)
+
+    async def find_receipt(index: int) -> None:
+        row = await reader.find_receipt(cluster.metadata.seals, device.device_index, 0)
+        assert row["version"] == 1
+        finished_indexes.append(index)
+
+    monkeypatch.setattr(seal_reader, "_MAX_LOOKUP_COUNT", 1)
+    monkeypatch.setattr(seal_reader, "_MAX_WAIT_SECONDS", 1e6)
+    reader = SealReader(read_extent)
+    lookups = asyncio.gather(*map(find_receipt, range(4)))
+    await asyncio.sleep(0)
+    monkeypatch.setattr(seal_reader, "_MAX_WAIT_SECONDS", 0)
+    with pytest.raises(UnavailableError, match="could start"):
+        await find_receipt(4)
+    is_disk_working.set()
+    await lookups
+    assert finished_indexes == [0, 3, 2, 1]
 
 
 async def test_one_seal_writes_the_pages_of_several_levels(
