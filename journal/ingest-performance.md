@@ -127,3 +127,7 @@ The design asked for float64, because float32 squares overflow. The float64 copy
 - **p99 of 100 ms at 400 cycles/s on two surviving nodes.** See [peak latency](peak-latency.md).
 - **`verify` over a network** reads from one node. Read-ahead across versions gave 456 updates/s on a history with 130 updates per version; before it, a different history with 12 per version gave 88 to 220.
 - Looking up all 181,000 sealed receipts of a 24-node run did not finish in 120 s, so the remote runs sample them.
+
+## No regression on 24 machines
+
+Saturation had fallen from 8,712 to 7,594 cycles/s between two sets of VMs. Alternating on the same 24, dd3ab88 reached 7,721, 7,887 and 7,927, and 9330108 reached 7,628, 7,688 and 8,144. The difference was the VMs.

@@ -49,6 +49,8 @@ Twelve per core, seeds 31 to 33:
 
 With 16 loops per core, steps took 10 s and the deadline was missed before and after the hedge (waits of 29 and 22 s). With 12 per core on a fully busy machine, the cluster collapsed: a peer's write took over 5 s, no checkpoint reached its quorum, and waits were 25 to 52 s. There the two runs in which the previous publisher continued were worse than the three in which it did not (51 and 52 s against 25 to 35 s), and a third never got to its load. Alternating runs with ten loops per core, again on a busy machine, showed no difference: waits of 17.5, 21.6 and 10.0 s with the previous publisher continuing, and 17.9, 10.0 and 16.0 s without. Two of three failed either way, so that rule has no measured gain. No run lost or changed an update.
 
+Large steps miss it too, without starvation. In one of three runs at 5,500 uploads/s on 24 machines, the takeover after a kill took 4 s, of which the longer wait was about 3. The next steps, of 34,000 and 60,000 updates, took 11 and 9 s, so updates waited up to 20 s against 17. In the other two runs they waited at most 8 s. A later step of 37,000 took 2.4 s once the load had ended; the cause was not isolated.
+
 [Guarantees](../docs/guarantees.md#results) has the levels at which the released code passes.
 
 ## What I got wrong
