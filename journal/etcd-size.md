@@ -40,6 +40,9 @@ One run each, with the same contention:
 | Before | 8,530 | 25,214 | 1.3, 1.7, 1.7, 1.7, 2.8 | 4.8 | 3 |
 | After | 8,292 | 25,001 | 1.4, 1.7, 1.7, 1.7, 1.8 | 1.8 | 0 |
 
+Three complete runs on tmpfs, at `c41d8e8`, `3189461` and `9330108`, passed with over 100,000 versions
+each. The file had 1.7 to 1.8 MB in every fifth, and resident memory grew by at most 3.0%.
+
 ## Cost
 
 Calculated for 45 uploads per device and day, one header per record up to 120,000 devices, and a
