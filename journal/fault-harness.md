@@ -19,15 +19,17 @@ The guarantees are about what clients observe while nodes fail. Unit tests share
 
 ## Can it fail?
 
-Each check fails on doctored histories (84 in all) and on an empty one. Writing those found one lenient check: the truth of `too_stale` used the next version's bound, and so accepted a refusal that came before the bound was lowered.
+Each check fails on doctored histories (100 in all) and on an empty one. Writing those found one lenient check: the truth of `too_stale` used the next version's bound, and so accepted a refusal that came before the bound was lowered.
 
-Three mutations of the product were also run:
+Five mutations of the product were also run:
 
 | Mutation | Result |
 |---|---|
 | No read barrier in check-in and receipts | 1,325 violations of guarantee 10, 264 of 12 and 21 of 3 in 120 s |
 | No fsync, buffered writes | Detected at the first power loss: lost data, and 3,003 updates past the deadline |
 | No fsync, `O_DIRECT` writes | **Not detected.** The data is already on the block device, and the ledger's own fsync probably commits the ext4 journal for both. Only a device with a volatile cache would show it |
+| A retired key still works for gateways | 113 violations of guarantee 23 in 60 s |
+| The hook's loss is compared with the last offered one, not the best | 22 violations of guarantee 24 in the same run |
 
 A second reading, against every page of the documentation, found promises without a check and checks that could not fail:
 
@@ -40,6 +42,21 @@ A second reading, against every page of the documentation, found promises withou
 | `pruning` did not check that acknowledged updates keep their receipts, or that anything was pruned | Guarantee 22 |
 | On separate machines with default settings, the deadline was 3,615 s unless an option lowered it: longer than any run | Such a recording is refused |
 | `rate_limited` always counted as true | It needs that many recorded requests |
+
+A third reading added these:
+
+| Gap | Change |
+|---|---|
+| No key was retired | Guarantee 23. Devices reload their tokens, and a probe tries every earlier key |
+| No history had an evaluation hook | Guarantee 24. The hook's loss is a function of the weights' digest, so the check recomputes every decision |
+| No import was followed by load and faults | Guarantee 25. The import is a fault within one history, so every other check spans it |
+| A false report of a corrupt copy passed | It is a violation on any node without a corrupted file, a power loss or a full disk. The last two can tear a write: a full disk gave one such report on separate machines |
+| A rejoin discards a member's disk, so etcd never started from damaged files | `corrupt_etcd_at_cold_start`. 31 in a row passed. Random bytes almost never keep the checksums valid; `tests/storage/etcd/test_divergence.py` has that case |
+| "Saturated cores" could not be reproduced | `--busy-loops` |
+
+Still without a history under faults: an import on separate machines or from an embedded node, a recovery that loses updates, a voter that moves to another host, a change or an outage of the archive, and the client libraries' own retries.
+
+`d1e8565` stopped delaying `pwrite` in `slow_disks`. A review found the new form stricter where it matters, since the node keeps its heartbeats and so its role. It is more lenient in one way: a write costs one delay instead of two. A run that also delayed `pwrite` outside the event loop passed with gaps of at most 2.0 s. The form that is known to detect the original stall was kept.
 
 ## Bugs found in the product
 
@@ -62,8 +79,12 @@ No run lost, duplicated or changed an acknowledged update. The findings were abo
 | After a power loss three minutes after the installation, no node started: `node.toml` was empty | Nothing had fsynced the copied directory | `serve` fsyncs it, and the guide uses `rsync --fsync` |
 | `fedpace resume` took 64 s while other commands took 1.5 s | An administration request waited 60 s on one stalled connection. Why it stalled was not established | `b2e3d0c`: 10 s. No command failed in the final runs |
 | `fedpace pause` succeeded with updates still pending; found by reading | It returned at its deadline | It fails |
-| 126 reports of a corrupt copy on a slow but intact disk | Probably a file deleted between the check for holes and the read | Fixed in `f7f74b6`; see below |
+| 126 reports of a corrupt copy on a slow but intact disk | Probably a file deleted between the check for holes and the read | `e0f7e2c`, and `90cb709` for a file that is deleted and rewritten |
 | The deployment guide used `rsync` and `fedpace` without installing them on every machine | Found by following it on three new machines | The guide now installs both |
+| `import --keep-version` could lower the offered inference version; found by reading | A paused cluster still commits the evaluation of its last version, possibly after the export | `b750573`: such an export is refused |
+| On saturated cores, gaps of 17.1 and 17.8 s without any fault (guarantee 16; `pruning`, 8 busy loops per core) | Standbys whose own event loop lagged took the role from the one node that could publish | `7c35ffb`; see [publisher-takeover.md](publisher-takeover.md) |
+| For 270 s after the load had ended, none of 5,500 late retries got an answer within its 3 s (guarantee 15; 8 busy loops per core) | All lookups in sealed history shared the node, also those whose client had left | `b9bd60d`; see [seal-pages.md](seal-pages.md#a-burst-of-late-retries) |
+| etcd's database grew from 3.4 to 7.5 MB in `long_history` (guarantee 17) | The file keeps the size of the longest interval between two seals | `cc92bc0`; see [etcd-size.md](etcd-size.md) |
 
 A replaced node that missed the harness's 90 s, and a walk of over 90 s after 100,000 versions, led to the changes in [restoring-a-node.md](restoring-a-node.md). The limit was left as it is. Data directories that `43039aa` wrote, with 70 seals each, were opened by `36ddc28` and then lost disks under load: without retention, with an archive, and with pruning. That gave 27 faults, 17,203 acknowledged updates and no violation.
 
@@ -71,14 +92,14 @@ A replaced node that missed the harness's 90 s, and a walk of over 90 s after 10
 
 At `dd3ab88`, before guarantees 18 to 22 had checks: 1,779 faults and 1,952,597 acknowledged updates without a violation, 108 and 275,947 of them on separate machines. The slow publisher was already in that code. At `df9c76b`, `long_history` on tmpfs reached 104,400 versions, with 2.9 to 3.6% growth of memory, 4.0 MB in etcd and a restart in 2.2 s.
 
+At `f7f74b6`: 63 faults on separate machines and 495 on single ones without a violation, but `long_history` and a saturated `slow_disks` each failed a check. At `3189461`: 63 faults and 412,584 acknowledged updates on separate machines, with one violation that was the fault log's (see below).
+
 ## Still open
 
-All at `f7f74b6`. No limit was changed.
+No limit was changed.
 
-- **`long_history` failed the check of etcd's database,** on cores whose load varied. The file's size followed the most records that any seal had covered so far: 3,731 and 2.0 MB, 7,277 and 3.4 MB, 14,223 and 6.5 MB, 16,061 and 7.5 MB. Then 22 seals of about 2,600 records left it unchanged. So it is a high-water mark and not a function of the history, and a shorter run on idle cores, with a third as many updates, stayed at 2.1 MB. That agrees, but does not replace the full run. Resident memory grew by up to 8.2% in the same run, against 3.6% on tmpfs at `df9c76b`, and was level over the last two fifths.
-- **`slow_disks` missed the deadline on saturated cores** (about 19 s against 16 s), and passed on the same cores when they were idle, with gaps of at most 5.7 s. While steps took 6 s, the voters took the publisher's role from each other four times in 15 s. Each publisher also has to discover a slow holder by its own timeout of 5 s; sharing that in the heartbeats would add margin.
-- **One report of a corrupt copy** appeared in a run of `slow_disks`, which corrupts nothing and has no archive. The history and the replay were correct. Its log was not kept, so the fix for the 126 reports may be incomplete. Three more runs had none.
-- **Not in any history under faults:** `rotate-key --retire`, the evaluation hook, and `import`.
+- **The deadline** is missed by starved nodes, and was missed once after a failover at 5,500 uploads/s; see [publisher-takeover.md](publisher-takeover.md#where-it-still-fails).
+- **The history on separate machines** has not been repeated since `b9bd60d`.
 
 ## Faults of the harness itself
 
@@ -95,4 +116,6 @@ All at `f7f74b6`. No limit was changed.
 | The time limit ended `five_nodes` during its export | Receipts and the export took over 40% of the load's duration, and 30% plus 40 s was reserved | 80% plus 40 s. |
 | `slow_disks` passed on the commit whose stall it was written for | It also delayed the spool's buffered writes, which run on the event loop. Heartbeats failed, and a standby took over | Only reads and fsyncs are delayed. It then showed gaps of 16.1 and 19.6 s on that commit |
 | A fault meant for the publisher hit another node | The status had timed out, and the fallback was the first node | It waits for a status |
+| One `disk_full` refusal counted as false on separate machines | It ended 3.8 ms before the fault's logged start, on a node whose clock was at least 74 ms ahead of the recorder's | The injector logs the start 0.5 s before it acts. The check is unchanged |
+| Check 21 raised `KeyError` after an import | An import's seal has no record | The check derives that seal from the `restore` record |
 | One history of 186,000 updates on separate machines could not be checked | The next faults were started during its export | It is not counted |
