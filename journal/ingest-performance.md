@@ -130,4 +130,4 @@ The design asked for float64, because float32 squares overflow. The float64 copy
 
 ## No regression on 24 machines
 
-Saturation had fallen from 8,712 to 7,594 cycles/s between two sets of VMs. Alternating on the same 24, dd3ab88 reached 7,721, 7,887 and 7,927, and 9330108 reached 7,628, 7,688 and 8,144. The difference was the VMs.
+Saturation had fallen from 8,712 to 7,594 cycles/s between two sets of VMs. Alternating on the same 24, dd3ab88 reached 7,720, 7,887 and 7,927, and b9bd60d reached 7,628, 7,688 and 8,144. The difference was the VMs.
