@@ -121,6 +121,23 @@ async def test_publisher_cancels_a_step_that_the_ledger_would_ignore(coordinator
     assert step.exception() is None
 
 
+def create_standby_replica(coordinator, last_step_seconds=0.0):
+    """Give the peer the publisher's role, and return the local replica, with a version overdue."""
+
+    async def commit_record(record):
+        return coordinator.apply_record(record)
+
+    coordinator.apply_record(ClaimRecord(PEER_NAME, None))
+    return SimpleNamespace(
+        node_name=LOCAL_NAME,
+        state=coordinator.state,
+        clock=SimpleNamespace(get_time=lambda: 100.0),
+        commit_record=commit_record,
+        wait_for_change=asyncio.sleep,
+        last_step_seconds=last_step_seconds,
+    )
+
+
 async def measure_takeover_seconds(coordinator, monkeypatch, monitor, last_step_seconds=0.0):
     clock = SimpleNamespace(seconds=0.0)
 
@@ -128,19 +145,9 @@ async def measure_takeover_seconds(coordinator, monkeypatch, monitor, last_step_
         clock.seconds += 0.25
         return clock.seconds
 
-    async def commit_record(record):
-        return coordinator.apply_record(record)
-
     monkeypatch.setattr(leadership, "time", SimpleNamespace(monotonic=get_time))
     monkeypatch.setattr(leadership, "_POLL_SECONDS", 0)
-    coordinator.apply_record(ClaimRecord(PEER_NAME, None))
-    replica = SimpleNamespace(
-        node_name=LOCAL_NAME,
-        state=coordinator.state,
-        clock=SimpleNamespace(get_time=lambda: 100.0),
-        commit_record=commit_record,
-        last_step_seconds=last_step_seconds,
-    )
+    replica = create_standby_replica(coordinator, last_step_seconds)
     await leadership.Leadership(replica, monitor, None)._watch_publisher()
     assert coordinator.state.metadata.publisher == LOCAL_NAME
     return clock.seconds
@@ -174,18 +181,7 @@ async def test_deposed_publisher_runs_the_next_step_and_the_winner_has_the_role(
         coordinator.publish_version(node=winner)
         winners.append(winner)
 
-    async def commit_record(record):
-        return coordinator.apply_record(record)
-
-    coordinator.apply_record(ClaimRecord(PEER_NAME, None))
-    replica = SimpleNamespace(
-        node_name=LOCAL_NAME,
-        state=coordinator.state,
-        clock=SimpleNamespace(get_time=lambda: 100.0),
-        commit_record=commit_record,
-        wait_for_change=asyncio.sleep,
-        last_step_seconds=0.0,
-    )
+    replica = create_standby_replica(coordinator)
     publisher = SimpleNamespace(
         publish_version=publish_version,
         has_published_current_version=lambda: winners[-1] == LOCAL_NAME,

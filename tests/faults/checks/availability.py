@@ -49,8 +49,7 @@ def check_final_responses(evidence: Evidence) -> Verdict:
 def check_continued_publication(evidence: Evidence) -> Verdict:
     """16. Publication continues with one node down, and every node recovers by itself."""
     verdict, run = Verdict(), evidence.run
-    pauses = [(event.start, event.end) for event in evidence.get_events("pause_uploads")]
-    excluded = sorted(evidence.outages + pauses)
+    excluded = evidence.list_outages_and_pauses()
     times = [time for time in evidence.publication_times if run.load_start < time < run.load_end]
     for interval in itertools.pairwise([run.load_start, *times, run.load_end]):
         for start, end in subtract_intervals(interval, excluded):

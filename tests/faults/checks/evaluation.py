@@ -82,8 +82,7 @@ def _check_progress(evidence: Evidence, verdict: Verdict, records: list[LedgerRe
     """The hook returns at once, so no long series of versions may stay without a score."""
     scored_versions = sorted({record.version or 0 for record in records if record.scores})
     last_version = evidence.get_received_version(evidence.run.load_end)
-    pauses = [(event.start, event.end) for event in evidence.get_events("pause_uploads")]
-    excluded = sorted(evidence.outages + pauses)
+    excluded = evidence.list_outages_and_pauses()
     for first, last in itertools.pairwise([0, *scored_versions, last_version]):
         if first + 1 < last <= last_version:
             interval = evidence.get_publication_time(first + 1), evidence.get_publication_time(last)

@@ -110,6 +110,11 @@ class Evidence:
                 rows[-1 if row.version is None else row.version].append(row)
         return dict(rows)
 
+    def list_outages_and_pauses(self) -> list[tuple[float, float]]:
+        """Return the sorted intervals in which no version needs to be published."""
+        pauses = [(event.start, event.end) for event in self.get_events("pause_uploads")]
+        return sorted(self.outages + pauses)
+
     def get_events(self, *kinds: str) -> list[Event]:
         return [event for event in self.run.events if event.kind in kinds]
 
