@@ -11,6 +11,7 @@ import math
 
 from tests.faults.checks import CHECKS
 from tests.faults.history import (
+    LIBRARY_NODE_INDEX,
     Event,
     History,
     LedgerEntry,
@@ -28,7 +29,13 @@ from tests.faults.history import (
     Update,
 )
 from tests.faults.injection.evaluation_hook import compute_loss
-from tests.faults.scenario import EVALUATION_GUARANTEE, IMPORT_GUARANTEE, PRUNING_GUARANTEE
+from tests.faults.scenario import (
+    ARCHIVE_OUTAGE_GUARANTEE,
+    EVALUATION_GUARANTEE,
+    IMPORT_GUARANTEE,
+    LIBRARY_GUARANTEE,
+    PRUNING_GUARANTEE,
+)
 
 _MODEL_DIGESTS = ["model0", "model1", "model2", "model3", "model1"]
 
@@ -127,7 +134,32 @@ def create_imported_history() -> History:
     return history
 
 
+def create_library_history() -> History:
+    """The Python client sends update c, and retries once during the partition."""
+    history = create_history()
+    [call] = [item for item in history.requests if (item.device_id, item.start) == ("c", 11)]
+    call.node_index, call.retry_count = LIBRARY_NODE_INDEX, 1
+    history.requests.append(
+        Request("check_in", LIBRARY_NODE_INDEX, 10.6, 10.7, "c", 0, 200, Response(version=1))
+    )
+    return history
+
+
+def create_archive_outage_history() -> History:
+    """Versions 1 and 2 are published during an outage, and archived before version 4."""
+    history = create_history()
+    history.run.events.append(Event("archive_outage", 5, 25, [0, 1, 2]))
+    history.records += [
+        LedgerRecord("seal", seal=LedgerSeal(sequence=9, version=3)),
+        LedgerRecord("archive", node="*", sequence=9),
+        LedgerRecord("publication", entry=LedgerEntry(version=4)),
+    ]
+    return history
+
+
 HISTORY_VARIANTS = {
+    LIBRARY_GUARANTEE: create_library_history,
+    ARCHIVE_OUTAGE_GUARANTEE: create_archive_outage_history,
     PRUNING_GUARANTEE: create_pruned_history,
     EVALUATION_GUARANTEE: create_evaluated_history,
     IMPORT_GUARANTEE: create_imported_history,

@@ -8,8 +8,8 @@ evaluation.hook=tests.faults.injection.evaluation_hook:score_model.
 
 Each line of faults.csv is `kind,node indexes,start,end`, with indexes from 0 and separated by
 spaces, and times in seconds after --origin, a Unix time. A partition's kind contains "partition".
-The kinds that can damage a file are "corrupt_file", "power_loss" and "disk_full". Give one log per
-node, in the order of the indexes.
+The kinds that can damage a file are "corrupt_file", "power_loss" and "disk_full". An
+"archive_outage" lists every node. Give one log per node, in the order of the indexes.
 """
 
 import argparse
@@ -34,9 +34,11 @@ from tests.faults.recording.devices import Workload
 from tests.faults.report import create_report, format_report
 from tests.faults.scenario import (
     ARCHIVE_GUARANTEE,
+    ARCHIVE_OUTAGE_GUARANTEE,
     COMMON_GUARANTEES,
     DEADLINE_MARGIN_SECONDS,
     EVALUATION_GUARANTEE,
+    LIBRARY_GUARANTEE,
     OPERATOR_GUARANTEES,
     PARTITION_GUARANTEE,
     RESUMPTION_GUARANTEE,
@@ -65,6 +67,8 @@ def record_run(arguments: argparse.Namespace) -> int:
         run.guarantees.append(EVALUATION_GUARANTEE)
     if settings["retention"]["archive_url"]:
         run.guarantees.append(ARCHIVE_GUARANTEE)
+    if arguments.library_fraction:
+        run.guarantees.append(LIBRARY_GUARANTEE)
     directory.mkdir(parents=True)
     workload = Workload(
         sessions_per_second=arguments.sessions_per_second / arguments.processes,
@@ -72,6 +76,7 @@ def record_run(arguments: argparse.Namespace) -> int:
         timeout_seconds=arguments.timeout_seconds,
         tls_curve="",
         follows_credentials=True,
+        library_fraction=arguments.library_fraction,
     )
     workloads, seed = [workload] * arguments.processes, arguments.seed
     stop = threading.Event()
@@ -105,6 +110,8 @@ def check_run(arguments: argparse.Namespace) -> int:
             run.events.append(event)
     if any("partition" in event.kind for event in run.events):
         run.guarantees.append(PARTITION_GUARANTEE)
+    if any(event.kind == "archive_outage" for event in run.events):
+        run.guarantees.append(ARCHIVE_OUTAGE_GUARANTEE)
     run.errors += find_log_errors(arguments.node_logs, run.events)
     report = create_report(arguments.directory.name, Evidence(history))
     (arguments.directory / "report.json").write_bytes(msgspec.json.encode(report))
@@ -129,6 +136,9 @@ def main() -> int:
     record.add_argument("--timeout-seconds", type=float, default=3)
     record.add_argument(
         "--maximum-interval-seconds", type=float, help="if the policy has a lower one"
+    )
+    record.add_argument(
+        "--library-fraction", type=float, default=0.05, help="sessions of the Python client"
     )
     record.add_argument("--processes", type=int, default=2)
     record.add_argument("--seed", type=int, default=1)

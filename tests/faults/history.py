@@ -22,6 +22,8 @@ _Row = TypeVar("_Row")
 
 # The status of a request without a response. The request may still have taken effect.
 INDETERMINATE = 0
+# The node index of a call of the shipped Python client, which chooses its nodes itself.
+LIBRARY_NODE_INDEX = -1
 REVOCABLE_DEVICE_IDS = [f"revocable-{index}" for index in range(64)]
 
 
@@ -71,6 +73,8 @@ class Request(msgspec.Struct, array_like=True, gc=False):
     is_retried: bool = False
     # The start and stop of the bytes that were sent, unless the upload had the whole payload.
     byte_range: tuple[int, int] | None = None
+    # The attempts that failed within a call of the shipped Python client.
+    retry_count: int = 0
 
     @property
     def identity(self) -> Identity:

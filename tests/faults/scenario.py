@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import os
 import shutil
 import time
 import traceback
@@ -23,6 +24,7 @@ COMMON_GUARANTEES = (*range(1, 14), 15, 16)
 PARTITION_GUARANTEE, RESUMPTION_GUARANTEE, ARCHIVE_GUARANTEE, PRUNING_GUARANTEE = 14, 20, 21, 22
 OPERATOR_GUARANTEES = (18, 19)
 RETIREMENT_GUARANTEE, EVALUATION_GUARANTEE, IMPORT_GUARANTEE = 23, 24, 25
+LIBRARY_GUARANTEE, ARCHIVE_OUTAGE_GUARANTEE = 26, 27
 INITIAL_MAX_STALENESS = 20
 # The resolution deadline is maximum_interval_seconds plus this.
 DEADLINE_MARGIN_SECONDS = 15.0
@@ -47,6 +49,8 @@ class Scenario:
     prune_after_versions: int = 0
     # Each node gets its own network namespace and file system.
     is_isolated: bool = False
+    # If above 0, the nodes share this many cores, and the recorders get the others.
+    node_core_count: int = 0
     workloads: tuple[Workload, ...] = field(default_factory=lambda: (Workload(),))
     # Rollbacks, pauses and changes of settings, including to each of `policies`.
     has_operator: bool = True
@@ -133,6 +137,11 @@ def create_cluster(scenario: Scenario, directory: Path, seed: int) -> Cluster:
         for node in cluster.nodes:
             node.data_directory.mkdir(exist_ok=True)
             node.disk = Disk(node.data_directory, _DISK_BYTES)
+    if core_count := scenario.node_core_count:
+        cores = sorted(os.sched_getaffinity(0))
+        for node in cluster.nodes:
+            node.pin_to_core(cores[node.index % core_count])
+        os.sched_setaffinity(0, cores[core_count:])
     return cluster
 
 

@@ -4,7 +4,14 @@ import functools
 import signal
 from dataclasses import replace
 
-from tests.faults.injection import disk_faults, faults, imports, membership, sequences
+from tests.faults.injection import (
+    archive_faults,
+    disk_faults,
+    faults,
+    imports,
+    membership,
+    sequences,
+)
 from tests.faults.injection.cluster import Cluster
 from tests.faults.injection.evaluation_hook import HOOK_SETTINGS
 from tests.faults.injection.faults import get_failpoint_faults
@@ -13,9 +20,11 @@ from tests.faults.recording.devices import Workload
 from tests.faults.report import Report
 from tests.faults.scenario import (
     ARCHIVE_GUARANTEE,
+    ARCHIVE_OUTAGE_GUARANTEE,
     COMMON_GUARANTEES,
     EVALUATION_GUARANTEE,
     IMPORT_GUARANTEE,
+    LIBRARY_GUARANTEE,
     OPERATOR_GUARANTEES,
     PARTITION_GUARANTEE,
     PRUNING_GUARANTEE,
@@ -33,6 +42,10 @@ _WITH_ARCHIVE = (*_WITHOUT_ARCHIVE, ARCHIVE_GUARANTEE)
 FAST_SETTINGS = ("minimum_interval_seconds=0.2", "seal_bytes=65536")
 _POLICIES = ("fedpace", "fedbuff")
 _FULL_SIZE_MODEL = ("--task", "autoencoder")
+# Up to 6,000 open sessions. With this timeout, a device waits in the nodes' queues.
+_OVERLOAD_WORKLOADS = (
+    Workload(sessions_per_second=500, device_count=20_000, timeout_seconds=30, has_probes=False),
+) * 6
 
 
 def fail_one_node(cluster: Cluster, kind: str) -> None:
@@ -70,6 +83,20 @@ def check_restart_times(report: Report) -> list[str]:
         for kind, stalls in report.stalls.items()
         if max(stalls.recovery_seconds) > _RESTART_SECONDS
     ]
+
+
+def kill_overloaded_publisher(cluster: Cluster) -> None:
+    """The queues first get time to fill."""
+    cluster.supervise_nodes(10, 10)
+    faults.keep_node_down(cluster, is_publisher=True)
+
+
+def check_overload(report: Report) -> list[str]:
+    rate = report.acknowledgements_per_second
+    offered_rate = sum(workload.sessions_per_second for workload in _OVERLOAD_WORKLOADS)
+    if rate > offered_rate / 2:
+        return [f"no overload: {rate} of {offered_rate} sessions per second were acknowledged"]
+    return []
 
 
 _WRITE_FAILPOINTS = (
@@ -141,6 +168,12 @@ _MEMORY = Scenario(
 
 DEFAULT_SCENARIOS = {
     "memory": _MEMORY,
+    "archive_outage": replace(
+        _BASE,
+        faults=[archive_faults.interrupt_archive],
+        round_count=1,
+        guarantees=(*_WITH_ARCHIVE, ARCHIVE_OUTAGE_GUARANTEE),
+    ),
     "embedded": replace(_BASE, node_count=1, faults=faults.PROCESS_FAULTS + _CRASHES),
     "embedded_disk": replace(
         _BASE, node_count=1, is_isolated=True, faults=disk_faults.DEVICE_FAULTS
@@ -228,11 +261,45 @@ DEFAULT_SCENARIOS = {
     "import": replace(
         _EVALUATED, faults=imports.IMPORTS, guarantees=(*_EVALUATED.guarantees, IMPORT_GUARANTEE)
     ),
+    "moved_voters": replace(
+        _UNARCHIVED,
+        workloads=(Workload(sessions_per_second=300, follows_credentials=True),),
+        faults=[*[membership.move_voter] * 2, faults.kill_node, faults.kill_all_nodes],
+    ),
+    # Without the operator, whose pauses would lift the time limit of most slow calls.
+    "client_library": replace(
+        _BASE,
+        model_arguments=_FULL_SIZE_MODEL,
+        is_isolated=True,
+        has_operator=False,
+        workloads=(Workload(sessions_per_second=60, device_count=200, library_fraction=0.7),),
+        faults=[
+            *faults.PROCESS_FAULTS,
+            *faults.PARTITIONS,
+            *get_failpoint_faults(faults.crash_at_failpoint, "upload."),
+            faults.kill_all_nodes,
+            faults.keep_node_paused,
+            disk_faults.fill_disk,
+        ],
+        guarantees=(*COMMON_GUARANTEES, PARTITION_GUARANTEE, LIBRARY_GUARANTEE),
+        minimum_seconds=60,
+    ),
     "failover": _FAILOVER,
 }
 SCENARIOS = DEFAULT_SCENARIOS | {
     "old_disk_hard_case": replace(
         _UNARCHIVED, faults=[sequences.run_old_disk_hard_case], round_count=20
+    ),
+    "overload": Scenario(
+        faults=[kill_overloaded_publisher],
+        round_count=2,
+        model_arguments=_FULL_SIZE_MODEL,
+        maximum_interval_seconds=_INTERVAL_SECONDS,
+        node_core_count=1,
+        workloads=_OVERLOAD_WORKLOADS,
+        has_operator=False,
+        minimum_cpu_count=8,
+        check_report=check_overload,
     ),
     # The cheapest policy and a lighter load, to publish 100,000 versions in under an hour.
     "long_history": replace(

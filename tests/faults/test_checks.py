@@ -220,6 +220,16 @@ DOCTORED_HISTORIES: list[tuple[int, str, Change]] = [
     (25, "no old download", remove_requests(lambda item: item.kind == "inference_download")),
     (25, "no later update", lambda history: set_fields(history, updates=history.updates[:2])),
     (25, "no export", lambda history: history.imported_versions.clear()),
+    (26, "no final response", change_response("check_in", 10.6, "c", 0)),
+    (26, "slow failover", change_request("upload", 11, "c", end=22.5)),
+    (26, "never retried", change_request("upload", 11, "c", retry_count=0)),
+    (27, "archived during the outage", change_event("archive_outage", end=41)),
+    (
+        27,
+        "backlog not served",
+        remove_requests(lambda item: item.kind == "download" and item.version > 0),
+    ),
+    (27, "never resumed", lambda history: history.records.pop(-2)),
 ]
 
 
@@ -253,11 +263,16 @@ def test_empty_history_fails_every_check() -> None:
     assert [number for number, verdict in verdicts.items() if not verdict.violations] == []
 
 
-@pytest.mark.parametrize(("node_indexes", "is_excused"), [([0], False), ([0, 1], True)])
-def test_only_a_lost_quorum_extends_the_deadline(node_indexes: list[int], is_excused: bool) -> None:
+@pytest.mark.parametrize(
+    ("kind", "node_indexes", "is_excused"),
+    [("kill_node", [0], False), ("kill_node", [0, 1], True), ("archive_outage", [0, 1, 2], False)],
+)
+def test_only_a_lost_quorum_extends_the_deadline(
+    kind: str, node_indexes: list[int], is_excused: bool
+) -> None:
     history = create_history()
     get_row(history, "a").version = 2
-    history.run.events = [Event("kill_node", 5, 15, node_indexes)]
+    history.run.events = [Event(kind, 5, 15, node_indexes)]
     assert (not CHECKS[5](Evidence(history)).violations) == is_excused
 
 

@@ -40,6 +40,8 @@ CHECKS: dict[int, Callable[[Evidence], Verdict]] = {
     23: commands.check_retired_keys,
     24: evaluation.check_evaluations,
     25: retention.check_imports,
+    26: availability.check_library_calls,
+    27: retention.check_archive_outages,
 }
 
 

@@ -1,4 +1,4 @@
-"""Guarantees 14 to 17: partitions, recovery, continued publication and flat memory."""
+"""Guarantees 14 to 17 and 26: partitions, recovery, publication, memory and client retries."""
 
 import bisect
 import itertools
@@ -6,6 +6,7 @@ import statistics
 
 from tests.faults.checks.evidence import Evidence, Verdict, subtract_intervals
 from tests.faults.checks.outcomes import require_single_outcome
+from tests.faults.history import LIBRARY_NODE_INDEX
 
 RECOVERY_DEADLINE_SECONDS = 60.0
 # A database that grew with the history would triple between the two fifths that are compared.
@@ -95,4 +96,26 @@ def check_flat_memory(evidence: Evidence) -> Verdict:
                 node_index,
                 medians,
             )
+    return verdict
+
+
+def check_library_calls(evidence: Evidence) -> Verdict:
+    """26. The Python client ends every call by its own retries, in time if there is a quorum.
+
+    A call that overlaps an outage or a pause has no time limit, since its backoff has grown.
+    """
+    verdict, excluded = Verdict(), evidence.list_outages_and_pauses()
+    calls = [request for request in evidence.requests if request.node_index == LIBRARY_NODE_INDEX]
+    for call in calls:
+        verdict.require(call.http_status in _FINAL_STATUSES, "a call got no final response", call)
+        verdict.require(
+            call.end - call.start <= evidence.run.resolution_deadline_seconds
+            or any(start < call.end and call.start < end for start, end in excluded),
+            "a call took longer than resolution_deadline_seconds, although there was a quorum",
+            call,
+        )
+    verdict.require(
+        any(call.update and call.retry_count and call.http_status == 200 for call in calls),
+        "no upload was acknowledged after a retry",
+    )
     return verdict

@@ -22,6 +22,8 @@ from tests.faults.history import (
 
 Interval = tuple[float, float]
 VOTER_COUNT = 3
+# These never excuse a node from serving.
+_HARMLESS_FAULTS = ("clock_jump", "archive_outage")
 # Messages abbreviate digests.
 _DIGEST_PATTERN = re.compile(r"([0-9a-f]{8})[0-9a-f]{56}")
 
@@ -191,7 +193,7 @@ class Evidence:
             (index, fault.start, self.get_recovery_time(fault, index))
             for fault in self.faults
             for index in fault.node_indexes
-            if index < VOTER_COUNT and fault.kind != "clock_jump"
+            if index < VOTER_COUNT and fault.kind not in _HARMLESS_FAULTS
         ]
         if self.run.node_count == 1:
             return sorted((start, end) for _, start, end in impairments)

@@ -1,13 +1,14 @@
-"""Guarantees 21, 22 and 25: the archive, pruning and an import keep what they promise."""
+"""Guarantees 21, 22, 25 and 27: the archive, pruning and an import keep what they promise."""
 
 import bisect
+import math
+from collections.abc import Callable
 
 from tests.faults.checks.evidence import Evidence, Verdict, get_outcome
 
 
-def check_archived_versions(evidence: Evidence) -> Verdict:
-    """21. History moves to the archive, and its versions are still served."""
-    verdict = Verdict()
+def _index_archived_versions(evidence: Evidence) -> Callable[[float], int]:
+    """Return a function from a time to the version below which all were archived by then."""
     seal_versions: dict[int, int] = {}
     # When each version was first received, and the version below which all were archived by then.
     times, archived_versions, archived_version = [0.0], [0], 0
@@ -22,8 +23,14 @@ def check_archived_versions(evidence: Evidence) -> Verdict:
         elif record.entry:
             times.append(evidence.get_publication_time(record.entry.version))
             archived_versions.append(archived_version)
+    return lambda time: archived_versions[bisect.bisect(times, time) - 1]
+
+
+def check_archived_versions(evidence: Evidence) -> Verdict:
+    """21. History moves to the archive, and its versions are still served."""
+    verdict, get_archived_version = Verdict(), _index_archived_versions(evidence)
     for request in evidence.downloads:
-        is_archived = request.version < archived_versions[bisect.bisect(times, request.start) - 1]
+        is_archived = request.version < get_archived_version(request.start)
         if is_archived and request.http_status in (200, 404, 410):
             verdict.require(
                 request.http_status == 200
@@ -109,5 +116,37 @@ def check_imports(evidence: Evidence) -> Verdict:
             max(evidence.applied_rows, default=0) > last_version,
             "no update was applied after an import",
             event,
+        )
+    return verdict
+
+
+def check_archive_outages(evidence: Evidence) -> Verdict:
+    """27. While the archive is unreachable its backlog stays on the nodes, and later moves there.
+
+    Guarantees 5, 7 and 16 cover the rest, since such an outage excuses nothing.
+    """
+    verdict, get_archived_version = Verdict(), _index_archived_versions(evidence)
+    for outage in evidence.get_events("archive_outage"):
+        # A seal that was complete before the outage has only lower versions.
+        first_version = evidence.get_version_limit(outage.start) + 1
+        verdict.require(
+            get_archived_version(outage.end) <= first_version,
+            "a version that was published during an archive outage was archived during it",
+            outage,
+        )
+        verdict.require(
+            any(
+                request.http_status == 200
+                and request.version >= first_version
+                and request.end < outage.end
+                for request in evidence.downloads
+            ),
+            "no version that was published during an archive outage was served during it",
+            outage,
+        )
+        verdict.require(
+            get_archived_version(math.inf) > first_version,
+            "archiving did not resume after an outage",
+            outage,
         )
     return verdict

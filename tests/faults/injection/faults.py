@@ -65,13 +65,23 @@ def kill_hook(cluster: Cluster) -> None:
             cluster.supervise_nodes(1, 2)
 
 
-def keep_node_down(cluster: Cluster) -> None:
+def keep_node_down(cluster: Cluster, *, is_publisher: bool = False) -> None:
     """Outlast the resolution deadline, so that a stall during the fault is a violation."""
-    node, seconds = cluster.choose_node(), cluster.run.resolution_deadline_seconds + 2
+    node = cluster.get_publisher() if is_publisher else cluster.choose_node()
+    seconds = cluster.run.resolution_deadline_seconds + 2
     with cluster.record_fault("keep_node_down", node):
         node.stop()
         cluster.supervise_nodes(seconds, seconds)
         node.start()
+
+
+def keep_node_paused(cluster: Cluster) -> None:
+    """As `keep_node_down`, but the node's connections stay open and silent."""
+    node, seconds = cluster.choose_node(), cluster.run.resolution_deadline_seconds + 2
+    with cluster.record_fault("keep_node_paused", node):
+        node.send_signal(signal.SIGSTOP)
+        cluster.supervise_nodes(seconds, seconds)
+        node.send_signal(signal.SIGCONT)
 
 
 def pause_node(cluster: Cluster, part: Part) -> None:

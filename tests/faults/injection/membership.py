@@ -1,5 +1,6 @@
 """Changes of membership under load, as docs/deployment.md describes them."""
 
+import shutil
 import signal
 
 from tests.faults.injection.cluster import Cluster
@@ -13,6 +14,33 @@ def replace_node(cluster: Cluster) -> None:
         run_fedpace("node", "replace", cluster.operator.directory, node.directory.name, "--yes")
 
     restart_nodes(cluster, "replace_node", [cluster.choose_node()], replace_directory)
+
+
+def move_voter(cluster: Cluster) -> None:
+    """Replace a voter at a new loopback address. Its old machine then returns, and must stop.
+
+    The other nodes are not restarted, so they must follow the ledger until a later fault.
+    """
+    operator, node = cluster.operator, cluster.choose_node()
+    old_directory = operator.directory.with_name("old-machine")
+    host = f"127.0.0.{2 + sum(event.kind == 'move_voter' for event in cluster.run.events)}"
+
+    def replace_directory(node: Node) -> None:
+        node.copy_directory(old_directory)
+        name = node.directory.name
+        run_fedpace("node", "replace", operator.directory, name, "--host", host, "--yes")
+        operator.reload_connection()
+
+    restart_nodes(cluster, "move_voter", [node], replace_directory)
+    cluster.wait_until_restored()
+    try:
+        run_fedpace("serve", old_directory, timeout_seconds=60)
+    except RuntimeError as error:
+        if "was replaced" not in str(error):
+            raise
+    else:
+        raise RuntimeError(f"the old machine of node {node.index} exited without `was replaced`")
+    shutil.rmtree(old_directory)
 
 
 def add_and_remove_node(cluster: Cluster) -> None:

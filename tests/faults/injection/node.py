@@ -43,6 +43,10 @@ class Node:
         arguments = map(str, (control_directory, index, directory))
         self._command = [*prefix, sys.executable, "-m", module, *arguments]
 
+    def pin_to_core(self, core: int) -> None:
+        """Restrict all the node's processes to `core`, from its next start."""
+        self._command = ["taskset", "-c", str(core), *self._command]
+
     def start(self) -> None:
         self.write_log("start")
         with self.log_path.open("ab") as log:
@@ -104,6 +108,10 @@ class Node:
         """Copy the data directory of a stopped or paused node, for `restore_old_disk`."""
         shutil.rmtree(self._backup_directory, ignore_errors=True)
         _copy_directory(self.data_directory, self._backup_directory)
+
+    def copy_directory(self, destination: Path) -> None:
+        """Copy a stopped node with its configuration and credentials."""
+        _copy_directory(self.directory, destination)
 
     def restore_old_disk(self) -> None:
         self.erase_disk()

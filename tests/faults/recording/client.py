@@ -48,14 +48,14 @@ class RecordingClient:
         """Read the current key and URLs. Requests in progress keep their connections."""
         connection = load_connection(self._directory)
         self._issuer, self._gateway_token = connection.issuer, connection.gateway_token
-        self._prefix = f"/v1/models/{connection.model_name}"
+        self.connection, self._prefix = connection, f"/v1/models/{connection.model_name}"
         if connection.urls != self._urls:
-            ssl_context = ssl.create_default_context(cafile=connection.authority_path)
+            self.ssl_context = ssl.create_default_context(cafile=connection.authority_path)
             if self._tls_curve:
-                ssl_context.set_ecdh_curve(self._tls_curve)
+                self.ssl_context.set_ecdh_curve(self._tls_curve)
             self.close()
             self._urls = connection.urls
-            self._endpoints = [Endpoint(url, ssl_context) for url in self._urls]
+            self._endpoints = [Endpoint(url, self.ssl_context) for url in self._urls]
 
     async def load_schema(self) -> None:
         while not self.tensor_sizes:
@@ -117,14 +117,12 @@ class RecordingClient:
                 break
             model += body
         else:
-            is_finite = len(model) % 4 == 0 and bool(np.isfinite(np.frombuffer(model, "<f4")).all())
-            response = Response(digest=hashlib.sha256(model).hexdigest(), is_finite=is_finite)
-            status = 200
+            status, response = 200, describe_model(model)
         request = Request(
             kind, node_index, start, time.monotonic(), device_id, version, status, response
         )
         request.is_retried = is_retried
-        return self._record(request), model
+        return self.record_request(request), model
 
     async def upload_update(
         self,
@@ -168,7 +166,11 @@ class RecordingClient:
             request.byte_range = 0, len(body) // 2
         elif byte_range is not None:
             request.byte_range = byte_range.start, byte_range.stop
-        return self._record(request)
+        return self.record_request(request)
+
+    def record_request(self, request: Request) -> Request:
+        self._output.write(msgspec.json.encode(request) + b"\n")
+        return request
 
     def close(self) -> None:
         for endpoint in self._endpoints:
@@ -190,7 +192,7 @@ class RecordingClient:
         start, headers = time.monotonic(), {"authorization": f"Bearer {token}"} if token else {}
         status, body = await self._send(node_index, "GET", path, device_id, headers)
         end, response = time.monotonic(), _parse_response(body)
-        return self._record(
+        return self.record_request(
             Request(kind, node_index, start, end, device_id, version, status, response)
         )
 
@@ -217,9 +219,10 @@ class RecordingClient:
             self._failure_times[node_index] = time.monotonic()
         return status, content
 
-    def _record(self, request: Request) -> Request:
-        self._output.write(msgspec.json.encode(request) + b"\n")
-        return request
+
+def describe_model(model: bytes) -> Response:
+    is_finite = len(model) % 4 == 0 and bool(np.isfinite(np.frombuffer(model, "<f4")).all())
+    return Response(digest=hashlib.sha256(model).hexdigest(), is_finite=is_finite)
 
 
 def _parse_response(body: bytes) -> Response:

@@ -8,6 +8,7 @@ import msgspec
 
 from tests.faults.history import INDETERMINATE, Identity, Request, Update
 from tests.faults.recording.client import RecordingClient
+from tests.faults.recording.library import LibrarySession
 from tests.faults.recording.payloads import DEFAULT_MAGNITUDE, encode_payload
 
 TEMPORARY_STATUSES = frozenset({INDETERMINATE, 202, 408, 429, 503})
@@ -40,8 +41,10 @@ class Workload(msgspec.Struct, frozen=True, kw_only=True):
     tls_curve: str = "prime256v1"
     # Besides the devices, the recorder downloads old versions and tries revocable tokens.
     has_probes: bool = True
-    # Devices get tokens of each new key, and an imported cluster's URLs. A probe tries old keys.
+    # Devices get tokens of each new key, and the nodes' current URLs. A probe tries old keys.
     follows_credentials: bool = False
+    # Sessions that the shipped Python client runs, each for a new device.
+    library_fraction: float = 0.0
 
 
 class Fleet:
@@ -70,6 +73,10 @@ class Fleet:
     async def run_session(self) -> None:
         """Check in as one device, and upload one update with a random behaviour."""
         generator, workload = self._generator, self._workload
+        if workload.library_fraction and generator.random() < workload.library_fraction:
+            device_id = f"{self._name}/library é {generator.getrandbits(48):x}"
+            await LibrarySession(self._client, device_id, generator).run_cycle(self._create_update)
+            return
         if self._earlier_updates and generator.random() < 0.04:
             await self.upload_until_final(generator.choice(self._earlier_updates))
         if generator.random() < workload.new_device_fraction:
