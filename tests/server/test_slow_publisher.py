@@ -21,7 +21,9 @@ from tests.support.core import NODE_NAMES, MemoryCoordinator
 from tests.support.waiting import wait_until_async
 
 LOCAL_NAME, PEER_NAME = NODE_NAMES
-MONITOR = SimpleNamespace(is_reachable=lambda _: True, can_publish=lambda _: True)
+MONITOR = SimpleNamespace(
+    is_reachable=lambda _: True, can_publish=lambda _: True, is_stopped=lambda _: False
+)
 
 
 class Holders:
@@ -121,7 +123,7 @@ async def test_publisher_cancels_a_step_that_the_ledger_would_ignore(coordinator
     assert step.exception() is None
 
 
-def create_standby_replica(coordinator, last_step_seconds=0.0):
+def create_standby_replica(coordinator, last_step_seconds):
     """Give the peer the publisher's role, and return the local replica, with a version overdue."""
 
     async def commit_record(record):
@@ -133,7 +135,6 @@ def create_standby_replica(coordinator, last_step_seconds=0.0):
         state=coordinator.state,
         clock=SimpleNamespace(get_time=lambda: 100.0),
         commit_record=commit_record,
-        wait_for_change=asyncio.sleep,
         last_step_seconds=last_step_seconds,
     )
 
@@ -162,31 +163,15 @@ async def test_standby_replaces_a_stalled_publisher_within_the_failover_margin(
     assert timeout_seconds < seconds < 15 - timeout_seconds
 
 
-@pytest.mark.parametrize(("last_step_seconds", "extension_seconds"), [(0, 0), (2, 2), (60, 3)])
-async def test_takeover_after_failed_heartbeats_waits_for_one_step(
-    coordinator, monkeypatch, last_step_seconds, extension_seconds
+@pytest.mark.parametrize(
+    ("last_step_seconds", "is_stopped", "extension_seconds"),
+    [(0, False, 0), (2, False, 2), (60, False, 3), (60, True, 0)],
+)
+async def test_takeover_waits_for_one_step_unless_the_publisher_has_stopped(
+    coordinator, monkeypatch, last_step_seconds, is_stopped, extension_seconds
 ):
-    monitor = SimpleNamespace(is_reachable=lambda _: False, can_publish=lambda _: False)
+    monitor = SimpleNamespace(
+        is_reachable=lambda _: False, can_publish=lambda _: False, is_stopped=lambda _: is_stopped
+    )
     seconds = await measure_takeover_seconds(coordinator, monkeypatch, monitor, last_step_seconds)
     assert extension_seconds < seconds < extension_seconds + 1.5
-
-
-@pytest.mark.parametrize("winner", NODE_NAMES)
-async def test_deposed_publisher_runs_the_next_step_and_the_winner_has_the_role(
-    coordinator, winner
-):
-    winners = [LOCAL_NAME]
-
-    async def publish_version():
-        coordinator.publish_version(node=winner)
-        winners.append(winner)
-
-    replica = create_standby_replica(coordinator)
-    publisher = SimpleNamespace(
-        publish_version=publish_version,
-        has_published_current_version=lambda: winners[-1] == LOCAL_NAME,
-    )
-    task = asyncio.create_task(leadership.Leadership(replica, MONITOR, publisher).run())
-    await wait_until_async(lambda: len(winners) == 2)
-    task.cancel()
-    assert coordinator.state.metadata.publisher == winner

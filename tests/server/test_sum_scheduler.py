@@ -25,10 +25,12 @@ def compute_result(tasks, unreadable_sequences=()):
     return np.array([total]), list(sequences.intersection(unreadable_sequences))
 
 
-async def run_scheduler(sum_on_node, holders_by_sequence):
+async def run_scheduler(sum_on_node, holders_by_sequence, segment_bytes=1):
     """Return the total, and the sequences that no holder could sum."""
     tasks = [
-        SegmentTask(sequence, Extent("payload", sequence, 1, 0, holders), [], [], [], [])
+        SegmentTask(
+            sequence, Extent("payload", sequence, segment_bytes, 0, holders), [], [], [], []
+        )
         for sequence, holders in enumerate(holders_by_sequence)
     ]
     totals = np.zeros(1, np.int64)
@@ -78,3 +80,14 @@ async def test_cancelled_holder_sums_the_segments_that_only_it_has():
         return compute_result(tasks)
 
     assert await run_scheduler(sum_on_node, [("first", "second"), ("first",)]) == (3, set())
+
+
+async def test_large_share_is_hedged_at_the_rate_of_a_finished_call():
+    async def sum_on_node(holder, tasks, _):
+        if holder == "first":
+            await asyncio.Event().wait()
+        return compute_result(tasks)
+
+    # At the minimum rate, the hedge would start after 14 hours.
+    result = run_scheduler(sum_on_node, [("first", "second")] * 2, segment_bytes=10**12)
+    assert await asyncio.wait_for(result, 60) == (3, set())

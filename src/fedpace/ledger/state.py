@@ -89,6 +89,21 @@ class LedgerState:
             return entry.time_seconds
         return entry.time_seconds + compute_publication_interval(self.get_pace(), pending_count)
 
+    def compute_overdue_seconds(self, now_seconds: float) -> float:
+        """Return how long ago the buffer first met the trigger, or 0."""
+        numbers, pace = self.updates.get_pending_numbers(), self.get_pace()
+        version_time, due_time = self.get_current_entry().time_seconds, math.inf
+        for count, interval_seconds in [
+            (1, 0.0 if self.metadata.is_paused else pace.maximum_interval_seconds),
+            (max(1, pace.buffer_size), pace.minimum_interval_seconds),
+        ]:
+            if len(numbers) >= count:
+                row = self.updates.copy_rows(numbers[count - 1 : count])[0]
+                due_time = min(
+                    due_time, max(version_time + interval_seconds, row["arrival_time_seconds"])
+                )
+        return max(0.0, now_seconds - float(due_time))
+
     def find_device(self, device_id: str) -> Device | None:
         return self.devices.find_device(compute_device_key(device_id))
 

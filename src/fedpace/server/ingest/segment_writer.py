@@ -20,6 +20,7 @@ from fedpace.model.encoding import (
 from fedpace.model.schema import ModelSchema
 from fedpace.protocol.reasons import RefusedError
 from fedpace.server.activity import Activity
+from fedpace.server.ingest.throttle import CommitThrottle
 from fedpace.server.ingest.upload_request import UploadRequest, validate_payload
 from fedpace.server.replication.batching import Batcher, compute_batch_interval
 from fedpace.server.replication.replica import Replica
@@ -50,6 +51,7 @@ class SegmentWriter:
         self._replica, self._store, self._activity = replica, store, activity
         max_payload_length = get_max_payload_length(replica.state.metadata.schema)
         self._threads = ThreadPoolExecutor(_VALIDATION_THREAD_COUNT, "validation")
+        self._throttle = CommitThrottle(replica)
         self._batcher = Batcher(
             self._write_segment,
             max_batch_size=min(max(_SEGMENT_BYTES // max_payload_length, 1), _MAX_HEADER_COUNT),
@@ -57,6 +59,7 @@ class SegmentWriter:
             get_interval_seconds=lambda: compute_batch_interval(
                 len(replica.state.metadata.members)
             ),
+            wait_before_batch=self._throttle.wait_before_commit,
         )
 
     async def run(self) -> None:
@@ -104,7 +107,9 @@ class SegmentWriter:
         ):
             raise UnavailableError(f"this node's incarnation={incarnation} was fenced")
         reach_failpoint("upload.after_append")
-        self._activity.commit_seconds.observe(time.monotonic() - start_time)
+        duration_seconds = time.monotonic() - start_time
+        self._activity.commit_seconds.observe(duration_seconds)
+        self._throttle.record_commit(duration_seconds)
 
 
 def _compute_norm(schema: ModelSchema, payload: ByteBuffer, encoding: int) -> float:

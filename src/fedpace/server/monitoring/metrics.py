@@ -10,7 +10,6 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metri
 from fedpace.client.admin_messages import NodeStatus, Problem, StalenessSummary
 from fedpace.ledger.updates import Outcome
 from fedpace.protocol.reasons import Reason
-from fedpace.server.monitoring.problems import compute_overdue_seconds
 from fedpace.server.services import Services
 
 _PREFIX = "fedpace_"
@@ -50,7 +49,7 @@ def _build_gauges(services: Services, node: NodeStatus) -> Iterator[Metric]:
         (
             "publication_overdue_seconds",
             "Time since the next version became due.",
-            compute_overdue_seconds(state, now),
+            state.compute_overdue_seconds(now),
         ),
         ("pending_updates", "Acknowledged, unresolved updates.", state.updates.pending_count),
         ("buffer_size", "Updates that make a version due.", state.get_pace().buffer_size),

@@ -1,6 +1,5 @@
 """Conditions that need an operator, each with a code that names its runbook."""
 
-import math
 from collections.abc import Iterator
 
 from fedpace.client.admin_messages import Problem
@@ -13,25 +12,9 @@ _STALL_SECONDS = 60.0
 _MINIMUM_DISK_DAYS = 1.0
 
 
-def compute_overdue_seconds(state: LedgerState, now_seconds: float) -> float:
-    """Return how long ago the buffer first met the trigger, or 0."""
-    numbers, pace = state.updates.get_pending_numbers(), state.get_pace()
-    version_time, due_time = state.get_current_entry().time_seconds, math.inf
-    for count, interval_seconds in [
-        (1, 0.0 if state.metadata.is_paused else pace.maximum_interval_seconds),
-        (max(1, pace.buffer_size), pace.minimum_interval_seconds),
-    ]:
-        if len(numbers) >= count:
-            row = state.updates.copy_rows(numbers[count - 1 : count])[0]
-            due_time = min(
-                due_time, max(version_time + interval_seconds, row["arrival_time_seconds"])
-            )
-    return max(0.0, now_seconds - float(due_time))
-
-
 def find_ledger_problems(state: LedgerState, now_seconds: float) -> Iterator[Problem]:
     metadata = state.metadata
-    if (overdue_seconds := compute_overdue_seconds(state, now_seconds)) > _STALL_SECONDS:
+    if (overdue_seconds := state.compute_overdue_seconds(now_seconds)) > _STALL_SECONDS:
         yield Problem(
             "publication_stalled",
             f"version {metadata.version + 1} has been due for {overdue_seconds:.0f} s",

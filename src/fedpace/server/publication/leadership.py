@@ -1,8 +1,4 @@
-"""Decides when this voter acts as the publisher, and runs the publisher's jobs.
-
-A standby that lags misses heartbeats too, so the node that claims the role may be the slower one.
-The previous publisher therefore keeps running steps until another node has published a version.
-"""
+"""Decides when this voter acts as the publisher, and runs the publisher's jobs."""
 
 import asyncio
 import random
@@ -20,8 +16,9 @@ from fedpace.server.replication.heartbeats import HeartbeatMonitor
 from fedpace.server.replication.replica import RETRY_SECONDS, Replica
 
 _POLL_SECONDS = 0.1
-# How long a publisher may fail its heartbeats before a standby claims the role. The last step's
-# duration is added, up to the maximum: nodes that are short of CPU miss heartbeats without a fault.
+# How long a publisher may fail its heartbeats before a standby claims the role. Nodes that are
+# short of CPU miss heartbeats without a fault, so the last step's duration is added, up to the
+# maximum, unless the publisher's process has stopped.
 _TAKEOVER_SECONDS = 0.3
 _MAX_TAKEOVER_EXTENSION_SECONDS = 3.0
 # How long a version may be overdue where the publisher only makes no progress. The time for the
@@ -62,12 +59,13 @@ class Leadership:
             try:
                 if replica.state.metadata.publisher is None:
                     await replica.commit_record(ClaimRecord(replica.node_name, None))
-                elif not (self.is_publisher() or self._publisher.has_published_current_version()):
+                elif not self.is_publisher():
                     await self._watch_publisher()
                 elif wait_seconds > 0:
                     await replica.wait_for_change(min(wait_seconds, 1.0))
                 else:
-                    await self._publish_version()
+                    await self._publisher.publish_version()
+                    self._failure_time = -_FAILURE_MEMORY_SECONDS
             except FedpaceError as error:
                 _logger.warning("cannot publish", cause=str(error))
                 self._failure_time = time.monotonic()
@@ -87,18 +85,6 @@ class Leadership:
                 _logger.warning("job failed", job=job.__name__, cause=str(error))
                 await asyncio.sleep(retry_seconds)
 
-    async def _publish_version(self) -> None:
-        """Take the role back if a step without it ends with no version from another node."""
-        had_role = self.is_publisher()
-        await self._publisher.publish_version()
-        self._failure_time = -_FAILURE_MEMORY_SECONDS
-        if not had_role and self._publisher.has_published_current_version():
-            await self._claim_role(self._replica.state.metadata.publisher)
-
-    async def _claim_role(self, publisher: str | None) -> None:
-        if await self._replica.commit_record(ClaimRecord(self._replica.node_name, publisher)):
-            _logger.info("took over publication", previous_publisher=publisher)
-
     def _get_seconds_until_due(self) -> float:
         return self._replica.state.get_publication_time() - self._replica.clock.get_time()
 
@@ -113,8 +99,8 @@ class Leadership:
         replica = self._replica
         publisher, version = replica.state.metadata.publisher, replica.state.metadata.version
         # The jitter keeps both standbys from claiming at once.
-        takeover_seconds = _TAKEOVER_SECONDS * random.uniform(1, 2)
-        takeover_seconds += min(replica.last_step_seconds, _MAX_TAKEOVER_EXTENSION_SECONDS)
+        base_seconds = _TAKEOVER_SECONDS * random.uniform(1, 2)
+        extension_seconds = min(replica.last_step_seconds, _MAX_TAKEOVER_EXTENSION_SECONDS)
         healthy_time = time.monotonic()
         stall_time = healthy_time + self._compute_stall_seconds()
         while publisher is not None:
@@ -128,8 +114,11 @@ class Leadership:
                 stall_time = now + self._compute_stall_seconds()
                 if self._monitor.is_reachable(publisher) or not self._is_majority_reachable():
                     continue
+            is_stopped = self._monitor.is_stopped(publisher)
+            takeover_seconds = base_seconds + (0 if is_stopped else extension_seconds)
             if now - healthy_time > takeover_seconds or now > stall_time:
-                await self._claim_role(publisher)
+                if await replica.commit_record(ClaimRecord(replica.node_name, publisher)):
+                    _logger.info("took over publication", previous_publisher=publisher)
                 return
 
     def _is_majority_reachable(self) -> bool:

@@ -36,10 +36,6 @@ class Publisher:
         self._last_published: tuple[VersionEntry, Checkpoint] | None = None
         self._missing = missing
 
-    def has_published_current_version(self) -> bool:
-        version = self._replica.state.metadata.version
-        return self._last_published is not None and self._last_published[0].version == version
-
     async def publish_version(self) -> None:
         """Resolve the pending updates in a new version, unless the ledger moves on first."""
         replica = self._replica
@@ -92,13 +88,11 @@ class Publisher:
             and metadata.control_epoch == selection.control_epoch
         )
 
-    async def _run_step(self, selection: Selection) -> tuple[Checkpoint, Publication] | None:
-        if (parent := await self._load_checkpoint(selection)) is None:
-            return None
+    async def _run_step(self, selection: Selection) -> tuple[Checkpoint, Publication]:
+        parent = await self._load_checkpoint(selection)
         return parent, await self._compute_publication(selection, parent)
 
-    async def _load_checkpoint(self, selection: Selection) -> Checkpoint | None:
-        """Return None if the policy state was deleted because a newer version exists."""
+    async def _load_checkpoint(self, selection: Selection) -> Checkpoint:
         entry = selection.parent
         if self._last_published is not None and self._last_published[0] == entry:
             return self._last_published[1]
@@ -110,10 +104,10 @@ class Publisher:
         try:
             policy = decode_policy(await self._store.read(entry.policy_state))
         except CorruptionError as error:
+            # A newer version deletes this policy state. After the barrier, the step is discarded.
             await self._replica.synchronize()
-            if not self._is_current(selection):
-                return None
-            _logger.error("policy state is lost", version=entry.version, cause=str(error))
+            if self._is_current(selection):
+                _logger.error("policy state is lost", version=entry.version, cause=str(error))
             return checkpoint
         return replace(checkpoint, policy=policy)
 

@@ -22,7 +22,9 @@ from fedpace.ledger.records import Extent
 # median keeps nodes that are all short of CPU from repeating each other's work.
 _BASE_HEDGE_SECONDS = 1.0
 _RECENT_CALL_COUNT = 9
+# The rate for those bytes: this, or a fraction of that of the step's fastest call so far.
 _MINIMUM_BYTES_PER_SECOND = 20e6
+_FASTEST_RATE_FRACTION = 0.25
 # A late call continues for this long, in case no other holder has its segments.
 _LATE_CALL_SECONDS = 4.0
 # For this long, a holder that lost to a hedge gets only segments with no other holder left to try.
@@ -34,12 +36,18 @@ SumFunction = Callable[[str, list[SegmentTask], float], Coroutine[Any, Any, SumR
 _logger = structlog.get_logger()
 
 
-@dataclass(frozen=True)
+@dataclass
 class _Call:
     holder: str
     sequences: set[int]
+    byte_count: int
     start_time: float
-    hedge_time: float
+    base_seconds: float
+    bytes_per_second: float = _MINIMUM_BYTES_PER_SECOND
+
+    @property
+    def hedge_time(self) -> float:
+        return self.start_time + self.base_seconds + self.byte_count / self.bytes_per_second
 
 
 _Calls = dict[asyncio.Task[SumResult | None], _Call]
@@ -101,14 +109,15 @@ class SumScheduler:
         return shares
 
     def _start_call(self, calls: _Calls, holder: str, share: list[SegmentTask]) -> None:
-        hedge_seconds = (
-            _BASE_HEDGE_SECONDS
-            + 2 * statistics.median(self._recent_seconds)
-            + sum(task.extent.length for task in share) / _MINIMUM_BYTES_PER_SECOND
+        call = _Call(
+            holder,
+            sequences={task.sequence for task in share},
+            byte_count=sum(task.extent.length for task in share),
+            start_time=time.monotonic(),
+            base_seconds=_BASE_HEDGE_SECONDS + 2 * statistics.median(self._recent_seconds),
         )
-        call = self._sum_on_node(holder, share, hedge_seconds + _LATE_CALL_SECONDS)
-        sequences, now = {task.sequence for task in share}, time.monotonic()
-        calls[asyncio.create_task(call)] = _Call(holder, sequences, now, now + hedge_seconds)
+        timeout_seconds = call.hedge_time - call.start_time + _LATE_CALL_SECONDS
+        calls[asyncio.create_task(self._sum_on_node(holder, share, timeout_seconds))] = call
 
     def _finish_call(
         self,
@@ -135,6 +144,9 @@ class SumScheduler:
                 tried_sequences[other.holder] -= other.sequences
                 if other.start_time < call.start_time:
                     self._mark_slow(other)
+            elif not unreadable_sequences and now > call.start_time:
+                rate = _FASTEST_RATE_FRACTION * call.byte_count / (now - call.start_time)
+                other.bytes_per_second = max(other.bytes_per_second, rate)
         return summed_sequences
 
     def _mark_slow(self, call: _Call) -> None:

@@ -33,11 +33,16 @@ class Batcher(Generic[_Item]):
         max_batch_size: int,
         max_concurrent_batches: int,
         get_interval_seconds: Callable[[], float],
+        wait_before_batch: Callable[[], Awaitable[None]] | None = None,
     ) -> None:
-        """`get_interval_seconds` is the least time between the starts of batches not yet full."""
+        """`get_interval_seconds` is the least time between the starts of batches not yet full.
+
+        `wait_before_batch` can delay full batches too. Items that arrive meanwhile join the batch.
+        """
         self._process_batch = process_batch
         self._max_batch_size = max_batch_size
         self._get_interval_seconds = get_interval_seconds
+        self._wait_before_batch = wait_before_batch
         self._slots = asyncio.Semaphore(max_concurrent_batches)
         self._queue: deque[tuple[_Item, asyncio.Future[None]]] = deque()
         self._has_items = asyncio.Event()
@@ -58,6 +63,8 @@ class Batcher(Generic[_Item]):
                 wait_seconds = start_time + self._get_interval_seconds() - time.monotonic()
                 if wait_seconds > 0 and len(self._queue) < self._max_batch_size:
                     await asyncio.sleep(wait_seconds)
+                if self._wait_before_batch is not None:
+                    await self._wait_before_batch()
                 start_time = time.monotonic()
                 count = min(len(self._queue), self._max_batch_size)
                 group.create_task(self._run_batch([self._queue.popleft() for _ in range(count)]))

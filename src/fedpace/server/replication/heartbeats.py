@@ -26,6 +26,7 @@ class HeartbeatMonitor:
     def __init__(self, replica: Replica, peer_client: PeerClient | None) -> None:
         self._replica, self._peer_client = replica, peer_client
         self._heartbeats: dict[str, Heartbeat | None] = {}
+        self._stopped_names: set[str] = set()
 
     def register_handler(self, peer_server: PeerServer, can_publish: Callable[[], bool]) -> None:
         async def answer_heartbeat(_: bytes) -> bytes:
@@ -36,6 +37,10 @@ class HeartbeatMonitor:
     def is_reachable(self, name: str) -> bool:
         """A member counts as reachable until a heartbeat fails."""
         return name not in self._heartbeats or self._heartbeats[name] is not None
+
+    def is_stopped(self, name: str) -> bool:
+        """Return whether the member's host refused the last heartbeat's connection."""
+        return name in self._stopped_names
 
     def can_publish(self, name: str) -> bool:
         heartbeat = self._heartbeats.get(name, Heartbeat(can_publish=True))
@@ -59,5 +64,9 @@ class HeartbeatMonitor:
                 member, _HANDLER_NAME, b"", timeout_seconds=_TIMEOUT_SECONDS
             )
             self._heartbeats[member.name] = decode_value(reply, Heartbeat)
-        except UnavailableError:
+        except UnavailableError as error:
             self._heartbeats[member.name] = None
+            if isinstance(error.__cause__, ConnectionRefusedError):
+                self._stopped_names.add(member.name)
+                return
+        self._stopped_names.discard(member.name)
