@@ -74,7 +74,7 @@ def test_diverged_members_are_paired_with_third_in_turn():
 
 
 def test_third_member_that_needs_snapshot_cannot_decide_divergence():
-    with pytest.raises(DivergenceError, match="a and b"):
+    with pytest.raises(DivergenceError, match=r"a and b.* Move data/etcd aside"):
         plan_diverged_start(create_report(2, 9000, commit_index=9000), 0, snapshot_index=10_001)
     for third in (create_report(2, 50, commit_index=50), StopReport("nonce", None)):
         with pytest.raises(DivergenceError):

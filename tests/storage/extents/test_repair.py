@@ -157,3 +157,12 @@ async def test_running_node_repairs_what_it_skipped_behind_a_trim(
     await cluster.seal_history()
     await cluster.get_replica("node3").load_state()
     await cluster.wait_for_copies([extent], VOTERS)
+
+
+def test_scrubber_is_charged_for_the_reads_that_it_makes() -> None:
+    """The two extents do not fit one read of 1 MiB, so the second costs the minimum of 64 KiB."""
+    extents = [
+        Extent("payload-node1-0", offset, length, 0, ("node1",))
+        for offset, length in ((0, 1 << 20), (1 << 20, 4096))
+    ]
+    assert audit._compute_read_cost(extents) == (1 << 20) + (64 << 10)

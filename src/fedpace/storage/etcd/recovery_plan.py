@@ -33,8 +33,8 @@ class DivergenceError(UnavailableError):
     def __init__(self, names: Sequence[str]) -> None:
         super().__init__(
             f"the etcd data of {' and '.join(names)} differs, and the third voter has no recent "
-            "copy that shows which is damaged. Delete data/etcd on the damaged node, or restore "
-            "the installation"
+            "copy that shows which is damaged. Move data/etcd aside on the damaged node, or "
+            "restore the installation"
         )
 
 

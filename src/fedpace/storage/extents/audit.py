@@ -14,7 +14,7 @@ from fedpace.errors import CorruptionError, FedpaceError
 from fedpace.ledger.records import Extent
 from fedpace.storage.extents.bandwidth import BandwidthLimiter
 from fedpace.storage.extents.garbage import GarbageCollector
-from fedpace.storage.extents.local import describe_extent
+from fedpace.storage.extents.local import MAX_CHECK_BYTES, describe_extent
 from fedpace.storage.extents.names import has_kind
 from fedpace.storage.extents.retention import Retention
 from fedpace.storage.extents.runs import build_span, split_into_reads
@@ -154,5 +154,5 @@ class Auditor:
 
 
 def _compute_read_cost(extents: list[Extent]) -> int:
-    runs = split_into_reads(extents)
+    runs = split_into_reads(extents, MAX_CHECK_BYTES)
     return sum(max(build_span(run).length, _MINIMUM_READ_BYTES) for run in runs)

@@ -40,7 +40,7 @@ _Range = TypeVar("_Range", bound=ByteRange)
 # Forgetting a name costs only one more fsync of the directory.
 _MAX_DURABLE_NAME_COUNT = 1024
 # Buffers of varying sizes fragment the heap, so a scrub raises resident memory by several of these.
-_MAX_CHECK_BYTES = 1 << 20
+MAX_CHECK_BYTES = 1 << 20
 
 
 class LocalFiles:
@@ -118,7 +118,7 @@ class LocalFiles:
 
     def find_incorrect_extents(self, extents: Iterable[Extent]) -> list[Extent]:
         """Return the extents that are missing or fail their checksum, with one read per run."""
-        runs = split_into_reads((extent for extent in extents if extent.length), _MAX_CHECK_BYTES)
+        runs = split_into_reads((extent for extent in extents if extent.length), MAX_CHECK_BYTES)
         return [extent for run in runs for extent in self._check_run(run)]
 
     def _check_run(self, run: list[Extent]) -> list[Extent]:
