@@ -1,6 +1,9 @@
 """Check-in, downloads, identifiers and credentials, through a real node's HTTP port."""
 
+import contextlib
 import hashlib
+import socket
+from urllib.parse import urlsplit
 
 import numpy as np
 import pytest
@@ -15,6 +18,7 @@ from tests.support.raw_device import (
     commit_control_record,
     create_payload,
 )
+from tests.support.waiting import wait_until
 
 WEIGHTS = np.arange(64, dtype=np.float32)
 CONTENT = WEIGHTS.tobytes()
@@ -228,3 +232,31 @@ def test_gateway_acts_for_any_device_and_monitor_for_none(connection, device):
         assert_refusal(response, "forbidden")
     device.token = connection.gateway_token
     assert {response.status for response in call_all_endpoints(device, base)} == {200, 304}
+
+
+def test_slow_downloads_hold_a_bounded_number_of_old_versions(start_cluster):
+    """At 6 MB, more than a socket buffers, two versions are recent and 16 old ones may be held."""
+    parameter_count = 1_500_000
+    cluster = start_cluster(parameter_count=parameter_count, settings=IMMEDIATE_PUBLICATION)
+    device, url = RawDevice(cluster.connection), urlsplit(cluster.connection.urls[0])
+    for _ in range(18):
+        device.publish_update(create_payload(value_count=parameter_count))
+
+    def get_status(version):
+        return device.send_request(f"versions/{version}/training", {"range": "bytes=0-0"}).status
+
+    with contextlib.ExitStack() as stack:
+        for version in range(16):
+            stream = stack.enter_context(socket.socket())
+            stream.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
+            stream.connect((url.hostname, url.port))
+            stream.sendall(
+                f"GET /v1/models/{cluster.connection.model_name}/versions/{version}/training "
+                f"HTTP/1.1\r\nhost: {url.netloc}\r\n"
+                f"authorization: Bearer {device.token}\r\n\r\n".encode()
+            )
+            assert stream.recv(12, socket.MSG_WAITALL) == b"HTTP/1.1 200"
+        assert_refusal(device.send_request("versions/16/training"), "unavailable")
+        # A version that is being sent needs no more memory, and a recent one is never refused.
+        assert [get_status(0), get_status(18)] == [206, 206]
+    wait_until(lambda: get_status(16) == 206)

@@ -1,8 +1,14 @@
-"""A semaphore for work whose clients give up."""
+"""Semaphores for work whose clients give up."""
 
 import asyncio
 from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager
+from contextlib import AsyncExitStack, asynccontextmanager
+
+from fedpace.errors import UnavailableError
+
+# As many as one disk or peer serves at a time.
+_READ_SLOT_COUNT = 8
+_MAX_READ_WAIT_SECONDS = 10.0
 
 
 class NewestFirstSlots:
@@ -46,3 +52,27 @@ class NewestFirstSlots:
                 waiter.set_result(None)
                 return
         self._free_count += 1
+
+
+class ReadSlots:
+    """Bounds one kind of read of old history.
+
+    If all reads of a burst shared the disk and the event loop, none would finish before its
+    client's timeout, and the retries would sustain that.
+    """
+
+    def __init__(self, description: str) -> None:
+        self._description, self._slots = description, NewestFirstSlots(_READ_SLOT_COUNT)
+
+    @asynccontextmanager
+    async def hold_slot(self) -> AsyncIterator[None]:
+        """Raise UnavailableError if no slot is free within `_MAX_READ_WAIT_SECONDS`."""
+        deadline = asyncio.get_running_loop().time() + _MAX_READ_WAIT_SECONDS
+        async with AsyncExitStack() as stack:
+            try:
+                await stack.enter_async_context(self._slots.hold_slot(deadline))
+            except TimeoutError:
+                raise UnavailableError(
+                    f"no {self._description} could start within {_MAX_READ_WAIT_SECONDS:g} seconds"
+                ) from None
+            yield

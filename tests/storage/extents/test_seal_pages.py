@@ -10,7 +10,7 @@ from fedpace.ledger import records, seal_pages
 from fedpace.ledger.records import Extent, Seal, SealPage
 from fedpace.ledger.settings import RetentionSettings
 from fedpace.server.replication.receipts import find_update
-from fedpace.storage import seal_reader
+from fedpace.storage import slots
 from fedpace.storage.extents import references
 from fedpace.storage.history import HistorySource, capture_history
 from fedpace.storage.lineage import find_lineage
@@ -125,12 +125,12 @@ async def test_burst_of_receipt_lookups_is_bounded_and_the_newest_is_served_firs
         assert row["version"] == 1
         finished_indexes.append(index)
 
-    monkeypatch.setattr(seal_reader, "_MAX_LOOKUP_COUNT", 1)
-    monkeypatch.setattr(seal_reader, "_MAX_WAIT_SECONDS", 1e6)
+    monkeypatch.setattr(slots, "_READ_SLOT_COUNT", 1)
+    monkeypatch.setattr(slots, "_MAX_READ_WAIT_SECONDS", 1e6)
     reader = SealReader(read_extent)
     lookups = asyncio.gather(*map(find_receipt, range(4)))
     await asyncio.sleep(0)
-    monkeypatch.setattr(seal_reader, "_MAX_WAIT_SECONDS", 0)
+    monkeypatch.setattr(slots, "_MAX_READ_WAIT_SECONDS", 0)
     with pytest.raises(UnavailableError, match="could start"):
         await find_receipt(4)
     is_disk_working.set()

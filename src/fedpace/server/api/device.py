@@ -69,7 +69,9 @@ class DeviceApi:
             entry = await self._services.versions.get_entry(version)
             weights = entry.training if kind == "training" else entry.inference
         content = await self._services.versions.read_weights(version, weights)
-        return build_download_response(request, weights.digest, content)
+        response = build_download_response(request, weights.digest, content)
+        release_body = self._services.versions.retain_weights(version, weights, content)
+        return response._replace(release_body=release_body) if release_body else response
 
     async def _upload_update(self, request: Request, version_text: str, device_id: str) -> Response:
         self._admit_request(request, device_id)

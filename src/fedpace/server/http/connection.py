@@ -94,12 +94,17 @@ class HttpConnection:
                 break
             response = await self._handler(request)
             is_input_clean = not (self._unread_bytes or self._is_chunked)
-            await self._send_response(response, request.method, is_kept_alive and is_input_clean)
+            is_kept_alive = is_kept_alive and is_input_clean
+            try:
+                await self._send_response(response, request.method, is_kept_alive)
+            finally:
+                if response.release_body is not None:
+                    response.release_body()
+            del request, response
             if not is_input_clean:
                 break
             if not is_kept_alive:
                 return
-            del request, response
         await self._discard_input()
 
     async def read_into(self, buffer: memoryview, timeout_seconds: float) -> int:
@@ -202,7 +207,7 @@ class HttpConnection:
         return count
 
     async def _send_response(self, response: Response, method: str, is_kept_alive: bool) -> None:
-        status, headers, body = response
+        status, headers, body, _ = response
         head = _format_head(status, tuple(headers), len(body), is_kept_alive, int(time.time()))
         parts = [head, b"" if method == "HEAD" else body]
         timeout_seconds = _RESPONSE_TIMEOUT_SECONDS + len(body) / _MINIMUM_BYTES_PER_SECOND

@@ -33,7 +33,7 @@ def build_download_response(request: Request, digest: bytes, weights: bytes) -> 
         response.headers.append(("content-range", f"bytes */{length}"))
         return response
     headers.append(("content-range", f"bytes {start}-{stop - 1}/{length}"))
-    return Response(206, headers, weights[start:stop])
+    return Response(206, headers, memoryview(weights)[start:stop])
 
 
 def _parse_range(text: str, length: int) -> tuple[int, int] | None:

@@ -73,7 +73,9 @@ class Request:
 class Response(NamedTuple):
     status: int
     headers: list[tuple[str, str]]
-    body: bytes
+    body: bytes | memoryview
+    # Called once, when the body is sent or its connection has failed.
+    release_body: Callable[[], None] | None = None
 
 
 Handler = Callable[[Request], Awaitable[Response]]

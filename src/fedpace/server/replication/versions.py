@@ -1,5 +1,11 @@
-"""Looks up published versions, and caches the weights that devices download."""
+"""Looks up published versions, and caches the weights that devices download.
 
+Recent versions and the inference weights on offer have their own cache and wait for no slot, so a
+burst of downloads of old versions neither evicts nor delays them.
+"""
+
+from collections.abc import Callable
+from dataclasses import dataclass
 from functools import partial
 
 from async_lru import alru_cache
@@ -11,21 +17,34 @@ from fedpace.server.replication.replica import Replica
 from fedpace.storage.checkpoints import read_weights
 from fedpace.storage.extents.store import ExtentStore
 from fedpace.storage.seal_reader import SealReader
+from fedpace.storage.slots import ReadSlots
 
 # Enough for the versions published during an 80-second download, and two of the largest models.
 _CACHE_BYTES = 16 << 20
 _CACHED_VERSION_RANGE = (2, 64)
+# Responses in progress may hold this many times as many old versions as one cache.
+_RETAINED_COUNT_FACTOR = 8
+
+
+@dataclass
+class _RetainedWeights:
+    content: bytes
+    response_count: int = 0
 
 
 class VersionCatalog:
     def __init__(self, replica: Replica, store: ExtentStore, seal_reader: SealReader) -> None:
-        self._replica, self._seal_reader = replica, seal_reader
+        self._replica, self._store, self._seal_reader = replica, store, seal_reader
         self._last_read: tuple[StoredWeights | None, bytes] = None, b""
         lower, upper = _CACHED_VERSION_RANGE
         count = _CACHE_BYTES // (4 * replica.state.metadata.schema.size)
-        self._read_weights = alru_cache(min(max(count, lower), upper))(
-            partial(read_weights, store.read)
-        )
+        self._cached_count = min(max(count, lower), upper)
+        self._get_recent_weights = alru_cache(self._cached_count)(partial(read_weights, store.read))
+        self._get_old_weights = alru_cache(self._cached_count)(self._read_old_weights)
+        # Only a sealed version can be in an archive, whose outage would occupy every slot.
+        self._sealed_slots = ReadSlots("read of a sealed version")
+        self._unsealed_slots = ReadSlots("read of an old version")
+        self._retained: dict[StoredWeights, _RetainedWeights] = {}
 
     async def get_entry(self, version: int) -> VersionEntry:
         """Return a version's entry. NOT_FOUND is raised only after a read barrier."""
@@ -40,18 +59,51 @@ class VersionCatalog:
         metadata = self._replica.state.metadata
         if (entry := metadata.versions.get(version)) is not None:
             return entry
-        if earlier_versions := [number for number in metadata.versions if number < version]:
-            return metadata.versions[earlier_versions[-1]]
+        if version > next(iter(metadata.versions)):
+            return metadata.versions[
+                max(number for number in metadata.versions if number < version)
+            ]
         return await self._seal_reader.find_version_at_or_before(list(metadata.seals), version)
 
     async def read_weights(self, version: int, weights: StoredWeights) -> bytes:
         if weights is self._last_read[0]:  # Almost every download, at a tenth of the cache's cost.
             return self._last_read[1]
+        metadata = self._replica.state.metadata
         try:
-            content = await self._read_weights(weights)
+            if self._is_recent(version):
+                self._last_read = weights, await self._get_recent_weights(weights)
+                return self._last_read[1]
+            if (retained := self._retained.get(weights)) is not None:
+                return retained.content
+            return await self._get_old_weights(weights, version <= metadata.get_last_seal().version)
         except (CorruptionError, UnavailableError):
             if version < self._replica.state.metadata.pruned_version:
                 raise RefusedError(Reason.PRUNED, f"version={version} was pruned") from None
             raise
-        self._last_read = weights, content
-        return content
+
+    def retain_weights(
+        self, version: int, weights: StoredWeights, content: bytes
+    ) -> Callable[[], None] | None:
+        """Share and count an old version's `content` until the returned function is called."""
+        if self._is_recent(version):
+            return None
+        self._retained.setdefault(weights, _RetainedWeights(content)).response_count += 1
+        return partial(self._release_weights, weights)
+
+    def _release_weights(self, weights: StoredWeights) -> None:
+        retained = self._retained[weights]
+        retained.response_count -= 1
+        if not retained.response_count:
+            del self._retained[weights]
+
+    def _is_recent(self, version: int) -> bool:
+        metadata = self._replica.state.metadata
+        return (
+            version > metadata.version - self._cached_count or version == metadata.inference_version
+        )
+
+    async def _read_old_weights(self, weights: StoredWeights, is_sealed: bool) -> bytes:
+        async with (self._sealed_slots if is_sealed else self._unsealed_slots).hold_slot():
+            if len(self._retained) >= _RETAINED_COUNT_FACTOR * self._cached_count:
+                raise UnavailableError(f"this node is sending {len(self._retained)} old versions")
+            return await read_weights(self._store.read, weights)
