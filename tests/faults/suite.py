@@ -168,11 +168,12 @@ _MEMORY = Scenario(
 
 DEFAULT_SCENARIOS = {
     "memory": _MEMORY,
-    "archive_outage": replace(
+    "archive": replace(
         _BASE,
-        faults=[archive_faults.interrupt_archive],
+        faults=[archive_faults.interrupt_archive, archive_faults.replace_archive],
         round_count=1,
         guarantees=(*_WITH_ARCHIVE, ARCHIVE_OUTAGE_GUARANTEE),
+        minimum_seconds=60,
     ),
     "embedded": replace(_BASE, node_count=1, faults=faults.PROCESS_FAULTS + _CRASHES),
     "embedded_disk": replace(

@@ -1,11 +1,15 @@
-"""An outage of a directory archive, as a missing mount causes it."""
+"""An outage of a directory archive, as a missing mount causes it, and a change of the archive."""
 
+import json
+import shutil
 import time
 from collections.abc import Callable
+from pathlib import Path
 from typing import Any
 
 from tests.faults.injection import disk_faults, faults
 from tests.faults.injection.cluster import Cluster
+from tests.faults.injection.operator import run_fedpace
 
 # A node waits up to 30 s between attempts, and then has the backlog to archive.
 _STATUS_TIMEOUT_SECONDS = 120.0
@@ -14,9 +18,9 @@ _NESTED_FAULTS = [faults.kill_all_nodes, disk_faults.erase_disk, disk_faults.res
 
 def interrupt_archive(cluster: Cluster) -> None:
     """Restart and lose nodes without the archive, for longer than the resolution deadline."""
-    path = cluster.operator.directory.with_name("archive")
-    _wait_for_status(cluster, "archive a seal", lambda first: first["storage"]["archived_sequence"])
+    path = _get_archive_path(cluster)
     cluster.supervise_nodes(5, 5)
+    _wait_until_archived(cluster)
     with cluster.record_fault("archive_outage", *cluster.nodes) as event:
         unmounted_path = path.rename(path.with_name("unmounted-archive"))
         try:
@@ -25,16 +29,40 @@ def interrupt_archive(cluster: Cluster) -> None:
                 cluster.wait_until_restored()
             while time.monotonic() < event.start + cluster.run.resolution_deadline_seconds + 2:
                 cluster.supervise_nodes(1, 1)
-            status = _wait_for_status(cluster, "report maintenance_failing", _is_failing)
+            _wait_for_status(cluster, "report maintenance_failing", _is_failing)
         finally:
             unmounted_path.rename(path)
-    _wait_for_status(
-        cluster,
-        f"archive sequence={status['sequence']}",
-        lambda later: later["storage"]["archived_sequence"] >= status["sequence"],
-    )
+    _wait_until_archived(cluster)
     _wait_for_status(cluster, "clear maintenance_failing", lambda later: not _is_failing(later))
     cluster.supervise_nodes(2, 2)
+
+
+def replace_archive(cluster: Cluster) -> None:
+    """Change `archive_url`, restart all nodes, and retire the old archive."""
+    installation, old_path = cluster.operator.directory, _get_archive_path(cluster)
+    (new_path := installation / "new-archive").mkdir()
+    _wait_until_archived(cluster)
+    run_fedpace("config", "set", installation, f"retention.archive_url={new_path}", "--yes")
+    faults.kill_all_nodes(cluster)
+    cluster.wait_until_restored()
+    _wait_until_archived(cluster)
+    shutil.copytree(old_path, new_path, dirs_exist_ok=True)
+    shutil.rmtree(old_path)
+
+
+def _get_archive_path(cluster: Cluster) -> Path:
+    settings = json.loads(run_fedpace("config", "show", cluster.operator.directory, "--json"))
+    return Path(settings["retention"]["archive_url"])
+
+
+def _wait_until_archived(cluster: Cluster) -> None:
+    """Wait until every record so far is in the archive."""
+    sequence = _wait_for_status(cluster, "answer", bool)["sequence"]
+    _wait_for_status(
+        cluster,
+        f"archive sequence={sequence}",
+        lambda status: status["storage"]["archived_sequence"] >= sequence,
+    )
 
 
 def _is_failing(status: dict[str, Any]) -> bool:
