@@ -19,9 +19,9 @@ The guarantees are about what clients observe while nodes fail. Unit tests share
 
 ## Can it fail?
 
-Each check fails on doctored histories (100 in all) and on an empty one. Writing those found one lenient check: the truth of `too_stale` used the next version's bound, and so accepted a refusal that came before the bound was lowered.
+Each check fails on doctored histories (over 100 in all) and on an empty one. Writing those found one lenient check: the truth of `too_stale` used the next version's bound, and so accepted a refusal that came before the bound was lowered.
 
-Five mutations of the product were also run:
+Seven mutations of the product were also run:
 
 | Mutation | Result |
 |---|---|
@@ -30,6 +30,8 @@ Five mutations of the product were also run:
 | No fsync, `O_DIRECT` writes | **Not detected.** The data is already on the block device, and the ledger's own fsync probably commits the ext4 journal for both. Only a device with a volatile cache would show it |
 | A retired key still works for gateways | 113 violations of guarantee 23 in 60 s |
 | The hook's loss is compared with the last offered one, not the best | 22 violations of guarantee 24 in the same run |
+| The Python client never leaves a silent node | 45 violations of guarantee 26, and of no other |
+| A seal counts as archived while the archive is missing | Guarantee 27, and a failed export |
 
 A second reading, against every page of the documentation, found promises without a check and checks that could not fail:
 
@@ -54,7 +56,16 @@ A third reading added these:
 | A rejoin discards a member's disk, so etcd never started from damaged files | `corrupt_etcd_at_cold_start`. 31 in a row passed. Random bytes almost never keep the checksums valid; `tests/storage/etcd/test_divergence.py` has that case |
 | "Saturated cores" could not be reproduced | `--busy-loops` |
 
-Still without a history under faults: an import on separate machines or from an embedded node, a recovery that loses updates, a voter that moves to another host, a change or an outage of the archive, and the client libraries' own retries.
+A fourth added these:
+
+| Gap | Change |
+|---|---|
+| Every load was below the nodes' capacity, so only a benchmark met the missed deadline under overload | `overload`. Three nodes on one core keep it independent of the machine's speed, and its data at 20 GB. It fails if over half of the offered sessions are acknowledged |
+| No outage or change of the archive | Guarantee 27. The outage lists every node but excuses none |
+| No voter moved | `moved_voters`. The others are not restarted on purpose, so they must follow the ledger |
+| The recorder has its own HTTP client, so the shipped one's retries had no history | Guarantee 26. A call is one history line, whatever its attempts, so every check applies to what the application sees |
+
+Still without a history under faults: an import on separate machines or from an embedded node, a recovery that loses updates, and the C client. Its example firmware trains its own payloads, which the checks cannot regenerate; `make test-all` runs it through kills and the loss of a node.
 
 `d1e8565` stopped delaying `pwrite` in `slow_disks`. A review found the new form stricter where it matters, since the node keeps its heartbeats and so its role. It is more lenient in one way: a write costs one delay instead of two. A run that also delayed `pwrite` outside the event loop passed with gaps of at most 2.0 s. The form that is known to detect the original stall was kept.
 
