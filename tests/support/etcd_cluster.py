@@ -193,3 +193,5 @@ class EtcdCluster:
         await self._peer_client.close()
         for path in self.directory.glob("node*/*"):  # Each WAL file has 64 MB. Logs are kept.
             shutil.rmtree(path, ignore_errors=True)
+        for path in self.directory.glob("node*/reserve"):
+            path.unlink()

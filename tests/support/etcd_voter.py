@@ -3,12 +3,13 @@
 import asyncio
 import importlib
 import os
+import shutil
 import signal
 from pathlib import Path
 
 from fedpace.ledger.records import Member
 from fedpace.storage import failpoints
-from fedpace.storage.etcd import health, process
+from fedpace.storage.etcd import health, member, process
 from fedpace.storage.etcd.supervisor import EtcdSupervisor
 from fedpace.storage.peers import PeerClient, PeerServer
 from fedpace.storage.tls import TlsFiles
@@ -25,7 +26,20 @@ def run_voter(
     process.QUOTA_BYTES = int(environment.get("TEST_QUOTA_BYTES", process.QUOTA_BYTES))
     if "TEST_FREQUENT_CHECKS" in environment:
         health.CHECK_INTERVAL_SECONDS, health.CHECKS_PER_VERIFICATION = 0.1, 1
+    if "TEST_FREQUENT_SNAPSHOTS" in environment:  # A learner then receives the leader's database.
+        process._FIXED_FLAGS["snapshot-count"] = 10
+    if "TEST_FULL_DISK" in environment:
+        usage = shutil.disk_usage(directory)._replace(free=0)
+        shutil.disk_usage = lambda _: usage
+    if "TEST_PAUSE_BEFORE_TRANSFER" in environment:
+        member.reach_failpoint = pause_before_first_transfer
     asyncio.run(run_supervisor(directory, voter, voters, tls))
+
+
+def pause_before_first_transfer(failpoint: str) -> None:
+    if failpoint == "gate.after_move_aside":
+        member.reach_failpoint = failpoints.reach_failpoint
+        signal.raise_signal(signal.SIGSTOP)
 
 
 async def run_supervisor(

@@ -4,10 +4,11 @@ import contextlib
 import re
 from pathlib import Path
 
+import psutil
 import pytest
 
 from fedpace.errors import CorruptionError
-from fedpace.storage.etcd import keyspace
+from fedpace.storage.etcd import keyspace, membership
 from fedpace.storage.etcd.verification import verify_records
 from fedpace.storage.log_encoding import add_checksum
 from tests.support.etcd_cluster import NAMES, EtcdCluster, replace_bytes
@@ -78,6 +79,33 @@ async def test_damaged_key_is_found_before_joining_member_inherits_it(cluster: E
         return False
 
     await poll_until(is_damage_found)
+
+
+@pytest.mark.parametrize("damaged_role", ["leader", "follower"])
+async def test_learner_is_promoted_only_with_intact_data(
+    new_cluster: EtcdCluster, damaged_role: str
+):
+    """The damage comes after the rejoin's check. With it, the learner would reuse a sequence."""
+    cluster = new_cluster
+    await cluster.initialize_log(TEST_FREQUENT_CHECKS="1", TEST_FREQUENT_SNAPSHOTS="1")
+    cluster.kill_nodes("node3")
+    await cluster.append_records(1)
+    cluster.start_nodes("node3", TEST_PAUSE_BEFORE_TRANSFER="1")
+    joining = psutil.Process(cluster.processes["node3"].pid)
+    await wait_until_async(lambda: joining.status() == psutil.STATUS_STOPPED)
+    leader = await cluster.find_leader()
+    name = leader if damaged_role == "leader" else {"node1": "node2", "node2": "node1"}[leader]
+    path, _, record = await store_records(cluster, name)
+    supervisor = psutil.Process(cluster.processes[name].pid)
+    supervisor.suspend()  # Its etcd keeps running, without the periodic check.
+    damage_key(path, record)
+    joining.resume()
+    await cluster.wait_for_status("node3", lambda status: status.phase != "joining")
+    members = await membership.list_members(cluster.gateway, cluster.voters[leader])
+    assert any(member.is_learner for member in members) == (damaged_role == "leader")
+    supervisor.resume()
+    await wait_until_async(lambda: any(cluster.directories[name].glob("replaced-*")))
+    await cluster.verify_recovery()
 
 
 async def test_read_barrier_ignores_a_running_member_with_a_damaged_head(cluster: EtcdCluster):

@@ -61,6 +61,19 @@ async def test_bootstrap_and_cold_start_survive_coordinator_crashes(new_cluster:
     await cluster.verify_recovery()
 
 
+async def test_cold_start_releases_the_reserve_of_a_full_disk(cluster: EtcdCluster):
+    """node3 has the oldest log, so the start uses node1 and node2."""
+    paths = {name: cluster.get_directory(name).reserve_path for name in NAMES}
+    assert all(512 * path.stat().st_blocks >= 128 << 20 for path in paths.values())
+    cluster.kill_nodes("node3")
+    await cluster.append_records(5)
+    cluster.kill_nodes("node1", "node2")
+    cluster.start_nodes("node1", "node3")
+    cluster.start_nodes("node2", TEST_FULL_DISK="1")
+    await cluster.verify_recovery()
+    assert [name for name in NAMES if paths[name].exists()] == ["node1", "node3"]
+
+
 async def test_new_machine_takes_over_name_at_new_address(cluster: EtcdCluster):
     cluster.processes["old"] = cluster.processes.pop("node3")
     cluster.directories["node3"] = cluster.directory / "node3-new"
@@ -97,6 +110,9 @@ async def test_running_member_is_replaced_when_corrupt_or_hung(new_cluster: Etcd
     cluster = new_cluster
     await cluster.initialize_log(TEST_FREQUENT_CHECKS="1")
     await cluster.append_records(10)
+    reserve_path = cluster.get_directory("node1").reserve_path
+    reserve_path.unlink()
+    wait_until(reserve_path.exists)  # The periodic check allocates it again.
     record = cluster.acknowledged[5]
     # The link keeps naming this database after the member has been replaced.
     path = cluster.directory / "db"

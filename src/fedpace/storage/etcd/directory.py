@@ -1,5 +1,7 @@
-"""A voter's etcd directory: the current data, the last two replaced ones, and the marker."""
+"""A voter's etcd directory: the current data, two replaced ones, the marker and the reserve."""
 
+import contextlib
+import os
 import re
 import shutil
 from pathlib import Path
@@ -10,6 +12,8 @@ from fedpace.storage.durability import sync_path
 _MAX_REPLACED_COUNT = 2
 # etcd preallocates two WAL files of 64 MB, and then receives the database.
 _REQUIRED_FREE_BYTES = 192 << 20
+# A start preallocates one more WAL file. The rest lets the database grow until the third rejoins.
+_RESERVE_BYTES = 128 << 20
 _SNAPSHOT_NAME = re.compile(r"[0-9a-f]{16}-([0-9a-f]{16})\.snap")
 
 
@@ -21,6 +25,8 @@ class MemberDirectory:
         self.log_path = self.root / "etcd.log"
         # Permits the creation of a new cluster. It is deleted when the member first has a quorum.
         self.marker_path = self.root / "bootstrap"
+        # Allocated space for a cold start, which may need this member although its disk is full.
+        self.reserve_path = self.root / "reserve"
 
     def create_marker(self) -> None:
         self.root.mkdir(mode=0o700, parents=True, exist_ok=True)
@@ -43,7 +49,7 @@ class MemberDirectory:
         matches = filter(None, map(_SNAPSHOT_NAME.fullmatch, names))
         return max((int(match[1], 16) for match in matches), default=0)
 
-    def reserve_space(self) -> None:
+    def require_free_space(self) -> None:
         """Raise unless a new member fits, after deleting replaced data if that is necessary."""
         self.root.mkdir(mode=0o700, parents=True, exist_ok=True)
         if shutil.disk_usage(self.root).free < _REQUIRED_FREE_BYTES:
@@ -52,6 +58,24 @@ class MemberDirectory:
             raise UnavailableError(
                 f"etcd needs {_REQUIRED_FREE_BYTES} free bytes in {self.root}, found {free_bytes}"
             )
+
+    def allocate_reserve(self) -> None:
+        """Allocate the reserve if it is missing, and if a rejoin would still fit afterwards."""
+        if not hasattr(os, "posix_fallocate"):
+            return
+        # The member works without a reserve, and the next call completes a partial one.
+        with contextlib.suppress(OSError):
+            path = self.reserve_path
+            missing_bytes = _RESERVE_BYTES - (512 * path.stat().st_blocks if path.exists() else 0)
+            if 0 < missing_bytes <= shutil.disk_usage(self.root).free - _REQUIRED_FREE_BYTES:
+                with path.open("ab") as file:
+                    os.posix_fallocate(file.fileno(), 0, _RESERVE_BYTES)
+                    os.fsync(file.fileno())
+                sync_path(self.root)
+
+    def release_reserve_if_needed(self) -> None:
+        if self.reserve_path.exists() and shutil.disk_usage(self.root).free < _REQUIRED_FREE_BYTES:
+            self.reserve_path.unlink()
 
     def move_data_aside(self) -> None:
         """Leave an empty data directory."""

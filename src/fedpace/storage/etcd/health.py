@@ -10,7 +10,7 @@ from fedpace.errors import UnavailableError
 from fedpace.ledger.records import Member
 from fedpace.storage.etcd import keyspace, membership
 from fedpace.storage.etcd.gateway import Gateway, get_peer_url
-from fedpace.storage.etcd.member import LocalMember
+from fedpace.storage.etcd.member import LocalMember, run_to_completion
 
 _logger = structlog.get_logger()
 
@@ -48,6 +48,7 @@ class HealthMonitor:
                     await self._reclaim_space([item for item in alarms if item.alarm == "NOSPACE"])
                     if check_count % CHECKS_PER_VERIFICATION == 0:
                         await self._member.verify_copy(self._get_others())
+                        await run_to_completion(self._member.directory.allocate_reserve)
             await asyncio.sleep(CHECK_INTERVAL_SECONDS)
         raise UnavailableError(f"etcd failed {failed_count} health checks in a row")
 

@@ -17,7 +17,12 @@ from fedpace.storage.etcd.process import (
     build_command,
     create_private_voter,
 )
-from fedpace.storage.etcd.verification import Fingerprint, read_fingerprint, verify_records
+from fedpace.storage.etcd.verification import (
+    Fingerprint,
+    read_fingerprint,
+    verify_learner,
+    verify_records,
+)
 from fedpace.storage.failpoints import reach_failpoint
 from fedpace.storage.retries import retry_until_available
 from fedpace.storage.tls import TlsFiles
@@ -82,6 +87,9 @@ class LocalMember:
             await self.stop()
             self._start_process(InitialCluster({}))
             await self.run_until_exit(self._wait_until_serving())
+        await self.run_until_exit(
+            retry_until_available(lambda: verify_learner(self._gateway, self.voter, others))
+        )
         await run_to_completion(self.directory.synchronize_entries)
         reach_failpoint("gate.before_promote")
         await self.run_until_exit(
@@ -95,6 +103,7 @@ class LocalMember:
     ) -> None:
         """Start as the coordinator of a cold start commands, and wait for a quorum."""
         self.attempt_id = command.attempt_id
+        await run_to_completion(self.directory.release_reserve_if_needed)
         is_bootstrap = command.initial_cluster is not None and bool(command.initial_cluster.token)
         if not is_bootstrap:
             self.private_voter = create_private_voter(self.voter)
@@ -188,9 +197,9 @@ class LocalMember:
 
     async def _replace_membership(self, others: list[Member]) -> tuple[int, InitialCluster]:
         """Return the new learner's ID and the member list that includes it."""
-        await run_to_completion(self.directory.reserve_space)
+        await run_to_completion(self.directory.require_free_space)
         own_members = await self._list_own_members(others)
-        # The learner will get the leader's database, and cannot verify it before its promotion.
+        # The learner will get the leader's database. If that is damaged, this member's is needed.
         status = await membership.read_member_status(self._gateway, others[0])
         leader, follower = others if status.leader == status.header.member_id else others[::-1]
         await verify_records(self._gateway, leader, [follower])
@@ -233,9 +242,10 @@ class LocalMember:
         )
         reach_failpoint("gate.after_quorum")
         await run_to_completion(self.directory.delete_marker)
+        await run_to_completion(self.directory.allocate_reserve)
 
     async def _start_empty(self, initial_cluster: InitialCluster) -> None:
-        await run_to_completion(self.directory.reserve_space)
+        await run_to_completion(self.directory.require_free_space)
         await run_to_completion(self.directory.move_data_aside)
         self._crash_count = 0
         reach_failpoint("gate.after_move_aside")
