@@ -119,7 +119,8 @@ async def _serve_node(
             directory, config, authenticator, activity, replica, storage, stack, group
         )
         apis = DeviceApi(services), StatusApi(services), AdminApi(services), OperationsApi(services)
-        router.open_routes(route for api in apis for route in api.get_routes())
+        routes = (route for api in apis for route in api.get_routes())
+        router.open_routes(routes, services.backpressure)
         _logger.info(
             "serving",
             node=config.name,

@@ -4,6 +4,7 @@ from dataclasses import dataclass
 
 from fedpace.server.activity import Activity
 from fedpace.server.authentication import Authenticator
+from fedpace.server.backpressure import Backpressure
 from fedpace.server.config import NodeConfig
 from fedpace.server.ingest.spool import Spool
 from fedpace.server.ingest.uploads import Ingest
@@ -29,6 +30,7 @@ class Services:
     monitor: HeartbeatMonitor
     leadership: Leadership
     activity: Activity
+    backpressure: Backpressure
     spool: Spool
     broadcast: Broadcast
     supervisor: EtcdSupervisor | None

@@ -9,6 +9,7 @@ from fedpace.ledger.records import Member
 from fedpace.model.encoding import get_max_payload_length
 from fedpace.server.activity import Activity
 from fedpace.server.authentication import Authenticator
+from fedpace.server.backpressure import Backpressure
 from fedpace.server.config import NodeConfig
 from fedpace.server.directory import NodeDirectory
 from fedpace.server.http.server import check_port_is_free
@@ -118,7 +119,8 @@ def start_services(
         max_payload_length,
         store.topology.disk.space.check_free_space,
     )
-    segment_writer = SegmentWriter(replica, store, activity)
+    backpressure = Backpressure(replica)
+    segment_writer = SegmentWriter(replica, store, activity, backpressure)
     versions = VersionCatalog(replica, store, seal_reader)
     monitor = HeartbeatMonitor(replica, storage.peer_client)
     missing = MissingSegments(replica, store)
@@ -129,6 +131,7 @@ def start_services(
     if storage.peer_server is not None:
         summation.register_handler(storage.peer_server)
         monitor.register_handler(storage.peer_server, leadership.can_publish)
+    group.create_task(backpressure.run())
     group.create_task(segment_writer.run())
     group.create_task(run_maintenance(store, replica))
     if replica.is_embedded or config.get_own_member().is_voter:
@@ -155,6 +158,7 @@ def start_services(
         monitor=monitor,
         leadership=leadership,
         activity=activity,
+        backpressure=backpressure,
         spool=spool,
         broadcast=broadcast,
         supervisor=storage.supervisor,

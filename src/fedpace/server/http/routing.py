@@ -2,7 +2,6 @@
 
 import asyncio
 import re
-from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterable, Mapping
 from typing import NamedTuple
 
@@ -11,6 +10,7 @@ import structlog
 from fedpace.errors import FedpaceError, InputError
 from fedpace.protocol.reasons import Reason, RefusedError
 from fedpace.server.activity import Activity
+from fedpace.server.backpressure import Backpressure
 from fedpace.server.http.messages import (
     BodyInterruptedError,
     Request,
@@ -44,10 +44,11 @@ class Router:
         self._routes: list[tuple[re.Pattern[str], Route]] = []
         self._closed_message = "this node is catching up with the ledger"
         self._active_count = 0
-        self._queues: defaultdict[str, RequestQueue] = defaultdict(RequestQueue)
+        self._queues: dict[str, RequestQueue] = {}
 
-    def open_routes(self, routes: Iterable[Route]) -> None:
+    def open_routes(self, routes: Iterable[Route], backpressure: Backpressure) -> None:
         self._routes = [(re.compile(route.pattern, re.DOTALL), route) for route in routes]
+        self._queues = {route.name: RequestQueue(backpressure) for _, route in self._routes}
 
     async def drain_requests(self) -> None:
         """Send new requests elsewhere, and return when those in progress have finished."""

@@ -20,6 +20,7 @@ from fedpace.model.encoding import (
 from fedpace.model.schema import ModelSchema
 from fedpace.protocol.reasons import RefusedError
 from fedpace.server.activity import Activity
+from fedpace.server.backpressure import Backpressure
 from fedpace.server.ingest.throttle import CommitThrottle
 from fedpace.server.ingest.upload_request import UploadRequest, validate_payload
 from fedpace.server.replication.batching import Batcher, compute_batch_interval
@@ -47,11 +48,13 @@ class _Upload:
 
 
 class SegmentWriter:
-    def __init__(self, replica: Replica, store: ExtentStore, activity: Activity) -> None:
+    def __init__(
+        self, replica: Replica, store: ExtentStore, activity: Activity, backpressure: Backpressure
+    ) -> None:
         self._replica, self._store, self._activity = replica, store, activity
         max_payload_length = get_max_payload_length(replica.state.metadata.schema)
         self._threads = ThreadPoolExecutor(_VALIDATION_THREAD_COUNT, "validation")
-        self._throttle = CommitThrottle(replica)
+        self._throttle = CommitThrottle(backpressure)
         self._batcher = Batcher(
             self._write_segment,
             max_batch_size=min(max(_SEGMENT_BYTES // max_payload_length, 1), _MAX_HEADER_COUNT),
