@@ -1,7 +1,10 @@
 """Damage outside the records' checksums must not renumber the log."""
 
+import asyncio
 import contextlib
+import os
 import re
+import signal
 from pathlib import Path
 
 import psutil
@@ -11,7 +14,7 @@ from fedpace.errors import CorruptionError
 from fedpace.storage.etcd import keyspace, membership
 from fedpace.storage.etcd.verification import verify_records
 from fedpace.storage.log_encoding import add_checksum
-from tests.support.etcd_cluster import NAMES, EtcdCluster, replace_bytes
+from tests.support.etcd_cluster import NAMES, EtcdCluster, read_records, replace_bytes
 from tests.support.waiting import poll_until, wait_until_async
 
 CONSISTENT_INDEX_KEY = b"consistent_index"
@@ -108,20 +111,58 @@ async def test_learner_is_promoted_only_with_intact_data(
     await cluster.verify_recovery()
 
 
+async def test_lagging_member_that_receives_damaged_snapshot_is_not_used(new_cluster: EtcdCluster):
+    """No gate precedes this snapshot. The member then lacks one record, and reuses its number."""
+    cluster = new_cluster
+    await cluster.initialize_log(TEST_FREQUENT_SNAPSHOTS="1")
+    leader = await cluster.find_leader()
+    name = next(name for name in NAMES if name != leader)
+
+    async def commit_barrier(voter_name: str) -> bool:
+        await keyspace.commit_barrier(cluster.gateway, cluster.voters[voter_name])
+        return True
+
+    (etcd,) = cluster.signal_nodes(signal.SIGSTOP, name)
+    # The leader queues 512 messages for a silent member, and keeps 5,000 more entries.
+    for _ in range(520):
+        await poll_until(lambda: commit_barrier(leader))
+    for _ in range(165):
+        await asyncio.gather(*(poll_until(lambda: commit_barrier(leader)) for _ in range(32)))
+    status = await membership.read_member_status(cluster.gateway, cluster.voters[leader])
+    if status.leader != status.header.member_id:
+        (leader,) = set(NAMES) - {leader, name}
+    path, sequence, record = await store_records(cluster, leader)
+    damage_key(path, record)
+    etcd.resume()  # Without its supervisor, which would stop it.
+    await poll_until(lambda: commit_barrier(name))
+    with pytest.raises(CorruptionError, match="have versions="):
+        await keyspace.read_local_root(cluster.gateway, cluster.voters[name])
+    async with contextlib.AsyncExitStack() as stack:
+        log = cluster.create_log(name)
+        stack.push_async_callback(log.close)
+        assert await log.read_head() == sequence
+        assert await log.append_record(b"next") > sequence
+        assert (await read_records(log, sequence - 1, 2))[:2] == [record, b"next"]
+    cluster.signal_nodes(signal.SIGCONT, name)
+    log_path = cluster.directory / f"{name}.log"
+    await wait_until_async(lambda: "the manifest have versions=" in log_path.read_text())
+
+
 async def test_read_barrier_ignores_a_running_member_with_a_damaged_head(cluster: EtcdCluster):
     path, sequence, record = await store_records(cluster, "node1")
     voter, log = cluster.voters["node1"], cluster.create_log("node1")
     async with contextlib.AsyncExitStack() as stack:
         stack.push_async_callback(log.close)
         assert await log.read_head() == sequence
-        version = (await keyspace.read_head(cluster.gateway, voter)).version
+        os.kill(cluster.processes["node1"].pid, signal.SIGSTOP)  # It would stop the member.
+        version, revision = await keyspace.read_head(cluster.gateway, voter)
         # In protobuf: the version's tag and its one byte, then the value with its checksum.
         value = add_checksum(record)
         stored = b"\x20" + bytes([version]) + b"\x2a" + bytes([len(value)]) + value
         replace_bytes(path, stored, b"\x20" + bytes([version - 1]))
 
         async def is_damage_served() -> bool:
-            return (await keyspace.read_head(cluster.gateway, voter)).version == version - 1
+            return (await keyspace.read_position(cluster.gateway, voter, revision))[0] < version
 
         await poll_until(is_damage_served)
         assert await log.read_head() == sequence

@@ -4,10 +4,11 @@ from pathlib import Path
 
 import pytest
 
-from fedpace.errors import InputError, UnavailableError
+from fedpace.errors import CorruptionError, InputError, UnavailableError
 from fedpace.storage.etcd import keyspace
+from fedpace.storage.etcd.gateway import RangeResponse
 from fedpace.storage.etcd.recovery import open_offline_log
-from tests.support.etcd_cluster import EtcdCluster, read_records
+from tests.support.etcd_cluster import NAMES, EtcdCluster, read_records
 
 
 def list_files(directory: Path) -> dict[Path, int]:
@@ -44,3 +45,14 @@ async def test_single_disk_yields_all_its_records(cluster: EtcdCluster):
             cluster.directory / "node1", cluster.voters["node1"], cluster.tls
         ):
             pass
+
+
+async def test_foreign_key_is_refused_but_does_not_prevent_recovery(cluster: EtcdCluster):
+    """It cannot be told from a record whose key is damaged."""
+    voter = cluster.voters["node1"]
+    await cluster.gateway.call(voter, "kv/put", {"key": b"foreign"}, RangeResponse)
+    with pytest.raises((CorruptionError, UnavailableError)):  # Its supervisor may stop it first.
+        await keyspace.read_head(cluster.gateway, voter)
+    cluster.kill_nodes(*NAMES)
+    async with open_offline_log(cluster.directories["node1"], voter, cluster.tls) as log:
+        cluster.verify_records(await read_records(log, 0, await log.read_head()))

@@ -6,6 +6,7 @@ The watch always starts at the current revision and is never trusted to be compl
 
 import asyncio
 import contextlib
+from collections import deque
 from collections.abc import AsyncGenerator
 
 from fedpace.errors import CorruptionError, UnavailableError
@@ -31,10 +32,9 @@ class Follower:
         self._failover = failover
         self._head = head
         self._changed = asyncio.Event()
-        # Consecutive records from the watch, ending at `_buffer_end`.
-        self._buffer: list[bytes] = []
+        # Records from the watch, in the order of their arrival.
+        self._buffer: deque[tuple[Position, bytes]] = deque()
         self._buffer_bytes = 0
-        self._buffer_end = Position(0, 0)
         # The open watch will deliver nothing up to this revision that it has not delivered yet.
         self._watch_revision = 0
 
@@ -49,8 +49,8 @@ class Follower:
         read_count = 4
         try:
             while True:
-                if records := self._take_buffered_records(position):
-                    position = self._buffer_end
+                records, position = self._take_buffered_records(position)
+                if records:
                     yield records
                 elif self._head <= position:
                     if not await self._wait_for_change(_IDLE_SECONDS):
@@ -69,13 +69,23 @@ class Follower:
         finally:
             watch_task.cancel()
 
-    def _take_buffered_records(self, position: Position) -> list[bytes]:
-        record_count = self._buffer_end.version - position.version
-        if not 0 < record_count <= len(self._buffer):
-            return []
-        records = self._buffer[-record_count:]
-        self._buffer, self._buffer_bytes = [], 0
-        return records
+    def _take_buffered_records(self, position: Position) -> tuple[list[bytes], Position]:
+        """Return the records in the revisions directly after `position`, and the last position.
+
+        A skipped revision is either a manifest's or a record that a damaged member has lost. Only
+        a range read, which verifies the member's numbering, can tell which.
+        """
+        records = []
+        while self._buffer:
+            next_position, record = self._buffer[0]
+            if next_position == (position.version + 1, position.revision + 1):
+                records.append(record)
+                position = next_position
+            elif next_position.revision > position.revision:
+                break
+            self._buffer.popleft()
+            self._buffer_bytes -= len(record)
+        return records, position
 
     async def _wait_for_change(self, timeout_seconds: float) -> bool:
         self._changed.clear()
@@ -141,9 +151,7 @@ class Follower:
                 self._changed.set()
 
     def _buffer_record(self, record: bytes, position: Position) -> None:
-        is_consecutive = position.version == self._buffer_end.version + 1
-        if not is_consecutive or self._buffer_bytes > _MAX_BUFFER_BYTES:
-            self._buffer, self._buffer_bytes = [], 0
-        self._buffer.append(record)
+        if self._buffer_bytes > _MAX_BUFFER_BYTES:
+            self._buffer, self._buffer_bytes = deque(), 0
+        self._buffer.append((position, record))
         self._buffer_bytes += len(record)
-        self._buffer_end = position

@@ -49,7 +49,7 @@ class KeyValue(msgspec.Struct):
 
 
 class RangeResponse(msgspec.Struct):
-    header: Header | None = None
+    header: Header = msgspec.field(default_factory=Header)
     kvs: list[KeyValue] = []
 
 
@@ -58,6 +58,7 @@ class _OperationResponse(msgspec.Struct):
 
 
 class TransactionResponse(msgspec.Struct):
+    header: Header = msgspec.field(default_factory=Header)
     succeeded: bool = False
     responses: list[_OperationResponse] = []
 
@@ -105,7 +106,9 @@ def decode_response(data: bytes, response_type: type[Response]) -> Response:
 class Gateway:
     """Every failure is an UnavailableError, after which a write may still be committed."""
 
-    def __init__(self, tls: TlsFiles) -> None:
+    def __init__(self, tls: TlsFiles, *, verifies_numbering: bool = True) -> None:
+        # Whether `keyspace` refuses a member that has a revision of a foreign or damaged key.
+        self.verifies_numbering = verifies_numbering
         self._context = tls.create_context(ssl.Purpose.SERVER_AUTH)
         self._session: aiohttp.ClientSession | None = None
 

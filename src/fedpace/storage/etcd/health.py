@@ -49,6 +49,8 @@ class HealthMonitor:
                     if check_count % CHECKS_PER_VERIFICATION == 0:
                         await self._member.verify_copy(self._get_others())
                         await run_to_completion(self._member.directory.allocate_reserve)
+                    # This verifies the numbering, which a snapshot from the leader can change.
+                    await keyspace.read_local_root(self._gateway, self._voter)
             await asyncio.sleep(CHECK_INTERVAL_SECONDS)
         raise UnavailableError(f"etcd failed {failed_count} health checks in a row")
 

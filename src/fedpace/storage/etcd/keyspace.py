@@ -12,6 +12,7 @@ from fedpace.ledger.records import Member
 from fedpace.storage.etcd.gateway import (
     CompactedError,
     Gateway,
+    Header,
     KeyValue,
     RangeResponse,
     Request,
@@ -33,15 +34,23 @@ BASE_KEY = b"fedpace/base"
 # Deleting an absent key goes through Raft but stores nothing. etcd's own linearizable reads can be
 # stale after a process pause before 3.4.42 and 3.5.28.
 _BARRIER: Request = {"key": b"fedpace/absent"}
-_READ_HEAD: Request = {"request_range": {"key": HEAD_KEY, "keys_only": True}}
+# The head and the manifest, without their values. Only a barrier or a write needs a quorum.
+_READ_VERSIONS: Request = {
+    "request_range": {
+        "key": HEAD_KEY,
+        "range_end": MANIFEST_KEY + b"\0",
+        "keys_only": True,
+        "serializable": True,
+    }
+}
 # In the order of the keys.
 _READ_ROOT: list[Request] = [
     {"request_range": {"key": BASE_KEY}},
-    _READ_HEAD,
+    {"request_range": {"key": HEAD_KEY, "keys_only": True}},
     {"request_range": {"key": MANIFEST_KEY}},
 ]
-# etcd's default limit of operations per transaction.
-_MAX_READ_COUNT = 128
+# etcd's default limit is 128 operations per transaction, and one reads the versions.
+_MAX_READ_COUNT = 127
 _TARGET_READ_BYTES = 1 << 20
 
 
@@ -94,27 +103,27 @@ async def replace_manifest(gateway: Gateway, voter: Member, root: Root, manifest
 
 async def append_value(gateway: Gateway, voter: Member, record: bytes) -> Position:
     put = {"request_put": {"key": HEAD_KEY, "value": add_checksum(record)}}
-    return _parse_head(await _run_transaction(gateway, voter, {"success": [put, _READ_HEAD]}))
+    return (await _run_transaction(gateway, voter, [put]))[1]
 
 
 async def read_head(gateway: Gateway, voter: Member) -> Position:
-    request = {"success": [_READ_HEAD], "failure": [{"request_delete_range": _BARRIER}]}
-    return _parse_head(await _run_transaction(gateway, voter, request))
+    return (await _run_transaction(gateway, voter, [], is_barrier=True))[1]
 
 
 async def read_root(gateway: Gateway, voter: Member) -> Root | None:
     """Return the current root, or None before initialization."""
     request = {"success": _READ_ROOT, "failure": [{"request_delete_range": _BARRIER}]}
-    return _parse_root(await _run_transaction(gateway, voter, request), voter)
+    response = await gateway.call(voter, "kv/txn", request, TransactionResponse)
+    return _parse_root(gateway, voter, response.header, response.get_values())
 
 
 async def read_local_root(gateway: Gateway, voter: Member) -> Root | None:
     """Return the member's own, possibly stale root. It works on a learner and above the quota."""
     request = {"key": b"fedpace/", "range_end": b"fedpace0", "serializable": True}
     response = await gateway.call(voter, "kv/range", request, RangeResponse)
-    if not response.kvs and response.header and response.header.revision > 1:
+    if not response.kvs and response.header.revision > 1:
         raise CorruptionError(f"etcd on node={voter.name} has revisions but no ledger keys")
-    return _parse_root(response.kvs, voter)
+    return _parse_root(gateway, voter, response.header, response.kvs)
 
 
 async def read_position(gateway: Gateway, voter: Member, revision: int) -> Position | None:
@@ -122,17 +131,6 @@ async def read_position(gateway: Gateway, voter: Member, revision: int) -> Posit
     request = _create_read(revision) | {"keys_only": True}
     values = (await gateway.call(voter, "kv/range", request, RangeResponse)).kvs
     return get_position(values[0]) if values else None
-
-
-async def verify_position(gateway: Gateway, voter: Member, head: Position) -> None:
-    """Raise CorruptionError unless `head` follows the value before it. No checksum covers that."""
-    try:
-        previous = await read_position(gateway, voter, head.revision - 1)
-    except CompactedError:
-        return  # A manifest covers `head`, or a later record.
-    previous_version = 0 if previous is None else previous.version
-    if head.version != previous_version + 1:
-        raise _create_version_error(voter, head.version, previous_version)
 
 
 async def find_position(gateway: Gateway, voter: Member, version: int, later: Position) -> Position:
@@ -146,6 +144,7 @@ async def find_position(gateway: Gateway, voter: Member, version: int, later: Po
         if position is None or not version <= position.version < later.version:
             raise CorruptionError(f"etcd on node={voter.name} lacks head version={version}")
         later = position
+    await read_local_root(gateway, voter)  # It verifies the member's numbering.
     return later
 
 
@@ -164,7 +163,7 @@ async def read_records(
         revisions = range(revision + 1, min(revision + revision_count, head.revision) + 1)
         reads = [{"request_range": _create_read(revision)} for revision in revisions]
         try:
-            values = await _run_transaction(gateway, voter, {"success": reads})
+            values, _ = await _run_transaction(gateway, voter, reads)
         except ResponseSizeError:
             if revision_count == 1:
                 raise
@@ -175,7 +174,10 @@ async def read_records(
                 records.append(decode_record(value, voter))
                 after = get_position(value)
             elif get_position(value) != after:  # A manifest's revision repeats the head.
-                raise _create_version_error(voter, value.version, after.version)
+                raise CorruptionError(
+                    f"etcd on node={voter.name} has head version={value.version} "
+                    f"after version={after.version}"
+                )
         revision = revisions[-1]
     return records, after
 
@@ -196,18 +198,39 @@ async def compact_records(gateway: Gateway, voter: Member, root: Root) -> None:
         return  # This or a newer manifest was compacted already.
 
 
-def _create_version_error(voter: Member, version: int, previous_version: int) -> CorruptionError:
-    return CorruptionError(
-        f"etcd on node={voter.name} has head version={version} after version={previous_version}"
-    )
-
-
 def _create_read(revision: int) -> Request:
     return {"key": HEAD_KEY, "revision": revision, "serializable": True}
 
 
-async def _run_transaction(gateway: Gateway, voter: Member, request: Request) -> list[KeyValue]:
-    return (await gateway.call(voter, "kv/txn", request, TransactionResponse)).get_values()
+async def _run_transaction(
+    gateway: Gateway, voter: Member, operations: list[Request], *, is_barrier: bool = False
+) -> tuple[list[KeyValue], Position]:
+    """Return what `operations` found and the head's position, after `_verify_numbering`."""
+    request = {"success": [*operations, _READ_VERSIONS]}
+    if is_barrier:
+        request["failure"] = [{"request_delete_range": _BARRIER}]
+    response = await gateway.call(voter, "kv/txn", request, TransactionResponse)
+    values = response.get_values()
+    if not values:
+        raise UnavailableError("the ledger is not initialized")
+    _verify_numbering(gateway, voter, response.header, values[-2:])
+    return values[:-2], get_position(values[-2])
+
+
+def _verify_numbering(
+    gateway: Gateway, voter: Member, header: Header, values: list[KeyValue]
+) -> None:
+    """Raise CorruptionError unless the versions in `values`, the head and the manifest, add up.
+
+    Revision 2 writes version 1 of both, and each later revision writes one of them. No checksum
+    covers a version, and a member that loads a database with a damaged key counts one too few.
+    """
+    versions = [value.version for value in values]
+    if len(versions) != 2 or (gateway.verifies_numbering and sum(versions) != header.revision):
+        raise CorruptionError(
+            f"etcd on node={voter.name} has revision={header.revision}, "
+            f"but the head and the manifest have versions={versions}"
+        )
 
 
 async def _write_values(
@@ -217,21 +240,18 @@ async def _write_values(
         "compare": [{"key": MANIFEST_KEY, "target": "MOD", "mod_revision": manifest_revision}],
         "success": [{"request_put": {"key": key, "value": data}} for key, data in values.items()],
     }
-    await _run_transaction(gateway, voter, request)
+    await gateway.call(voter, "kv/txn", request, TransactionResponse)
 
 
-def _parse_head(values: list[KeyValue]) -> Position:
-    if not values:
-        raise UnavailableError("the ledger is not initialized")
-    return get_position(values[0])
-
-
-def _parse_root(values: list[KeyValue], voter: Member) -> Root | None:
+def _parse_root(
+    gateway: Gateway, voter: Member, header: Header, values: list[KeyValue]
+) -> Root | None:
     if not values:
         return None
     if len(values) != len(_READ_ROOT):
         raise CorruptionError(f"etcd on node={voter.name} has {len(values)} of 3 ledger keys")
     base, head, manifest = values
+    _verify_numbering(gateway, voter, header, [head, manifest])
     return Root(
         get_position(head),
         decode_manifest(base.value).sequence - 1,

@@ -20,12 +20,18 @@ _Result = TypeVar("_Result")
 
 
 class EtcdLog(LedgerLog):
-    def __init__(self, voters: Sequence[Member], node_name: str, tls: TlsFiles) -> None:
-        self._gateway = Gateway(tls)
+    def __init__(
+        self,
+        voters: Sequence[Member],
+        node_name: str,
+        tls: TlsFiles,
+        *,
+        verifies_numbering: bool = True,
+    ) -> None:
+        self._gateway = Gateway(tls, verifies_numbering=verifies_numbering)
         self._failover = Failover(self._gateway, voters, node_name)
         self._followers: set[Follower] = set()
         self._sequence_offset: int | None = None
-        self._verified_revision_offset: int | None = None
 
     def set_voters(self, voters: Sequence[Member]) -> None:
         """Use new addresses for the voters."""
@@ -42,7 +48,7 @@ class EtcdLog(LedgerLog):
 
     async def read_head(self) -> int:
         sequence_offset = await self._get_sequence_offset()
-        head = await self._failover.run_request(self._read_verified_head)
+        head = await self._run_operation(keyspace.read_head)
         return self._observe_head(head) + sequence_offset
 
     async def follow_records(self, after_sequence: int) -> AsyncGenerator[list[bytes], None]:
@@ -81,15 +87,6 @@ class EtcdLog(LedgerLog):
         return await self._failover.run_request(
             lambda voter: operation(self._gateway, voter, *arguments)
         )
-
-    async def _read_verified_head(self, voter: Member) -> Position:
-        """A damaged version would let a read barrier pass before this node has caught up."""
-        head = await keyspace.read_head(self._gateway, voter)
-        # Only a manifest or damage changes the offset, so most barriers need no second read.
-        if (revision_offset := head.revision - head.version) != self._verified_revision_offset:
-            await keyspace.verify_position(self._gateway, voter, head)
-            self._verified_revision_offset = revision_offset
-        return head
 
     async def _read_root(self) -> Root:
         root = await self._run_operation(keyspace.read_root)

@@ -45,7 +45,8 @@ async def open_offline_log(
         }
         command = build_command(directory, voter, LOOPBACK, tls, InitialCluster({}), **flags)
         process = EtcdProcess(command, directory.log_path)
-        log = EtcdLog([voter], voter.name, tls)
+        # A write of a foreign key stops a cluster, but must not prevent its recovery.
+        log = EtcdLog([voter], voter.name, tls, verifies_numbering=False)
         try:
             await _wait_until_readable(log, process, etcd_directory)
             yield log
