@@ -15,7 +15,7 @@ from tests.faults.history import Run, write_run
 from tests.faults.injection.cluster import Cluster
 from tests.faults.injection.faults import Fault, crash_at_failpoint
 from tests.faults.injection.isolation import Disk, Network
-from tests.faults.injection.operator import Changes, Operator, run_fedpace
+from tests.faults.injection.operator import STATUS_TIMEOUT_SECONDS, Changes, Operator, run_fedpace
 from tests.faults.recording.devices import Workload
 from tests.faults.report import Report, create_report
 
@@ -57,6 +57,7 @@ class Scenario:
     policies: tuple[str, ...] = ()
     guarantees: tuple[int, ...] = COMMON_GUARANTEES
     deadline_margin_seconds: float = DEADLINE_MARGIN_SECONDS
+    status_timeout_seconds: float = STATUS_TIMEOUT_SECONDS
     replay_count: int = 1
     # With less than this, `make fault-test` skips the scenario and says so.
     minimum_seconds: float = 15.0
@@ -132,7 +133,8 @@ def create_cluster(scenario: Scenario, directory: Path, seed: int) -> Cluster:
         guarantees=list(scenario.guarantees),
         prune_after_versions=scenario.prune_after_versions,
     )
-    cluster = Cluster(directory, run, Operator(installation, run, seed), network, seed)
+    operator = Operator(installation, run, seed, scenario.status_timeout_seconds)
+    cluster = Cluster(directory, run, operator, network, seed)
     if scenario.is_isolated:
         for node in cluster.nodes:
             node.data_directory.mkdir(exist_ok=True)

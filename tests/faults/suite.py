@@ -291,6 +291,9 @@ SCENARIOS = DEFAULT_SCENARIOS | {
     "old_disk_hard_case": replace(
         _UNARCHIVED, faults=[sequences.run_old_disk_hard_case], round_count=20
     ),
+    "full_disk_cold_start": replace(
+        _UNARCHIVED, is_isolated=True, faults=[sequences.fill_disk_at_cold_start], round_count=3
+    ),
     "overload": Scenario(
         faults=[kill_overloaded_publisher],
         round_count=2,
@@ -300,6 +303,8 @@ SCENARIOS = DEFAULT_SCENARIOS | {
         workloads=_OVERLOAD_WORKLOADS,
         has_operator=False,
         minimum_cpu_count=8,
+        # That of one attempt of `fedpace status`. Nothing faster is promised under overload.
+        status_timeout_seconds=10,
         check_report=check_overload,
     ),
     # The cheapest policy and a lighter load, to publish 100,000 versions in under an hour.

@@ -110,13 +110,18 @@ def reach_disk_watermark(cluster: Cluster) -> None:
         cluster.supervise_nodes(2, 6)
 
 
-def fill_disk(cluster: Cluster) -> None:
-    node = cluster.choose_node()
+@contextlib.contextmanager
+def keep_disk_full(cluster: Cluster, node: Node) -> Iterator[None]:
     with (
         _tolerate_exits(cluster, node),
         cluster.record_fault("disk_full", node),
         _get_disk(node).limit_free_space(0),
     ):
+        yield
+
+
+def fill_disk(cluster: Cluster) -> None:
+    with keep_disk_full(cluster, cluster.choose_node()):
         cluster.supervise_nodes(2, 6)
 
 

@@ -17,6 +17,8 @@ from typing import Any
 from fedpace.deployment.connection import load_connection
 from tests.faults.history import REVOCABLE_DEVICE_IDS, Event, Run
 
+STATUS_TIMEOUT_SECONDS = 2.0
+
 
 @dataclass(frozen=True, kw_only=True)
 class Changes:
@@ -50,8 +52,15 @@ def run_fedpace(
 
 
 class Operator:
-    def __init__(self, directory: Path, run: Run, seed: int) -> None:
+    def __init__(
+        self,
+        directory: Path,
+        run: Run,
+        seed: int,
+        status_timeout_seconds: float = STATUS_TIMEOUT_SECONDS,
+    ) -> None:
         self.directory, self._run = directory, run
+        self._status_timeout_seconds = status_timeout_seconds
         self._connection = load_connection(directory)
         self._generator = random.Random(seed)
         # Settings and rollbacks are serialized, so that their order in the ledger is known.
@@ -71,8 +80,8 @@ class Operator:
         )
         opener = connection.create_url_opener()
         with contextlib.suppress(OSError):
-            opener.open(f"{url}/ready", timeout=2).close()
-            with opener.open(request, timeout=2) as response:
+            opener.open(f"{url}/ready", timeout=self._status_timeout_seconds).close()
+            with opener.open(request, timeout=self._status_timeout_seconds) as response:
                 return dict(json.load(response))
         return None
 

@@ -4,7 +4,7 @@ import functools
 import signal
 
 from tests.faults.injection.cluster import Cluster
-from tests.faults.injection.disk_faults import copy_live_disk, damage_file
+from tests.faults.injection.disk_faults import copy_live_disk, damage_file, keep_disk_full
 from tests.faults.injection.faults import Fault, crash_at_failpoint, restart_nodes
 from tests.faults.injection.node import Node
 
@@ -102,6 +102,26 @@ def corrupt_etcd_at_cold_start(cluster: Cluster) -> None:
         node.write_log(f"{damage_file(cluster, node.data_directory, pattern)}")
 
     restart_nodes(cluster, "corrupt_etcd_at_cold_start", cluster.voters, damage_node)
+
+
+def fill_disk_at_cold_start(cluster: Cluster) -> None:
+    """One voter lags beyond the Raft log, so a cold start needs the member whose disk is full."""
+    lagging, full, healthy = cluster.shuffle_voters()
+    with cluster.record_fault("kill_node", lagging):
+        lagging.stop()
+        cluster.supervise_nodes(60, 60)
+        with cluster.record_fault("kill_two_nodes", full, healthy):
+            full.stop()
+            healthy.stop()
+    with keep_disk_full(cluster, full):
+        cluster.start_nodes()
+        cluster.wait_until_restored(lagging, healthy)
+        # The checks excuse the time until `full` recovers, so they would accept this stall.
+        version = cluster.operator.get_any_status()["version"]
+        seconds = cluster.run.resolution_deadline_seconds
+        cluster.supervise_nodes(seconds, seconds)
+        if cluster.operator.get_any_status()["version"] == version:
+            raise RuntimeError(f"no version after {version} in {seconds} s, with one full disk")
 
 
 def lose_copy_of_paused_writer(cluster: Cluster) -> None:
