@@ -1,4 +1,5 @@
 import asyncio
+import math
 import shutil
 
 import pytest
@@ -166,3 +167,31 @@ def test_scrubber_is_charged_for_the_reads_that_it_makes() -> None:
         for offset, length in ((0, 1 << 20), (1 << 20, 4096))
     ]
     assert audit._compute_read_cost(extents) == (1 << 20) + (64 << 10)
+
+
+async def test_repair_resumes_without_backoff_when_space_is_freed(
+    start_maintained: StartMaintained, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def scrub_nothing(_: audit.Auditor) -> float:
+        return 1e6
+
+    walk_if_needed = audit.Auditor.walk_if_needed
+
+    async def walk_without_retry(auditor: audit.Auditor) -> float:
+        auditor._retry_time = math.inf
+        return await walk_if_needed(auditor)
+
+    monkeypatch.setattr(audit.Auditor, "scrub_history", scrub_nothing)
+    monkeypatch.setattr(audit.Auditor, "walk_if_needed", walk_without_retry)
+    cluster = await start_maintained()
+    store = cluster.stores["node3"]
+    with monkeypatch.context() as patch:
+        patch.setattr(store.topology.disk.space, "has_free_space", lambda: False)
+        extent = await cluster.upload_update()
+        await wait_until_async(
+            lambda: (
+                store.status.missing_count
+                and not (store.repair_queue or store.repair_queue.needs_walk)
+            )
+        )
+    await cluster.wait_for_copies([extent], VOTERS)

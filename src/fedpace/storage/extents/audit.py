@@ -50,6 +50,7 @@ class Auditor:
         # Of the last walk: whether every source answered that it has no good copy.
         self._failures: dict[Extent, bool] = {}
         self._retry_seconds, self._retry_time = 0.0, math.inf
+        self._had_free_space = True
         # The first walk covers the records that were applied while catching up.
         store.repair_queue.clear()
         self._observed_state = ledger.state
@@ -72,7 +73,10 @@ class Auditor:
 
     async def walk_if_needed(self) -> float:
         queue, status = self._store.repair_queue, self._store.status
-        start_time = time.monotonic()
+        start_time, has_free_space = time.monotonic(), self._store.has_free_space()
+        if has_free_space and not self._had_free_space and status.missing_count:
+            queue.needs_walk = True  # The repairs that the full disk refused need no backoff.
+        self._had_free_space = has_free_space
         if not queue.needs_walk and start_time < self._retry_time:
             return _POLL_SECONDS
         if not self._retention.is_manifest_known:
