@@ -12,7 +12,7 @@ LIMIT = request_queue._NORMAL_QUOTA.request_count
 
 @pytest.fixture
 def backpressure():
-    return SimpleNamespace(is_active=False)
+    return SimpleNamespace(is_limiting_requests=False)
 
 
 @pytest.fixture
@@ -36,7 +36,7 @@ async def test_cancelled_request_does_not_block_later_ones(queue):
 
 
 async def test_long_wait_refuses_new_requests_until_the_queue_drains(queue, monkeypatch):
-    monkeypatch.setattr(request_queue, "_NORMAL_QUOTA", request_queue._Quota(LIMIT, 0.0, -1.0))
+    monkeypatch.setattr(request_queue, "_MAX_WAIT_SECONDS", -1.0)
     *_, last = [queue.request_turn() for _ in range(LIMIT + 1)]
     with pytest.raises(RefusedError) as refusal:
         queue.request_turn()
@@ -51,7 +51,7 @@ async def test_backpressure_holds_requests_for_a_period_and_keeps_their_order(
     timers = []
     loop = asyncio.get_running_loop()
     monkeypatch.setattr(loop, "call_later", lambda _, callback: timers.append(callback))
-    backpressure.is_active = True
+    backpressure.is_limiting_requests = True
     count = request_queue._BACKPRESSURE_QUOTA.request_count
     turns = [queue.request_turn() for _ in range(2 * count + 1)]
 
@@ -62,7 +62,17 @@ async def test_backpressure_holds_requests_for_a_period_and_keeps_their_order(
     assert await count_started() == count
     timers.pop()()
     assert await count_started() == 2 * count
-    backpressure.is_active = False
+    backpressure.is_limiting_requests = False
     assert not (later_turn := queue.request_turn()).done()
     timers.pop()()
     assert turns[-1].done() and later_turn.done()
+
+
+async def test_backpressure_refuses_only_beyond_the_held_count(queue, backpressure, monkeypatch):
+    monkeypatch.setattr(request_queue, "_MAX_WAIT_SECONDS", -1.0)
+    backpressure.is_limiting_requests = True
+    quota = request_queue._BACKPRESSURE_QUOTA
+    for _ in range(quota.request_count + quota.held_count + 1):
+        queue.request_turn()
+    with pytest.raises(RefusedError):
+        queue.request_turn()

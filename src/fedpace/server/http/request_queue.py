@@ -16,14 +16,16 @@ from fedpace.server.backpressure import Backpressure
 class _Quota(NamedTuple):
     request_count: int
     period_seconds: float  # 0: one iteration.
-    max_wait_seconds: float  # New requests are refused while the oldest one has waited this long.
+    held_count: int  # This many requests can wait for any time before one is refused.
 
 
 # A few milliseconds of work.
-_NORMAL_QUOTA = _Quota(16, 0.0, 3.0)
+_NORMAL_QUOTA = _Quota(16, 0.0, 0)
 # The event loop must become idle, or a step's threads hardly get the GIL. A refusal costs CPU time
 # too, and a waiting request none.
-_BACKPRESSURE_QUOTA = _Quota(8, 0.1, 15.0)
+_BACKPRESSURE_QUOTA = _Quota(8, 0.1, 1200)
+# New requests are refused while the oldest one has waited this long.
+_MAX_WAIT_SECONDS = 3.0
 
 
 class RequestQueue:
@@ -36,24 +38,24 @@ class RequestQueue:
 
     def request_turn(self) -> asyncio.Future[None] | None:
         """Return None to start now, or a future to await first. Overload raises RefusedError."""
-        request_count, _, max_wait_seconds = self._get_quota()
+        request_count, _, held_count = self._get_quota()
         if self._started_count < request_count and not self._waiters:
             if self._started_count == 0:
                 self._schedule_period()
             self._started_count += 1
             return None
         now = time.monotonic()
-        if self._waiters and now - self._waiters[0][0] > max_wait_seconds:
+        if len(self._waiters) > held_count and now - self._waiters[0][0] > _MAX_WAIT_SECONDS:
             raise RefusedError(
                 Reason.OVERLOADED,
-                f"{len(self._waiters)} requests have waited up to {max_wait_seconds:g} seconds",
+                f"{len(self._waiters)} requests wait, the oldest for over {_MAX_WAIT_SECONDS:g} s",
             )
         future = asyncio.get_running_loop().create_future()
         self._waiters.append((now, future))
         return future
 
     def _get_quota(self) -> _Quota:
-        return _BACKPRESSURE_QUOTA if self._backpressure.is_active else _NORMAL_QUOTA
+        return _BACKPRESSURE_QUOTA if self._backpressure.is_limiting_requests else _NORMAL_QUOTA
 
     def _schedule_period(self) -> None:
         loop = asyncio.get_running_loop()

@@ -5,8 +5,8 @@ import time
 
 from fedpace.server.backpressure import POLL_SECONDS, Backpressure
 
-# Commits start this many of their own durations apart. Idle nodes commit quickly, so a version that
-# is overdue for another reason leaves them hundreds of uploads per second.
+# Commits start this many of their own durations apart. Idle nodes commit quickly, so they lose
+# little when a version is overdue for another reason than load.
 _SPACING_RATIO = 4.0
 _MAX_SPACING_SECONDS = 2.0
 
@@ -17,7 +17,7 @@ class CommitThrottle:
         self._start_time = self._spacing_seconds = 0.0
 
     async def wait_before_commit(self) -> None:
-        while self._backpressure.is_active and (
+        while self._backpressure.is_limiting_commits and (
             (wait_seconds := self._start_time + self._spacing_seconds - time.monotonic()) > 0
         ):
             await asyncio.sleep(min(wait_seconds, POLL_SECONDS))

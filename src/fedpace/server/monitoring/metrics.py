@@ -32,6 +32,11 @@ def render_metrics(
     metrics = [
         *_build_gauges(services, node),
         *_build_labelled_metrics(services, problems, staleness),
+        CounterMetricFamily(
+            _PREFIX + "backpressure_seconds",
+            "Time for which this node slowed uploads, because a version was overdue.",
+            value=services.backpressure.total_seconds,
+        ),
         *services.activity.commit_seconds.collect(),
     ]
     return generate_latest(_Collector(metrics))
