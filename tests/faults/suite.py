@@ -44,8 +44,16 @@ _POLICIES = ("fedpace", "fedbuff")
 _FULL_SIZE_MODEL = ("--task", "autoencoder")
 # Up to 6,000 open sessions. With this timeout, a device waits in the nodes' queues.
 _OVERLOAD_WORKLOADS = (
-    Workload(sessions_per_second=500, device_count=20_000, timeout_seconds=30, has_probes=False),
+    Workload(
+        sessions_per_second=500,
+        device_count=20_000,
+        timeout_seconds=30,
+        has_probes=False,
+        library_fraction=0.02,
+    ),
 ) * 6
+# A quarter of what one core acknowledges.
+_MINIMUM_OVERLOAD_RATE = 50
 
 
 def fail_one_node(cluster: Cluster, kind: str) -> None:
@@ -92,10 +100,11 @@ def kill_overloaded_publisher(cluster: Cluster) -> None:
 
 
 def check_overload(report: Report) -> list[str]:
+    """The load must exceed the capacity, and refusing nearly all of it must not pass."""
     rate = report.acknowledgements_per_second
     offered_rate = sum(workload.sessions_per_second for workload in _OVERLOAD_WORKLOADS)
-    if rate > offered_rate / 2:
-        return [f"no overload: {rate} of {offered_rate} sessions per second were acknowledged"]
+    if not _MINIMUM_OVERLOAD_RATE <= rate <= offered_rate / 2:
+        return [f"{rate} acknowledged/s, expected {_MINIMUM_OVERLOAD_RATE} to {offered_rate / 2}"]
     return []
 
 

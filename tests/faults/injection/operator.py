@@ -80,7 +80,8 @@ class Operator:
         )
         opener = connection.create_url_opener()
         with contextlib.suppress(OSError):
-            opener.open(f"{url}/ready", timeout=self._status_timeout_seconds).close()
+            # The shipped clients leave a node whose probe takes longer.
+            opener.open(f"{url}/ready", timeout=2).close()
             with opener.open(request, timeout=self._status_timeout_seconds) as response:
                 return dict(json.load(response))
         return None
