@@ -72,8 +72,36 @@ A read barrier returns the version of the head, which no checksum covers. With t
 
 | Option | Result |
 |---|---|
-| Require that the store's revision equals the versions of the head and of the manifest together | Not built. It reads the manifest in every barrier, and one write of a foreign key would make every member look corrupt for good |
+| Require that the store's revision equals the versions of the head and of the manifest together | Not built then. It reads the manifest in every barrier, and one write of a foreign key would make every member look corrupt for good |
 | Wait for the revision as well as for the version | Not built. It moves the follower's position into the barrier |
-| **Compare with the value one revision earlier, whenever revision minus version has changed** | Chosen. That difference changes only with a manifest or with damage, so it costs one read per seal and node |
+| **Compare with the value one revision earlier, whenever revision minus version has changed** | Chosen at first, and replaced by the first option in the last section. That difference changes only with a manifest or with damage, so it costs one read per seal and node |
 
 A test that damages a running member's file missed the damage in 4 of 19 runs. Its bucket had about 1 KB, and bbolt stores smaller ones inline; etcd probably read a copy in memory. With 15 more records, 36 of 36 runs passed.
+
+## Damage in a snapshot
+
+A rejoin checked the leader's database before the transfer, and the limits listed the moment between the two. With one key damaged in that moment, the learner was promoted with head version 16 against the others' 17.
+
+A learner refuses transactions, but serves its hash and plain reads. It is now promoted only if its fingerprint equals those of both voters, or of one whose records then pass their checksums. Requiring both would let a damaged follower block every rejoin.
+
+The same damage had a wider path that no limit listed. A member that is paused for more than 5,000 entries gets a snapshot without passing the gate, and the leader's last check can be a minute old. That gave head version 35 against 36, so the next append through that member would reuse a sequence number. Its history was consistent in itself, so the comparison with the value one revision earlier could not find it.
+
+| Option | Outcome |
+|---|---|
+| Stop a member that has no contact | Not built. A paused one cannot be stopped in time, and every loss of the quorum would need a cold start |
+| Confirm each change of revision minus version with a second member | Not built. A member that has copied the damage confirms it |
+| **Require that the versions of the head and the manifest add up to the revision, in every transaction** | Chosen. It needs no state and no second member. The price is the one for which it was first rejected: a foreign write stops the cluster. That is an outage after a forbidden action, against a wrong answer after listed faults. Disaster recovery skips the check |
+
+A watch event has no manifest version. A follower therefore takes only events in consecutive revisions, and crosses each manifest with one range read.
+
+| Test, with real etcd | Result |
+|---|---|
+| Both paths; 3.4.16, 3.4.23 and 3.5.16 | Regression tests |
+| The sum's cost, in 3,000 alternating pairs on tmpfs | Append 2.12 to 2.14 ms, barrier 1.54 to 1.56 ms |
+| False alarms: 264 rejoins under appends and trims every 30 or 500 ms, with and without snapshots, also of 3.5.16 into 3.4.23. The last 72 had the sum's check | None. The median rejoin took 1.5 s before and after, or 2.5 and 2.4 s with snapshots |
+| A damaged key at a cold start, with the third voter behind a snapshot | Recovers by itself: the sum shows which copy is damaged |
+| A damaged `consistent_index`, with the third voter 4,480 entries behind | Waits for an operator |
+
+In that last case etcd applies its WAL twice, and the result passes every check of one copy. It has more records than the intact copy, but so has an intact copy beside one that lost its last entries. Neither length is evidence, so the gate does not guess.
+
+The paused member's test first missed the snapshot in one run: the leader queues 512 messages for a silent member, and those held enough entries to catch up. It now fills that queue with single entries.

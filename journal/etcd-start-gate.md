@@ -51,7 +51,7 @@ does the same on its copy, because `--force-new-cluster` drops entries beyond th
   middle of a replay a voter looks like a learner, and skipping it would lose data. The gate reads the
   applied index from etcd's metrics.
 - **Verifying a learner's copy before promotion.** Learners refuse transactions, so every rejoin timed
-  out. The leader's copy, which the learner inherits, is verified instead.
+  out. The leader's copy, which the learner inherits, is verified instead. A later [comparison of hashes](etcd-divergence.md#damage-in-a-snapshot) needs no transaction.
 - **Reading every record for that.** It made a rejoin with 17,000 records take 2.6-3.6 s. Comparing
   hashes first, and reading only if they differ, gives 0.5-1.3 s.
 - **Repairing by majority of hashes.** Rejected: a corrupt leader passes its database to a joining
@@ -72,3 +72,16 @@ does the same on its copy, because `--force-new-cluster` drops entries beyond th
 | One full disk, then three (tmpfs), then space freed | No loss; all three running 5.3 s later |
 
 These runs kill processes, which keeps the page cache. They do not show a real power loss.
+
+## A cold start on a full disk
+
+One full disk is within the promises, yet it could stop a cold start. With real nodes, 0 bytes free on ext4 and the third voter behind a snapshot, etcd failed to commit its database in every attempt for the 40 s of the run. It depends on the file system's state: with a recent third voter, and in the fault scenario, the start succeeded without a reserve.
+
+| Option | Outcome |
+|---|---|
+| Start with the third voter instead | Rejected [earlier](etcd-divergence.md#what-failed): it would copy and confirm any damage |
+| Delete etcd's preallocated WAL file | Not built. etcd allocates it again at its start |
+| Delete the replaced data | Not enough. A member that has never rejoined has none |
+| **Keep 128 MiB allocated, and delete that for a cold start** | Chosen. Publication resumed 4.4 to 4.8 s after the nodes' start, in three runs on ext4 and tmpfs |
+
+Under load, the full node then took 62 s to restore its copies after its disk was freed: each refused repair had doubled the walk's backoff. The walk now restarts when space returns, and the same step took 5 s.

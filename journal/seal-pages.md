@@ -86,3 +86,21 @@ To reproduce it, 4,000 devices uploaded for one base version in 80 batches, with
 | Eight lookups at a time, the newest first, 503 after 10 s | 4,000 | 31.5 s | 178 MiB |
 
 Arrival order was not tried: a queue longer than the clients' timeout serves only clients that have left. Cancelling a handler when its client disconnects would need a read on every waiting connection, and would still let the live lookups slow each other down.
+
+## A burst of downloads of old versions
+
+Downloads had no such bound. Three nodes on four cores held 4,000 versions of 200 KB, all sealed. 4,000 devices each asked for a different one at once, and retried on the next node after 1 s, for at most 60 s. One more device kept publishing. One run each; a node starts at 95 MiB:
+
+| | Nodes asked | Answered | The last answer after | Peak memory | Longest gap between versions |
+|---|---|---|---|---|---|
+| Before, with a timeout of 3 s | 3 | 143 | 23 s | 617 MiB | 23 s, and then none was published |
+| After | 3 | 4,000 | 2.3 s | 170 MiB | 0.4 s |
+| After | 1 | 4,000 | 8.5 s | 344 MiB | 0.9 s |
+| Devices that pause for 5 s before reading, with slots alone | 1 | 4,000 | 21 s | 901 MiB | 0.6 s |
+| The same, with at most 512 old versions in responses | 1 | 4,000 | 49 s | 389 MiB | 1.4 s |
+
+Only one seal's list of versions was cached, so most lookups decoded up to 1,000 entries on the event loop. A lookup now decodes ten, and lookups and reads take slots like receipts. These two changes were not measured apart.
+
+Slots do not bound memory, because a response holds its weights until the device has read them. The limit on old versions in responses does, and the last row is its cost. Counting live buffers with weak references would have needed no change to the HTTP server. It was not built: a buffer in a reference cycle stays until a full collection, and the node would refuse downloads until then.
+
+Sealed versions have their own slots, because a silent archive can hold a read for minutes.
