@@ -98,7 +98,7 @@ A watch event has no manifest version. A follower therefore takes only events in
 |---|---|
 | Both paths; 3.4.16, 3.4.23 and 3.5.16 | Regression tests |
 | The sum's cost, in 3,000 alternating pairs on tmpfs | Append 2.12 to 2.14 ms, barrier 1.54 to 1.56 ms |
-| False alarms: 264 rejoins under appends and trims every 30 or 500 ms, with and without snapshots, also of 3.5.16 into 3.4.23. The last 72 had the sum's check | None. The median rejoin took 1.5 s before and after, or 2.5 and 2.4 s with snapshots |
+| False alarms: 240 rejoins under appends and trims every 30 or 500 ms, with and without snapshots, also of 3.5.16 into 3.4.23. The last 72 had the sum's check | None. The median rejoin took 1.5 s before and after, or 2.5 and 2.4 s with snapshots |
 | A damaged key at a cold start, with the third voter behind a snapshot | Recovers by itself: the sum shows which copy is damaged |
 | A damaged `consistent_index`, with the third voter 4,480 entries behind | Waits for an operator |
 
