@@ -99,6 +99,25 @@ No run lost, duplicated or changed an acknowledged update. The findings were abo
 
 A replaced node that missed the harness's 90 s, and a walk of over 90 s after 100,000 versions, led to the changes in [restoring-a-node.md](restoring-a-node.md). The limit was left as it is. Data directories that `43039aa` wrote, with 70 seals each, were opened by `36ddc28` and then lost disks under load: without retention, with an archive, and with pruning. That gave 27 faults, 17,203 acknowledged updates and no violation.
 
+## Overload
+
+Each run of `overload` ended after its first kill, because the restarted node was not restored within 90 s. The table omits that violation. No run lost or changed an acknowledged update.
+
+| Source | Seed | Acknowledged | Violations | Scenario |
+|---|---|---|---|---|
+| `94cfc0f`, no backpressure | 1 | 25,357 | 2,077 of guarantee 5 | Status timeout of 2 s |
+| `a54a676` | 1 | 29,141 | 0 | 10 s for the status and `/ready` |
+| `a54a676` | 2 | 25,796 | 0 | As committed |
+| `e1c9ff7` | 2 | 16,132 | 560 of 5, 2 of 16 | As committed |
+| `e1c9ff7` | 1 | 19,544 | 123 of 5, 1,088 of 15 | As committed |
+
+- Without backpressure, a step of one update took 9.9 s. The cause is the event loop's latency, not the step's size.
+- The restarted node repaired 74 extents in 90 s in the second run. Ingest starves repair.
+- In the last run, about 1,100 Python clients kept the nodes saturated for 90 s after the load had ended, and steps of 10 updates took 14 s. Most calls had 16 to 22 retries. The nodes recovered once the calls were cancelled. The likely cause is that a client leaves a node whose `/ready` takes 2 s, while the node still does the abandoned work. That was not confirmed.
+- The harness's 2 s for a status request was stricter than any promise, so this scenario uses the administration client's 10 s. A review kept `/ready` at the clients' 2 s, and added a minimum rate, because backpressure alone satisfied the test for overload.
+
+`full_disk_cold_start` passes on `94cfc0f` too, so it does not reproduce the stall for which the reserve was added: etcd's first start fails, and its second succeeds. It did show that a node needed over 60 s to finish its repairs after a full disk had been freed, which `5aa9ef2` addresses.
+
 ## Earlier results
 
 At `dd3ab88`, before guarantees 18 to 22 had checks: 1,779 faults and 1,952,597 acknowledged updates without a violation, 108 and 275,947 of them on separate machines. The slow publisher was already in that code. At `df9c76b`, `long_history` on tmpfs reached 104,400 versions, with 2.9 to 3.6% growth of memory, 4.0 MB in etcd and a restart in 2.2 s.
@@ -110,6 +129,7 @@ At `f7f74b6`: 63 faults on separate machines and 495 on single ones without a vi
 No limit was changed.
 
 - **The deadline** is missed by starved nodes, and was missed once after a failover at 5,500 uploads/s; see [publisher-takeover.md](publisher-takeover.md#where-it-still-fails).
+- **`overload`** fails; see [above](#overload).
 - **The history on separate machines** has not been repeated since `b9bd60d`.
 
 ## Faults of the harness itself
