@@ -27,34 +27,38 @@ class Node:
         for _ in range(poll_count):
             self.seconds += backpressure.POLL_SECONDS + lag_seconds
             self.backpressure._update_limits()
-        return self.backpressure.is_limiting_commits, self.backpressure.is_limiting_requests
+        return self.backpressure.is_limiting_commits, self.backpressure.get_request_rate()
 
 
-def test_requests_are_limited_only_while_overdue_and_saturated(monkeypatch):
+def test_rate_follows_saturation_once_a_version_is_overdue(monkeypatch):
     node = Node(monkeypatch)
-    assert node.poll_limits(10, lag_seconds=0.1) == (False, False)
-    assert node.poll_limits(20) == (True, False)
-    assert node.poll_limits(1, lag_seconds=0.1) == (True, True)
-    assert node.poll_limits(9) == (True, True)
-    assert node.poll_limits(2) == (True, False)
-    assert node.backpressure.total_seconds == pytest.approx(2.3, abs=0.15)
+    assert node.poll_limits(5, lag_seconds=0.2) == (False, None)
+    assert node.poll_limits(20) == (True, None)
+    assert node.poll_limits(1, lag_seconds=0.2) == (True, pytest.approx(1280 / 4, rel=1e-3))
+    assert node.poll_limits(3, lag_seconds=0.2) == (True, 40)
+    assert node.poll_limits(10) == (True, pytest.approx(40 * 1.03**10))
+    assert node.poll_limits(140) == (True, None)
+    assert node.backpressure.total_seconds == pytest.approx(16.7, abs=0.15)
 
 
-def test_each_version_restores_the_full_rate_although_the_next_is_overdue(monkeypatch):
+def test_each_version_unlimits_commits_although_the_next_is_overdue(monkeypatch):
     node = Node(monkeypatch)
     node.seconds += 1e5
-    assert node.poll_limits(1) == (True, True)
+    assert node.poll_limits(1)[0]
     node.coordinator.publish_version()
     node.add_update("second")
     assert node.state.compute_overdue_seconds(node.seconds) > 3
-    assert node.poll_limits(29) == (False, False)
-    assert node.poll_limits(3) == (True, False)
+    assert not node.poll_limits(29)[0]
+    assert node.poll_limits(3)[0]
 
 
-def test_nothing_is_limited_without_a_pending_update(monkeypatch):
+def test_only_lasting_saturation_limits_requests_without_an_overdue_version(monkeypatch):
     node = Node(monkeypatch)
     node.coordinator.publish_version()
-    assert node.poll_limits(100, lag_seconds=100) == (False, False)
+    assert node.poll_limits(25, lag_seconds=0.2) == (False, None)
+    assert node.poll_limits(15, lag_seconds=0.2) == (False, 40)
+    assert node.poll_limits(300) == (False, None)
+    assert node.poll_limits(1, lag_seconds=0.2) == (False, None)
 
 
 @pytest.mark.parametrize(

@@ -12,7 +12,7 @@ LIMIT = request_queue._NORMAL_QUOTA.request_count
 
 @pytest.fixture
 def backpressure():
-    return SimpleNamespace(is_limiting_requests=False)
+    return SimpleNamespace(get_request_rate=lambda: None)
 
 
 @pytest.fixture
@@ -51,8 +51,8 @@ async def test_backpressure_holds_requests_for_a_period_and_keeps_their_order(
     timers = []
     loop = asyncio.get_running_loop()
     monkeypatch.setattr(loop, "call_later", lambda _, callback: timers.append(callback))
-    backpressure.is_limiting_requests = True
-    count = request_queue._BACKPRESSURE_QUOTA.request_count
+    backpressure.get_request_rate = lambda: 40
+    count = request_queue._LIMITED_REQUEST_COUNT
     turns = [queue.request_turn() for _ in range(2 * count + 1)]
 
     async def count_started():
@@ -62,7 +62,7 @@ async def test_backpressure_holds_requests_for_a_period_and_keeps_their_order(
     assert await count_started() == count
     timers.pop()()
     assert await count_started() == 2 * count
-    backpressure.is_limiting_requests = False
+    backpressure.get_request_rate = lambda: None
     assert not (later_turn := queue.request_turn()).done()
     timers.pop()()
     assert turns[-1].done() and later_turn.done()
@@ -70,9 +70,8 @@ async def test_backpressure_holds_requests_for_a_period_and_keeps_their_order(
 
 async def test_backpressure_refuses_only_beyond_the_held_count(queue, backpressure, monkeypatch):
     monkeypatch.setattr(request_queue, "_MAX_WAIT_SECONDS", -1.0)
-    backpressure.is_limiting_requests = True
-    quota = request_queue._BACKPRESSURE_QUOTA
-    for _ in range(quota.request_count + quota.held_count + 1):
+    backpressure.get_request_rate = lambda: 40
+    for _ in range(request_queue._LIMITED_REQUEST_COUNT + request_queue._LIMITED_HELD_COUNT + 1):
         queue.request_turn()
     with pytest.raises(RefusedError):
         queue.request_turn()

@@ -21,9 +21,10 @@ class _Quota(NamedTuple):
 
 # A few milliseconds of work.
 _NORMAL_QUOTA = _Quota(16, 0.0, 0)
-# The event loop must become idle, or a step's threads hardly get the GIL. A refusal costs CPU time
-# too, and a waiting request none.
-_BACKPRESSURE_QUOTA = _Quota(8, 0.1, 1200)
+# Under a rate limit, the loop must become idle, or a step's threads hardly get the GIL.
+# A refusal costs CPU time too, and a waiting request none.
+_LIMITED_REQUEST_COUNT = 4
+_LIMITED_HELD_COUNT = 1200
 # New requests are refused while the oldest one has waited this long.
 _MAX_WAIT_SECONDS = 3.0
 
@@ -55,7 +56,9 @@ class RequestQueue:
         return future
 
     def _get_quota(self) -> _Quota:
-        return _BACKPRESSURE_QUOTA if self._backpressure.is_limiting_requests else _NORMAL_QUOTA
+        if (rate := self._backpressure.get_request_rate()) is None:
+            return _NORMAL_QUOTA
+        return _Quota(_LIMITED_REQUEST_COUNT, _LIMITED_REQUEST_COUNT / rate, _LIMITED_HELD_COUNT)
 
     def _schedule_period(self) -> None:
         loop = asyncio.get_running_loop()

@@ -34,7 +34,7 @@ def render_metrics(
         *_build_labelled_metrics(services, problems, staleness),
         CounterMetricFamily(
             _PREFIX + "backpressure_seconds",
-            "Time for which this node slowed uploads, because a version was overdue.",
+            "Time for which this node slowed requests, for an overdue version or overload.",
             value=services.backpressure.total_seconds,
         ),
         *services.activity.commit_seconds.collect(),
