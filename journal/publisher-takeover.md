@@ -28,8 +28,8 @@ No single phase was at fault otherwise. Sums took 40 to 50% of a step, the check
 | A shorter timeout for sums | Not built. Where every node is slow, it discards work that is almost done |
 | **Hedge** a share after 1 s, plus twice the median of recent calls, plus its bytes at 20 MB/s; and **cancel** a step whose parent is superseded | Kept (`1835918`). The two were measured only together |
 | **Wait one step longer** before a takeover, at most 3 s | Kept (`7c35ffb`) |
-| **The previous publisher continues** until another node has published | Kept (`7c35ffb`), by argument: a slower claimant can then no longer stop a faster node. It costs one duplicate step per takeover |
-| Throttle device requests while a version is overdue | Not tried. It would also slow a reconnect burst, whose steps are long |
+| **The previous publisher continues** until another node has published | Added by argument (`7c35ffb`): a slower claimant can then no longer stop a faster node. Removed (`d9b08a4`), as it had no measured gain |
+| Throttle device requests while a version is overdue | Added [later](overload.md) |
 
 Ten busy loops per core, seeds 11 to 13:
 
@@ -49,7 +49,7 @@ Twelve per core, seeds 31 to 33:
 
 With 16 loops per core, steps took 10 s and the deadline was missed before and after the hedge (waits of 29 and 22 s). With 12 per core on a fully busy machine, the cluster collapsed: a peer's write took over 5 s, no checkpoint reached its quorum, and waits were 25 to 52 s. There the two runs in which the previous publisher continued were worse than the three in which it did not (51 and 52 s against 25 to 35 s), and a third never got to its load. Alternating runs with ten loops per core, again on a busy machine, showed no difference: waits of 17.5, 21.6 and 10.0 s with the previous publisher continuing, and 17.9, 10.0 and 16.0 s without. Two of three failed either way, so that rule has no measured gain. No run lost or changed an update.
 
-Large steps miss it too, without starvation. In one of three runs at 5,500 uploads/s on 24 machines, the takeover after a kill took 4 s, of which the longer wait was about 3. The next steps, of 34,000 and 60,000 updates, took 11 and 9 s, so updates waited up to 20 s against 17. In the other two runs they waited at most 8 s. A later step of 37,000 took 2.4 s once the load had ended; the cause was not isolated.
+Large steps miss it too, without starvation. In one of three runs at 5,500 uploads/s on 24 machines, the takeover after a kill took 4 s, of which the longer wait was about 3. The next steps, of 34,000 and 60,000 updates, took 11 and 9 s, so updates waited up to 20 s against 17. In the other two runs they waited at most 8 s. A later step of 37,000 took 2.4 s once the load had ended; [overload](overload.md) has the cause and the fix.
 
 [Guarantees](../docs/guarantees.md#results) has the levels at which the released code passes.
 
