@@ -31,12 +31,14 @@ Eight nodes on one machine reproduced it. Each surviving voter had two cores and
 - **Unconditional C** held an idle node with a 7 s policy step at 80 uploads/s permanently, because each version was already overdue when the previous one appeared. It also throttled downloads without a quorum. An independent review found both.
 - **A fixed time after a late timer** ends in a flood: over a thousand held requests start at once, and the loop needs seconds to recover. The rate has to return gradually.
 - **Limiting only while overdue** leaves repair at about one extent per second, and etcd's rejoin at 20 to 50 s.
+- **Renewing the limit on any lag** let 60 ms of lag every 2 s keep an idle node at 40 requests/s forever, as a review showed with a simulated clock. Renewal now ends 120 s after the last overload or overdue version.
 
 ## Costs
 
 - Under overload, the adaptive rate gives up throughput for an idle loop, and is not tuned. Its runs acknowledged 7,600 to 8,700 updates, against 20,000 to 31,000 for the fixed limit in runs that lasted longer.
 - Without overload I found no cost in single series on a shared machine: 1,376 cycles/s embedded against 1,370 before, a burst p99 of 9.5, 9.8 and 10.0 s, and all 11,997 uploads beside a 7 s policy step. These and the table's last row are from the prototype of `091c643`, with the same constants.
 - With 5 million parameters on two cores, `5acd7b2` fell from 36 to 14 cycles/s (medians of three alternating runs), and its backlog from 342 to 150 updates. Commits now get 3 s at the full rate after each version; that benchmark was not repeated.
+- At the minimum rate, 1,200 held requests wait 30 s, and one whose client has left still takes its turn.
 - A policy that holds the GIL for seconds counts as saturation.
 
 ## Changed with it, and not measured separately

@@ -61,6 +61,17 @@ def test_only_lasting_saturation_limits_requests_without_an_overdue_version(monk
     assert node.poll_limits(1, lag_seconds=0.2) == (False, None)
 
 
+def test_periodic_lag_does_not_keep_a_limit_after_an_overload(monkeypatch):
+    node = Node(monkeypatch)
+    node.coordinator.publish_version()
+    node.poll_limits(40, lag_seconds=0.2)
+    rates = []
+    for _ in range(80):
+        node.poll_limits(19)
+        rates.append(node.poll_limits(1, lag_seconds=0.06)[1])
+    assert (rates[50], rates[-1]) == (40, None)
+
+
 @pytest.mark.parametrize(
     ("active_seconds", "commit_seconds", "expected_seconds"),
     [(0, 0.25, 0), (60, 0.25, 1), (60, 30, 2), (0.45, 30, 0.5)],

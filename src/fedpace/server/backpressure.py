@@ -18,10 +18,13 @@ POLL_SECONDS = 0.1
 _OVERDUE_SECONDS = 3.0
 # A poll that is later than this shows a saturated event loop.
 _SATURATED_LAG_SECONDS = 0.05
-# A loop that is saturated for this share of a window is overloaded, until a window passes without
-# saturation. Heartbeats, repair and etcd's rejoin starve then, even if versions are on time.
+# A loop that is saturated for this share of a window is overloaded. Heartbeats, repair and etcd's
+# rejoin starve then, even if versions are on time.
 _OVERLOAD_SHARE = 0.6
 _WINDOW_SECONDS = 10.0
+# A limit hides the overload, so any saturation lowers it further, but only for this long after the
+# last overload or overdue version. Periodic lag of another cause would otherwise keep it forever.
+_EPISODE_SECONDS = 120.0
 # Requests per second and endpoint. The limit halves with each 0.15 s of a saturated poll, at most
 # four times, and grows with each other poll. At the maximum there is no limit.
 _MINIMUM_RATE, _MAX_RATE = 40.0, 2560.0
@@ -40,7 +43,7 @@ class Backpressure:
         self._version = replica.state.metadata.version
         self._version_time = self._poll_time = time.monotonic()
         self._request_rate, self._saturated_share = _MAX_RATE, 0.0
-        self._overload_time = -math.inf
+        self._trigger_time = -math.inf
 
     def get_request_rate(self) -> float | None:
         """Return how many requests each endpoint may start per second, or None for any number."""
@@ -67,9 +70,10 @@ class Backpressure:
         is_saturated = elapsed_seconds > POLL_SECONDS + _SATURATED_LAG_SECONDS
         weight = min(elapsed_seconds / _WINDOW_SECONDS, 1.0)
         self._saturated_share += (is_saturated - self._saturated_share) * weight
-        if self._saturated_share > _OVERLOAD_SHARE or (is_saturated and is_limiting_requests):
-            self._overload_time = now
-        if is_saturated and (is_overdue or now - self._overload_time < _WINDOW_SECONDS):
+        if is_overdue or self._saturated_share > _OVERLOAD_SHARE:
+            self._trigger_time = now
+        max_age_seconds = _EPISODE_SECONDS if is_limiting_requests else 0.0
+        if is_saturated and now - self._trigger_time <= max_age_seconds:
             halving_count = min(elapsed_seconds / _HALVING_SECONDS, _MAX_HALVING_COUNT)
             rate = min(self._request_rate, _MAX_RATE / 2) * 0.5**halving_count
             self._request_rate = max(rate, _MINIMUM_RATE)
