@@ -12,12 +12,12 @@ LIMIT = request_queue._NORMAL_QUOTA.request_count
 
 @pytest.fixture
 def backpressure():
-    return SimpleNamespace(get_request_rate=lambda: None)
+    return SimpleNamespace(rate=None)
 
 
 @pytest.fixture
 def queue(backpressure):
-    return RequestQueue(backpressure)
+    return RequestQueue(lambda: backpressure.rate)
 
 
 async def test_each_iteration_starts_a_bounded_number_in_order(queue):
@@ -51,7 +51,7 @@ async def test_backpressure_holds_requests_for_a_period_and_keeps_their_order(
     timers = []
     loop = asyncio.get_running_loop()
     monkeypatch.setattr(loop, "call_later", lambda _, callback: timers.append(callback))
-    backpressure.get_request_rate = lambda: 40
+    backpressure.rate = 40
     count = request_queue._LIMITED_REQUEST_COUNT
     turns = [queue.request_turn() for _ in range(2 * count + 1)]
 
@@ -62,7 +62,7 @@ async def test_backpressure_holds_requests_for_a_period_and_keeps_their_order(
     assert await count_started() == count
     timers.pop()()
     assert await count_started() == 2 * count
-    backpressure.get_request_rate = lambda: None
+    backpressure.rate = None
     assert not (later_turn := queue.request_turn()).done()
     timers.pop()()
     assert turns[-1].done() and later_turn.done()
@@ -70,7 +70,7 @@ async def test_backpressure_holds_requests_for_a_period_and_keeps_their_order(
 
 async def test_backpressure_refuses_only_beyond_the_held_count(queue, backpressure, monkeypatch):
     monkeypatch.setattr(request_queue, "_MAX_WAIT_SECONDS", -1.0)
-    backpressure.get_request_rate = lambda: 40
+    backpressure.rate = 40
     for _ in range(request_queue._LIMITED_REQUEST_COUNT + request_queue._LIMITED_HELD_COUNT + 1):
         queue.request_turn()
     with pytest.raises(RefusedError):

@@ -7,10 +7,13 @@ started thousands of requests, both would time out, and the retries would add to
 import asyncio
 import time
 from collections import deque
+from collections.abc import Callable
 from typing import NamedTuple
 
 from fedpace.protocol.reasons import Reason, RefusedError
-from fedpace.server.backpressure import Backpressure
+
+# Returns the requests per second that a queue may start, or None for any number.
+RateFunction = Callable[[], float | None]
 
 
 class _Quota(NamedTuple):
@@ -32,8 +35,8 @@ _MAX_WAIT_SECONDS = 3.0
 class RequestQueue:
     """First come, first served. Each endpoint has its own, so a burst on one delays no other."""
 
-    def __init__(self, backpressure: Backpressure) -> None:
-        self._backpressure = backpressure
+    def __init__(self, get_rate: RateFunction) -> None:
+        self._get_rate = get_rate
         self._waiters: deque[tuple[float, asyncio.Future[None]]] = deque()
         self._started_count = 0  # In this period.
 
@@ -56,7 +59,7 @@ class RequestQueue:
         return future
 
     def _get_quota(self) -> _Quota:
-        if (rate := self._backpressure.get_request_rate()) is None:
+        if (rate := self._get_rate()) is None:
             return _NORMAL_QUOTA
         return _Quota(_LIMITED_REQUEST_COUNT, _LIMITED_REQUEST_COUNT / rate, _LIMITED_HELD_COUNT)
 

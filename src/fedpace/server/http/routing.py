@@ -10,7 +10,6 @@ import structlog
 from fedpace.errors import FedpaceError, InputError
 from fedpace.protocol.reasons import Reason, RefusedError
 from fedpace.server.activity import Activity
-from fedpace.server.backpressure import Backpressure
 from fedpace.server.http.messages import (
     BodyInterruptedError,
     Request,
@@ -18,7 +17,7 @@ from fedpace.server.http.messages import (
     build_refusal_response,
     shorten_text,
 )
-from fedpace.server.http.request_queue import RequestQueue
+from fedpace.server.http.request_queue import RateFunction, RequestQueue
 from fedpace.storage.extents.space import DiskFullError
 
 _logger = structlog.get_logger()
@@ -46,9 +45,9 @@ class Router:
         self._active_count = 0
         self._queues: dict[str, RequestQueue] = {}
 
-    def open_routes(self, routes: Iterable[Route], backpressure: Backpressure) -> None:
+    def open_routes(self, routes: Iterable[Route], get_rate: RateFunction) -> None:
         self._routes = [(re.compile(route.pattern, re.DOTALL), route) for route in routes]
-        self._queues = {route.name: RequestQueue(backpressure) for _, route in self._routes}
+        self._queues = {route.name: RequestQueue(get_rate) for _, route in self._routes}
 
     async def drain_requests(self) -> None:
         """Send new requests elsewhere, and return when those in progress have finished."""
