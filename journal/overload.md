@@ -22,7 +22,7 @@ Eight nodes on one machine reproduced it. Each surviving voter had two cores and
 | The same without C | 7.1, 7.9, 9.6 | |
 | C only for 1 s after a late timer, and not in a step's first 3 s (`e1c9ff7`) | | 15.3, 39.5; not restored |
 | C for 5 s after a timer that is 100 ms late | | 15.1; the other run collapsed, with no version for 129 s, and applied 26 updates after their final receipt query |
-| **A, and a rate that halves on lag and grows by 3% per poll**, while overdue or after lasting saturation | Not run | 11.0, 13.1, 11.0; all checks passed |
+| **A, and a rate that halves on lag and grows by 3% per poll**, while overdue or after lasting saturation | Not run | 11.0, 13.1, 11.0, 10.6, 8.1; restored. The fourth run left 113 uploads without a final response |
 
 *Not restored*: the killed node had not rejoined, repaired its copies and answered within 90 s.
 
@@ -36,8 +36,9 @@ Eight nodes on one machine reproduced it. Each surviving voter had two cores and
 ## Costs
 
 - Under overload, the adaptive rate gives up throughput for an idle loop, and is not tuned. Its runs acknowledged 7,600 to 8,700 updates, against 20,000 to 31,000 for the fixed limit in runs that lasted longer.
-- Without overload I found no cost in single series on a shared machine: 1,376 cycles/s embedded against 1,370 before, a burst p99 of 9.5, 9.8 and 10.0 s, and all 11,997 uploads beside a 7 s policy step. These and the table's last row are from the prototype of `091c643`, with the same constants.
+- Without overload I found no cost in single series on a shared machine: 1,376 cycles/s embedded against 1,370 before, a burst p99 of 9.5, 9.8 and 10.0 s, and all 11,997 uploads beside a 7 s policy step. These and the first three runs of the table's last row are from the prototype of `091c643`, with the same constants.
 - With 5 million parameters on two cores, `5acd7b2` fell from 36 to 14 cycles/s (medians of three alternating runs), and its backlog from 342 to 150 updates. Commits now get 3 s at the full rate after each version; that benchmark was not repeated.
+- In one side-by-side pair of `failover` runs, acknowledgements stalled for at most 2.4 s with these changes, and 0.9 s without. A regression is likely; I have not found which change causes it.
 - At the minimum rate, 1,200 held requests wait 30 s, and one whose client has left still takes its turn.
 - A policy that holds the GIL for seconds counts as saturation.
 
