@@ -12,8 +12,9 @@ from pathlib import Path
 
 from tests.faults.collection import collect_evidence, record_load, run_operator
 from tests.faults.history import Run, write_run
+from tests.faults.injection import archive_faults
 from tests.faults.injection.cluster import Cluster
-from tests.faults.injection.faults import Fault, crash_at_failpoint
+from tests.faults.injection.faults import Fault, crash_at_failpoint, ensure_partition
 from tests.faults.injection.isolation import Disk, Network
 from tests.faults.injection.operator import STATUS_TIMEOUT_SECONDS, Changes, Operator, run_fedpace
 from tests.faults.recording.devices import Workload
@@ -29,6 +30,8 @@ INITIAL_MAX_STALENESS = 20
 # The resolution deadline is maximum_interval_seconds plus this.
 DEADLINE_MARGIN_SECONDS = 15.0
 _DISK_BYTES = 8 << 30
+# The policy whose weights and steps the checks recompute.
+_FORMULA_POLICY = "fedbuff"
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -46,6 +49,8 @@ class Scenario:
     node_settings: tuple[str, ...] = ()
     maximum_interval_seconds: float = 1.0
     has_archive: bool = False
+    # A light load continues until a version is archived, which guarantee 21 needs as evidence.
+    waits_for_archive: bool = False
     prune_after_versions: int = 0
     # Each node gets its own network namespace and file system.
     is_isolated: bool = False
@@ -81,14 +86,20 @@ def run_scenario(
         with contextlib.ExitStack() as stack:
             workloads = list(scenario.workloads)
             stack.enter_context(record_load(directory, installation, run, workloads, seed))
-            if scenario.has_operator:
-                changes = Changes(
-                    policies=scenario.policies,
-                    retires_keys=RETIREMENT_GUARANTEE in scenario.guarantees,
-                )
-                stack.enter_context(run_operator(cluster.operator, changes))
             try:
+                if scenario.has_operator:
+                    _start_operator(stack, cluster.operator, scenario)
+                sequence = (
+                    archive_faults.read_sequence(cluster) if scenario.waits_for_archive else 0
+                )
                 _inject_faults(cluster, scenario, seconds)
+                # The time can end before the shuffled order reaches a fault that a check needs.
+                if PARTITION_GUARANTEE in scenario.guarantees:
+                    ensure_partition(cluster)
+                if ARCHIVE_OUTAGE_GUARANTEE in scenario.guarantees:
+                    archive_faults.ensure_archive_outage(cluster)
+                if scenario.waits_for_archive:
+                    archive_faults.wait_for_archived_version(cluster, sequence)
             except Exception:  # The history so far is still evidence.
                 run.errors.append(traceback.format_exc(limit=-3))
         evidence = collect_evidence(directory, installation, run, scenario.replay_count)
@@ -145,6 +156,17 @@ def create_cluster(scenario: Scenario, directory: Path, seed: int) -> Cluster:
             node.pin_to_core(cores[node.index % core_count])
         os.sched_setaffinity(0, cores[core_count:])
     return cluster
+
+
+def _start_operator(stack: contextlib.ExitStack, operator: Operator, scenario: Scenario) -> None:
+    # The operator's random commands may never select FedBuff, and a fixed fleet may have no two
+    # comparable updates. Guarantee 9 would then have no evidence.
+    if _FORMULA_POLICY in scenario.policies:
+        operator.publish_under_policy(_FORMULA_POLICY, version_count=3)
+    changes = Changes(
+        policies=scenario.policies, retires_keys=RETIREMENT_GUARANTEE in scenario.guarantees
+    )
+    stack.enter_context(run_operator(operator, changes))
 
 
 def _inject_faults(cluster: Cluster, scenario: Scenario, seconds: float) -> None:

@@ -235,6 +235,7 @@ DEFAULT_SCENARIOS = {
         _BASE,
         model_arguments=_FULL_SIZE_MODEL,
         workloads=(Workload(sessions_per_second=20, device_count=200),),
+        waits_for_archive=True,
         faults=faults.PROCESS_FAULTS
         + faults.CLUSTER_PROCESS_FAULTS
         + faults.SUM_PROCESS_FAULTS
@@ -249,6 +250,7 @@ DEFAULT_SCENARIOS = {
     "small_fleet": replace(
         _BASE,
         workloads=(Workload(sessions_per_second=100, device_count=3, new_device_fraction=0),),
+        waits_for_archive=True,
         faults=[faults.kill_node, sequences.change_settings_during_publication],
     ),
     # The export lacks the pruned history, so only the checks that need none of it apply.

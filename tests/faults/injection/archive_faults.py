@@ -37,6 +37,28 @@ def interrupt_archive(cluster: Cluster) -> None:
     cluster.supervise_nodes(2, 2)
 
 
+def ensure_archive_outage(cluster: Cluster) -> None:
+    if not any(event.kind == "archive_outage" for event in cluster.run.events):
+        interrupt_archive(cluster)
+        cluster.wait_until_restored()
+
+
+def wait_for_archived_version(cluster: Cluster, sequence: int) -> None:
+    """Wait until record `sequence` is archived, and for later versions, which date that event."""
+    version = _wait_for_status(
+        cluster,
+        f"archive sequence={sequence}",
+        lambda status: status["storage"]["archived_sequence"] >= sequence,
+    )["version"]
+    _wait_for_status(
+        cluster, f"pass version={version + 2}", lambda status: status["version"] > version + 2
+    )
+
+
+def read_sequence(cluster: Cluster) -> int:
+    return int(_wait_for_status(cluster, "answer", bool)["sequence"])
+
+
 def replace_archive(cluster: Cluster) -> None:
     """Change `archive_url`, restart all nodes, and retire the old archive."""
     installation, old_path = cluster.operator.directory, _get_archive_path(cluster)
@@ -57,7 +79,7 @@ def _get_archive_path(cluster: Cluster) -> Path:
 
 def _wait_until_archived(cluster: Cluster) -> None:
     """Wait until every record so far is in the archive."""
-    sequence = _wait_for_status(cluster, "answer", bool)["sequence"]
+    sequence = read_sequence(cluster)
     _wait_for_status(
         cluster,
         f"archive sequence={sequence}",

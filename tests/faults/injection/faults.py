@@ -12,6 +12,8 @@ from tests.faults.injection.node import Node, Part
 
 Fault = Callable[[Cluster], None]
 _CLOCK_OFFSETS_SECONDS = (-86_400 * 400, -3600, -5, 5, 7200, 86_400 * 400)
+# Longer than a failover, and than the operator's pause of uploads.
+_MINIMUM_PARTITION_SECONDS = 4.0
 
 
 def restart_nodes(
@@ -127,6 +129,20 @@ def partition_network(cluster: Cluster, shape: str) -> None:
     }[shape]
     with cluster.record_fault(f"partition_{shape}", *nodes), cluster.cut_links(links):
         cluster.supervise_nodes(0.5, 6)
+
+
+def ensure_partition(cluster: Cluster) -> None:
+    """Cut off a node, unless an earlier partition had a quorum for long enough to acknowledge."""
+    if not any(
+        event.kind.startswith("partition_")
+        and len(event.node_indexes) == 1
+        and event.end - event.start >= _MINIMUM_PARTITION_SECONDS
+        for event in cluster.run.events
+    ):
+        node = cluster.choose_node()
+        with cluster.record_fault("partition_node", node), cluster.cut_off_node(node):
+            cluster.supervise_nodes(2 * _MINIMUM_PARTITION_SECONDS, 2 * _MINIMUM_PARTITION_SECONDS)
+        cluster.wait_until_restored()
 
 
 def find_failpoints() -> list[str]:

@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import math
 import os
 import random
 import subprocess
@@ -18,6 +19,7 @@ from fedpace.deployment.connection import load_connection
 from tests.faults.history import REVOCABLE_DEVICE_IDS, Event, Run
 
 STATUS_TIMEOUT_SECONDS = 2.0
+_PUBLICATION_TIMEOUT_SECONDS = 120.0
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -95,6 +97,19 @@ class Operator:
 
     def set_policy(self, name: str) -> None:
         self._change_setting("set_policy", "policy.name", name)
+
+    def publish_under_policy(self, name: str, version_count: int) -> None:
+        """Switch to policy `name` for at least `version_count` versions, then switch back."""
+        settings = json.loads(run_fedpace("config", "show", self.directory, "--json"))
+        self.set_policy(name)
+        deadline, last_version = time.monotonic() + _PUBLICATION_TIMEOUT_SECONDS, math.inf
+        while (version := self.get_any_status().get("version")) is None or version < last_version:
+            if version is not None:
+                last_version = min(last_version, version + version_count)
+            if time.monotonic() > deadline:
+                raise TimeoutError(f"policy={name} reached version={version} of {last_version}")
+            time.sleep(0.1)
+        self.set_policy(settings["policy"]["name"])
 
     def roll_back(self) -> None:
         if version := self.get_any_status().get("version"):

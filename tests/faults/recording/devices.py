@@ -1,6 +1,7 @@
 """What devices do: ordinary uploads, and every misbehaviour that the guarantees must survive."""
 
 import asyncio
+import functools
 import hashlib
 import random
 
@@ -25,6 +26,7 @@ DEFECTS = (
 # Valid extremes: the first underflows a float32 norm, the second is an outlier below the bound.
 _EXTREME_MAGNITUDES = (2.0**-83, 2.0**9)
 _RETRY_SAMPLE_SIZE = 5000
+_REQUIRED_SESSIONS_TIMEOUT_SECONDS = 90.0
 
 
 class Workload(msgspec.Struct, frozen=True, kw_only=True):
@@ -70,6 +72,25 @@ class Fleet:
             self._poll_receipt: 4,
         }
 
+    async def run_required_sessions(self) -> None:
+        """Before the load, run once each behaviour that guarantees 4, 13 and 20 need as evidence.
+
+        A short run of a small fleet has too few uploads to select each of them at random.
+        """
+        behaviours = (
+            self._send_conflicting_payloads,
+            self._send_malformed_upload,
+            # Each node has its own offset, so only ranges to one node are certain to complete.
+            functools.partial(self._upload_in_ranges, node_index=self._client.choose_node()),
+        )
+        async with asyncio.timeout(_REQUIRED_SESSIONS_TIMEOUT_SECONDS):
+            for index, behaviour in enumerate(behaviours):
+                device_id = f"{self._name}-{index}"
+                while (version := await self._check_in(device_id)) is None:
+                    await asyncio.sleep(0.2)
+                self._last_base_versions[device_id] = version
+                await behaviour(self._create_update(device_id, version))
+
     async def run_session(self) -> None:
         """Check in as one device, and upload one update with a random behaviour."""
         generator, workload = self._generator, self._workload
@@ -83,8 +104,7 @@ class Fleet:
             device_id = f"{self._name}/new é {generator.getrandbits(48):x}"
         else:
             device_id = f"{self._name}-{generator.randrange(workload.device_count)}"
-        check_in = await self._client.check_in(device_id, self._client.choose_node())
-        if check_in.http_status != 200 or (base_version := check_in.response.version) is None:
+        if (base_version := await self._check_in(device_id)) is None:
             return
         if not self._versions or base_version > self._versions[-1]:
             self._versions.append(base_version)
@@ -118,6 +138,11 @@ class Fleet:
                 return
             await asyncio.sleep(self._generator.uniform(0, delay_seconds))
             node_index, delay_seconds = None, min(2 * delay_seconds, 2.0)
+
+    async def _check_in(self, device_id: str) -> int | None:
+        """Return the current version, or None if the request failed."""
+        request = await self._client.check_in(device_id, self._client.choose_node())
+        return request.response.version if request.http_status == 200 else None
 
     def _create_update(self, device_id: str, base_version: int, defect: str = "") -> Update:
         generator = self._generator
@@ -171,8 +196,7 @@ class Fleet:
     async def _lose_device_state(self, update: Update) -> None:
         """Reboot during an upload, check in again, and train another payload."""
         await self._abandon_upload(update)
-        check_in = await self._client.check_in(update.device_id, self._client.choose_node())
-        if check_in.http_status == 200 and (version := check_in.response.version) is not None:
+        if (version := await self._check_in(update.device_id)) is not None:
             await self.upload_until_final(self._create_update(update.device_id, version))
 
     async def _send_malformed_upload(self, update: Update) -> None:
@@ -194,13 +218,16 @@ class Fleet:
         await self._client.upload_update(update, node_index, delivery="truncate_body")
         await self._upload_in_ranges(update)
 
-    async def _upload_in_ranges(self, update: Update) -> None:
-        """Ask for the offset, then send each third of the payload to any node."""
+    async def _upload_in_ranges(self, update: Update, node_index: int | None = None) -> None:
+        """Ask for the offset, then send each third of the payload to `node_index` or any node."""
         length = len(encode_payload(update, self._client.tensor_sizes))
         byte_range = range(0)
         for _ in range(8):
             request: Request = await self._client.upload_update(
-                update, self._client.choose_node(), byte_range=byte_range, is_retried=True
+                update,
+                self._client.choose_node() if node_index is None else node_index,
+                byte_range=byte_range,
+                is_retried=True,
             )
             if request.http_status not in TEMPORARY_STATUSES:
                 return

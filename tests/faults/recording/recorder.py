@@ -42,6 +42,7 @@ async def record_history(config: RecorderConfig) -> None:
         )
         await client.load_schema()
         fleet = Fleet(client, workload, config.name, generator)
+        await fleet.run_required_sessions()
         print(sum(client.tensor_sizes), flush=True)
         async with asyncio.TaskGroup() as group:
             observers = [
