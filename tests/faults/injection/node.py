@@ -1,6 +1,7 @@
 """One node's processes: the server, its etcd member, and children that sum or run the hook."""
 
 import contextlib
+import os
 import shutil
 import signal
 import struct
@@ -12,8 +13,11 @@ from typing import Literal
 
 import psutil
 
+from fedpace.server.directory import NodeDirectory
 from fedpace.server.publication import sum_process
+from fedpace.storage.etcd.directory import MemberDirectory
 from fedpace.storage.etcd.process import has_terminated
+from fedpace.storage.etcd.wal import read_wal_state
 from tests.faults.injection.isolation import Disk
 
 Part = Literal["server", "etcd", "sum_process", "hook", "all"]
@@ -23,6 +27,8 @@ _CHILD_ARGUMENTS = {
     "sum_process": sum_process.__name__,
     "hook": "--multiprocessing-fork",
 }
+# The last record of etcd's log can end in zero bytes.
+_WAL_MARGIN_BYTES = 4096
 
 
 class Node:
@@ -31,6 +37,7 @@ class Node:
     ) -> None:
         self.index, self.directory = index, directory
         self.data_directory = directory / "data"
+        self._wal_directory = MemberDirectory(NodeDirectory(directory).etcd_directory).wal_directory
         self.log_path = control_directory.parent / f"node{index + 1}.log"
         self.disk: Disk | None = None
         self.process: subprocess.Popen[bytes] | None = None
@@ -100,6 +107,23 @@ class Node:
                 shutil.rmtree(path)
             else:
                 path.unlink()
+
+    def read_raft_index(self) -> int:
+        """Return the index of the last entry in etcd's log, or 0."""
+        state = read_wal_state(self._wal_directory)
+        return state.position[1] if state else 0
+
+    def get_preallocated_wal_bytes(self) -> int:
+        """Return the space that etcd has allocated for its next log file."""
+        return sum(512 * path.stat().st_blocks for path in self._wal_directory.glob("*.tmp"))
+
+    def release_reclaimable_space(self) -> None:
+        """Free what a stopped node's start would: the spool, and etcd's preallocated log space."""
+        shutil.rmtree(NodeDirectory(self.directory).spool_directory)
+        for path in self._wal_directory.glob("*.tmp"):
+            path.unlink()
+        path = max(self._wal_directory.glob("*.wal"))
+        os.truncate(path, len(path.read_bytes().rstrip(b"\0")) + _WAL_MARGIN_BYTES)
 
     def has_old_disk(self) -> bool:
         return self._backup_directory.exists()

@@ -2,11 +2,17 @@
 
 import functools
 import signal
+import time
 
 from tests.faults.injection.cluster import Cluster
 from tests.faults.injection.disk_faults import copy_live_disk, damage_file, keep_disk_full
 from tests.faults.injection.faults import Fault, crash_at_failpoint, restart_nodes
 from tests.faults.injection.node import Node
+
+# What etcd keeps of its log. A cold start never selects a member that lags by this much.
+_RAFT_LAG_ENTRY_COUNT = 5000
+_RAFT_LAG_TIMEOUT_SECONDS = 240.0
+_WAL_FILE_BYTES = 64_000_000
 
 
 def run_old_disk_hard_case(cluster: Cluster) -> None:
@@ -105,14 +111,20 @@ def corrupt_etcd_at_cold_start(cluster: Cluster) -> None:
 
 
 def fill_disk_at_cold_start(cluster: Cluster) -> None:
-    """One voter lags beyond the Raft log, so a cold start needs the member whose disk is full."""
+    """One voter lags beyond the Raft log, so a cold start needs the member whose disk is full.
+
+    A start discards the spool, and a failed one frees what etcd had preallocated. Either can be
+    enough for etcd, so both are freed before the disk fills, which leaves only the reserve.
+    """
     lagging, full, healthy = cluster.shuffle_voters()
     with cluster.record_fault("kill_node", lagging):
         lagging.stop()
         cluster.supervise_nodes(60, 60)
+        _wait_for_raft_lag(cluster, lagging, healthy)
         with cluster.record_fault("kill_two_nodes", full, healthy):
             full.stop()
             healthy.stop()
+    full.release_reclaimable_space()
     with keep_disk_full(cluster, full):
         cluster.start_nodes()
         cluster.wait_until_restored(lagging, healthy)
@@ -122,6 +134,27 @@ def fill_disk_at_cold_start(cluster: Cluster) -> None:
         cluster.supervise_nodes(seconds, seconds)
         if cluster.operator.get_any_status()["version"] == version:
             raise RuntimeError(f"no version after {version} in {seconds} s, with one full disk")
+        # Without the reserve, the member can tear its log and be excluded as corrupt. The other two
+        # then publish, but from one unverified copy. A voter is ready only while its member runs.
+        if not any(cluster.operator.get_status(full.index) for _ in range(3)):
+            raise RuntimeError(f"node {full.index} is not ready after a cold start on a full disk")
+        # The member can also survive in space that its node frees, but not preallocate.
+        if (byte_count := full.get_preallocated_wal_bytes()) < _WAL_FILE_BYTES:
+            raise RuntimeError(
+                f"etcd on node {full.index} preallocated byte_count={byte_count} on a full disk, "
+                f"expected {_WAL_FILE_BYTES}"
+            )
+
+
+def _wait_for_raft_lag(cluster: Cluster, lagging: Node, current: Node) -> None:
+    deadline, index = time.monotonic() + _RAFT_LAG_TIMEOUT_SECONDS, lagging.read_raft_index()
+    while (entry_count := current.read_raft_index() - index) < _RAFT_LAG_ENTRY_COUNT:
+        if time.monotonic() > deadline:
+            raise TimeoutError(
+                f"node {lagging.index} lags by entry_count={entry_count}, "
+                f"expected {_RAFT_LAG_ENTRY_COUNT}"
+            )
+        cluster.supervise_nodes(2, 2)
 
 
 def lose_copy_of_paused_writer(cluster: Cluster) -> None:
