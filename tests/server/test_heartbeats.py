@@ -3,21 +3,22 @@ from types import SimpleNamespace
 from fedpace.errors import UnavailableError
 from fedpace.ledger.records import encode_value
 from fedpace.server.replication.heartbeats import Heartbeat, HeartbeatMonitor
+from fedpace.storage.peers import PeerStoppedError
 
 
 async def test_only_a_refused_connection_shows_that_a_member_has_stopped():
     monitor, member = HeartbeatMonitor(None, None), SimpleNamespace(name="peer")
 
-    async def probe_member(cause):
+    async def probe_member(error_type):
         async def call(*_, timeout_seconds):
-            if cause is not None:
-                raise UnavailableError("the heartbeat failed") from cause
+            if error_type is not None:
+                raise error_type("the heartbeat failed")
             return encode_value(Heartbeat(can_publish=True))
 
         await monitor._probe_member(SimpleNamespace(call=call), member)
         return monitor.is_reachable("peer"), monitor.is_stopped("peer")
 
-    assert await probe_member(ConnectionRefusedError()) == (False, True)
-    assert await probe_member(TimeoutError()) == (False, False)
-    assert await probe_member(ConnectionRefusedError()) == (False, True)
+    assert await probe_member(PeerStoppedError) == (False, True)
+    assert await probe_member(UnavailableError) == (False, False)
+    assert await probe_member(PeerStoppedError) == (False, True)
     assert await probe_member(None) == (True, False)

@@ -8,7 +8,7 @@ import pytest
 from fedpace.deployment.certificates import create_authority
 from fedpace.errors import InputError, UnavailableError
 from fedpace.storage.config import StorageConfig
-from fedpace.storage.peers import PeerClient, PeerServer
+from fedpace.storage.peers import PeerClient, PeerServer, PeerStoppedError
 from fedpace.storage.tls import TlsFiles
 from tests.support.extent_cluster import ExtentCluster
 
@@ -62,7 +62,7 @@ async def test_late_result_is_not_given_to_the_next_call(cluster: ExtentCluster)
 async def test_calls_resume_after_the_server_restarts(cluster: ExtentCluster) -> None:
     await _call_node2(cluster, b"")
     await cluster.stop_node("node2")
-    with pytest.raises(UnavailableError):
+    with pytest.raises(PeerStoppedError):
         await _call_node2(cluster, b"")
     await cluster.start_node("node2")
     assert await _call_node2(cluster, b"", "extent.probe") == b""

@@ -30,6 +30,10 @@ _RESULT_NAME, _ERROR_NAME = "result", "error"
 _MAX_IDLE_SECONDS = 60.0
 
 
+class PeerStoppedError(UnavailableError):
+    """The peer's host refused the connection, so the peer's process does not run."""
+
+
 class PeerServer:
     def __init__(self, host: str, port: int, tls: TlsFiles) -> None:
         self._host, self._port, self._tls = host, port, tls
@@ -100,7 +104,9 @@ class PeerClient:
                 # If the peer's machine restarted, each of these would fail one more call.
                 self._close_idle_connections(address, 0.0)
             cause = str(error) or f"no answer within timeout_seconds={timeout_seconds}"
-            raise UnavailableError(f"{name} on node={member.name} failed: {cause}") from error
+            is_stopped = isinstance(error, ConnectionRefusedError)
+            error_type = PeerStoppedError if is_stopped else UnavailableError
+            raise error_type(f"{name} on node={member.name} failed: {cause}") from error
         if reply.name != _RESULT_NAME:
             cause = str(reply.body, "utf-8", "replace")
             raise UnavailableError(f"{name} on node={member.name} failed: {cause}")

@@ -9,7 +9,7 @@ import msgspec
 from fedpace.errors import UnavailableError
 from fedpace.ledger.records import Member, decode_value, encode_value
 from fedpace.server.replication.replica import Replica
-from fedpace.storage.peers import PeerClient, PeerServer
+from fedpace.storage.peers import PeerClient, PeerServer, PeerStoppedError
 
 INTERVAL_SECONDS = 0.25
 _TIMEOUT_SECONDS = 1.5
@@ -66,7 +66,7 @@ class HeartbeatMonitor:
             self._heartbeats[member.name] = decode_value(reply, Heartbeat)
         except UnavailableError as error:
             self._heartbeats[member.name] = None
-            if isinstance(error.__cause__, ConnectionRefusedError):
+            if isinstance(error, PeerStoppedError):
                 self._stopped_names.add(member.name)
                 return
         self._stopped_names.discard(member.name)

@@ -6,6 +6,7 @@ import time
 from collections.abc import AsyncIterator
 
 from fedpace.errors import UnavailableError
+from fedpace.storage.peers import PeerStoppedError
 
 # This much memory, and this many connections, are all that a paused holder can occupy.
 _MAX_ACTIVE_BYTES = 48 << 20
@@ -47,7 +48,7 @@ class WriteQueue:
             yield
         except UnavailableError as error:
             self.has_failed = True
-            if isinstance(error.__cause__, ConnectionRefusedError):
+            if isinstance(error, PeerStoppedError):
                 self._retry_time = time.monotonic() + _RETRY_DELAY_SECONDS
             raise
         else:
