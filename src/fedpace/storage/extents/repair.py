@@ -26,7 +26,7 @@ _QUEUE_DELAY_SECONDS = 1.0
 # A small run is limited by the event loop's latency, not by the network or the disk. These use at
 # most half of the disk's write threads.
 _CONCURRENT_SMALL_RUN_COUNT = 12
-_SMALL_RUN_BYTES = 1 << 20
+_SMALL_RUN_BYTES = 4 << 20
 # A large extent is in memory as a whole.
 _CONCURRENT_LARGE_RUN_COUNT = 4
 

@@ -19,6 +19,8 @@ from fedpace.storage.seal_spans import read_spans
 
 _MAX_GROUP_SEAL_COUNT = 16
 _GROUP_RECORD_BYTES = 2 << 20
+# Several reads, so that a repair does not wait for each round trip through busy event loops.
+_REPAIR_BATCH_BYTES = 4 * CHUNK_BYTES
 
 
 class Walk:
@@ -33,13 +35,17 @@ class Walk:
 
     def iterate_all_extents(self) -> AsyncIterator[list[Extent]]:
         """Yield batches of every extent."""
-        return self._iterate_batches(self._iterate_seals_from_random_start())
+        return self._iterate_batches(self._iterate_seals_from_random_start(), CHUNK_BYTES)
 
     def iterate_unconfirmed_extents(self, suspect_files: Set[str]) -> AsyncIterator[list[Extent]]:
         """Omit the records of seals whose spans have no holes and are not in `suspect_files`."""
-        return self._iterate_batches(self._iterate_unconfirmed_seals(suspect_files))
+        return self._iterate_batches(
+            self._iterate_unconfirmed_seals(suspect_files), _REPAIR_BATCH_BYTES
+        )
 
-    async def _iterate_batches(self, seals: AsyncIterator[Seal]) -> AsyncIterator[list[Extent]]:
+    async def _iterate_batches(
+        self, seals: AsyncIterator[Seal], target_bytes: int
+    ) -> AsyncIterator[list[Extent]]:
         """A batch spans several seals if they are small, so that it needs few reads and fsyncs."""
         is_holder = self._store.topology.is_holder
         for extent_lists in (
@@ -54,7 +60,7 @@ class Walk:
                 for extent in filter(is_holder, extents):
                     batch.append(extent)
                     batch_bytes += round_up_to_block(extent.length)
-                    if batch_bytes >= CHUNK_BYTES:
+                    if batch_bytes >= target_bytes:
                         yield list(dict.fromkeys(batch))
                         batch, batch_bytes = [], 0
             if batch:
