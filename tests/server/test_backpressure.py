@@ -27,18 +27,16 @@ class Node:
         for _ in range(poll_count):
             self.seconds += backpressure.POLL_SECONDS + lag_seconds
             self.backpressure._update_limits()
-        return self.backpressure.is_limiting_commits, self.backpressure.get_request_rate()
+        return self.backpressure.is_limiting_commits, self.backpressure.is_limiting_requests
 
 
-def test_rate_follows_saturation_once_a_version_is_overdue(monkeypatch):
+def test_both_limits_begin_once_a_version_is_overdue(monkeypatch):
     node = Node(monkeypatch)
-    assert node.poll_limits(5, lag_seconds=0.2) == (False, None)
-    assert node.poll_limits(20) == (True, None)
-    assert node.poll_limits(1, lag_seconds=0.2) == (True, pytest.approx(1280 / 4, rel=1e-3))
-    assert node.poll_limits(3, lag_seconds=0.2) == (True, 40)
-    assert node.poll_limits(10) == (True, pytest.approx(40 * 1.03**10))
-    assert node.poll_limits(140) == (True, None)
-    assert node.backpressure.total_seconds == pytest.approx(16.7, abs=0.15)
+    assert node.poll_limits(29) == (False, False)
+    assert node.poll_limits(11) == (True, True)
+    assert node.backpressure.total_seconds == pytest.approx(1.0, abs=0.15)
+    node.coordinator.publish_version()
+    assert node.poll_limits(1) == (False, False)
 
 
 def test_each_version_unlimits_commits_although_the_next_is_overdue(monkeypatch):
@@ -55,21 +53,18 @@ def test_each_version_unlimits_commits_although_the_next_is_overdue(monkeypatch)
 def test_only_lasting_saturation_limits_requests_without_an_overdue_version(monkeypatch):
     node = Node(monkeypatch)
     node.coordinator.publish_version()
-    assert node.poll_limits(25, lag_seconds=0.2) == (False, None)
-    assert node.poll_limits(15, lag_seconds=0.2) == (False, 40)
-    assert node.poll_limits(300) == (False, None)
-    assert node.poll_limits(1, lag_seconds=0.2) == (False, None)
+    assert node.poll_limits(25, lag_seconds=0.2) == (False, False)
+    assert node.poll_limits(15, lag_seconds=0.2) == (False, True)
+    assert node.poll_limits(20) == (False, False)
 
 
 def test_periodic_lag_does_not_keep_a_limit_after_an_overload(monkeypatch):
     node = Node(monkeypatch)
     node.coordinator.publish_version()
-    node.poll_limits(40, lag_seconds=0.2)
-    rates = []
-    for _ in range(80):
+    assert node.poll_limits(40, lag_seconds=0.2) == (False, True)
+    for _ in range(10):
         node.poll_limits(19)
-        rates.append(node.poll_limits(1, lag_seconds=0.06)[1])
-    assert (rates[50], rates[-1]) == (40, None)
+        assert node.poll_limits(1, lag_seconds=0.06) == (False, False)
 
 
 @pytest.mark.parametrize(

@@ -7,17 +7,40 @@ from fedpace.protocol.reasons import Reason, RefusedError
 from fedpace.server.http import request_queue
 from fedpace.server.http.request_queue import RequestQueue
 
-LIMIT = request_queue._NORMAL_QUOTA.request_count
+LIMIT = request_queue._BATCH_SIZE
 
 
 @pytest.fixture
 def backpressure():
-    return SimpleNamespace(rate=None)
+    return SimpleNamespace(is_active=False)
 
 
 @pytest.fixture
 def queue(backpressure):
-    return RequestQueue(lambda: backpressure.rate)
+    return RequestQueue(lambda: backpressure.is_active)
+
+
+class Clock:
+    def __init__(self):
+        self.seconds, self.timers = 0.0, []
+
+    def monotonic(self):
+        return self.seconds
+
+    def run_timer(self, lag_seconds=0.0):
+        delay_seconds, callback = self.timers.pop()
+        self.seconds += delay_seconds + lag_seconds
+        callback()
+
+
+@pytest.fixture
+async def clock(backpressure, monkeypatch):
+    """Turn backpressure on, and run the queue's timers on demand."""
+    backpressure.is_active, clock = True, Clock()
+    monkeypatch.setattr(request_queue, "time", clock)
+    loop = asyncio.get_running_loop()
+    monkeypatch.setattr(loop, "call_later", lambda *timer: clock.timers.append(timer))
+    return clock
 
 
 async def test_each_iteration_starts_a_bounded_number_in_order(queue):
@@ -45,33 +68,54 @@ async def test_long_wait_refuses_new_requests_until_the_queue_drains(queue, monk
     assert queue.request_turn() is None
 
 
-async def test_backpressure_holds_requests_for_a_period_and_keeps_their_order(
-    queue, backpressure, monkeypatch
-):
-    timers = []
-    loop = asyncio.get_running_loop()
-    monkeypatch.setattr(loop, "call_later", lambda _, callback: timers.append(callback))
-    backpressure.rate = 40
-    count = request_queue._LIMITED_REQUEST_COUNT
-    turns = [queue.request_turn() for _ in range(2 * count + 1)]
-
-    async def count_started():
-        await asyncio.sleep(0)
-        return sum(turn is None or turn.done() for turn in turns)
-
-    assert await count_started() == count
-    timers.pop()()
-    assert await count_started() == 2 * count
-    backpressure.rate = None
-    assert not (later_turn := queue.request_turn()).done()
-    timers.pop()()
-    assert turns[-1].done() and later_turn.done()
+def list_started_indexes(turns):
+    return [index for index, turn in enumerate(turns) if turn is None or turn.done()]
 
 
-async def test_backpressure_refuses_only_beyond_the_held_count(queue, backpressure, monkeypatch):
-    monkeypatch.setattr(request_queue, "_MAX_WAIT_SECONDS", -1.0)
-    backpressure.rate = 40
-    for _ in range(request_queue._LIMITED_REQUEST_COUNT + request_queue._LIMITED_HELD_COUNT + 1):
-        queue.request_turn()
-    with pytest.raises(RefusedError):
-        queue.request_turn()
+async def test_backpressure_starts_the_newest_requests_after_each_timer(queue, clock):
+    turns = [queue.request_turn() for _ in range(3 * LIMIT)]
+    await asyncio.sleep(0)
+    assert list_started_indexes(turns) == list(range(LIMIT))
+    clock.run_timer()
+    assert list_started_indexes(turns) == [*range(LIMIT), *range(2 * LIMIT, 3 * LIMIT)]
+    clock.run_timer()
+    assert list_started_indexes(turns) == list(range(3 * LIMIT))
+
+
+async def test_late_timers_delay_a_batch_until_the_maximum_period(queue, clock):
+    *_, last = [queue.request_turn() for _ in range(LIMIT + 1)]
+    for _ in range(3):
+        clock.run_timer(lag_seconds=0.2)
+        assert not last.done()
+    clock.run_timer(lag_seconds=0.2)
+    assert last.done()
+
+
+async def test_first_punctual_timer_starts_a_batch(queue, clock):
+    *_, last = [queue.request_turn() for _ in range(LIMIT + 1)]
+    clock.run_timer(lag_seconds=0.2)
+    clock.run_timer(lag_seconds=0.001)
+    assert last.done()
+
+
+async def test_limit_outlasts_backpressure_until_the_queue_is_empty(queue, clock, backpressure):
+    turns = [queue.request_turn() for _ in range(2 * LIMIT)]
+    backpressure.is_active = False
+    turns.append(queue.request_turn())
+    clock.run_timer()
+    assert turns[-1].done() and not turns[LIMIT].done()
+    while clock.timers:
+        clock.run_timer()
+    *_, last = [queue.request_turn() for _ in range(LIMIT + 1)]
+    await asyncio.sleep(0)
+    assert last.done()
+
+
+async def test_backpressure_refuses_the_oldest_requests_instead_of_new_ones(queue, clock):
+    *_, cancelled, oldest = [queue.request_turn() for _ in range(LIMIT + 2)]
+    cancelled.cancel()
+    clock.seconds += 19
+    newest = queue.request_turn()
+    clock.run_timer(lag_seconds=1)
+    assert oldest.exception().reason is Reason.OVERLOADED
+    assert newest.result() is None

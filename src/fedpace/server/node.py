@@ -120,7 +120,7 @@ async def _serve_node(
         )
         apis = DeviceApi(services), StatusApi(services), AdminApi(services), OperationsApi(services)
         routes = (route for api in apis for route in api.get_routes())
-        router.open_routes(routes, services.backpressure.get_request_rate)
+        router.open_routes(routes, lambda: services.backpressure.is_limiting_requests)
         _logger.info(
             "serving",
             node=config.name,

@@ -17,7 +17,7 @@ from fedpace.server.http.messages import (
     build_refusal_response,
     shorten_text,
 )
-from fedpace.server.http.request_queue import RateFunction, RequestQueue
+from fedpace.server.http.request_queue import RequestQueue
 from fedpace.storage.extents.space import DiskFullError
 
 _logger = structlog.get_logger()
@@ -45,9 +45,11 @@ class Router:
         self._active_count = 0
         self._queues: dict[str, RequestQueue] = {}
 
-    def open_routes(self, routes: Iterable[Route], get_rate: RateFunction) -> None:
+    def open_routes(
+        self, routes: Iterable[Route], is_limiting_requests: Callable[[], bool]
+    ) -> None:
         self._routes = [(re.compile(route.pattern, re.DOTALL), route) for route in routes]
-        self._queues = {route.name: RequestQueue(get_rate) for _, route in self._routes}
+        self._queues = {route.name: RequestQueue(is_limiting_requests) for _, route in self._routes}
 
     async def drain_requests(self) -> None:
         """Send new requests elsewhere, and return when those in progress have finished."""
