@@ -53,8 +53,12 @@ def record_load(
     try:
         for process in processes:
             if process.stdout:
-                # The recorder prints the model's size when it starts its load.
+                # The recorder prints the model's size when it is ready.
                 run.parameter_count = int(process.stdout.readline())
+        for process in processes:
+            if process.stdin:
+                process.stdin.write(b"start\n")
+                process.stdin.flush()
         run.load_start, run.clock_offset_seconds = time.monotonic(), time.time() - time.monotonic()
         yield
     finally:

@@ -44,6 +44,8 @@ async def record_history(config: RecorderConfig) -> None:
         fleet = Fleet(client, workload, config.name, generator)
         await fleet.run_required_sessions()
         print(sum(client.tensor_sizes), flush=True)
+        # An earlier load could delay the required sessions of the other recorders.
+        await asyncio.to_thread(sys.stdin.readline)
         async with asyncio.TaskGroup() as group:
             observers = [
                 group.create_task(_observe_node(client, index))
