@@ -18,6 +18,7 @@ class Node:
         self.seconds = 1e6 - self.state.compute_overdue_seconds(1e6)
         self.clock = SimpleNamespace(get_time=lambda: self.seconds, monotonic=lambda: self.seconds)
         monkeypatch.setattr(backpressure, "time", self.clock)
+        monkeypatch.setattr(backpressure, "_MINIMUM_PENDING_COUNT", 1)
         self.backpressure = backpressure.Backpressure(self)
 
     def add_update(self, device_id):
@@ -34,9 +35,18 @@ def test_both_limits_begin_once_a_version_is_overdue(monkeypatch):
     node = Node(monkeypatch)
     assert node.poll_limits(29) == (False, False)
     assert node.poll_limits(11) == (True, True)
+    assert node.backpressure.excess_seconds == pytest.approx(1.0, abs=0.01)
     assert node.backpressure.total_seconds == pytest.approx(1.0, abs=0.15)
     node.coordinator.publish_version()
     assert node.poll_limits(1) == (False, False)
+
+
+def test_few_pending_updates_do_not_limit_commits(monkeypatch):
+    node = Node(monkeypatch)
+    monkeypatch.setattr(backpressure, "_MINIMUM_PENDING_COUNT", 2)
+    assert node.poll_limits(40) == (False, True)
+    node.add_update("second")
+    assert node.poll_limits(1) == (True, True)
 
 
 def test_each_version_unlimits_commits_although_the_next_is_overdue(monkeypatch):
@@ -46,7 +56,7 @@ def test_each_version_unlimits_commits_although_the_next_is_overdue(monkeypatch)
     node.coordinator.publish_version()
     node.add_update("second")
     assert node.state.compute_overdue_seconds(node.seconds) > 3
-    assert not node.poll_limits(29)[0]
+    assert not node.poll_limits(9)[0]
     assert node.poll_limits(3)[0]
 
 
@@ -68,13 +78,13 @@ def test_periodic_lag_does_not_keep_a_limit_after_an_overload(monkeypatch):
 
 
 @pytest.mark.parametrize(
-    ("active_seconds", "commit_seconds", "expected_seconds"),
-    [(0, 0.25, 0), (60, 0.25, 1), (60, 30, 2), (0.45, 30, 0.5)],
+    ("active_seconds", "commit_seconds", "excess_seconds", "expected_seconds"),
+    [(0, 0.25, 9, 0), (60, 0.25, 1, 1), (60, 0.25, 3, 1.5), (60, 30, 0, 2), (0.45, 30, 0, 0.5)],
 )
 async def test_commits_are_spaced_until_backpressure_ends(
-    monkeypatch, active_seconds, commit_seconds, expected_seconds
+    monkeypatch, active_seconds, commit_seconds, excess_seconds, expected_seconds
 ):
-    clock, limits = SimpleNamespace(seconds=0.0), SimpleNamespace()
+    clock, limits = SimpleNamespace(seconds=0.0), SimpleNamespace(excess_seconds=excess_seconds)
 
     async def advance_clock(seconds):
         clock.seconds += max(seconds, 1e-6)
@@ -84,7 +94,6 @@ async def test_commits_are_spaced_until_backpressure_ends(
     monkeypatch.setattr(throttle, "asyncio", SimpleNamespace(sleep=advance_clock))
     await advance_clock(0)
     commit_throttle = CommitThrottle(limits)
-    await commit_throttle.wait_before_commit()
     commit_throttle.record_commit(commit_seconds)
     await commit_throttle.wait_before_commit()
     assert clock.seconds == pytest.approx(expected_seconds, abs=1e-3)

@@ -12,9 +12,13 @@ from typing import NoReturn
 from fedpace.server.replication.replica import Replica
 
 POLL_SECONDS = 0.1
-# Longer than an ordinary step, and than a takeover after a crash. Commits are also unlimited for
-# this long after each version, or consecutive long steps would limit them permanently.
+# Longer than an ordinary step, and than a takeover after a crash.
 _OVERDUE_SECONDS = 3.0
+# Commits are unlimited for this long after each version, or consecutive long steps would limit
+# them permanently. A backlog of uploads commits at the full rate then, which sizes the next step.
+_GRACE_SECONDS = 1.0
+# With fewer pending updates, the policy's fixed cost is much of a step, and a limit gains little.
+_MINIMUM_PENDING_COUNT = 256
 # A poll that is later than this shows a saturated event loop.
 _SATURATED_LAG_SECONDS = 0.05
 # A loop that is saturated for this share of a window is overloaded. Heartbeats, repair and etcd's
@@ -29,6 +33,7 @@ class Backpressure:
     def __init__(self, replica: Replica) -> None:
         self._replica = replica
         self.is_limiting_commits = self.is_limiting_requests = False
+        self.excess_seconds = 0.0  # By how much a version is overdue beyond the limits' threshold.
         self.total_seconds = 0.0  # Under either limit.
         self._version = replica.state.metadata.version
         self._version_time = self._poll_time = time.monotonic()
@@ -50,14 +55,20 @@ class Backpressure:
         weight = min(elapsed_seconds / _WINDOW_SECONDS, 1.0)
         self._saturated_share += (is_saturated - self._saturated_share) * weight
 
-        is_overdue = self._is_version_overdue()
-        self.is_limiting_commits = is_overdue and now - self._version_time > _OVERDUE_SECONDS
+        self.excess_seconds = self._compute_excess_seconds()
+        is_overdue = self.excess_seconds > 0
+        self.is_limiting_commits = (
+            is_overdue
+            and now - self._version_time > _GRACE_SECONDS
+            and self._replica.state.updates.pending_count >= _MINIMUM_PENDING_COUNT
+        )
         self.is_limiting_requests = is_overdue or self._saturated_share > _OVERLOAD_SHARE
 
-    def _is_version_overdue(self) -> bool:
-        state, now_seconds = self._replica.state, self._replica.clock.get_time()
-        # The first test is implied by the second, and does not scan the pending updates.
-        return (
-            now_seconds - state.get_publication_time() > _OVERDUE_SECONDS
-            and state.compute_overdue_seconds(now_seconds) > _OVERDUE_SECONDS
+    def _compute_excess_seconds(self) -> float:
+        state, threshold_time = (
+            self._replica.state,
+            self._replica.clock.get_time() - _OVERDUE_SECONDS,
         )
+        if state.get_publication_time() >= threshold_time:
+            return 0.0  # Without a scan of the pending updates.
+        return state.compute_overdue_seconds(threshold_time)
