@@ -4,8 +4,11 @@ from types import SimpleNamespace
 import pytest
 
 from fedpace.protocol.reasons import Reason, RefusedError
+from fedpace.server.activity import Activity
 from fedpace.server.http import request_queue
+from fedpace.server.http.messages import Request, build_json_response
 from fedpace.server.http.request_queue import RequestQueue
+from fedpace.server.http.routing import Route, Router
 
 LIMIT = request_queue._BATCH_SIZE
 
@@ -27,10 +30,12 @@ class Clock:
     def monotonic(self):
         return self.seconds
 
-    def run_timer(self, lag_seconds=0.0):
+    async def run_timer(self, lag_seconds=0.0):
+        await asyncio.sleep(0)
         delay_seconds, callback = self.timers.pop()
         self.seconds += delay_seconds + lag_seconds
         callback()
+        await asyncio.sleep(0)
 
 
 @pytest.fixture
@@ -39,7 +44,7 @@ async def clock(backpressure, monkeypatch):
     backpressure.is_active, clock = True, Clock()
     monkeypatch.setattr(request_queue, "time", clock)
     loop = asyncio.get_running_loop()
-    monkeypatch.setattr(loop, "call_later", lambda *timer: clock.timers.append(timer))
+    monkeypatch.setattr(loop, "call_later", lambda *timer: clock.timers.append(timer[:2]))
     return clock
 
 
@@ -76,25 +81,25 @@ async def test_backpressure_starts_the_newest_requests_after_each_timer(queue, c
     turns = [queue.request_turn() for _ in range(3 * LIMIT)]
     await asyncio.sleep(0)
     assert list_started_indexes(turns) == list(range(LIMIT))
-    clock.run_timer()
+    await clock.run_timer()
     assert list_started_indexes(turns) == [*range(LIMIT), *range(2 * LIMIT, 3 * LIMIT)]
-    clock.run_timer()
+    await clock.run_timer()
     assert list_started_indexes(turns) == list(range(3 * LIMIT))
 
 
 async def test_late_timers_delay_a_batch_until_the_maximum_period(queue, clock):
     *_, last = [queue.request_turn() for _ in range(LIMIT + 1)]
     for _ in range(3):
-        clock.run_timer(lag_seconds=0.2)
+        await clock.run_timer(lag_seconds=0.2)
         assert not last.done()
-    clock.run_timer(lag_seconds=0.2)
+    await clock.run_timer(lag_seconds=0.2)
     assert last.done()
 
 
 async def test_first_punctual_timer_starts_a_batch(queue, clock):
     *_, last = [queue.request_turn() for _ in range(LIMIT + 1)]
-    clock.run_timer(lag_seconds=0.2)
-    clock.run_timer(lag_seconds=0.001)
+    await clock.run_timer(lag_seconds=0.2)
+    await clock.run_timer(lag_seconds=0.001)
     assert last.done()
 
 
@@ -102,10 +107,10 @@ async def test_limit_outlasts_backpressure_until_the_queue_is_empty(queue, clock
     turns = [queue.request_turn() for _ in range(2 * LIMIT)]
     backpressure.is_active = False
     turns.append(queue.request_turn())
-    clock.run_timer()
+    await clock.run_timer()
     assert turns[-1].done() and not turns[LIMIT].done()
     while clock.timers:
-        clock.run_timer()
+        await clock.run_timer()
     *_, last = [queue.request_turn() for _ in range(LIMIT + 1)]
     await asyncio.sleep(0)
     assert last.done()
@@ -114,8 +119,37 @@ async def test_limit_outlasts_backpressure_until_the_queue_is_empty(queue, clock
 async def test_backpressure_refuses_the_oldest_requests_instead_of_new_ones(queue, clock):
     *_, cancelled, oldest = [queue.request_turn() for _ in range(LIMIT + 2)]
     cancelled.cancel()
-    clock.seconds += 19
+    clock.seconds += 7
     newest = queue.request_turn()
-    clock.run_timer(lag_seconds=1)
+    await clock.run_timer(lag_seconds=1)
     assert oldest.exception().reason is Reason.OVERLOADED
     assert newest.result() is None
+
+
+async def test_backlog_extends_the_limit_only_for_a_bounded_time(queue, clock, backpressure):
+    for _ in range(LIMIT + 1):
+        queue.request_turn()
+    backpressure.is_active, turns = False, []
+    while clock.seconds < 20:
+        turns += [queue.request_turn() for _ in range(LIMIT + 1)]
+        await clock.run_timer(lag_seconds=1)
+    assert clock.timers
+    with pytest.raises(RefusedError):
+        queue.request_turn()
+    await clock.run_timer()
+    await asyncio.gather(*turns, return_exceptions=True)
+    assert not clock.timers
+
+
+async def test_shutdown_refuses_waiting_requests(clock):
+    async def handle_request(_):
+        return build_json_response("served")
+
+    router = Router(Activity())
+    router.open_routes([Route("test", "/", {"GET": handle_request})], lambda: True)
+    request = Request("GET", "/", "", {}, None)
+    responses = asyncio.gather(*(router.handle_request(request) for _ in range(LIMIT + 1)))
+    await asyncio.sleep(0)
+    draining = asyncio.create_task(router.drain_requests())
+    assert [response.status for response in await responses] == [200] * LIMIT + [503]
+    draining.cancel()

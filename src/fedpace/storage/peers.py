@@ -31,7 +31,7 @@ _MAX_IDLE_SECONDS = 60.0
 
 
 class PeerStoppedError(UnavailableError):
-    """The peer's host refused the connection, so the peer's process does not run."""
+    """The peer's host refused the connection, so the peer's process has probably stopped."""
 
 
 class PeerServer:

@@ -5,6 +5,7 @@ started thousands of requests, both would time out, and the retries would add to
 """
 
 import asyncio
+import math
 import time
 from collections import deque
 from collections.abc import Callable
@@ -20,8 +21,12 @@ _MAX_WAIT_SECONDS = 3.0
 _IDLE_TIMER_SECONDS, _MAX_TIMER_LAG_SECONDS = 0.01, 0.005
 # A loop that never becomes idle still starts 20 requests per second.
 _MAX_PERIOD_SECONDS = 0.8
-# A refusal costs CPU time too, and a waiting request none. Common timeouts are 30 s or longer.
-_MAX_HOLD_SECONDS = 20.0
+# A refusal costs CPU time too, and a waiting request none. With the 10 s that a commit can take,
+# this must stay below the 20 s timeouts of deploy/nginx.conf and of the C client's host platform.
+_MAX_HOLD_SECONDS = 8.0
+# The limit outlasts backpressure while there is a backlog, which would saturate the loop again.
+# Only for this long: a load that needs the whole loop would never let the backlog end.
+_MAX_EXTENSION_SECONDS = 20.0
 
 
 class RequestQueue:
@@ -35,67 +40,63 @@ class RequestQueue:
         self._is_limiting_requests = is_limiting_requests
         self._waiters: deque[tuple[float, asyncio.Future[None]]] = deque()
         self._started_count = 0  # In this period.
-        self._is_limited = False
+        self._is_limited, self._limit_deadline = False, 0.0
 
     def request_turn(self) -> asyncio.Future[None] | None:
         """Return None to start now, or a future to await first.
 
         Under overload this call or the future raises RefusedError.
         """
-        # The limit lasts until the backlog is gone, which would otherwise saturate the loop again.
-        self._is_limited = self._is_limiting_requests() or (
-            self._is_limited and bool(self._waiters)
-        )
+        now = time.monotonic()
+        if self._is_limiting_requests():
+            self._is_limited, self._limit_deadline = True, now + _MAX_EXTENSION_SECONDS
+        elif not self._waiters or now > self._limit_deadline:
+            self._is_limited = False
         if self._started_count < _BATCH_SIZE and not self._waiters:
             if self._started_count == 0:
-                self._schedule_period()
+                asyncio.get_running_loop().call_soon(self._end_batch)
             self._started_count += 1
             return None
-        now = time.monotonic()
-        if not self._is_limited and self._has_waited(_MAX_WAIT_SECONDS, now):
-            raise self._create_refusal(_MAX_WAIT_SECONDS)
+        if not self._is_limited and self._waiters and now - self._waiters[0][0] > _MAX_WAIT_SECONDS:
+            raise RefusedError(
+                Reason.OVERLOADED,
+                f"{len(self._waiters)} requests wait, the oldest for over {_MAX_WAIT_SECONDS:g} s",
+            )
         future = asyncio.get_running_loop().create_future()
         self._waiters.append((now, future))
         return future
 
-    def _has_waited(self, seconds: float, now: float) -> bool:
-        return bool(self._waiters) and now - self._waiters[0][0] > seconds
+    def refuse_requests(self, reason: Reason, message: str, before_time: float = math.inf) -> None:
+        """Fail the future of each waiting request that arrived before `before_time`."""
+        while self._waiters and self._waiters[0][0] < before_time:
+            if not (future := self._waiters.popleft()[1]).done():
+                future.set_exception(RefusedError(reason, message))
 
-    def _create_refusal(self, seconds: float) -> RefusedError:
-        message = f"{len(self._waiters)} requests wait, the oldest for over {seconds:g} s"
-        return RefusedError(Reason.OVERLOADED, message)
-
-    def _schedule_period(self) -> None:
+    def _end_batch(self) -> None:
+        """Runs after the iteration in which a batch started."""
         if self._is_limited:
             self._set_idle_timer(time.monotonic() + _MAX_PERIOD_SECONDS)
         else:
-            asyncio.get_running_loop().call_soon(self._start_period)
+            self._start_batch()
 
     def _set_idle_timer(self, deadline: float) -> None:
         late_time = time.monotonic() + _IDLE_TIMER_SECONDS + _MAX_TIMER_LAG_SECONDS
 
         def handle_timer() -> None:
-            if late_time < time.monotonic() < deadline:
+            if late_time < (now := time.monotonic()) < deadline:
                 self._set_idle_timer(deadline)
-            else:
-                self._start_period()
+                return
+            message = f"the request could not start within {_MAX_HOLD_SECONDS:g} s"
+            self.refuse_requests(Reason.OVERLOADED, message, now - _MAX_HOLD_SECONDS)
+            self._start_batch()
 
         asyncio.get_running_loop().call_later(_IDLE_TIMER_SECONDS, handle_timer)
 
-    def _start_period(self) -> None:
-        if self._is_limited:
-            self._refuse_oldest_requests()
+    def _start_batch(self) -> None:
         take_waiter = self._waiters.pop if self._is_limited else self._waiters.popleft
         self._started_count = min(len(self._waiters), _BATCH_SIZE)
         for _ in range(self._started_count):
             if not (future := take_waiter()[1]).done():
                 future.set_result(None)
         if self._started_count:
-            self._schedule_period()
-
-    def _refuse_oldest_requests(self) -> None:
-        now = time.monotonic()
-        while self._has_waited(_MAX_HOLD_SECONDS, now):
-            refusal = self._create_refusal(_MAX_HOLD_SECONDS)
-            if not (future := self._waiters.popleft()[1]).done():
-                future.set_exception(refusal)
+            asyncio.get_running_loop().call_soon(self._end_batch)

@@ -54,6 +54,8 @@ class Router:
     async def drain_requests(self) -> None:
         """Send new requests elsewhere, and return when those in progress have finished."""
         self._routes, self._closed_message = [], "this node is shutting down"
+        for queue in self._queues.values():
+            queue.refuse_requests(Reason.UNAVAILABLE, self._closed_message)
         while self._active_count:
             await asyncio.sleep(0.01)
 
