@@ -119,7 +119,7 @@ async def test_limit_outlasts_backpressure_until_the_queue_is_empty(queue, clock
 async def test_backpressure_refuses_the_oldest_requests_instead_of_new_ones(queue, clock):
     *_, cancelled, oldest = [queue.request_turn() for _ in range(LIMIT + 2)]
     cancelled.cancel()
-    clock.seconds += 7
+    clock.seconds += 15
     newest = queue.request_turn()
     await clock.run_timer(lag_seconds=1)
     assert oldest.exception().reason is Reason.OVERLOADED

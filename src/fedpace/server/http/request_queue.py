@@ -21,9 +21,9 @@ _MAX_WAIT_SECONDS = 3.0
 _IDLE_TIMER_SECONDS, _MAX_TIMER_LAG_SECONDS = 0.01, 0.005
 # A loop that never becomes idle still starts 20 requests per second.
 _MAX_PERIOD_SECONDS = 0.8
-# A refusal costs CPU time too, and a waiting request none. With the 10 s that a commit can take,
-# this must stay below the 20 s timeouts of deploy/nginx.conf and of the C client's host platform.
-_MAX_HOLD_SECONDS = 8.0
+# A refusal costs CPU time too, and a waiting request none. But the refusal must arrive within the
+# 20 s timeouts of deploy/nginx.conf and of the C client's host platform.
+_MAX_HOLD_SECONDS = 16.0
 # The limit outlasts backpressure while there is a backlog, which would saturate the loop again.
 # Only for this long: a load that needs the whole loop would never let the backlog end.
 _MAX_EXTENSION_SECONDS = 20.0
