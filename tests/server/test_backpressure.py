@@ -51,13 +51,20 @@ def test_few_pending_updates_do_not_limit_commits(monkeypatch):
 
 def test_each_version_unlimits_commits_although_the_next_is_overdue(monkeypatch):
     node = Node(monkeypatch)
-    node.seconds += 1e5
+    node.seconds += 1e5 + 4
     assert node.poll_limits(1)[0]
     node.coordinator.publish_version()
     node.add_update("second")
     assert node.state.compute_overdue_seconds(node.seconds) > 3
     assert not node.poll_limits(9)[0]
     assert node.poll_limits(3)[0]
+
+
+def test_stalled_publication_unlimits_commits_periodically(monkeypatch):
+    node = Node(monkeypatch)
+    assert node.poll_limits(79)[0]
+    assert not node.poll_limits(2)[0]
+    assert node.poll_limits(10)[0]
 
 
 def test_only_lasting_saturation_limits_requests_without_an_overdue_version(monkeypatch):

@@ -17,6 +17,8 @@ _OVERDUE_SECONDS = 3.0
 # Commits are unlimited for this long after each version, or consecutive long steps would limit
 # them permanently. A backlog of uploads commits at the full rate then, which sizes the next step.
 _GRACE_SECONDS = 1.0
+# Without a version the grace period repeats, or uploads would wait beyond a proxy's timeout.
+_GRACE_INTERVAL_SECONDS = 8.0
 # With fewer pending updates, the policy's fixed cost is much of a step, and a limit gains little.
 _MINIMUM_PENDING_COUNT = 256
 # A poll that is later than this shows a saturated event loop.
@@ -59,7 +61,7 @@ class Backpressure:
         is_overdue = self.excess_seconds > 0
         self.is_limiting_commits = (
             is_overdue
-            and now - self._version_time > _GRACE_SECONDS
+            and (now - self._version_time) % _GRACE_INTERVAL_SECONDS > _GRACE_SECONDS
             and self._replica.state.updates.pending_count >= _MINIMUM_PENDING_COUNT
         )
         self.is_limiting_requests = is_overdue or self._saturated_share > _OVERLOAD_SHARE
