@@ -75,7 +75,7 @@ These runs kill processes, which keeps the page cache. They do not show a real p
 
 ## A cold start on a full disk
 
-One full disk is within the promises, yet it could stop a cold start. With real nodes, 0 bytes free on ext4 and the third voter behind a snapshot, etcd failed to commit its database in every attempt for the 40 s of the run. It depends on the file system's state: with a recent third voter, and in the fault scenario, the start succeeded without a reserve.
+One full disk is within the promises, yet it could stop a cold start. With real nodes, 0 bytes free on ext4 and the third voter behind a snapshot, etcd failed to commit its database in every attempt for the 40 s of the run. It depends on the file system's state: with a recent third voter, or with a spool to free, the start succeeded without a reserve.
 
 | Option | Outcome |
 |---|---|

@@ -116,7 +116,9 @@ Each run of `overload` ended after its first kill, because the restarted node wa
 - In the last run, about 1,100 Python clients kept the nodes saturated for 90 s after the load had ended, and steps of 10 updates took 14 s. Most calls had 16 to 22 retries. The nodes recovered once the calls were cancelled. The likely cause is that a client leaves a node whose `/ready` takes 2 s, while the node still does the abandoned work. That was not confirmed.
 - The harness's 2 s for a status request was stricter than any promise, so this scenario uses the administration client's 10 s. A review kept `/ready` at the clients' 2 s, and added a minimum rate, because backpressure alone satisfied the test for overload.
 
-`full_disk_cold_start` passes on `94cfc0f` too, so it does not reproduce the stall for which the reserve was added: etcd's first start fails, and its second succeeds. It did show that a node needed over 60 s to finish its repairs after a full disk had been freed, which `5aa9ef2` addresses.
+The first `full_disk_cold_start` passed without the reserve too: a start frees the spool and etcd's preallocated WAL file, which was enough. The scenario now removes both beforehand, and requires the full node to become ready. It fails with a reserve of 0 bytes and passes with the real one (one round each), but does not reproduce the permanent stall. It also showed that a node needed over 60 s to finish its repairs after a full disk had been freed, which `5aa9ef2` addresses.
+
+`small_fleet` once had no evidence for guarantee 9, which needs a FedBuff version or two comparable first updates. Three devices and a random choice of policy can yield neither. Runs now produce the evidence for guarantees 4, 9, 13, 14, 20, 21 and 27 on purpose. The recorders then had to start their load together, because under overload one kept another from finishing those sessions.
 
 ## Earlier results
 

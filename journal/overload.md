@@ -8,7 +8,7 @@ Eight nodes on one machine reproduced it. Each surviving voter had two cores and
 
 *Wait* is the longest time from one version's selection to the publication of the next. The second workload is the `overload` fault scenario: three nodes on one core, offered over ten times what they can carry. Other jobs shared the machine in all runs.
 
-## Options
+## Limiting the rate
 
 | Option | Eight nodes: wait, s | `overload`: wait, s (deadline 16) |
 |---|---|---|
@@ -22,7 +22,7 @@ Eight nodes on one machine reproduced it. Each surviving voter had two cores and
 | The same without C | 7.1, 7.9, 9.6 | |
 | C only for 1 s after a late timer, and not in a step's first 3 s (`e1c9ff7`) | | 15.3, 39.5; not restored |
 | C for 5 s after a timer that is 100 ms late | | 15.1; the other run collapsed, with no version for 129 s, and applied 26 updates after their final receipt query |
-| **A, and a rate that halves on lag and grows by 3% per poll**, while overdue or after lasting saturation | Not run | 11.0, 13.1, 11.0, 10.6, 8.1; restored. The fourth run left 113 uploads without a final response |
+| A, and a rate that halves on lag and grows by 3% per poll, while overdue or after lasting saturation (`b8fec40`) | Not run | 11.0, 13.1, 11.0, 10.6, 8.1; restored. Two runs of six left 113 uploads and 96 downloads without a final response |
 
 *Not restored*: the killed node had not rejoined, repaired its copies and answered within 90 s.
 
@@ -31,16 +31,53 @@ Eight nodes on one machine reproduced it. Each surviving voter had two cores and
 - **Unconditional C** held an idle node with a 7 s policy step at 80 uploads/s permanently, because each version was already overdue when the previous one appeared. It also throttled downloads without a quorum. An independent review found both.
 - **A fixed time after a late timer** ends in a flood: over a thousand held requests start at once, and the loop needs seconds to recover. The rate has to return gradually.
 - **Limiting only while overdue** leaves repair at about one extent per second, and etcd's rejoin at 20 to 50 s.
-- **Renewing the limit on any lag** let 60 ms of lag every 2 s keep an idle node at 40 requests/s forever, as a review showed with a simulated clock. Renewal now ends 120 s after the last overload or overdue version.
+- **Renewing the limit on any lag** let 60 ms of lag every 2 s keep an idle node at 40 requests/s forever, as a review showed with a simulated clock. `945f35f` ended it after 120 s.
 
-## Costs
+The adaptive rate was then removed, because it collapsed at an ordinary load. In `failover`, whose clients time out after 1 s, it stalled acknowledgements for 2.4, 4.8 and 16.9 s. Beside the worst run, `94cfc0f` stalled for 1.1 s and `5acd7b2` for 0.9 s. A takeover made a version overdue, and ordinary lag then halved the rate. The queue served only requests whose clients had left, and their reconnections renewed the lag. In `overload` it acknowledged 70 uploads/s, while up to 2,000 refusals per second used the core.
 
-- Under overload, the adaptive rate gives up throughput for an idle loop, and is not tuned. Its runs acknowledged 7,600 to 8,700 updates, against 20,000 to 31,000 for the fixed limit in runs that lasted longer.
-- Without overload I found no cost in single series on a shared machine: 1,376 cycles/s embedded against 1,370 before, a burst p99 of 9.5, 9.8 and 10.0 s, and all 11,997 uploads beside a 7 s policy step. These and the first three runs of the table's last row are from the prototype of `091c643`, with the same constants.
-- With 5 million parameters on two cores, `5acd7b2` fell from 36 to 14 cycles/s (medians of three alternating runs), and its backlog from 342 to 150 updates. Commits now get 3 s at the full rate after each version; that benchmark was not repeated.
-- In one side-by-side pair of `failover` runs, acknowledgements stalled for at most 2.4 s with these changes, and 0.9 s without. A regression is likely; I have not found which change causes it.
-- At the minimum rate, 1,200 held requests wait 30 s, and one whose client has left still takes its turn.
-- A policy that holds the GIL for seconds counts as saturation.
+## Starting requests in idle time
+
+The replacement has no rate to remember. A queue starts a batch after a timer that was not late, serves the newest request first, and holds the others instead of refusing them. `failover` then stalled for at most 0.9 s in three runs, two of them beside `overload`, and 1.7 s in one on a fully loaded machine. Pacing TLS handshakes as well made no difference.
+
+In `overload`, publication was now prompt (gaps of 1.4 to 3.5 s), and the limit became the 90 s in which the killed node must be restored:
+
+| Batch; longest period; hold | Repair | Acknowledged | Restored after, s |
+|---|---|---|---|
+| 4; 0.1 s; 20 s | Batches of 8 MiB, four reads at a time | 9,000 to 14,600 | 79, 88, 88; twice not within 90 |
+| 16; 0.4 or 0.5 s; 20 s | The same | 15,600, 17,900 | Not within 90 |
+| 16; 0.4 s; 20 s | Batches of 32 MiB | 19,200 | Not within 90 |
+| The same | And twelve reads at a time | 20,200 | Not within 90 |
+| 16; 0.8 s; 20 s | Batches of 32 MiB | 17,200 | 87 |
+| The same | And twelve reads at a time | 15,000 | 64 |
+| 16; 0.8 s; 8 s | The same | 7,000, 7,900 | Not within 90. Updates waited up to 26 s |
+| **16; 0.8 s; 16 s** | The same | 10,000, 10,500 | 62, 68 |
+
+The last two rows also have the commit limit below, and start the timer after the batch's first iteration. The 8 s runs were on a fully loaded machine, so they do not isolate the hold. They do show the remaining limit: open sessions divided by the hold is a rate of refusals that the node must afford.
+
+Two independent reviews reproduced these defects in the first versions:
+
+| Defect | Fix |
+|---|---|
+| A hold of 20 s met nginx's timeout. It took all nodes as failed, and answered 502 for 14 s | 16 s; no 502 |
+| A limit that lasted until the backlog was gone never ended at 2,000 requests/s, which the node could carry | At most 20 s beyond its cause; recovery took 30 s |
+| A shutdown dropped 715 of 2,400 held requests after 10 s | They get 503 at once |
+| A timer that started before its batch counted a loop that was 98% busy as idle | It starts after the batch's first iteration |
+| Beside a step of 40 s, the commit limit held uploads for 27 s | The grace period repeats every 8 s; 5.6 s |
+| Abandoned requests filled 3,072 connection slots | Only bounded by the hold. The default 32,768 would need about 2,000 abandoned requests per second |
+
+## Sizing the next step
+
+In the eight-node workload the five fast nodes have no lag and commit quickly, yet their copies saturate the voters. So the commit limit has to bind there.
+
+| Commit limit | Eight nodes: wait, s (deadline 17) | 5 million parameters, cycles/s (21 to 25 without backpressure) |
+|---|---|---|
+| Four commit durations apart, after a grace period of 3 s | 10.7, 19.5 | |
+| Also half of the delay beyond 3 s apart | 15.3, 15.4, 14.2 | 17.6, 19.0 |
+| The same with a grace period of 1 s | 12.5, 10.9 | 7.9, 4.2 |
+| 1 to 3 s, by the last step's duration | 11.2, 15.5, 9.3 | 4.3, 5.9 |
+| **1 s, and only from 256 pending updates** | As with 1 s, since thousands are pending; not run again | 22.1, 22.6 |
+
+In 3 s of grace the whole backlog committed, so every step had about 6,000 updates again. The large model's steps stayed long with a third of the updates, so a limit cost throughput and gained little. The eight-node cluster carried 820 to 980 cycles/s with 1 s of grace, against 1,170 in the first row.
 
 ## Changed with it, and not measured separately
 
