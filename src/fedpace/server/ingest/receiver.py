@@ -57,9 +57,11 @@ class Receiver:
             return False
         await self._acquire_slot()
         try:
-            if spooled_payload := self._spool.read_bytes(key):
+            # Meanwhile one duplicate may have discarded the entry, and another begun it again.
+            spooled_payload = self._spool.read_bytes(key)
+            if is_complete := len(spooled_payload) == upload.payload_length:
                 await commit(upload, spooled_payload)
-            return bool(spooled_payload)
+            return is_complete
         finally:
             self._slots.release()
 
