@@ -79,6 +79,10 @@ In the eight-node workload the five fast nodes have no lag and commit quickly, y
 
 In 3 s of grace the whole backlog committed, so every step had about 6,000 updates again. The large model's steps stayed long with a third of the updates, so a limit cost throughput and gained little. The eight-node cluster carried 820 to 980 cycles/s with 1 s of grace, against 1,170 in the first row.
 
+## On 24 machines
+
+Three runs of `e803e0e` at 5,500 uploads/s had waits of 4.4, 4.1 and 4.0 s, and none reproduced the slow voters of the original miss. Saturation was 7,825 cycles/s, against 7,688 on other VMs before. Scaling from three machines fell from 85% to 75%, because the three were faster this time (1,304 against 1,126 cycles/s).
+
 ## Changed with it, and not measured separately
 
 - A standby no longer waits an extra step before it replaces a publisher whose port refuses connections.

@@ -68,4 +68,20 @@ No setting does on these VMs. The event loop would have to do less per cycle: a 
 
 Three further runs of 30 minutes had a p99 of about 0.5 s instead of 21 s, and a median no better than before. I attribute the difference to the hosts, not to the changes. Steal time does not explain everything: each run had a p99 of 1.5 to 2.3 s in its first minute, with little of it. On three of the eleven nodes, the child's first call also timed out then.
 
+## With backpressure
+
+Two clusters on `e803e0e` ran for 11 minutes while 42 other machines ran the 24-node benchmark. Both were below 400 cycles/s from the first minute, and their open-loop load piled up until a request had no final response. One then acknowledged under 50 uploads/s, with 80% idle CPU and steps of 4.4 s for ten updates. I recorded no network counters there, so packet loss is an inference, and I cannot exclude that backpressure contributed once they were behind. An earlier cluster without backpressure had failed in the same way.
+
+Four clusters then ran both commits for 230 s each, in alternating order and with no other load. All eight runs carried 400 cycles/s. Backpressure was active for 0 s in the first 228 s of each of its four.
+
+| Acknowledgement p99, s | Cluster 1 | 2 | 3 | 4 |
+|---|---|---|---|---|
+| `b9bd60d` | 0.39 | 0.43 | 0.57 | 0.44 |
+| `92b29dc` | 0.31 | 1.22 | 3.30 | 0.69 |
+| Most TCP retransmissions of one server, in thousands: old; new | 9; 7 | 8; 35 | 14; 51 | 9; 19 |
+
+The new commit was worse in three pairs of four, each time with more retransmissions. Four pairs do not show whether that is chance.
+
+The failed runs also found a defect. A complete upload in the spool waited for a memory slot, while one duplicate committed and discarded its entry and another began it again. The first then validated a part of the payload, which gave an internal error, and for other lengths would give a false `digest_mismatch`. The length is now checked after the wait.
+
 [Performance](../docs/performance.md#woodmeres-peak) has the current figures.
