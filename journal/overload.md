@@ -79,6 +79,10 @@ In the eight-node workload the five fast nodes have no lag and commit quickly, y
 
 In 3 s of grace the whole backlog committed, so every step had about 6,000 updates again. The large model's steps stayed long with a third of the updates, so a limit cost throughput and gained little. The eight-node cluster carried 820 to 980 cycles/s with 1 s of grace, against 1,170 in the first row.
 
+## Costs
+
+Alternating runs on an idle machine showed none without overload: 1,406 to 1,597 cycles/s embedded against 1,279 to 1,576 for `b9bd60d`, and a burst p99 of 8.4 to 10.1 s against 8.5 to 10.7. On a busy host the burst had 11 to 29 s against 8 to 21, but Flower was also slower in each of the new commit's runs. There, 5 million parameters reached at most 27 cycles/s, against 35.
+
 ## On 24 machines
 
 Three runs of `e803e0e` at 5,500 uploads/s had waits of 4.4, 4.1 and 4.0 s, and none reproduced the slow voters of the original miss. Saturation was 7,825 cycles/s, against 7,688 on other VMs before. Scaling from three machines fell from 85% to 75%, because the three were faster this time (1,304 against 1,126 cycles/s).
