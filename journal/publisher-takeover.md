@@ -57,3 +57,5 @@ Large steps miss it too, without starvation. In one of three runs at 5,500 uploa
 
 - **"The 8 s takeover causes the churn."** Most takeovers followed one missed heartbeat.
 - **"The child process for sums halved the versions of the three-node demo."** On a quiet machine, two cores published 161 to 168 versions before it existed, 155 to 166 with it and 131 to 188 without it. The same commit published 44 to 85 while the other cores were busy. The child stayed, for its [own gain](ingest-performance.md#sums-in-a-child-process).
+
+With [backpressure](overload.md), all four scenarios pass at 4 and at 8 busy loops per core, with waits of at most 8.7 s. One `slow_disks` run at 16, beside other jobs, still waited 21 s.
