@@ -51,11 +51,11 @@ With 16 loops per core, steps took 10 s and the deadline was missed before and a
 
 Large steps miss it too, without starvation. In one of three runs at 5,500 uploads/s on 24 machines, the takeover after a kill took 4 s, of which the longer wait was about 3. The next steps, of 34,000 and 60,000 updates, took 11 and 9 s, so updates waited up to 20 s against 17. In the other two runs they waited at most 8 s. A later step of 37,000 took 2.4 s once the load had ended; [overload](overload.md) has the cause and the fix.
 
+With [backpressure](overload.md), all four scenarios pass at 4 and at 8 busy loops per core, with waits of at most 8.7 s. One `slow_disks` run at 16, beside other jobs, still waited 21 s.
+
 [Guarantees](../docs/guarantees.md#results) has the levels at which the released code passes.
 
 ## What I got wrong
 
 - **"The 8 s takeover causes the churn."** Most takeovers followed one missed heartbeat.
 - **"The child process for sums halved the versions of the three-node demo."** On a quiet machine, two cores published 161 to 168 versions before it existed, 155 to 166 with it and 131 to 188 without it. The same commit published 44 to 85 while the other cores were busy. The child stayed, for its [own gain](ingest-performance.md#sums-in-a-child-process).
-
-With [backpressure](overload.md), all four scenarios pass at 4 and at 8 busy loops per core, with waits of at most 8.7 s. One `slow_disks` run at 16, beside other jobs, still waited 21 s.
