@@ -45,11 +45,7 @@ def ensure_archive_outage(cluster: Cluster) -> None:
 
 def wait_for_archived_version(cluster: Cluster, sequence: int) -> None:
     """Wait until record `sequence` is archived, and for later versions, which date that event."""
-    version = _wait_for_status(
-        cluster,
-        f"archive sequence={sequence}",
-        lambda status: status["storage"]["archived_sequence"] >= sequence,
-    )["version"]
+    version = _wait_for_archived_sequence(cluster, sequence)["version"]
     _wait_for_status(
         cluster, f"pass version={version + 2}", lambda status: status["version"] > version + 2
     )
@@ -79,8 +75,11 @@ def _get_archive_path(cluster: Cluster) -> Path:
 
 def _wait_until_archived(cluster: Cluster) -> None:
     """Wait until every record so far is in the archive."""
-    sequence = read_sequence(cluster)
-    _wait_for_status(
+    _wait_for_archived_sequence(cluster, read_sequence(cluster))
+
+
+def _wait_for_archived_sequence(cluster: Cluster, sequence: int) -> dict[str, Any]:
+    return _wait_for_status(
         cluster,
         f"archive sequence={sequence}",
         lambda status: status["storage"]["archived_sequence"] >= sequence,
