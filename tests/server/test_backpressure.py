@@ -97,10 +97,11 @@ async def test_commits_are_spaced_until_backpressure_ends(
         clock.seconds += max(seconds, 1e-6)
         limits.is_limiting_commits = clock.seconds < active_seconds
 
-    monkeypatch.setattr(throttle, "time", SimpleNamespace(monotonic=lambda: clock.seconds))
+    monkeypatch.setattr(throttle, "time", SimpleNamespace(monotonic=lambda: 100 + clock.seconds))
     monkeypatch.setattr(throttle, "asyncio", SimpleNamespace(sleep=advance_clock))
     await advance_clock(0)
     commit_throttle = CommitThrottle(limits)
+    await commit_throttle.wait_before_commit()
     commit_throttle.record_commit(commit_seconds)
     await commit_throttle.wait_before_commit()
     assert clock.seconds == pytest.approx(expected_seconds, abs=1e-3)

@@ -5,8 +5,7 @@ import time
 
 from fedpace.server.backpressure import POLL_SECONDS, Backpressure
 
-# Commits start this many of their own durations apart. Idle nodes commit quickly, so they lose
-# little when a version is overdue for another reason than load.
+# Commits start this many of their own durations apart, so slower nodes yield more.
 _SPACING_RATIO = 4.0
 # A node's own commits can be fast while their copies saturate the publisher. So the spacing is also
 # at least this share of the version's delay.
