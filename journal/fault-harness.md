@@ -101,7 +101,7 @@ A replaced node that missed the harness's 90 s, and a walk of over 90 s after 10
 
 ## Overload
 
-Each run of `overload` ended after its first kill, because the restarted node was not restored within 90 s. The table omits that violation. No run lost or changed an acknowledged update.
+Before the [current backpressure](overload.md), each run of `overload` below ended after its first kill, because the restarted node was not restored within 90 s. The table omits that violation. No run lost or changed an acknowledged update.
 
 | Source | Seed | Acknowledged | Violations | Scenario |
 |---|---|---|---|---|
@@ -130,9 +130,8 @@ At `f7f74b6`: 63 faults on separate machines and 495 on single ones without a vi
 
 No limit was changed.
 
-- **The deadline** is missed by starved nodes, and was missed once after a failover at 5,500 uploads/s; see [publisher-takeover.md](publisher-takeover.md#where-it-still-fails).
-- **`overload`** fails; see [above](#overload).
-- **The history on separate machines** has not been repeated since `b9bd60d`.
+- **The deadline** is missed beside 16 busy loops per core; see [publisher-takeover.md](publisher-takeover.md#where-it-still-fails).
+- **`overload`** passes on idle cores, but its repair exceeded 90 s on shared ones; see [overload.md](overload.md#starting-requests-in-idle-time).
 
 ## Faults of the harness itself
 
