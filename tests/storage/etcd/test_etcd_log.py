@@ -82,6 +82,8 @@ async def test_corrupt_copy_is_read_from_another_member(cluster: EtcdCluster):
             await verify_records(cluster.gateway, cluster.voters[name], [cluster.voters["node1"]])
         except CorruptionError:
             return True
+        # Until its next write, etcd can serve the intact record although its file is damaged.
+        await cluster.append_records(1)
         return False
 
     await poll_until(lambda: damage_copy("node2"))
