@@ -124,6 +124,14 @@ class EtcdCluster:
         """Copy the directory of a stopped or paused node."""
         shutil.copytree(self.directories[name], self.directory / f"{name}.saved")
 
+    def save_running_disk(self, name: str) -> None:
+        self.signal_nodes(signal.SIGSTOP, name)
+        self.save_disk(name)
+        self.signal_nodes(signal.SIGCONT, name)
+
+    def has_replaced_data(self, name: str) -> bool:
+        return any(self.directories[name].glob("replaced-*"))
+
     def restore_disk(self, name: str) -> None:
         self.erase_disk(name)
         (self.directory / f"{name}.saved").rename(self.directories[name])
@@ -148,11 +156,14 @@ class EtcdCluster:
 
         await poll_until(are_all_running)
 
+    async def is_leader(self, name: str) -> bool:
+        status = await membership.read_member_status(self.gateway, self.voters[name])
+        return status.leader == status.header.member_id
+
     async def find_leader(self) -> str:
         async def read_leader() -> str | None:
             for name in self.processes:
-                status = await membership.read_member_status(self.gateway, self.voters[name])
-                if status.leader == status.header.member_id:
+                if await self.is_leader(name):
                     return name
             return None
 

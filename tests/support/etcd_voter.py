@@ -9,8 +9,7 @@ from pathlib import Path
 
 from fedpace.ledger.records import Member
 from fedpace.storage import failpoints
-from fedpace.storage.etcd import health, member, process
-from fedpace.storage.etcd.supervisor import EtcdSupervisor
+from fedpace.storage.etcd import health, member, process, supervisor
 from fedpace.storage.peers import PeerClient, PeerServer
 from fedpace.storage.tls import TlsFiles
 
@@ -26,8 +25,10 @@ def run_voter(
     process.QUOTA_BYTES = int(environment.get("TEST_QUOTA_BYTES", process.QUOTA_BYTES))
     if "TEST_FREQUENT_CHECKS" in environment:
         health.CHECK_INTERVAL_SECONDS, health.CHECKS_PER_VERIFICATION = 0.1, 1
-    if "TEST_FREQUENT_SNAPSHOTS" in environment:  # A learner then receives the leader's database.
-        process._FIXED_FLAGS["snapshot-count"] = 10
+    if "TEST_SNAPSHOT_COUNT" in environment:  # A learner then receives the leader's database.
+        process._FIXED_FLAGS["snapshot-count"] = environment["TEST_SNAPSHOT_COUNT"]
+    if "TEST_START_TIMEOUT_SECONDS" in environment:
+        supervisor._START_TIMEOUT_SECONDS = float(environment["TEST_START_TIMEOUT_SECONDS"])
     if "TEST_FULL_DISK" in environment:
         usage = shutil.disk_usage(directory)._replace(free=0)
         shutil.disk_usage = lambda _: usage
@@ -46,7 +47,7 @@ async def run_supervisor(
     directory: Path, voter: Member, voters: list[Member], tls: TlsFiles
 ) -> None:
     server, client = PeerServer(voter.host, voter.peer_port, tls), PeerClient(tls)
-    supervisor = EtcdSupervisor(
+    etcd_supervisor = supervisor.EtcdSupervisor(
         directory,
         node_name=voter.name,
         voters=voters,
@@ -56,7 +57,7 @@ async def run_supervisor(
         peer_client=client,
     )
     await server.start()
-    task = asyncio.create_task(supervisor.run())
+    task = asyncio.create_task(etcd_supervisor.run())
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, task.cancel)
     await asyncio.wait([task])
     await client.close()

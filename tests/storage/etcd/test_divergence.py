@@ -1,11 +1,8 @@
 """Damage outside the records' checksums must not renumber the log."""
 
-import asyncio
 import contextlib
 import os
-import re
 import signal
-from pathlib import Path
 
 import psutil
 import pytest
@@ -15,32 +12,15 @@ from fedpace.storage.etcd import keyspace, membership
 from fedpace.storage.etcd.verification import verify_records
 from fedpace.storage.log_encoding import add_checksum
 from tests.support.etcd_cluster import NAMES, EtcdCluster, read_records, replace_bytes
+from tests.support.etcd_damage import (
+    commit_barrier,
+    damage_key,
+    delete_applied_index,
+    get_database_path,
+    pause_until_snapshot_is_needed,
+    store_records,
+)
 from tests.support.waiting import poll_until, wait_until_async
-
-CONSISTENT_INDEX_KEY = b"consistent_index"
-
-
-def get_database_path(cluster: EtcdCluster, name: str) -> Path:
-    return cluster.get_directory(name).wal_directory.parent / "snap" / "db"
-
-
-async def store_records(cluster: EtcdCluster, name: str) -> tuple[Path, int, bytes]:
-    """Return the member's database, and the sequence and content of the newest record in it.
-
-    bbolt stores a bucket of under 1 KB inline, and a running etcd may read that from a copy in
-    memory. The records appended here exceed that size, so that damage to the file is visible.
-    """
-    await cluster.append_records(15)
-    path, (sequence, record) = get_database_path(cluster, name), max(cluster.acknowledged.items())
-    await wait_until_async(lambda: record in path.read_bytes())
-    return path, sequence, record
-
-
-def damage_key(path: Path, record: bytes) -> None:
-    """Change one bit of the key under which `record` is stored, in every page that has it."""
-    pattern = re.escape(keyspace.HEAD_KEY) + rb".{,24}" + re.escape(record)
-    for stored in set(re.findall(pattern, path.read_bytes(), re.DOTALL)):
-        replace_bytes(path, stored, b"g" + stored[1:])
 
 
 @pytest.mark.parametrize("damage", ["consistent_index", "last_key"])
@@ -56,7 +36,7 @@ async def test_diverged_member_is_not_started(cluster: EtcdCluster, damage: str)
     expected_head = await keyspace.read_head(cluster.gateway, cluster.voters["node2"])
     cluster.kill_nodes("node1", "node2")
     if damage == "consistent_index":
-        replace_bytes(path, CONSISTENT_INDEX_KEY, CONSISTENT_INDEX_KEY.replace(b"x", b"y"))
+        delete_applied_index(path)
     else:
         damage_key(path, record)
     cluster.start_nodes(*NAMES)
@@ -90,7 +70,7 @@ async def test_learner_is_promoted_only_with_intact_data(
 ):
     """The damage comes after the rejoin's check. With it, the learner would reuse a sequence."""
     cluster = new_cluster
-    await cluster.initialize_log(TEST_FREQUENT_CHECKS="1", TEST_FREQUENT_SNAPSHOTS="1")
+    await cluster.initialize_log(TEST_FREQUENT_CHECKS="1", TEST_SNAPSHOT_COUNT="10")
     cluster.kill_nodes("node3")
     await cluster.append_records(1)
     cluster.start_nodes("node3", TEST_PAUSE_BEFORE_TRANSFER="1")
@@ -107,34 +87,19 @@ async def test_learner_is_promoted_only_with_intact_data(
     members = await membership.list_members(cluster.gateway, cluster.voters[leader])
     assert any(member.is_learner for member in members) == (damaged_role == "leader")
     supervisor.resume()
-    await wait_until_async(lambda: any(cluster.directories[name].glob("replaced-*")))
+    await wait_until_async(lambda: cluster.has_replaced_data(name))
     await cluster.verify_recovery()
 
 
 async def test_lagging_member_that_receives_damaged_snapshot_is_not_used(new_cluster: EtcdCluster):
     """No gate precedes this snapshot. The member then lacks one record, and reuses its number."""
     cluster = new_cluster
-    await cluster.initialize_log(TEST_FREQUENT_SNAPSHOTS="1")
-    leader = await cluster.find_leader()
-    name = next(name for name in NAMES if name != leader)
-
-    async def commit_barrier(voter_name: str) -> bool:
-        await keyspace.commit_barrier(cluster.gateway, cluster.voters[voter_name])
-        return True
-
-    (etcd,) = cluster.signal_nodes(signal.SIGSTOP, name)
-    # The leader queues 512 messages for a silent member, and keeps 5,000 more entries.
-    for _ in range(520):
-        await poll_until(lambda: commit_barrier(leader))
-    for _ in range(165):
-        await asyncio.gather(*(poll_until(lambda: commit_barrier(leader)) for _ in range(32)))
-    status = await membership.read_member_status(cluster.gateway, cluster.voters[leader])
-    if status.leader != status.header.member_id:
-        (leader,) = set(NAMES) - {leader, name}
+    await cluster.initialize_log(TEST_SNAPSHOT_COUNT="10")
+    leader, name, etcd = await pause_until_snapshot_is_needed(cluster)
     path, sequence, record = await store_records(cluster, leader)
     damage_key(path, record)
     etcd.resume()  # Without its supervisor, which would stop it.
-    await poll_until(lambda: commit_barrier(name))
+    await commit_barrier(cluster, name)
     with pytest.raises(CorruptionError, match="have versions="):
         await keyspace.read_local_root(cluster.gateway, cluster.voters[name])
     async with contextlib.AsyncExitStack() as stack:

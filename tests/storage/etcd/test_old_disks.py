@@ -9,15 +9,9 @@ from fedpace.errors import UnavailableError
 from tests.support.etcd_cluster import NAMES, EtcdCluster, replace_bytes
 
 
-def save_running_disk(cluster: EtcdCluster, name: str) -> None:
-    cluster.signal_nodes(signal.SIGSTOP, name)
-    cluster.save_disk(name)
-    cluster.signal_nodes(signal.SIGCONT, name)
-
-
 async def test_hard_case_waits_for_only_current_disk(cluster: EtcdCluster):
     """node3 misses writes, and node2 forgets them. Those two alone would be a quorum."""
-    save_running_disk(cluster, "node2")
+    cluster.save_running_disk("node2")
     cluster.kill_nodes("node3")
     await cluster.append_records(100)
     cluster.kill_nodes("node1", "node2")
@@ -32,7 +26,7 @@ async def test_hard_case_waits_for_only_current_disk(cluster: EtcdCluster):
 
 async def test_lagging_survivor_is_not_elected_by_old_disk(cluster: EtcdCluster):
     """node1 lags but never stops. It and the old disk of node2 would elect node1."""
-    save_running_disk(cluster, "node2")
+    cluster.save_running_disk("node2")
     cluster.signal_nodes(signal.SIGSTOP, "node1")
     # More than the sockets buffer, so that node1 does not receive these after its pause.
     await cluster.append_records(20, record_bytes=1 << 20)
@@ -59,7 +53,7 @@ async def test_old_disk_with_bootstrap_marker_creates_no_cluster(new_cluster: Et
 
 async def test_old_disk_from_before_other_rejoins_completes_quorum(cluster: EtcdCluster):
     """The old disk of node3 knows neither of the other two members' IDs."""
-    save_running_disk(cluster, "node3")
+    cluster.save_running_disk("node3")
     for name in ("node1", "node2"):
         cluster.kill_nodes(name)
         cluster.start_nodes(name)

@@ -1,29 +1,27 @@
 """The decisions of a cold start."""
 
-import msgspec
 import pytest
 
-from fedpace.ledger.records import Member
+from fedpace.errors import UnavailableError
 from fedpace.storage.etcd.gate_messages import StopReport, SupervisorStatus
 from fedpace.storage.etcd.membership import EtcdMember
 from fedpace.storage.etcd.recovery_plan import (
     DataLossError,
-    DivergenceError,
     choose_second_member,
-    exclude_diverged_log,
-    find_diverged_names,
+    find_diverged_pairs,
+    find_missing_entries,
     is_new_installation,
+    rank_first_members,
     rank_logs,
-    validate_first_log,
 )
 from fedpace.storage.etcd.verification import Fingerprint
 from fedpace.storage.etcd.wal import WalState
 
 
 def create_report(
-    term: int, index: int, *, cluster_id: int = 1, commit_index: int = 0, **flags: bool
+    term: int, index: int, *, cluster_id: int = 1, commit_index: int = 0, **fields: object
 ) -> StopReport:
-    return StopReport("nonce", WalState(cluster_id, 1, (term, index), commit_index), **flags)
+    return StopReport("nonce", WalState(cluster_id, 1, (term, index), commit_index), **fields)
 
 
 def test_term_ranks_before_index_and_equal_logs_take_turns():
@@ -45,10 +43,19 @@ def test_corrupt_disk_that_knows_later_commit_proves_second_loss():
         "b": create_report(2, 50),
         "c": create_report(2, 40),
     }
-    logs = rank_logs(reports, 0)
-    assert list(logs) == ["b", "c"]
-    with pytest.raises(DataLossError, match="node=a has commit_index=89"):
-        validate_first_log("b", logs["b"], reports)
+    assert rank_first_members("abc", reports, set()) == ["b", "c"]
+    assert "node=a has index=90 and commit_index=89" in find_missing_entries("b", reports)
+
+
+@pytest.mark.parametrize(
+    ("corrupt_names", "is_complete"), [("", False), ("a", True), ("ac", False)]
+)
+def test_only_newer_log_of_single_corrupt_disk_is_dispensable(corrupt_names, is_complete):
+    reports = {
+        name: create_report(2, index, commit_index=40, is_corrupt=name in corrupt_names)
+        for name, index in {"a": 51, "b": 50, "c": 40}.items()
+    }
+    assert (find_missing_entries("b", reports) == "") == is_complete
 
 
 def test_bootstrap_needs_three_markers_and_no_election():
@@ -59,47 +66,64 @@ def test_bootstrap_needs_three_markers_and_no_election():
     assert not is_new_installation(reports | {"c": StopReport("nonce", None)})
 
 
-def plan_diverged_start(third: StopReport, attempt_count: int, **changes: object) -> list[str]:
-    """The data of "a" and "b" differs. `changes` apply to the report of "b"."""
-    report = create_report(3, 12_000, commit_index=12_000)
-    reports = {"a": report, "b": msgspec.structs.replace(report, **changes), "c": third}
-    logs = rank_logs(reports, attempt_count)
-    return list(exclude_diverged_log(logs, reports, ["a", "b"], attempt_count))
+def test_first_member_is_verified_and_does_not_differ_from_both_others():
+    reports = {name: create_report(2, 50, is_verified=name != "a") for name in "abc"}
+    assert rank_first_members("abc", reports, set()) == ["b", "c", "a"]
+    assert rank_first_members("abc", reports, {frozenset("bc")}) == ["b", "c", "a"]
+    assert rank_first_members("abc", reports, {frozenset("bc"), frozenset("ab")}) == ["c", "b", "a"]
 
 
-def test_diverged_members_are_paired_with_third_in_turn():
-    third = create_report(2, 11_000, commit_index=11_000)
-    assert plan_diverged_start(third, 0) == ["b", "c"]
-    assert plan_diverged_start(third, 1) == ["a", "c"]
+def choose_second(
+    *reports: StopReport, voting_names: str = "abc", diverged_names: str = "", count: int = 0
+) -> tuple[str, bool]:
+    """`reports` are those of "a", which is first, and of "b" and "c"."""
+    by_name = dict(zip("abc", reports, strict=True))
+    members = [EtcdMember(1, (), name) for name in voting_names]
+    return choose_second_member(
+        "a", by_name, members, list(voting_names), {frozenset(diverged_names)}, count
+    )
 
 
-def test_third_member_that_needs_snapshot_cannot_decide_divergence():
-    with pytest.raises(DivergenceError, match=r"a and b.* Move data/etcd aside"):
-        plan_diverged_start(create_report(2, 9000, commit_index=9000), 0, snapshot_index=10_001)
-    for third in (create_report(2, 50, commit_index=50), StopReport("nonce", None)):
-        with pytest.raises(DivergenceError):
-            plan_diverged_start(third, 0)
-
-
-def test_failed_checksum_decides_divergence_without_third_member():
-    assert plan_diverged_start(create_report(2, 50), 0, is_corrupt=True) == ["a", "c"]
-
-
-@pytest.mark.parametrize(("third_index", "expected_names"), [(10_001, "bcbc"), (10_000, "bbbb")])
-def test_retry_never_prefers_member_that_needs_snapshot(third_index, expected_names):
+@pytest.mark.parametrize(
+    ("third_position", "expected_names"),
+    [((3, 10_001), "bcbc"), ((3, 10_000), "bbbb"), ((2, 10_001), "bbbb")],
+)
+def test_unverified_member_sends_no_snapshot(third_position, expected_names):
     # "b" has the snapshot's entry, although it does not know that the entry is committed.
-    logs = {
-        "a": WalState(1, 1, (2, 10_002), 10_002),
-        "b": WalState(1, 2, (2, 10_002), 10_000),
-        "c": WalState(1, 3, (2, third_index), third_index),
-    }
-    report = StopReport("nonce", logs["a"], snapshot_index=10_001)
-    members = [EtcdMember(log.member_id, (), name) for name, log in logs.items()]
-    voters = [Member(name, "127.0.0.1", 1, 2, 3, 4) for name in logs]
-    choices = [
-        choose_second_member("a", logs, report, members, voters, count) for count in range(4)
-    ]
+    first = create_report(3, 10_002, commit_index=10_002, snapshot_index=10_001)
+    second = create_report(3, 10_002, commit_index=10_000)
+    third = create_report(*third_position, commit_index=10_000)
+    choices = [choose_second(first, second, third, count=count) for count in range(4)]
     assert choices == [(name, True) for name in expected_names]
+    with pytest.raises(UnavailableError, match="node=a needs a verification"):
+        choose_second(first, StopReport("nonce", None), create_report(3, 10_000))
+
+
+def test_intact_data_is_discarded_only_after_it_has_differed():
+    first, second = (create_report(3, 9000, is_verified=True) for _ in range(2))
+    third = create_report(2, 50, is_verified=True)
+    assert choose_second(first, second, third, diverged_names="ab") == ("c", True)
+    for count in range(3):
+        assert choose_second(first, second, third, voting_names="ab", count=count) == ("b", True)
+    assert choose_second(first, second, third, voting_names="ab", diverged_names="ab") == (
+        "b",
+        False,
+    )
+    second.is_verified = third.is_verified = False
+    assert choose_second(first, second, third) == ("b", True)
+    assert choose_second(first, second, third, voting_names="ab") == ("c", False)
+
+
+def test_one_of_two_damaged_members_keeps_its_log_across_attempts():
+    first = create_report(3, 9000, is_verified=True)
+    second, third = (create_report(3, 9000, is_corrupt=True) for _ in range(2))
+    third.wal.has_invalid_record = True
+    for count in range(2):
+        assert choose_second(first, second, third, count=count) == ("c", False)
+        assert choose_second(first, second, StopReport("nonce", None), count=count) == ("c", False)
+    second.wal.has_invalid_record = True
+    with pytest.raises(DataLossError, match="only node=a has a usable log"):
+        choose_second(first, second, third)
 
 
 def test_only_fingerprints_of_one_attempt_show_divergence():
@@ -108,5 +132,5 @@ def test_only_fingerprints_of_one_attempt_show_divergence():
         return SupervisorStatus("waiting", "", "", fingerprint=fingerprint, attempt_id=attempt_id)
 
     statuses = {"a": create_status("old", 18), "b": create_status("new", 19)}
-    assert find_diverged_names(statuses | {"c": create_status("new", 19)}) == []
-    assert find_diverged_names(statuses | {"c": create_status("new", 20)}) == ["b", "c"]
+    assert find_diverged_pairs(statuses | {"c": create_status("new", 19)}) == set()
+    assert find_diverged_pairs(statuses | {"c": create_status("new", 20)}) == {frozenset("bc")}

@@ -61,17 +61,19 @@ async def test_bootstrap_and_cold_start_survive_coordinator_crashes(new_cluster:
     await cluster.verify_recovery()
 
 
-async def test_cold_start_releases_the_reserve_of_a_full_disk(cluster: EtcdCluster):
+async def test_cold_start_releases_the_reserves_of_full_disks(cluster: EtcdCluster):
     """node3 has the oldest log, so the start uses node1 and node2."""
     paths = {name: cluster.get_directory(name).reserve_path for name in NAMES}
     assert all(512 * path.stat().st_blocks >= 128 << 20 for path in paths.values())
     cluster.kill_nodes("node3")
     await cluster.append_records(5)
     cluster.kill_nodes("node1", "node2")
-    cluster.start_nodes("node1", "node3")
-    cluster.start_nodes("node2", TEST_FULL_DISK="1")
+    cluster.start_nodes(*NAMES, TEST_FULL_DISK="1")
+    await cluster.append_records(1)
+    cluster.kill_nodes("node3")
+    cluster.start_nodes("node3")
     await cluster.verify_recovery()
-    assert [name for name in NAMES if paths[name].exists()] == ["node1", "node3"]
+    assert [name for name in NAMES if paths[name].exists()] == ["node3"]
 
 
 async def test_new_machine_takes_over_name_at_new_address(cluster: EtcdCluster):

@@ -2,10 +2,12 @@
 
 1. Every member stops, also one that is still running: it could win an election with an old log.
 2. Each reports its log, and a second round confirms that none has started since.
-3. The member with the newest log starts alone, and tells which members are voters.
-4. One other voter starts. No client can reach either until they have compared their data. If it
-   differs, both stop, and the next attempts pair each of them with the third.
-5. Both restart with their client ports. The third rejoins by itself once these two have a quorum.
+3. In every other attempt, each member with free space verifies a copy of its data. A verified
+   member is preferred below, and only its database may be copied to another.
+4. One member gets the entries of any newer log, starts alone, and tells which members are voters.
+5. One other starts. No client can reach either until they have compared their data. If it differs,
+   both stop.
+6. Both restart with their client ports. The third rejoins by itself once these two have a quorum.
 
 A command carries the nonce of the member's report, so a restart or a newer attempt invalidates it.
 The coordinator keeps no state on disk, and an interrupted attempt is repeated from step 1.
@@ -18,13 +20,12 @@ from collections.abc import Mapping
 import structlog
 
 from fedpace.errors import UnavailableError
-from fedpace.storage.etcd import recovery_plan
+from fedpace.storage.etcd import log_transfer, recovery_plan
 from fedpace.storage.etcd.gate_client import GateClient
-from fedpace.storage.etcd.gate_messages import StartCommand, StopReport, SupervisorStatus
+from fedpace.storage.etcd.gate_messages import Command, StartCommand, StopReport, SupervisorStatus
 from fedpace.storage.etcd.gateway import Gateway, get_peer_url
 from fedpace.storage.etcd.membership import EtcdMember, list_members, map_peer_urls
 from fedpace.storage.etcd.process import InitialCluster
-from fedpace.storage.etcd.wal import WalState
 from fedpace.storage.failpoints import reach_failpoint
 
 _logger = structlog.get_logger()
@@ -40,26 +41,21 @@ class ColdStartCoordinator:
         self._gateway = gateway
         # Why the last attempt failed, until etcd runs again.
         self.failure = ""
-        # The first two members whose data differed, until etcd runs again.
-        self._diverged_names: list[str] = []
+        # The members whose data differed, until etcd runs again.
+        self._diverged_pairs: set[recovery_plan.NamePair] = set()
 
     async def run(self) -> None:
         attempt_count = 0
         while True:
             statuses = await self._client.read_statuses()
-            running_count = sum(status.is_running for status in statuses.values())
-            diverged_names = recovery_plan.find_diverged_names(statuses)
-            if running_count >= 2:
-                attempt_count, self.failure, self._diverged_names = 0, "", []
+            if sum(status.is_running for status in statuses.values()) >= 2:
+                attempt_count, self.failure, self._diverged_pairs = 0, "", set()
                 await asyncio.sleep(_IDLE_POLL_SECONDS)
             elif len(statuses) < len(self._client.voters):
                 self.failure = ""
                 await asyncio.sleep(POLL_SECONDS)
-            elif any(statuses[name].phase == "starting" for name in diverged_names):
-                # It verifies its checksums, which may identify the damaged copy, and then stops.
-                await asyncio.sleep(POLL_SECONDS)
             else:
-                self._diverged_names = self._diverged_names or diverged_names
+                self._diverged_pairs |= recovery_plan.find_diverged_pairs(statuses)
                 try:
                     await self._start_cluster(attempt_count)
                 except UnavailableError as error:
@@ -74,24 +70,29 @@ class ColdStartCoordinator:
         if recovery_plan.is_new_installation(reports):
             await self._bootstrap_cluster(reports)
             return
-        usable_logs = recovery_plan.rank_logs(reports, attempt_count)
-        logs = recovery_plan.exclude_diverged_log(
-            usable_logs, reports, self._diverged_names, attempt_count
-        )
-        attempt_id = secrets.token_hex(16)
-        first_name, members = await self._start_first_member(logs, reports, attempt_id)
+        # A member on a full disk can start and then crash, so the first attempt tries without it.
+        has_full_disk = not all(report.has_free_space for report in reports.values())
+        if (attempt_count + has_full_disk) % 2:
+            reports = await self._verify_members(reports)
+        rotation_count, attempt_id = attempt_count // 2, secrets.token_hex(16)
+        first_name, members = await self._start_first_member(reports, rotation_count, attempt_id)
         reach_failpoint("gate.after_first_start")
         voters = list(self._client.voters.values())
+        voting_names = recovery_plan.list_voting_names(members, voters)
         second_name, keeps_data = recovery_plan.choose_second_member(
-            first_name, logs, reports[first_name], members, voters, attempt_count
+            first_name, reports, members, voting_names, self._diverged_pairs, rotation_count
         )
-        if len(logs) < len(usable_logs) and not keeps_data:
-            raise recovery_plan.DivergenceError(self._diverged_names)
         _logger.info(
             "etcd cold start",
-            positions={name: log.position for name, log in logs.items()},
+            positions={name: item.wal.position for name, item in reports.items() if item.wal},
+            verified=[name for name, item in reports.items() if item.is_verified],
             started=[first_name, second_name],
         )
+        if second_name not in voting_names:
+            reports[first_name] = await self._client.stop_member(first_name)
+            new_voter = self._client.voters[second_name]
+            await log_transfer.add_voter(self._client, first_name, members, new_voter, reports)
+            members = await self._start_alone(first_name, reports[first_name], attempt_id)
         initial_cluster = None if keeps_data else InitialCluster(map_peer_urls(members, voters))
         command = StartCommand(reports[second_name].nonce, initial_cluster, attempt_id=attempt_id)
         await self._client.start_member(second_name, command)
@@ -116,22 +117,48 @@ class ColdStartCoordinator:
             reach_failpoint("gate.during_bootstrap")
         await self._wait_until_running(list(reports))
 
+    async def _verify_members(self, reports: Mapping[str, StopReport]) -> dict[str, StopReport]:
+        """Return new reports with the results. Each supervisor limits the time of its check."""
+        for name, report in reports.items():
+            await self._client.start_verification(name, Command(report.nonce))
+        for name in reports:
+            while (await self._client.read_status(name)).phase == "starting":
+                await asyncio.sleep(POLL_SECONDS)
+        verified_reports = await self._stop_members()
+        for name, report in verified_reports.items():
+            if report.is_verified is None:
+                raise UnavailableError(f"node={name} restarted during its verification")
+        reach_failpoint("gate.during_verification")
+        return verified_reports
+
     async def _start_first_member(
-        self, logs: Mapping[str, WalState], reports: dict[str, StopReport], attempt_id: str
+        self, reports: dict[str, StopReport], rotation_count: int, attempt_id: str
     ) -> tuple[str, list[EtcdMember]]:
-        """Start the voting member with the newest log. Return its name and its member list."""
-        for name, log in logs.items():
-            recovery_plan.validate_first_log(name, log, reports)
-            command = StartCommand(reports[name].nonce, is_first=True, attempt_id=attempt_id)
-            await self._client.start_member(name, command)
-            while not (await self._read_started_status(name)).has_replayed_log:
-                await asyncio.sleep(POLL_SECONDS / 2)
-            members = await list_members(self._gateway, self._client.voters[name])
-            if recovery_plan.is_voting_member(log, members):
+        """Start a voting member with every committed entry. Return its name and its member list."""
+        names = list(recovery_plan.rank_logs(reports, rotation_count))
+        evidence = "no voting member has a usable log"
+        for name in recovery_plan.rank_first_members(names, reports, self._diverged_pairs):
+            for source_name in reversed(names):
+                await log_transfer.copy_newer_entries(self._client, source_name, name, reports)
+            if missing_entries := recovery_plan.find_missing_entries(name, reports):
+                evidence = missing_entries
+                continue
+            members = await self._start_alone(name, reports[name], attempt_id)
+            if recovery_plan.is_voting_member(reports[name].wal, members):
                 return name, members
             # Before a learner's promotion, every commit needed both of the other members.
             reports[name] = await self._client.stop_member(name)
-        raise recovery_plan.DataLossError("no voting member has a usable log")
+        raise recovery_plan.DataLossError(evidence)
+
+    async def _start_alone(
+        self, name: str, report: StopReport, attempt_id: str
+    ) -> list[EtcdMember]:
+        """Return the member list after the whole log."""
+        command = StartCommand(report.nonce, is_first=True, attempt_id=attempt_id)
+        await self._client.start_member(name, command)
+        while not (await self._read_started_status(name)).has_replayed_log:
+            await asyncio.sleep(POLL_SECONDS / 2)
+        return await list_members(self._gateway, self._client.voters[name])
 
     async def _wait_until_running(self, names: list[str]) -> None:
         while not all([(await self._read_started_status(name)).is_running for name in names]):

@@ -1,13 +1,18 @@
 """A voter's etcd directory: the current data, two replaced ones, the marker and the reserve."""
 
+import asyncio
 import contextlib
 import os
 import re
 import shutil
+from collections.abc import Callable
 from pathlib import Path
+from typing import TypeVar
 
 from fedpace.errors import UnavailableError
 from fedpace.storage.durability import sync_path
+
+_Result = TypeVar("_Result")
 
 _MAX_REPLACED_COUNT = 2
 # etcd preallocates two WAL files of 64 MB, and then receives the database.
@@ -15,6 +20,15 @@ _REQUIRED_FREE_BYTES = 192 << 20
 # A start preallocates one more WAL file. The rest lets the database grow until the third rejoins.
 _RESERVE_BYTES = 128 << 20
 _SNAPSHOT_NAME = re.compile(r"[0-9a-f]{16}-([0-9a-f]{16})\.snap")
+
+
+async def run_to_completion(function: Callable[[], _Result]) -> _Result:
+    """Run `function` in a thread. Cancellation waits for it, so no later step can overlap it."""
+    task = asyncio.ensure_future(asyncio.to_thread(function))
+    try:
+        return await asyncio.shield(task)
+    finally:
+        await asyncio.wait([task])
 
 
 class MemberDirectory:
@@ -27,6 +41,8 @@ class MemberDirectory:
         self.marker_path = self.root / "bootstrap"
         # Allocated space for a cold start, which may need this member although its disk is full.
         self.reserve_path = self.root / "reserve"
+        # A temporary copy of the data, while a cold start verifies it.
+        self.copy_root = self.root / "copy"
 
     def create_marker(self) -> None:
         self.root.mkdir(mode=0o700, parents=True, exist_ok=True)
@@ -49,15 +65,32 @@ class MemberDirectory:
         matches = filter(None, map(_SNAPSHOT_NAME.fullmatch, names))
         return max((int(match[1], 16) for match in matches), default=0)
 
-    def require_free_space(self) -> None:
+    def read_database_inode(self) -> int:
+        return (self.data_directory / "member" / "snap" / "db").stat().st_ino
+
+    def has_free_space(self) -> bool:
+        """Return whether a new member fits, after the deletion of replaced data."""
+        replaced_bytes = sum(map(_compute_allocated_bytes, self.root.glob("replaced-*")))
+        return self._read_free_bytes() + replaced_bytes >= _REQUIRED_FREE_BYTES
+
+    def require_free_space(self, extra_bytes: int = 0) -> None:
         """Raise unless a new member fits, after deleting replaced data if that is necessary."""
-        self.root.mkdir(mode=0o700, parents=True, exist_ok=True)
-        if shutil.disk_usage(self.root).free < _REQUIRED_FREE_BYTES:
+        required_bytes = _REQUIRED_FREE_BYTES + extra_bytes
+        if self._read_free_bytes() < required_bytes:
             self._delete_replaced_data(keep_count=0)
-        if (free_bytes := shutil.disk_usage(self.root).free) < _REQUIRED_FREE_BYTES:
+        if (free_bytes := self._read_free_bytes()) < required_bytes:
             raise UnavailableError(
-                f"etcd needs {_REQUIRED_FREE_BYTES} free bytes in {self.root}, found {free_bytes}"
+                f"etcd needs {required_bytes} free bytes in {self.root}, found {free_bytes}"
             )
+
+    def prepare_copy(self) -> "MemberDirectory":
+        """Return an empty directory in which a copy of the data can run. Raise if it cannot fit."""
+        self.delete_copy()
+        self.require_free_space(_compute_allocated_bytes(self.data_directory))
+        return MemberDirectory(self.copy_root)
+
+    def delete_copy(self) -> None:
+        shutil.rmtree(self.copy_root, ignore_errors=True)
 
     def allocate_reserve(self) -> None:
         """Allocate the reserve if it is missing, and if a rejoin would still fit afterwards."""
@@ -67,14 +100,14 @@ class MemberDirectory:
         with contextlib.suppress(OSError):
             path = self.reserve_path
             missing_bytes = _RESERVE_BYTES - (512 * path.stat().st_blocks if path.exists() else 0)
-            if 0 < missing_bytes <= shutil.disk_usage(self.root).free - _REQUIRED_FREE_BYTES:
+            if 0 < missing_bytes <= self._read_free_bytes() - _REQUIRED_FREE_BYTES:
                 with path.open("ab") as file:
                     os.posix_fallocate(file.fileno(), 0, _RESERVE_BYTES)
                     os.fsync(file.fileno())
                 sync_path(self.root)
 
     def release_reserve_if_needed(self) -> None:
-        if self.reserve_path.exists() and shutil.disk_usage(self.root).free < _REQUIRED_FREE_BYTES:
+        if self.reserve_path.exists() and self._read_free_bytes() < _REQUIRED_FREE_BYTES:
             self.reserve_path.unlink()
 
     def move_data_aside(self) -> None:
@@ -88,6 +121,10 @@ class MemberDirectory:
         self.data_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
         self.synchronize_entries()
 
+    def _read_free_bytes(self) -> int:
+        existing = next(path for path in (self.root, *self.root.parents) if path.exists())
+        return shutil.disk_usage(existing).free
+
     def _list_replaced_numbers(self) -> list[int]:
         suffixes = (path.name.removeprefix("replaced-") for path in self.root.glob("replaced-*"))
         return sorted((int(suffix) for suffix in suffixes if suffix.isdecimal()), reverse=True)
@@ -95,3 +132,9 @@ class MemberDirectory:
     def _delete_replaced_data(self, *, keep_count: int) -> None:
         for number in self._list_replaced_numbers()[keep_count:]:
             shutil.rmtree(self.root / f"replaced-{number}")
+
+
+def _compute_allocated_bytes(directory: Path) -> int:
+    """Return the size of the files below `directory`, without etcd's preallocated WAL file."""
+    paths = (path for path in directory.rglob("*") if path.suffix != ".tmp")
+    return sum(512 * path.stat().st_blocks for path in paths)

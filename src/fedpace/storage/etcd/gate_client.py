@@ -9,13 +9,20 @@ import msgspec
 from fedpace.errors import UnavailableError
 from fedpace.ledger.records import Member
 from fedpace.storage.etcd.gate_messages import (
+    EXTEND_LOG_CALL,
+    READ_LOG_CALL,
     START_CALL,
     STATUS_CALL,
     STOP_CALL,
+    VERIFY_CALL,
+    Command,
+    ExtendLogCommand,
+    ReadLogCommand,
     StartCommand,
     StopReport,
     SupervisorStatus,
 )
+from fedpace.storage.etcd.raft_log import LogTail
 from fedpace.storage.peers import PeerClient, PeerHandler
 
 _Message = TypeVar("_Message")
@@ -60,12 +67,19 @@ class GateClient:
         return {name: status for name, status in zip(names, statuses, strict=True) if status}
 
     async def stop_member(self, name: str) -> StopReport:
-        return await self._call_voter(name, STOP_CALL, None, StopReport, _COMMAND_TIMEOUT_SECONDS)
+        return await self._call_voter(name, STOP_CALL, None, StopReport)
 
     async def start_member(self, name: str, command: StartCommand) -> None:
-        await self._call_voter(
-            name, START_CALL, command, SupervisorStatus, _COMMAND_TIMEOUT_SECONDS
-        )
+        await self._call_voter(name, START_CALL, command, SupervisorStatus)
+
+    async def start_verification(self, name: str, command: Command) -> None:
+        await self._call_voter(name, VERIFY_CALL, command, SupervisorStatus)
+
+    async def read_log(self, name: str, command: ReadLogCommand) -> LogTail:
+        return await self._call_voter(name, READ_LOG_CALL, command, LogTail)
+
+    async def extend_log(self, name: str, command: ExtendLogCommand) -> StopReport:
+        return await self._call_voter(name, EXTEND_LOG_CALL, command, StopReport)
 
     async def _call_voter(
         self,
@@ -73,7 +87,7 @@ class GateClient:
         call: str,
         request: object,
         response_type: type[_Message],
-        timeout_seconds: float,
+        timeout_seconds: float = _COMMAND_TIMEOUT_SECONDS,
     ) -> _Message:
         body = msgspec.msgpack.encode(request)
         if name == self.node_name:

@@ -5,16 +5,20 @@ from typing import Literal
 import msgspec
 
 from fedpace.storage.etcd.process import InitialCluster
+from fedpace.storage.etcd.raft_log import LogTail
 from fedpace.storage.etcd.verification import Fingerprint
 from fedpace.storage.etcd.wal import WalState
 
 # waiting: etcd is stopped. joining: it catches up as a learner. starting: a cold start has started
-# it, and it has not yet seen a quorum. running: it has passed the gate.
+# it or verifies it, and it has not yet seen a quorum. running: it has passed the gate.
 Phase = Literal["waiting", "joining", "starting", "running"]
 
 STATUS_CALL = "gate.status"
 STOP_CALL = "gate.stop"
 START_CALL = "gate.start"
+VERIFY_CALL = "gate.verify"
+READ_LOG_CALL = "gate.read_log"
+EXTEND_LOG_CALL = "gate.extend_log"
 
 
 class SupervisorStatus(msgspec.Struct):
@@ -52,10 +56,25 @@ class StopReport(msgspec.Struct):
     is_corrupt: bool = False
     # The Raft index of the newest snapshot. After a start, etcd has only the entries behind it.
     snapshot_index: int = 0
+    has_free_space: bool = True
+    # Whether the data passed a verification since the previous report. None: there was none.
+    is_verified: bool | None = None
 
 
-class StartCommand(msgspec.Struct):
+class Command(msgspec.Struct):
+    # Of the member's last report.
     nonce: str
+
+
+class ReadLogCommand(Command):
+    after_index: int
+
+
+class ExtendLogCommand(Command):
+    tail: LogTail
+
+
+class StartCommand(Command):
     # None: start from the existing data. Otherwise move it aside and start empty.
     initial_cluster: InitialCluster | None = None
     # No log is newer, so every entry of this one will be committed.

@@ -33,7 +33,8 @@ BASE_KEY = b"fedpace/base"
 
 # Deleting an absent key goes through Raft but stores nothing. etcd's own linearizable reads can be
 # stale after a process pause before 3.4.42 and 3.5.28.
-_BARRIER: Request = {"key": b"fedpace/absent"}
+_BARRIER_KEY = b"fedpace/absent"
+_BARRIER: Request = {"request_delete_range": {"key": _BARRIER_KEY}}
 # The head and the manifest, without their values. Only a barrier or a write needs a quorum.
 _READ_VERSIONS: Request = {
     "request_range": {
@@ -68,6 +69,10 @@ class Root(NamedTuple):
     manifest: Manifest
     manifest_revision: int
 
+    @property
+    def trimmed_version(self) -> int:
+        return self.manifest.sequence - self.sequence_offset
+
 
 def get_position(value: KeyValue) -> Position:
     return Position(value.version, value.mod_revision)
@@ -81,9 +86,9 @@ def decode_record(value: KeyValue, voter: Member) -> bytes:
     return verify_checksum(value.value, description)
 
 
-async def commit_barrier(gateway: Gateway, voter: Member) -> None:
+async def commit_barrier(gateway: Gateway, voter: Member, absent_key: bytes = _BARRIER_KEY) -> None:
     """Return once `voter` has applied a new Raft entry. Unlike a transaction, it needs no quota."""
-    await gateway.call(voter, "kv/deleterange", _BARRIER, RangeResponse)
+    await gateway.call(voter, "kv/deleterange", {"key": absent_key}, RangeResponse)
 
 
 async def create_root(gateway: Gateway, voter: Member, manifest: Manifest) -> None:
@@ -110,9 +115,12 @@ async def read_head(gateway: Gateway, voter: Member) -> Position:
     return (await _run_transaction(gateway, voter, [], is_barrier=True))[1]
 
 
-async def read_root(gateway: Gateway, voter: Member) -> Root | None:
-    """Return the current root, or None before initialization."""
-    request = {"success": _READ_ROOT, "failure": [{"request_delete_range": _BARRIER}]}
+async def read_root(gateway: Gateway, voter: Member, write: Request = _BARRIER) -> Root | None:
+    """Return the current root, or None before initialization.
+
+    `write` is never executed. It makes etcd pass the transaction through Raft.
+    """
+    request = {"success": _READ_ROOT, "failure": [write]}
     response = await gateway.call(voter, "kv/txn", request, TransactionResponse)
     return _parse_root(gateway, voter, response.header, response.get_values())
 
@@ -191,8 +199,7 @@ def compute_read_count(records: list[bytes]) -> int:
 async def compact_records(gateway: Gateway, voter: Member, root: Root) -> None:
     """Delete the records that the manifest of `root` covers, on every member."""
     try:
-        version = root.manifest.sequence - root.sequence_offset
-        position = await find_position(gateway, voter, version, root.head)
+        position = await find_position(gateway, voter, root.trimmed_version, root.head)
         await gateway.call(voter, "kv/compaction", {"revision": position.revision}, RangeResponse)
     except CompactedError:
         return  # This or a newer manifest was compacted already.
@@ -208,7 +215,7 @@ async def _run_transaction(
     """Return what `operations` found and the head's position, after `_verify_numbering`."""
     request = {"success": [*operations, _READ_VERSIONS]}
     if is_barrier:
-        request["failure"] = [{"request_delete_range": _BARRIER}]
+        request["failure"] = [_BARRIER]
     response = await gateway.call(voter, "kv/txn", request, TransactionResponse)
     values = response.get_values()
     if not values:

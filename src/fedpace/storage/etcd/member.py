@@ -2,15 +2,15 @@
 
 import asyncio
 import contextlib
-from collections.abc import Awaitable, Callable, Mapping
-from typing import TypeVar
+from collections.abc import Awaitable, Callable, Iterator, Mapping
 
 from fedpace.errors import CorruptionError, InvariantError, UnavailableError
 from fedpace.ledger.records import Member
-from fedpace.storage.etcd import keyspace, membership, wal
-from fedpace.storage.etcd.directory import MemberDirectory
+from fedpace.storage.etcd import anchors, keyspace, membership, wal
+from fedpace.storage.etcd.directory import MemberDirectory, run_to_completion
 from fedpace.storage.etcd.gate_messages import StartCommand, SupervisorStatus
-from fedpace.storage.etcd.gateway import Gateway, get_client_url, get_peer_url
+from fedpace.storage.etcd.gateway import Gateway, NoSpaceError, get_client_url, get_peer_url
+from fedpace.storage.etcd.private_copy import verify_stopped_member
 from fedpace.storage.etcd.process import (
     EtcdProcess,
     InitialCluster,
@@ -27,7 +27,6 @@ from fedpace.storage.failpoints import reach_failpoint
 from fedpace.storage.retries import retry_until_available
 from fedpace.storage.tls import TlsFiles
 
-_Result = TypeVar("_Result")
 _ReadStatuses = Callable[[], Awaitable[Mapping[str, SupervisorStatus]]]
 
 # How long a learner that has caught up may take to serve clients before it is restarted.
@@ -35,15 +34,6 @@ _ANNOUNCEMENT_SECONDS = 0.5
 # One crash may have any cause. The second from the same files marks them as corrupt.
 _MAX_CRASH_COUNT = 2
 _POLL_SECONDS = 0.02
-
-
-async def run_to_completion(function: Callable[[], _Result]) -> _Result:
-    """Run `function` in a thread. Cancellation waits for it, so no later step can overlap it."""
-    task = asyncio.ensure_future(asyncio.to_thread(function))
-    try:
-        return await asyncio.shield(task)
-    finally:
-        await asyncio.wait([task])
 
 
 class LocalMember:
@@ -59,6 +49,10 @@ class LocalMember:
         self.attempt_id = ""
         # Where etcd serves clients while a cold start has not yet compared its data.
         self.private_voter: Member | None = None
+        # Whether the stopped member passed `verify_stopped_data`. The next report clears it.
+        self.is_verified: bool | None = None
+        # The database file whose records were all read. A snapshot from the leader replaces it.
+        self._verified_inode: int | None = None
         self._tls = tls
         self._gateway = gateway
         self._crash_count = 0
@@ -87,9 +81,11 @@ class LocalMember:
             await self.stop()
             self._start_process(InitialCluster({}))
             await self.run_until_exit(self._wait_until_serving())
+        inode = await run_to_completion(self.directory.read_database_inode)
         await self.run_until_exit(
             retry_until_available(lambda: verify_learner(self._gateway, self.voter, others))
         )
+        self._verified_inode = inode
         await run_to_completion(self.directory.synchronize_entries)
         reach_failpoint("gate.before_promote")
         await self.run_until_exit(
@@ -98,9 +94,7 @@ class LocalMember:
         reach_failpoint("gate.after_promote")
         await self._wait_for_quorum()
 
-    async def start_cold(
-        self, command: StartCommand, others: list[Member], read_statuses: _ReadStatuses
-    ) -> None:
+    async def start_cold(self, command: StartCommand, read_statuses: _ReadStatuses) -> None:
         """Start as the coordinator of a cold start commands, and wait for a quorum."""
         self.attempt_id = command.attempt_id
         await run_to_completion(self.directory.release_reserve_if_needed)
@@ -120,7 +114,13 @@ class LocalMember:
             await self.run_until_exit(self._compare_data(self.private_voter, read_statuses))
             await self._restart_with_client_port(read_statuses)
         await self._wait_for_quorum()
-        await self.run_until_exit(retry_until_available(lambda: self.verify_copy(others)))
+
+    async def verify_stopped_data(self) -> None:
+        self.is_verified = False
+        if not self.is_corrupt:
+            with self._record_corruption():
+                await verify_stopped_member(self.directory, self.voter, self._tls, self._gateway)
+            self.is_verified = True
 
     async def stop(self) -> None:
         self.has_replayed_log = False
@@ -132,27 +132,19 @@ class LocalMember:
         self.private_voter = None
 
     async def run_until_exit(self, step: Awaitable[object]) -> None:
-        """Wait for `step`. Cancel it and raise if etcd exits first."""
-        process = self._get_process()
-        step_task = asyncio.ensure_future(step)
-        exit_task = asyncio.ensure_future(process.wait_for_exit())
-        try:
-            await asyncio.wait([step_task, exit_task], return_when=asyncio.FIRST_COMPLETED)
-            if not step_task.done():
-                raise UnavailableError(process.describe_exit())
-            step_task.result()
-        finally:
-            step_task.cancel()
-            exit_task.cancel()
-            await asyncio.gather(step_task, exit_task, return_exceptions=True)
+        await self._get_process().run_until_exit(step)
 
-    async def verify_copy(self, others: list[Member]) -> None:
-        try:
-            await verify_records(self._gateway, self.private_voter or self.voter, others)
-        except CorruptionError:
-            self._crash_count = _MAX_CRASH_COUNT
-            raise
+    async def verify_running_data(self, others: list[Member]) -> None:
+        with self._record_corruption():
+            await verify_records(self._gateway, self.voter, others)
         self._crash_count = 0
+
+    async def verify_new_database(self) -> None:
+        """Read every record once after a start or a snapshot, since others may share its damage."""
+        inode = await run_to_completion(self.directory.read_database_inode)
+        if inode != self._verified_inode:
+            await self.verify_running_data([])
+            self._verified_inode = inode
 
     async def transfer_leadership(self) -> None:
         """If this member is the leader, transfer that role to avoid an election timeout."""
@@ -163,6 +155,14 @@ class LocalMember:
             if member.id != status.leader and not member.is_learner:
                 await membership.transfer_leadership(self._gateway, self.voter, member.id)
                 return
+
+    @contextlib.contextmanager
+    def _record_corruption(self) -> Iterator[None]:
+        try:
+            yield
+        except CorruptionError:
+            self._crash_count = _MAX_CRASH_COUNT
+            raise
 
     async def _compare_data(self, private_voter: Member, read_statuses: _ReadStatuses) -> None:
         """Raise unless the other started member has the same data, now that both have one log."""
@@ -179,9 +179,6 @@ class LocalMember:
 
         name, fingerprint = await retry_until_available(read_other_fingerprint, _POLL_SECONDS)
         if fingerprint != self.fingerprint:
-            # One attempt: a damaged revision number makes reads fail without a CorruptionError.
-            with contextlib.suppress(UnavailableError):
-                await self.verify_copy([])
             raise UnavailableError(
                 f"etcd's data has {self.fingerprint}, but on node={name} {fingerprint}"
             )
@@ -200,9 +197,11 @@ class LocalMember:
         await run_to_completion(self.directory.require_free_space)
         own_members = await self._list_own_members(others)
         # The learner will get the leader's database. If that is damaged, this member's is needed.
+        # The follower's hash is no evidence: it may have received the same database.
         status = await membership.read_member_status(self._gateway, others[0])
-        leader, follower = others if status.leader == status.header.member_id else others[::-1]
-        await verify_records(self._gateway, leader, [follower])
+        leader = others[0] if status.leader == status.header.member_id else others[1]
+        await keyspace.commit_barrier(self._gateway, leader)
+        await verify_records(self._gateway, leader, [])
         for member in own_members:
             await membership.remove_member(self._gateway, others[0], member.id)
             reach_failpoint("gate.after_remove")
@@ -237,9 +236,12 @@ class LocalMember:
         await retry_until_available(lambda: keyspace.read_local_root(self._gateway, self.voter))
 
     async def _wait_for_quorum(self) -> None:
-        await self.run_until_exit(
-            retry_until_available(lambda: keyspace.commit_barrier(self._gateway, self.voter))
-        )
+        async def commit_entry() -> None:
+            await keyspace.commit_barrier(self._gateway, self.voter)
+            with contextlib.suppress(NoSpaceError):
+                await anchors.commit_anchor(self._gateway, self.voter)
+
+        await self.run_until_exit(retry_until_available(commit_entry))
         reach_failpoint("gate.after_quorum")
         await run_to_completion(self.directory.delete_marker)
         await run_to_completion(self.directory.allocate_reserve)
@@ -252,6 +254,7 @@ class LocalMember:
         self._start_process(initial_cluster)
 
     def _start_process(self, initial_cluster: InitialCluster) -> None:
+        self.is_verified = self._verified_inode = None
         flags = {}
         if self.private_voter is not None:
             flags["listen-client-urls"] = get_client_url(self.private_voter)

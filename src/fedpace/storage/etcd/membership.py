@@ -1,6 +1,7 @@
 """Reads and changes etcd's own list of members."""
 
 import re
+import secrets
 from collections.abc import Sequence
 
 import msgspec
@@ -9,6 +10,10 @@ from yarl import URL
 from fedpace.errors import UnavailableError
 from fedpace.ledger.records import Member
 from fedpace.storage.etcd.gateway import Gateway, Header, decode_response, get_peer_url
+from fedpace.storage.etcd.protobuf import encode_fields
+
+# The types of a Raft `ConfChange`.
+_ADD_NODE, _REMOVE_NODE = 0, 1
 
 
 class EtcdMember(msgspec.Struct, frozen=True, rename={"peer_urls": "peerURLs"}):
@@ -98,6 +103,14 @@ async def disarm_alarm(gateway: Gateway, voter: Member, alarm: Alarm) -> None:
 
 async def defragment_member(gateway: Gateway, voter: Member) -> None:
     await gateway.call(voter, "maintenance/defragment", {}, _EmptyResponse, timeout_seconds=300.0)
+
+
+def encode_voter_addition(members: Sequence[EtcdMember], new_voter: Member) -> list[bytes]:
+    """Return the data of the Raft entries that remove all learners and add `new_voter`."""
+    member_id = secrets.randbits(62) + 1
+    context = msgspec.json.encode({"id": member_id, "peerURLs": [str(get_peer_url(new_voter))]})
+    removals = [encode_fields({2: _REMOVE_NODE, 3: item.id}) for item in members if item.is_learner]
+    return [*removals, encode_fields({2: _ADD_NODE, 3: member_id, 4: context})]
 
 
 def map_peer_urls(members: Sequence[EtcdMember], voters: Sequence[Member]) -> dict[str, str]:

@@ -15,7 +15,7 @@ import subprocess
 import sys
 import threading
 import time
-from collections.abc import Container
+from collections.abc import Awaitable, Container
 from pathlib import Path
 from typing import IO
 
@@ -23,7 +23,7 @@ import msgspec
 import psutil
 from yarl import URL
 
-from fedpace.errors import InputError
+from fedpace.errors import InputError, UnavailableError
 from fedpace.ledger.records import Member
 from fedpace.storage.etcd.directory import MemberDirectory
 from fedpace.storage.etcd.gateway import get_client_url, get_peer_url
@@ -120,9 +120,9 @@ def _check_version(path: str, modification_time: int) -> None:
 
 def kill_orphans(directory: MemberDirectory) -> None:
     """Kill any etcd that an earlier node left on `directory`, which this node has locked."""
-    flag = _get_data_flag(directory)
+    flags = {_get_data_flag(directory), _get_data_flag(MemberDirectory(directory.copy_root))}
     for process in psutil.process_iter(["cmdline"]):
-        if flag in (process.info["cmdline"] or ()):
+        if flags.intersection(process.info["cmdline"] or ()):
             with contextlib.suppress(psutil.NoSuchProcess):
                 process.kill()
             while not has_terminated(process):
@@ -215,6 +215,20 @@ class EtcdProcess:
 
     async def wait_for_exit(self) -> None:
         await self._exited.wait()
+
+    async def run_until_exit(self, step: Awaitable[object]) -> None:
+        """Wait for `step`. Cancel it and raise if etcd exits first."""
+        step_task = asyncio.ensure_future(step)
+        exit_task = asyncio.ensure_future(self.wait_for_exit())
+        try:
+            await asyncio.wait([step_task, exit_task], return_when=asyncio.FIRST_COMPLETED)
+            if not step_task.done():
+                raise UnavailableError(self.describe_exit())
+            step_task.result()
+        finally:
+            step_task.cancel()
+            exit_task.cancel()
+            await asyncio.gather(step_task, exit_task, return_exceptions=True)
 
     def has_exited(self) -> bool:
         return self._exited.is_set()

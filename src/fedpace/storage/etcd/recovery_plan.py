@@ -2,18 +2,21 @@
 
 Every acknowledged entry is on two disks and at most one disk is old, empty or corrupt, so the
 newest log has them all. While only that member and one other run, no older log can be elected.
+A database is copied to another member only if it was verified, since the copy would confirm it.
 Where the reports prove that two disks have lost data, there is no plan: an operator must decide.
 """
 
 import itertools
 from collections import Counter
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping, Sequence, Set
 
 from fedpace.errors import UnavailableError
-from fedpace.ledger.records import Member
+from fedpace.ledger.records import VOTER_COUNT, Member
 from fedpace.storage.etcd.gate_messages import StopReport, SupervisorStatus
 from fedpace.storage.etcd.membership import EtcdMember
 from fedpace.storage.etcd.wal import WalState
+
+NamePair = frozenset[str]
 
 # A new cluster's log starts with its membership in term 1. Elected leaders have later terms.
 _BOOTSTRAP_TERM = 1
@@ -29,15 +32,6 @@ class DataLossError(UnavailableError):
         )
 
 
-class DivergenceError(UnavailableError):
-    def __init__(self, names: Sequence[str]) -> None:
-        super().__init__(
-            f"the etcd data of {' and '.join(names)} differs, and the third voter has no recent "
-            "copy that shows which is damaged. Move data/etcd aside on the damaged node, or "
-            "restore the installation"
-        )
-
-
 def is_new_installation(reports: Mapping[str, StopReport]) -> bool:
     """Return whether no leader was ever elected. One old disk with a marker does not suffice."""
     return all(
@@ -47,7 +41,7 @@ def is_new_installation(reports: Mapping[str, StopReport]) -> bool:
 
 
 def rank_logs(reports: Mapping[str, StopReport], attempt_count: int) -> dict[str, WalState]:
-    """Return the usable logs, newest first. Successive attempts take equal logs in turn."""
+    """Return the readable logs, newest first. Successive attempts take equal logs in turn."""
     logs = {name: report.wal for name, report in reports.items() if report.wal is not None}
     cluster_ids = Counter(
         log.cluster_id for log in logs.values() if log.position[0] > _BOOTSTRAP_TERM
@@ -57,57 +51,58 @@ def rank_logs(reports: Mapping[str, StopReport], attempt_count: int) -> dict[str
     cluster_id, disk_count = cluster_ids[0]
     if disk_count == 1 and len(cluster_ids) > 1:
         raise DataLossError("the disks belong to different clusters")
-    names = sorted(
-        name
-        for name, log in logs.items()
-        if log.cluster_id == cluster_id and not reports[name].is_corrupt
-    )
+    names = sorted(name for name, log in logs.items() if log.cluster_id == cluster_id)
     names = _rotate_names(names, attempt_count)
     names.sort(key=lambda name: logs[name].position, reverse=True)
     return {name: logs[name] for name in names}
 
 
-def find_diverged_names(statuses: Mapping[str, SupervisorStatus]) -> list[str]:
-    """Return the two members whose data differed in the last attempt, or none."""
-    names = sorted(name for name, status in statuses.items() if status.fingerprint is not None)
-    for pair in itertools.combinations(names, 2):
-        first, second = (statuses[name] for name in pair)
-        if first.attempt_id == second.attempt_id and first.fingerprint != second.fingerprint:
-            return list(pair)
-    return []
+def find_diverged_pairs(statuses: Mapping[str, SupervisorStatus]) -> set[NamePair]:
+    """Return the two members whose data differed in the last attempt, if any."""
+    compared = [item for item in statuses.items() if item[1].fingerprint is not None]
+    return {
+        frozenset((first_name, second_name))
+        for (first_name, first), (second_name, second) in itertools.combinations(compared, 2)
+        if first.attempt_id == second.attempt_id and first.fingerprint != second.fingerprint
+    }
 
 
-def exclude_diverged_log(
-    logs: Mapping[str, WalState],
-    reports: Mapping[str, StopReport],
-    diverged_names: Sequence[str],
-    attempt_count: int,
-) -> dict[str, WalState]:
-    """Return `logs` without one of the two diverged members, in turn, so that the third decides.
+def rank_first_members(
+    names: Sequence[str], reports: Mapping[str, StopReport], diverged_pairs: Set[NamePair]
+) -> list[str]:
+    """Return those of `names`, which are newest first, that may start first, in that order.
 
-    Either log has every committed entry, since the two committed the last one together.
+    Verified members come first, and last among them one whose data differs from both others'.
     """
-    if not diverged_names or any(name not in logs for name in diverged_names):
-        return dict(logs)
-    excluded_name, kept_name = _rotate_names(list(diverged_names), attempt_count)
-    if not any(
-        _can_catch_up(log, logs[kept_name], reports[kept_name])
-        for name, log in logs.items()
-        if name not in diverged_names
-    ):
-        raise DivergenceError(diverged_names)
-    return {name: log for name, log in logs.items() if name != excluded_name}
+    return sorted(
+        (name for name in names if not reports[name].is_corrupt),
+        key=lambda name: (
+            not reports[name].is_verified,
+            sum(name in pair for pair in diverged_pairs) > 1,
+        ),
+    )
 
 
-def validate_first_log(name: str, log: WalState, reports: Mapping[str, StopReport]) -> None:
-    """Raise if any disk, even a corrupt one, knows of a committed entry beyond `log`."""
+def find_missing_entries(name: str, reports: Mapping[str, StopReport]) -> str:
+    """Return why the log of `name` may lack a committed entry, or nothing.
+
+    It may be older than the log of one corrupt disk, if that knows of no later commit.
+    """
+    log = reports[name].wal
+    if log is None:
+        return f"node={name} has no log"
+    is_one_corrupt = sum(report.is_corrupt for report in reports.values()) == 1
     for other_name, report in reports.items():
         other = report.wal
-        if other and other.cluster_id == log.cluster_id and other.commit_index > log.position[1]:
-            raise DataLossError(
+        if other is None or other.cluster_id != log.cluster_id:
+            continue
+        is_required = other.position > log.position and not (report.is_corrupt and is_one_corrupt)
+        if is_required or other.commit_index > log.position[1]:
+            return (
                 f"the log of node={name} ends at index={log.position[1]}, but node={other_name} "
-                f"has commit_index={other.commit_index}"
+                f"has index={other.position[1]} and commit_index={other.commit_index}"
             )
+    return ""
 
 
 def is_voting_member(log: WalState | None, members: Sequence[EtcdMember]) -> bool:
@@ -116,45 +111,74 @@ def is_voting_member(log: WalState | None, members: Sequence[EtcdMember]) -> boo
     )
 
 
-def choose_second_member(
-    first_name: str,
-    logs: Mapping[str, WalState],
-    first_report: StopReport,
-    members: Sequence[EtcdMember],
-    voters: Sequence[Member],
-    attempt_count: int,
-) -> tuple[str, bool]:
-    """Return the voter that completes the quorum of `members`, and whether it keeps its data.
-
-    A voter that was removed for a rejoin does not count: the other two hold every entry.
-    """
-    names = [
+def list_voting_names(members: Sequence[EtcdMember], voters: Sequence[Member]) -> list[str]:
+    """Return the names of the voters, without one that was removed for a rejoin."""
+    return [
         voter.name
         for voter in voters
-        if voter.name != first_name
-        and any(member.belongs_to(voter) and not member.is_learner for member in members)
+        if any(member.belongs_to(voter) and not member.is_learner for member in members)
     ]
-    intact_names = [
-        name for name in logs if name in names and is_voting_member(logs[name], members)
-    ]
-    if intact_names:
-        # The newest of them has every committed entry, unless the faulty disk is not the first's.
-        newest_name, *older_names = intact_names
-        candidates = [newest_name] + [
-            name
-            for name in older_names
-            if _can_catch_up(logs[name], logs[first_name], first_report)
-        ]
-        return _rotate_names(candidates, attempt_count)[0], True
-    if len(names) != 1:
+
+
+def choose_second_member(
+    first_name: str,
+    reports: Mapping[str, StopReport],
+    members: Sequence[EtcdMember],
+    voting_names: Sequence[str],
+    diverged_pairs: Set[NamePair],
+    attempt_count: int,
+) -> tuple[str, bool]:
+    """Return the node that completes the quorum, and whether it keeps its data.
+
+    A node outside of `voting_names` must first become a voter.
+    """
+    logs = {
+        name: log
+        for name, log in rank_logs(reports, attempt_count).items()
+        if name in voting_names and is_voting_member(log, members)
+    }
+    first_log = logs.pop(first_name)
+    # A damaged database leaves the log complete. Of two voters, each has every committed entry.
+    if len(voting_names) == VOTER_COUNT and all(
+        reports[name].is_corrupt and log.has_invalid_record for name, log in logs.items()
+    ):
         raise DataLossError(f"only node={first_name} has a usable log")
-    return names[0], False
+    usable_names = [name for name in logs if not reports[name].is_corrupt]
+    if not reports[first_name].is_verified:
+        names = [
+            name
+            for name in usable_names
+            if _can_catch_up(logs[name], first_log, reports[first_name].snapshot_index)
+        ]
+        if not names:
+            raise UnavailableError(f"the data of node={first_name} needs a verification")
+        return _rotate_names(names, attempt_count)[0], True
+
+    usable_names = [name for name in usable_names if {first_name, name} not in diverged_pairs]
+    if names := [name for name in usable_names if reports[name].is_verified]:
+        return _rotate_names(names, attempt_count)[0], True
+    other_names = [name for name in reports if name != first_name and reports[name].has_free_space]
+    if names := [name for name in other_names if name not in usable_names]:
+        # The least useful log is discarded. An interrupted attempt then chooses the same again.
+        def rate_log(name: str) -> tuple[bool, bool, tuple[int, int]]:
+            log = logs.get(name)
+            if log is None:
+                return name not in voting_names, False, (0, 0)
+            return False, not log.has_invalid_record, log.position
+
+        return min(names, key=rate_log), False
+    if not other_names:
+        raise UnavailableError(f"only node={first_name} has enough free space for etcd")
+    return _rotate_names(other_names, attempt_count)[0], True
 
 
-def _can_catch_up(log: WalState, source_log: WalState, source_report: StopReport) -> bool:
+def _can_catch_up(log: WalState, source_log: WalState, source_snapshot_index: int) -> bool:
     """Return whether `log` needs no snapshot, with which it would copy and confirm any damage."""
+    # One leader wrote all entries of a term, so a log that ends in the same term is a prefix.
+    is_prefix = log.position[0] == source_log.position[0]
+    common_index = log.position[1] if is_prefix else log.commit_index
     oldest_index = source_log.position[1] - _MAX_CATCH_UP_ENTRY_COUNT
-    return log.commit_index >= max(source_report.snapshot_index, oldest_index)
+    return common_index >= max(source_snapshot_index, oldest_index)
 
 
 def _rotate_names(names: list[str], count: int) -> list[str]:

@@ -13,7 +13,7 @@ At most one activity owns the member at a time. It ends with etcd stopped and th
 import asyncio
 import contextlib
 import secrets
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from functools import partial
 from pathlib import Path
 
@@ -22,28 +22,34 @@ import structlog
 
 from fedpace.errors import FedpaceError, InputError, UnavailableError
 from fedpace.ledger.records import VOTER_COUNT, Member
-from fedpace.storage.etcd import keyspace
+from fedpace.storage.etcd import keyspace, wal
 from fedpace.storage.etcd.cold_start import POLL_SECONDS, ColdStartCoordinator
-from fedpace.storage.etcd.directory import MemberDirectory
+from fedpace.storage.etcd.directory import MemberDirectory, run_to_completion
 from fedpace.storage.etcd.gate_client import GateClient
 from fedpace.storage.etcd.gate_messages import (
+    EXTEND_LOG_CALL,
+    READ_LOG_CALL,
     START_CALL,
     STATUS_CALL,
     STOP_CALL,
+    VERIFY_CALL,
+    Command,
+    ExtendLogCommand,
     Phase,
+    ReadLogCommand,
     StartCommand,
     StopReport,
     SupervisorStatus,
 )
 from fedpace.storage.etcd.gateway import Gateway
 from fedpace.storage.etcd.health import HealthMonitor
-from fedpace.storage.etcd.member import LocalMember, run_to_completion
+from fedpace.storage.etcd.member import LocalMember
 from fedpace.storage.etcd.process import (
     find_etcd,
     kill_orphans,
     resolve_listen_address,
 )
-from fedpace.storage.etcd.wal import read_wal_state
+from fedpace.storage.etcd.raft_log import LogTail
 from fedpace.storage.peers import PeerClient, PeerHandler, PeerServer
 from fedpace.storage.tls import TlsFiles
 
@@ -55,6 +61,7 @@ _logger = structlog.get_logger()
 _START_TIMEOUT_SECONDS = 30.0
 _MAX_RETRY_SECONDS = 5.0
 _TRANSFER_TIMEOUT_SECONDS = 0.5
+_MAX_TAIL_BYTES = 8 << 20
 
 
 def prepare_bootstrap(etcd_directory: Path) -> None:
@@ -83,6 +90,9 @@ class EtcdSupervisor:
             STATUS_CALL: self._handle_status,
             STOP_CALL: self._handle_stop,
             START_CALL: self._handle_start,
+            VERIFY_CALL: self._handle_verify,
+            READ_LOG_CALL: self._handle_read_log,
+            EXTEND_LOG_CALL: self._handle_extend_log,
         }
         self._bind_host = bind_host
         self._gateway = Gateway(tls)
@@ -133,6 +143,7 @@ class EtcdSupervisor:
         """Supervise etcd until cancelled. InputError means that it is missing or has no port."""
         find_etcd()
         await asyncio.to_thread(kill_orphans, self._member.directory)
+        await asyncio.to_thread(self._member.directory.delete_copy)
         self._member.listen_address = await asyncio.to_thread(
             resolve_listen_address, self._bind_host, self._member.voter
         )
@@ -163,9 +174,8 @@ class EtcdSupervisor:
                 async with self._lock:
                     if nonce == self._nonce:
                         others = self._client.get_other_voters()
-                        self._start_activity(
-                            "joining", partial(self._member.rejoin_cluster, others)
-                        )
+                        rejoin = partial(self._member.rejoin_cluster, others)
+                        self._start_activity("joining", partial(self._run_member, rejoin))
             if self._activity is not None:
                 await asyncio.wait([self._activity])
             await asyncio.sleep(
@@ -189,28 +199,39 @@ class EtcdSupervisor:
                 _logger.info("etcd is waiting", reason=reason)
         return False
 
-    def _start_activity(self, phase: Phase, pass_gate: Callable[[], Awaitable[None]]) -> None:
+    def _start_activity(self, phase: Phase, activity: Callable[[], Awaitable[None]]) -> None:
         task_group = self._get_task_group()
         self._set_phase(phase, "etcd is catching up")
-        self._activity = task_group.create_task(self._run_member(pass_gate))
+        self._activity = task_group.create_task(self._run_activity(activity))
 
-    async def _run_member(self, pass_gate: Callable[[], Awaitable[None]]) -> None:
+    async def _run_activity(self, activity: Callable[[], Awaitable[None]]) -> None:
         try:
-            try:
-                async with asyncio.timeout(self._start_timeout_seconds):
-                    await pass_gate()
-            except TimeoutError:
-                self._start_timeout_seconds *= 2
-                raise UnavailableError("etcd did not reach a quorum in time") from None
-            self._phase, self._failure_count = "running", 0
-            self._start_timeout_seconds = _START_TIMEOUT_SECONDS
-            _logger.info("etcd is running")
-            await self._member.run_until_exit(self._health.monitor_member())
+            await activity()
         except (FedpaceError, OSError) as error:
             self._failure_count += 1
             _logger.warning("etcd has stopped", phase=self._phase, reason=str(error))
             await self._member.stop()
             self._set_phase("waiting", str(error))
+
+    async def _run_member(self, pass_gate: Callable[[], Awaitable[None]]) -> None:
+        await self._run_with_timeout(pass_gate, "etcd did not reach a quorum in time")
+        self._phase, self._failure_count = "running", 0
+        self._start_timeout_seconds = _START_TIMEOUT_SECONDS
+        _logger.info("etcd is running")
+        await self._member.run_until_exit(self._health.monitor_member())
+
+    async def _run_verification(self) -> None:
+        verify = self._member.verify_stopped_data
+        await self._run_with_timeout(verify, "etcd's data was not verified in time")
+        self._set_phase("waiting", "etcd waits for a cold start")
+
+    async def _run_with_timeout(self, step: Callable[[], Awaitable[None]], message: str) -> None:
+        try:
+            async with asyncio.timeout(self._start_timeout_seconds):
+                await step()
+        except TimeoutError:
+            self._start_timeout_seconds *= 2
+            raise UnavailableError(message) from None
 
     def _set_phase(self, phase: Phase, reason: str) -> None:
         self._phase, self._reason, self._nonce = phase, reason, secrets.token_hex(16)
@@ -233,28 +254,66 @@ class EtcdSupervisor:
             await self._member.stop()
             self._set_phase("waiting", "etcd was stopped for a cold start")
             self._failure_count, self._member.fingerprint = 0, None
-            return msgspec.msgpack.encode(await run_to_completion(self._read_report))
+            report = await self._run_log_operation(self._read_report)
+            self._member.is_verified = None
+            return report
 
     async def _handle_start(self, body: bytes) -> bytes:
         command = msgspec.msgpack.decode(body, type=StartCommand)
+        async with self._lock_stopped_member(command):
+            start = partial(self._member.start_cold, command, self._client.read_statuses)
+            self._start_activity("starting", partial(self._run_member, start))
+        return msgspec.msgpack.encode(self.get_status())
+
+    async def _handle_verify(self, body: bytes) -> bytes:
+        async with self._lock_stopped_member(msgspec.msgpack.decode(body, type=Command)):
+            self._start_activity("starting", self._run_verification)
+        return msgspec.msgpack.encode(self.get_status())
+
+    async def _handle_read_log(self, body: bytes) -> bytes:
+        command = msgspec.msgpack.decode(body, type=ReadLogCommand)
+
+        def read_log() -> LogTail:
+            index, directory = command.after_index, self._member.directory.wal_directory
+            tail = wal.read_tail(directory, lambda tail: tail.get_term(index) is not None)
+            return tail.select_entries(index, _MAX_TAIL_BYTES)
+
+        async with self._lock_stopped_member(command):
+            return await self._run_log_operation(read_log)
+
+    async def _handle_extend_log(self, body: bytes) -> bytes:
+        command = msgspec.msgpack.decode(body, type=ExtendLogCommand)
+
+        def extend_log() -> StopReport:
+            wal.append_tail(self._member.directory.wal_directory, command.tail)
+            return self._read_report()
+
+        async with self._lock_stopped_member(command):
+            return await self._run_log_operation(extend_log)
+
+    @contextlib.asynccontextmanager
+    async def _lock_stopped_member(self, command: Command) -> AsyncIterator[None]:
         async with self._lock:
             if command.nonce != self._nonce or self._phase != "waiting":
                 raise UnavailableError(f"node={self._client.node_name} did not stay stopped")
-            others = self._client.get_other_voters()
-            start = partial(self._member.start_cold, command, others, self._client.read_statuses)
-            self._start_activity("starting", start)
-        return msgspec.msgpack.encode(self.get_status())
+            yield
+
+    async def _run_log_operation(self, operation: Callable[[], object]) -> bytes:
+        """Return the encoded result of `operation`, which runs in a thread."""
+        try:
+            return msgspec.msgpack.encode(await run_to_completion(operation))
+        except OSError as error:
+            directory = self._member.directory.wal_directory
+            raise UnavailableError(f"cannot access {directory}: {error}") from error
 
     def _read_report(self) -> StopReport:
         directory = self._member.directory
-        try:
-            wal = read_wal_state(directory.wal_directory)
-            return StopReport(
-                self._nonce,
-                wal,
-                directory.marker_path.exists(),
-                self._member.is_corrupt,
-                directory.read_snapshot_index(),
-            )
-        except OSError as error:
-            raise UnavailableError(f"cannot read {directory.wal_directory}: {error}") from error
+        return StopReport(
+            self._nonce,
+            wal.read_wal_state(directory.wal_directory),
+            directory.marker_path.exists(),
+            self._member.is_corrupt,
+            directory.read_snapshot_index(),
+            directory.has_free_space(),
+            self._member.is_verified,
+        )

@@ -87,25 +87,43 @@ async def verify_learner(gateway: Gateway, learner: Member, voters: Sequence[Mem
 async def verify_records(gateway: Gateway, voter: Member, others: Sequence[Member]) -> None:
     """Raise CorruptionError if the copy of `voter` is incomplete or damaged.
 
-    Comparing etcd's hashes with `others` is fast, but cannot tell which copy is wrong. Unless all
-    that answer agree, the records' own checksums decide.
+    Comparing etcd's hashes with `others` is fast, but cannot tell which copy is wrong, and misses
+    damage that one inherited from the other. Unless all that answer agree, the checksums decide.
     """
     root = await keyspace.read_local_root(gateway, voter)
     if root is None:
         return
-    # Neither a concurrent trim nor etcd 3.4's refusal of all transactions above its quota is
-    # evidence of corruption, and neither may keep a member from starting.
-    with contextlib.suppress(CompactedError, NoSpaceError):
-        version = root.manifest.sequence - root.sequence_offset
-        position = await keyspace.find_position(gateway, voter, version, root.head)
-        if others and await _compare_hashes(gateway, voter, others, root.head.revision):
-            return
-        read_count = 1
-        while position.version < root.head.version:
-            records, position = await keyspace.read_records(
-                gateway, voter, position, root.head, read_count
-            )
-            read_count = keyspace.compute_read_count(records)
+    head = root.head
+    # etcd 3.4's refusal of all transactions above its quota is no evidence of corruption, and must
+    # not keep a member from starting.
+    with contextlib.suppress(NoSpaceError):
+        while root is not None and root.trimmed_version <= head.version:
+            try:
+                await _verify_range(gateway, voter, others, root.trimmed_version, head)
+                return
+            except CompactedError as error:
+                manifest_revision = root.manifest_revision
+                root = await keyspace.read_local_root(gateway, voter)
+                if root is None or root.manifest_revision == manifest_revision:
+                    raise CorruptionError(
+                        f"etcd on node={voter.name} was compacted beyond its manifest"
+                    ) from error
+
+
+async def _verify_range(
+    gateway: Gateway,
+    voter: Member,
+    others: Sequence[Member],
+    after_version: int,
+    head: keyspace.Position,
+) -> None:
+    position = await keyspace.find_position(gateway, voter, after_version, head)
+    if others and await _compare_hashes(gateway, voter, others, head.revision):
+        return
+    read_count = 1
+    while position.version < head.version:
+        records, position = await keyspace.read_records(gateway, voter, position, head, read_count)
+        read_count = keyspace.compute_read_count(records)
 
 
 async def _compare_hashes(

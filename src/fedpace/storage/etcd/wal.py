@@ -1,18 +1,22 @@
-"""Reads where a stopped member's Raft log ends, from etcd's write-ahead log (WAL).
+"""Reads and extends a stopped member's Raft log, which is etcd's write-ahead log (WAL).
 
 A WAL file is a series of frames: a 64-bit word with the record's length in its low 56 bits and
 the padding's length above, then a protobuf record of (type, CRC, data). The CRC-32C runs over the
 data of all records so far. Like etcd, the reader ends at the first frame that is zero or torn.
 """
 
+import itertools
 import os
 import struct
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
 import google_crc32c
 import msgspec
+
+from fedpace.storage.etcd.protobuf import decode_fields, encode_fields
+from fedpace.storage.etcd.raft_log import MEMBERSHIP_ENTRY, Entry, LogTail
 
 _METADATA, _ENTRY, _HARD_STATE, _CRC, _SNAPSHOT = range(1, 6)
 _FRAME_HEADER = struct.Struct("<Q")
@@ -29,42 +33,80 @@ class WalState(msgspec.Struct):
     membership_index: int = 0
     # The last snapshot in the files that were read, or 0.
     snapshot_index: int = 0
+    # The highest term that the member has recorded.
+    term: int = 0
+    # The log ends at a torn or damaged record, after which it may have had more entries.
+    has_invalid_record: bool = False
 
 
 class _Reader:
-    def __init__(self) -> None:
+    def __init__(self, *, keeps_entries: bool, is_first_file: bool) -> None:
         self.state = WalState()
-        self.term = self.vote = self.crc = 0
+        # No entry follows index -1, so the first entry of a later file becomes the base.
+        self.tail = LogTail((0, 0) if is_first_file else (0, -1))
+        self.vote = self.crc = 0
         self.end_path, self.end_offset = Path(), 0
+        self._keeps_entries = keeps_entries
         self._snapshot_position = (0, 0)
 
-    def read_file(self, path: Path) -> bool:
-        """Return whether the file ends without an invalid record."""
-        self.end_path, self.end_offset = path, 0
+    def read_files(self, paths: Sequence[Path]) -> None:
         try:
-            for frame, end_offset in _split_frames(path.read_bytes()):
-                record = _decode_fields(frame)
-                data = record.get(3, b"")
-                if record[1] != _CRC:
-                    if google_crc32c.extend(self.crc, data) != record[2]:
-                        return False
-                    self._apply_record(record[1], _decode_fields(data))
-                self.crc, self.end_offset = record[2], end_offset
+            for path in paths:
+                self._read_file(path)
         except (LookupError, TypeError, ValueError, struct.error):
-            return False
-        return True
+            self.state.has_invalid_record = True
+
+    def append_records(self, term: int, commit_index: int, entries: Sequence[Entry]) -> None:
+        """Append a hard state and then `entries`, so that no entry exceeds the stored term."""
+        vote = self.vote if term <= self.state.term else 0
+        hard_state = {1: max(term, self.state.term), 2: vote, 3: commit_index}
+        frames = [self._encode_frame(_HARD_STATE, encode_fields(hard_state))]
+        for entry in entries:
+            data = encode_fields(
+                {1: entry.entry_type, 2: entry.term, 3: entry.index, 4: entry.data}
+            )
+            frames.append(self._encode_frame(_ENTRY, data))
+        with self.end_path.open("r+b") as file:
+            file_bytes = file.seek(0, os.SEEK_END)
+            # Zero what a torn write left behind the last record, keeping the preallocated size.
+            file.truncate(self.end_offset)
+            file.truncate(file_bytes)
+            file.seek(self.end_offset)
+            file.writelines(frames)
+            file.flush()
+            os.fsync(file.fileno())
+
+    def _encode_frame(self, record_type: int, data: bytes) -> bytes:
+        self.crc = google_crc32c.extend(self.crc, data)
+        record = encode_fields({1: record_type, 2: self.crc, 3: data})
+        padding = -len(record) % 8
+        header = len(record) | ((0x80 | padding) << 56 if padding else 0)
+        return _FRAME_HEADER.pack(header) + record + bytes(padding)
+
+    def _read_file(self, path: Path) -> None:
+        self.end_path, self.end_offset = path, 0
+        for frame, end_offset in _split_frames(path.read_bytes()):
+            record = decode_fields(frame)
+            data = record.get(3, b"")
+            if record[1] != _CRC:
+                if google_crc32c.extend(self.crc, data) != record[2]:
+                    raise ValueError(f"the record before offset={end_offset} fails its CRC")
+                self._apply_record(record[1], decode_fields(data))
+            self.crc, self.end_offset = record[2], end_offset
 
     def _apply_record(self, record_type: int, fields: dict[int, Any]) -> None:
         state = self.state
         if record_type == _ENTRY:
             # An entry replaces all earlier ones from its index on.
             state.position = (fields[2], fields[3])
-            if fields[1]:
+            if fields[1] == MEMBERSHIP_ENTRY:
                 state.membership_index = fields[3]
             elif fields[3] <= state.membership_index:
                 state.membership_index = 0
+            if self._keeps_entries:
+                self.tail.add_entry(Entry(fields[2], fields[3], fields[1], fields.get(4, b"")))
         elif record_type == _HARD_STATE:
-            self.term, self.vote, state.commit_index = fields[1], fields[2], fields[3]
+            state.term, self.vote, state.commit_index = fields[1], fields[2], fields[3]
         elif record_type == _SNAPSHOT:
             self._snapshot_position = (fields[2], fields[1])
         elif record_type == _METADATA:
@@ -72,7 +114,9 @@ class _Reader:
         # etcd ignores a snapshot from the leader until a hard state has committed it.
         if state.snapshot_index < self._snapshot_position[1] <= state.commit_index:
             state.snapshot_index = self._snapshot_position[1]
-            state.position = max(state.position, self._snapshot_position)
+            if self._snapshot_position > state.position:
+                state.position = self._snapshot_position
+                self.tail = LogTail(state.position)
 
 
 def read_wal_state(wal_directory: Path) -> WalState | None:
@@ -81,37 +125,46 @@ def read_wal_state(wal_directory: Path) -> WalState | None:
     return state if state.member_id and state.position > (0, 0) else None
 
 
+def read_tail(wal_directory: Path, is_sufficient: Callable[[LogTail], bool]) -> LogTail:
+    """Return the last entries, from as few files as `is_sufficient` accepts, or else from all."""
+    return _read_wal(wal_directory, is_sufficient).tail
+
+
 def write_commit_index(wal_directory: Path, commit_index: int) -> None:
     """Append a hard state with `commit_index`. Every later leader must have that entry."""
     reader = _read_wal(wal_directory)
-    term = max(reader.term, reader.state.position[0])
-    data = _encode_integers(term, reader.vote if term == reader.term else 0, commit_index)
-    crc = google_crc32c.extend(reader.crc, data)
-    record = _encode_integers(_HARD_STATE, crc) + bytes([3 << 3 | 2, len(data)]) + data
-    padding = -len(record) % 8
-    header = len(record) | ((0x80 | padding) << 56 if padding else 0)
-    with reader.end_path.open("r+b") as file:
-        file_bytes = file.seek(0, os.SEEK_END)
-        # Zero what a torn write left behind the last record, keeping the preallocated size.
-        file.truncate(reader.end_offset)
-        file.truncate(file_bytes)
-        file.seek(reader.end_offset)
-        file.write(_FRAME_HEADER.pack(header) + record + bytes(padding))
-        file.flush()
-        os.fsync(file.fileno())
+    reader.append_records(reader.state.position[0], commit_index, [])
 
 
-def _read_wal(wal_directory: Path) -> _Reader:
+def append_tail(wal_directory: Path, tail: LogTail) -> None:
+    """Add the entries of a newer log as a Raft follower would, unless its base is missing here.
+
+    Entries that are present are not written again, so an interruption loses none of them.
+    """
+    reader = _read_wal(wal_directory, lambda _: True)
+    commit_index = reader.state.commit_index
+
+    def has_entry(term: int, index: int) -> bool:
+        return index <= commit_index or reader.tail.get_term(index) == term
+
+    entries = list(itertools.dropwhile(lambda item: has_entry(item.term, item.index), tail.entries))
+    if entries and has_entry(*tail.base):
+        reader.append_records(entries[-1].term, commit_index, entries)
+
+
+def _read_wal(
+    wal_directory: Path, is_sufficient: Callable[[LogTail], bool] | None = None
+) -> _Reader:
     """Read as few of the last files as hold every entry from the commit index on."""
     paths = sorted(wal_directory.glob("*-*.wal"))
-    reader = _Reader()
+    reader = _Reader(keeps_entries=False, is_first_file=False)
     for first in reversed(range(len(paths))):
-        reader = _Reader()
-        for path in paths[first:]:
-            if not reader.read_file(path):
-                break
         first_index = int(paths[first].stem.partition("-")[2], 16)
-        if reader.state.commit_index >= first_index:
+        reader = _Reader(keeps_entries=is_sufficient is not None, is_first_file=first_index == 0)
+        reader.read_files(paths[first:])
+        if reader.state.commit_index >= first_index and (
+            is_sufficient is None or is_sufficient(reader.tail)
+        ):
             break
     return reader
 
@@ -125,38 +178,3 @@ def _split_frames(data: bytes) -> Iterator[tuple[bytes, int]]:
         if offset > len(data):
             raise ValueError(f"the frame at offset={start} is truncated")
         yield data[start:end], offset
-
-
-def _decode_fields(data: bytes) -> dict[int, Any]:
-    """Return a protobuf message's varint and bytes fields by number. All numbers are below 16."""
-    fields: dict[int, Any] = {}
-    offset, size = 0, len(data)
-    while offset < size:
-        tag, byte = data[offset], data[offset + 1]
-        offset += 2
-        value, shift = byte & 0x7F, 7
-        while byte & 0x80:
-            if shift > 63:
-                raise ValueError(f"the varint before offset={offset} exceeds 64 bits")
-            byte = data[offset]
-            offset += 1
-            value |= (byte & 0x7F) << shift
-            shift += 7
-        if tag & 7 == 2:
-            fields[tag >> 3] = data[offset : offset + value]
-            offset += value
-        else:
-            fields[tag >> 3] = value
-    return fields
-
-
-def _encode_integers(*values: int) -> bytes:
-    """Return a protobuf message whose fields 1, 2, ... are `values`."""
-    data = bytearray()
-    for number, value in enumerate(values, 1):
-        data.append(number << 3)
-        while value > 0x7F:
-            data.append(value & 0x7F | 0x80)
-            value >>= 7
-        data.append(value)
-    return bytes(data)

@@ -1,0 +1,84 @@
+"""Damage to an etcd member's database, and the lag that makes a member copy it."""
+
+import asyncio
+import re
+import signal
+import struct
+from pathlib import Path
+
+import psutil
+
+from fedpace.storage.etcd import keyspace
+from tests.support.etcd_cluster import NAMES, EtcdCluster, replace_bytes
+from tests.support.waiting import poll_until, wait_until_async
+
+_CONSISTENT_INDEX_KEY = b"consistent_index"
+
+
+def get_database_path(cluster: EtcdCluster, name: str) -> Path:
+    return cluster.get_directory(name).wal_directory.parent / "snap" / "db"
+
+
+async def store_records(cluster: EtcdCluster, name: str) -> tuple[Path, int, bytes]:
+    """Return the member's database, and the sequence and content of the newest record in it.
+
+    bbolt stores a bucket of under 1 KB inline, and a running etcd may read that from a copy in
+    memory. The records appended here exceed that size, so that damage to the file is visible.
+    """
+    await cluster.append_records(15)
+    path, (sequence, record) = get_database_path(cluster, name), max(cluster.acknowledged.items())
+    await wait_until_async(lambda: record in path.read_bytes())
+    return path, sequence, record
+
+
+def damage_key(path: Path, record: bytes) -> None:
+    """Change one bit of the key under which `record` is stored, in every page that has it."""
+    _flip_stored_bit(path, record, 0)
+
+
+def damage_creation_revision(path: Path, record: bytes) -> None:
+    """Change the field after the key and its tag. etcd's hash covers it, and nothing reads it."""
+    _flip_stored_bit(path, record, len(keyspace.HEAD_KEY) + 1)
+
+
+def _flip_stored_bit(path: Path, record: bytes, offset: int) -> None:
+    pattern = re.escape(keyspace.HEAD_KEY) + rb".{,24}" + re.escape(record)
+    for stored in set(re.findall(pattern, path.read_bytes(), re.DOTALL)):
+        replace_bytes(path, stored, stored[:offset] + bytes([stored[offset] ^ 1]))
+
+
+def shift_applied_index(path: Path, entry_count: int) -> None:
+    """Make etcd skip `entry_count` entries at its next start, or repeat them if it is negative."""
+    pattern = re.escape(_CONSISTENT_INDEX_KEY) + rb"(.{8})"
+    index = max(
+        struct.unpack(">Q", data)[0] for data in re.findall(pattern, path.read_bytes(), re.S)
+    )
+    original, damaged = (struct.pack(">Q", value) for value in (index, index + entry_count))
+    replace_bytes(path, _CONSISTENT_INDEX_KEY + original, _CONSISTENT_INDEX_KEY + damaged)
+
+
+def delete_applied_index(path: Path) -> None:
+    replace_bytes(path, _CONSISTENT_INDEX_KEY, _CONSISTENT_INDEX_KEY.replace(b"x", b"y"))
+
+
+async def commit_barrier(cluster: EtcdCluster, name: str) -> None:
+    async def try_barrier() -> bool:
+        await keyspace.commit_barrier(cluster.gateway, cluster.voters[name])
+        return True
+
+    await poll_until(try_barrier)
+
+
+async def pause_until_snapshot_is_needed(cluster: EtcdCluster) -> tuple[str, str, psutil.Process]:
+    """Pause a follower. Return the leader's name, the follower's, and its etcd process."""
+    leader = await cluster.find_leader()
+    name = next(name for name in NAMES if name != leader)
+    (etcd,) = cluster.signal_nodes(signal.SIGSTOP, name)
+    # The leader queues 512 messages for a silent member, and keeps 5,000 more entries.
+    for _ in range(520):
+        await commit_barrier(cluster, leader)
+    for _ in range(165):
+        await asyncio.gather(*(commit_barrier(cluster, leader) for _ in range(32)))
+    if not await cluster.is_leader(leader):
+        (leader,) = set(NAMES) - {leader, name}
+    return leader, name, etcd
