@@ -33,18 +33,23 @@ async def store_records(cluster: EtcdCluster, name: str) -> tuple[Path, int, byt
 
 def damage_key(path: Path, record: bytes) -> None:
     """Change one bit of the key under which `record` is stored, in every page that has it."""
-    _flip_stored_bit(path, record, 0)
+    _flip_stored_bit(path, record, 0, 1)
 
 
 def damage_creation_revision(path: Path, record: bytes) -> None:
     """Change the field after the key and its tag. etcd's hash covers it, and nothing reads it."""
-    _flip_stored_bit(path, record, len(keyspace.HEAD_KEY) + 1)
+    _flip_stored_bit(path, record, len(keyspace.HEAD_KEY) + 1, 1)
 
 
-def _flip_stored_bit(path: Path, record: bytes, offset: int) -> None:
+def damage_revision(path: Path, record: bytes) -> None:
+    """Change the revision that is stored with `record` by 4."""
+    _flip_stored_bit(path, record, len(keyspace.HEAD_KEY) + 3, 4)
+
+
+def _flip_stored_bit(path: Path, record: bytes, offset: int, mask: int) -> None:
     pattern = re.escape(keyspace.HEAD_KEY) + rb".{,24}" + re.escape(record)
     for stored in set(re.findall(pattern, path.read_bytes(), re.DOTALL)):
-        replace_bytes(path, stored, stored[:offset] + bytes([stored[offset] ^ 1]))
+        replace_bytes(path, stored, stored[:offset] + bytes([stored[offset] ^ mask]))
 
 
 def shift_applied_index(path: Path, entry_count: int) -> None:

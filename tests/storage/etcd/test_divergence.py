@@ -10,11 +10,13 @@ import pytest
 from fedpace.errors import CorruptionError
 from fedpace.storage.etcd import keyspace, membership
 from fedpace.storage.etcd.verification import verify_records
+from fedpace.storage.ledger_log import Manifest
 from fedpace.storage.log_encoding import add_checksum
 from tests.support.etcd_cluster import NAMES, EtcdCluster, read_records, replace_bytes
 from tests.support.etcd_damage import (
     commit_barrier,
     damage_key,
+    damage_revision,
     delete_applied_index,
     get_database_path,
     pause_until_snapshot_is_needed,
@@ -131,3 +133,16 @@ async def test_read_barrier_ignores_a_running_member_with_a_damaged_head(cluster
 
         await poll_until(is_damage_served)
         assert await log.read_head() == sequence
+
+
+async def test_trim_through_damaged_revision_deletes_no_later_record(cluster: EtcdCluster):
+    path, sequence, record = await store_records(cluster, "node1")
+    await store_records(cluster, "node1")
+    voter, log = cluster.voters["node1"], cluster.create_log("node1")
+    os.kill(cluster.processes["node1"].pid, signal.SIGSTOP)  # It would stop the member.
+    damage_revision(path, record)
+    assert (await keyspace.read_position(cluster.gateway, voter, sequence + 2))[1] != sequence + 2
+    async with contextlib.AsyncExitStack() as stack:
+        stack.push_async_callback(log.close)
+        await log.trim_records(Manifest(sequence, b"seal"))
+        assert (await read_records(log, sequence, 1))[0] == cluster.acknowledged[sequence + 1]

@@ -9,7 +9,7 @@ import pytest
 from fedpace.storage.etcd import keyspace
 from fedpace.storage.etcd.process import find_etcd
 from tests.support import etcd_damage
-from tests.support.etcd_cluster import NAMES, EtcdCluster, replace_bytes
+from tests.support.etcd_cluster import NAMES, EtcdCluster, read_records, replace_bytes
 from tests.support.waiting import poll_until, wait_until_async
 
 
@@ -46,12 +46,12 @@ async def leave_third_behind(cluster: EtcdCluster, third_state: str) -> None:
 
 
 @pytest.mark.parametrize("name", ["node1", "node2"])
-@pytest.mark.parametrize("damage", ["repeat", "skip", "skip_all", "unused_field"])
+@pytest.mark.parametrize("damage", ["repeat", "skip", "skip_all", "revision", "unused_field"])
 async def test_damage_is_found_without_third_member(new_cluster: EtcdCluster, name, damage):
     """Every checksum and the sum of the versions stay valid."""
     cluster = new_cluster
     await leave_third_behind(cluster, "behind")
-    path, _, record = await etcd_damage.store_records(cluster, name)
+    path, sequence, record = await etcd_damage.store_records(cluster, name)
     earlier_database = path.read_bytes()
     await etcd_damage.store_records(cluster, name)
     expected_head = await keyspace.read_head(cluster.gateway, cluster.voters[name])
@@ -63,12 +63,15 @@ async def test_damage_is_found_without_third_member(new_cluster: EtcdCluster, na
         etcd_damage.shift_applied_index(path, 12)
     elif damage == "skip_all":
         etcd_damage.shift_applied_index(path, 1 << 40)
+    elif damage == "revision":
+        etcd_damage.damage_revision(path, record)
     else:
         etcd_damage.damage_creation_revision(path, record)
     cluster.start_nodes(*NAMES, TEST_START_TIMEOUT_SECONDS="8")
     head = await poll_until(lambda: keyspace.read_head(cluster.gateway, cluster.voters[name]))
     assert head == expected_head
     await cluster.verify_recovery()
+    assert (await read_records(cluster.log, sequence, 1))[0] == cluster.acknowledged[sequence + 1]
 
 
 @pytest.mark.parametrize("next_fault", ["none", "third_stops", "all_stop"])

@@ -139,7 +139,8 @@ class ColdStartCoordinator:
         evidence = "no voting member has a usable log"
         for name in recovery_plan.rank_first_members(names, reports, self._diverged_pairs):
             for source_name in reversed(names):
-                await log_transfer.copy_newer_entries(self._client, source_name, name, reports)
+                if recovery_plan.find_missing_entries(name, reports):
+                    await log_transfer.copy_newer_entries(self._client, source_name, name, reports)
             if missing_entries := recovery_plan.find_missing_entries(name, reports):
                 evidence = missing_entries
                 continue

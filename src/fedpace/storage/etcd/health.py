@@ -47,12 +47,12 @@ class HealthMonitor:
                 failed_count = 0
                 with contextlib.suppress(UnavailableError):
                     await self._reclaim_space([item for item in alarms if item.alarm == "NOSPACE"])
+                    # This verifies the numbering, which a snapshot from the leader can change.
+                    await keyspace.read_local_root(self._gateway, self._voter)
                     await self._member.verify_new_database()
                     if check_count % CHECKS_PER_VERIFICATION == 0:
                         await self._member.verify_running_data(self._get_others())
                         await run_to_completion(self._member.directory.allocate_reserve)
-                    # This verifies the numbering, which a snapshot from the leader can change.
-                    await keyspace.read_local_root(self._gateway, self._voter)
                     await anchors.commit_anchor(self._gateway, self._voter)
             await asyncio.sleep(CHECK_INTERVAL_SECONDS)
         raise UnavailableError(f"etcd failed {failed_count} health checks in a row")

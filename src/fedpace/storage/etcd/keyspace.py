@@ -5,6 +5,7 @@ numbers that record. Compaction is therefore trimming, and nothing else may comp
 Initialization writes version 1, which stands for the first manifest's sequence number.
 """
 
+import contextlib
 from typing import NamedTuple
 
 from fedpace.errors import CorruptionError, UnavailableError
@@ -67,7 +68,7 @@ class Root(NamedTuple):
     # A record's sequence number is its version plus this.
     sequence_offset: int
     manifest: Manifest
-    manifest_revision: int
+    manifest_version: int
 
     @property
     def trimmed_version(self) -> int:
@@ -97,13 +98,13 @@ async def create_root(gateway: Gateway, voter: Member, manifest: Manifest) -> No
         BASE_KEY: encode_manifest(Manifest(manifest.sequence, b"")),
         MANIFEST_KEY: encode_manifest(manifest),
     }
-    await _write_values(gateway, voter, values, manifest_revision=0)
+    await _write_values(gateway, voter, values, manifest_version=0)
 
 
 async def replace_manifest(gateway: Gateway, voter: Member, root: Root, manifest: Manifest) -> None:
     """Store `manifest`, unless the manifest has changed since `root` was read."""
     values = {MANIFEST_KEY: encode_manifest(manifest)}
-    await _write_values(gateway, voter, values, manifest_revision=root.manifest_revision)
+    await _write_values(gateway, voter, values, manifest_version=root.manifest_version)
 
 
 async def append_value(gateway: Gateway, voter: Member, record: bytes) -> Position:
@@ -147,13 +148,22 @@ async def find_position(gateway: Gateway, voter: Member, version: int, later: Po
     Each revision writes the head or the manifest. So the first estimate is too high by the number
     of manifests since `version`, and no estimate is too low.
     """
-    while later.version > version:
-        position = await read_position(gateway, voter, later.revision - (later.version - version))
-        if position is None or not version <= position.version < later.version:
-            raise CorruptionError(f"etcd on node={voter.name} lacks head version={version}")
+    error = CorruptionError(f"etcd on node={voter.name} lacks head version={version}")
+    while True:
+        revision = later.revision - (later.version - version)
+        position = await read_position(gateway, voter, revision)
+        if position is not None and position == (version, revision):
+            break
+        if position is None or not (version, 0) < position < later or position.revision > revision:
+            raise error
         later = position
+    # No checksum covers a position, and a compaction at a wrong one would delete records.
+    with contextlib.suppress(CompactedError):
+        previous = await read_position(gateway, voter, revision - 1)
+        if (previous.version if previous else 0) != version - 1:
+            raise error
     await read_local_root(gateway, voter)  # It verifies the member's numbering.
-    return later
+    return position
 
 
 async def read_records(
@@ -177,14 +187,14 @@ async def read_records(
                 raise
             revision_count = max(1, revision_count // 4)
             continue
-        for value in values:
-            if value.version == after.version + 1:
+        for revision, value in zip(revisions, values, strict=False):
+            if get_position(value) == (after.version + 1, revision):
                 records.append(decode_record(value, voter))
                 after = get_position(value)
             elif get_position(value) != after:  # A manifest's revision repeats the head.
                 raise CorruptionError(
-                    f"etcd on node={voter.name} has head version={value.version} "
-                    f"after version={after.version}"
+                    f"etcd on node={voter.name} has {get_position(value)} at revision={revision}, "
+                    f"after {after}"
                 )
         revision = revisions[-1]
     return records, after
@@ -233,18 +243,22 @@ def _verify_numbering(
     covers a version, and a member that loads a database with a damaged key counts one too few.
     """
     versions = [value.version for value in values]
-    if len(versions) != 2 or (gateway.verifies_numbering and sum(versions) != header.revision):
+    revisions = [value.mod_revision for value in values]
+    if len(values) != 2 or (
+        gateway.verifies_numbering and not sum(versions) == max(revisions) == header.revision
+    ):
         raise CorruptionError(
             f"etcd on node={voter.name} has revision={header.revision}, "
-            f"but the head and the manifest have versions={versions}"
+            f"but the head and the manifest have versions={versions} and revisions={revisions}"
         )
 
 
 async def _write_values(
-    gateway: Gateway, voter: Member, values: dict[bytes, bytes], *, manifest_revision: int
+    gateway: Gateway, voter: Member, values: dict[bytes, bytes], *, manifest_version: int
 ) -> None:
+    """The condition is a version, since `_verify_numbering` covers only the last revision."""
     request = {
-        "compare": [{"key": MANIFEST_KEY, "target": "MOD", "mod_revision": manifest_revision}],
+        "compare": [{"key": MANIFEST_KEY, "target": "VERSION", "version": manifest_version}],
         "success": [{"request_put": {"key": key, "value": data}} for key, data in values.items()],
     }
     await gateway.call(voter, "kv/txn", request, TransactionResponse)
@@ -263,5 +277,5 @@ def _parse_root(
         get_position(head),
         decode_manifest(base.value).sequence - 1,
         decode_manifest(manifest.value),
-        manifest.mod_revision,
+        manifest.version,
     )

@@ -53,7 +53,7 @@ async def verify_stopped_member(
     """
     target = await run_to_completion(directory.prepare_copy)
     try:
-        expected = await run_to_completion(partial(_compute_revisions, directory))
+        expected = await run_to_completion(partial(_compute_versions, directory, member))
         async with start_private_copy(directory, target, member, tls) as (process, voter):
             await process.run_until_exit(_verify_database(gateway, voter, expected))
     finally:
@@ -72,19 +72,20 @@ def _copy_data(source: MemberDirectory, target: MemberDirectory) -> None:
     wal.write_commit_index(target.wal_directory, state.position[1])
 
 
-def _compute_revisions(directory: MemberDirectory) -> anchors.Revisions:
-    tail = wal.read_tail(
-        directory.wal_directory, lambda tail: bool(anchors.compute_revisions(tail))
-    )
-    revisions = anchors.compute_revisions(tail)
-    if revisions is None:
+def _compute_versions(directory: MemberDirectory, member: Member) -> anchors.Versions:
+    compute_versions = partial(anchors.compute_versions, voter=member)
+    tail = wal.read_tail(directory.wal_directory, lambda tail: compute_versions(tail) is not None)
+    versions = compute_versions(tail)
+    if versions is None:
         raise UnavailableError(f"{directory.wal_directory} has no usable anchor")
-    return revisions
+    return versions
 
 
-async def _verify_database(gateway: Gateway, voter: Member, expected: anchors.Revisions) -> None:
-    root = await retry_until_available(lambda: keyspace.read_root(gateway, voter))
-    if (found := anchors.get_revisions(root)) != expected:
+async def _verify_database(gateway: Gateway, voter: Member, expected: anchors.Versions) -> None:
+    await retry_until_available(lambda: keyspace.read_local_root(gateway, voter))
+    # One attempt: if the database's applied index is too high, etcd skips every new entry.
+    root = await keyspace.read_root(gateway, voter)
+    if (found := anchors.get_versions(root)) != expected:
         raise CorruptionError(f"etcd's database has {found}, but its log has {expected}")
     if root is not None:
         await retry_until_available(lambda: verify_records(gateway, voter, []))

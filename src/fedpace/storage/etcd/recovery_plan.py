@@ -137,6 +137,8 @@ def choose_second_member(
         for name, log in rank_logs(reports, attempt_count).items()
         if name in voting_names and is_voting_member(log, members)
     }
+    if first_name not in logs or len(voting_names) != sum(not item.is_learner for item in members):
+        raise UnavailableError(f"etcd has a voter at an address that no node has: {members}")
     first_log = logs.pop(first_name)
     # A damaged database leaves the log complete. Of two voters, each has every committed entry.
     if len(voting_names) == VOTER_COUNT and all(

@@ -102,9 +102,9 @@ async def verify_records(gateway: Gateway, voter: Member, others: Sequence[Membe
                 await _verify_range(gateway, voter, others, root.trimmed_version, head)
                 return
             except CompactedError as error:
-                manifest_revision = root.manifest_revision
+                manifest_version = root.manifest_version
                 root = await keyspace.read_local_root(gateway, voter)
-                if root is None or root.manifest_revision == manifest_revision:
+                if root is None or root.manifest_version == manifest_version:
                     raise CorruptionError(
                         f"etcd on node={voter.name} was compacted beyond its manifest"
                     ) from error

@@ -88,15 +88,16 @@ class _Reader:
         for frame, end_offset in _split_frames(path.read_bytes()):
             record = decode_fields(frame)
             data = record.get(3, b"")
-            if record[1] != _CRC:
+            if record[1] != _CRC or data:
                 if google_crc32c.extend(self.crc, data) != record[2]:
                     raise ValueError(f"the record before offset={end_offset} fails its CRC")
                 self._apply_record(record[1], decode_fields(data))
             self.crc, self.end_offset = record[2], end_offset
 
     def _apply_record(self, record_type: int, fields: dict[int, Any]) -> None:
+        """The CRC does not cover `record_type`, so the fields must fit it."""
         state = self.state
-        if record_type == _ENTRY:
+        if record_type == _ENTRY and fields[1] <= MEMBERSHIP_ENTRY and fields[2]:
             # An entry replaces all earlier ones from its index on.
             state.position = (fields[2], fields[3])
             if fields[1] == MEMBERSHIP_ENTRY:
@@ -105,12 +106,18 @@ class _Reader:
                 state.membership_index = 0
             if self._keeps_entries:
                 self.tail.add_entry(Entry(fields[2], fields[3], fields[1], fields.get(4, b"")))
-        elif record_type == _HARD_STATE:
+        elif (
+            record_type == _HARD_STATE
+            and list(map(type, fields.values())) == [int] * 3
+            and fields[1]
+        ):
             state.term, self.vote, state.commit_index = fields[1], fields[2], fields[3]
-        elif record_type == _SNAPSHOT:
+        elif record_type == _SNAPSHOT and isinstance(fields.get(3, b""), bytes):
             self._snapshot_position = (fields[2], fields[1])
-        elif record_type == _METADATA:
+        elif record_type == _METADATA and len(fields) == 2 and state.member_id in (0, fields[1]):
             state.member_id, state.cluster_id = fields[1], fields[2]
+        else:
+            raise ValueError(f"the fields {list(fields)} do not fit record_type={record_type}")
         # etcd ignores a snapshot from the leader until a hard state has committed it.
         if state.snapshot_index < self._snapshot_position[1] <= state.commit_index:
             state.snapshot_index = self._snapshot_position[1]
