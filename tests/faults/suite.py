@@ -11,6 +11,7 @@ from tests.faults.injection import (
     imports,
     membership,
     sequences,
+    unusable_voters,
 )
 from tests.faults.injection.cluster import Cluster
 from tests.faults.injection.evaluation_hook import HOOK_SETTINGS
@@ -304,6 +305,15 @@ SCENARIOS = DEFAULT_SCENARIOS | {
     ),
     "full_disk_cold_start": replace(
         _UNARCHIVED, is_isolated=True, faults=[sequences.fill_disk_at_cold_start], round_count=3
+    ),
+    # With the default settings, a damaged record is not trimmed before a node needs it.
+    "unusable_voters": replace(
+        _UNARCHIVED,
+        settings=(),
+        node_settings=(),
+        is_isolated=True,
+        faults=unusable_voters.SEQUENCES,
+        round_count=1,
     ),
     "overload": Scenario(
         faults=[kill_overloaded_publisher],

@@ -37,7 +37,8 @@ class Node:
     ) -> None:
         self.index, self.directory = index, directory
         self.data_directory = directory / "data"
-        self._wal_directory = MemberDirectory(NodeDirectory(directory).etcd_directory).wal_directory
+        self.etcd_directory = MemberDirectory(NodeDirectory(directory).etcd_directory)
+        self._wal_directory = self.etcd_directory.wal_directory
         self.log_path = control_directory.parent / f"node{index + 1}.log"
         self.disk: Disk | None = None
         self.process: subprocess.Popen[bytes] | None = None

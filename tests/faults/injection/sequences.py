@@ -10,7 +10,7 @@ from tests.faults.injection.faults import Fault, crash_at_failpoint, restart_nod
 from tests.faults.injection.node import Node
 
 # What etcd keeps of its log. A cold start never selects a member that lags by this much.
-_RAFT_LAG_ENTRY_COUNT = 5000
+RAFT_LAG_ENTRY_COUNT = 5000
 _RAFT_LAG_TIMEOUT_SECONDS = 240.0
 _WAL_FILE_BYTES = 64_000_000
 
@@ -120,7 +120,7 @@ def fill_disk_at_cold_start(cluster: Cluster) -> None:
     with cluster.record_fault("kill_node", lagging):
         lagging.stop()
         cluster.supervise_nodes(60, 60)
-        _wait_for_raft_lag(cluster, lagging, healthy)
+        wait_for_raft_lag(cluster, lagging, healthy)
         with cluster.record_fault("kill_two_nodes", full, healthy):
             full.stop()
             healthy.stop()
@@ -128,12 +128,7 @@ def fill_disk_at_cold_start(cluster: Cluster) -> None:
     with keep_disk_full(cluster, full):
         cluster.start_nodes()
         cluster.wait_until_restored(lagging, healthy)
-        # The checks excuse the time until `full` recovers, so they would accept this stall.
-        version = cluster.operator.get_any_status()["version"]
-        seconds = cluster.run.resolution_deadline_seconds
-        cluster.supervise_nodes(seconds, seconds)
-        if cluster.operator.get_any_status()["version"] == version:
-            raise RuntimeError(f"no version after {version} in {seconds} s, with one full disk")
+        require_publication(cluster)
         # Without the reserve, the member can tear its log and be excluded as corrupt. The other two
         # then publish, but from one unverified copy. A voter is ready only while its member runs.
         if not any(cluster.operator.get_status(full.index) for _ in range(3)):
@@ -146,13 +141,22 @@ def fill_disk_at_cold_start(cluster: Cluster) -> None:
             )
 
 
-def _wait_for_raft_lag(cluster: Cluster, lagging: Node, current: Node) -> None:
+def require_publication(cluster: Cluster) -> None:
+    """The checks excuse the time until a full disk's node recovers, and would accept a stall."""
+    version = cluster.operator.get_any_status()["version"]
+    seconds = cluster.run.resolution_deadline_seconds
+    cluster.supervise_nodes(seconds, seconds)
+    if cluster.operator.get_any_status()["version"] == version:
+        raise RuntimeError(f"no version after {version} in {seconds} s, with one full disk")
+
+
+def wait_for_raft_lag(cluster: Cluster, lagging: Node, current: Node) -> None:
     deadline, index = time.monotonic() + _RAFT_LAG_TIMEOUT_SECONDS, lagging.read_raft_index()
-    while (entry_count := current.read_raft_index() - index) < _RAFT_LAG_ENTRY_COUNT:
+    while (entry_count := current.read_raft_index() - index) < RAFT_LAG_ENTRY_COUNT:
         if time.monotonic() > deadline:
             raise TimeoutError(
                 f"node {lagging.index} lags by entry_count={entry_count}, "
-                f"expected {_RAFT_LAG_ENTRY_COUNT}"
+                f"expected {RAFT_LAG_ENTRY_COUNT}"
             )
         cluster.supervise_nodes(2, 2)
 
