@@ -1,6 +1,7 @@
 """Damage to an etcd member's database, and the lag that makes a member copy it."""
 
 import asyncio
+import mmap
 import re
 import signal
 import struct
@@ -13,10 +14,11 @@ from tests.support.etcd_cluster import NAMES, EtcdCluster, replace_bytes
 from tests.support.waiting import poll_until, wait_until_async
 
 _CONSISTENT_INDEX_KEY = b"consistent_index"
+_BRANCH_PAGE, _LEAF_PAGE = 1, 2
 
 
 def get_database_path(cluster: EtcdCluster, name: str) -> Path:
-    return cluster.get_directory(name).wal_directory.parent / "snap" / "db"
+    return cluster.get_directory(name).snapshot_directory / "db"
 
 
 async def store_records(cluster: EtcdCluster, name: str) -> tuple[Path, int, bytes]:
@@ -64,6 +66,39 @@ def shift_applied_index(path: Path, entry_count: int) -> None:
 
 def delete_applied_index(path: Path) -> None:
     replace_bytes(path, _CONSISTENT_INDEX_KEY, _CONSISTENT_INDEX_KEY.replace(b"x", b"y"))
+
+
+def drop_last_revision(path: Path, record: bytes) -> None:
+    """Lower the element count of every bbolt leaf page that ends with `record`."""
+    for offset, page in _list_pages(path, _LEAF_PAGE):
+        if page.rstrip(b"\0").endswith(record.rstrip(b"\0")):
+            _write_bytes(path, offset + 10, bytes([page[10] - 1]))
+
+
+def damage_last_branch_key(path: Path) -> None:
+    """Change the revision by which each bbolt branch page finds its last child."""
+    for offset, page in _list_pages(path, _BRANCH_PAGE):
+        element_offset = 16 * page[10]
+        key_offset = element_offset + struct.unpack_from("<I", page, element_offset)[0]
+        (revision,) = struct.unpack_from(">Q", page, key_offset)
+        _write_bytes(path, offset + key_offset, struct.pack(">Q", revision + 1))
+
+
+def _list_pages(path: Path, page_type: int) -> list[tuple[int, bytes]]:
+    """A page starts with its number (8 bytes), its type (2) and its element count (2)."""
+    data = path.read_bytes()
+    pages = (
+        (start, data[start : start + mmap.PAGESIZE]) for start in range(0, len(data), mmap.PAGESIZE)
+    )
+    found = [(start, page) for start, page in pages if page[8] == page_type]
+    assert found
+    return found
+
+
+def _write_bytes(path: Path, offset: int, data: bytes) -> None:
+    with path.open("r+b") as file:
+        file.seek(offset)
+        file.write(data)
 
 
 async def commit_barrier(cluster: EtcdCluster, name: str) -> None:

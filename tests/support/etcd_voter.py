@@ -29,6 +29,8 @@ def run_voter(
         process._FIXED_FLAGS["snapshot-count"] = environment["TEST_SNAPSHOT_COUNT"]
     if "TEST_START_TIMEOUT_SECONDS" in environment:
         supervisor._START_TIMEOUT_SECONDS = float(environment["TEST_START_TIMEOUT_SECONDS"])
+    if "TEST_NO_SNAPSHOT_GUARD" in environment:  # As on a system without directory notifications.
+        member.SnapshotGuard.enable = lambda *_: None
     if "TEST_FULL_DISK" in environment:
         usage = shutil.disk_usage(directory)._replace(free=0)
         shutil.disk_usage = lambda _: usage

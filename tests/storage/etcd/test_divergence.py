@@ -8,8 +8,8 @@ import psutil
 import pytest
 
 from fedpace.errors import CorruptionError
-from fedpace.storage.etcd import keyspace, membership
-from fedpace.storage.etcd.verification import verify_records
+from fedpace.storage.etcd import keyspace
+from fedpace.storage.etcd.verification import verify_records, verify_running_member
 from fedpace.storage.ledger_log import Manifest
 from fedpace.storage.log_encoding import add_checksum
 from tests.support.etcd_cluster import NAMES, EtcdCluster, read_records, replace_bytes
@@ -56,8 +56,10 @@ async def test_damaged_key_is_found_before_joining_member_inherits_it(cluster: E
     async def is_damage_found() -> bool:
         damage_key(path, record)  # A commit that is in progress can rewrite the page.
         try:
-            await verify_records(
-                cluster.gateway, cluster.voters["node2"], [cluster.voters["node1"]]
+            await verify_running_member(
+                cluster.gateway,
+                cluster.voters["node2"],
+                [cluster.voters["node1"], cluster.voters["node3"]],
             )
         except CorruptionError as error:
             return "key=b'gedpace/head'" in str(error)
@@ -85,18 +87,19 @@ async def test_learner_is_promoted_only_with_intact_data(
     supervisor.suspend()  # Its etcd keeps running, without the periodic check.
     damage_key(path, record)
     joining.resume()
-    await cluster.wait_for_status("node3", lambda status: status.phase != "joining")
-    members = await membership.list_members(cluster.gateway, cluster.voters[leader])
-    assert any(member.is_learner for member in members) == (damaged_role == "leader")
+    await cluster.wait_for_status("node3", lambda status: status.is_running)
+    await verify_records(cluster.gateway, cluster.voters["node3"])
+    has_failed = "etcd has stopped" in (cluster.directory / "node3.log").read_text()
+    assert has_failed == (damaged_role == "leader")
     supervisor.resume()
     await wait_until_async(lambda: cluster.has_replaced_data(name))
     await cluster.verify_recovery()
 
 
 async def test_lagging_member_that_receives_damaged_snapshot_is_not_used(new_cluster: EtcdCluster):
-    """No gate precedes this snapshot. The member then lacks one record, and reuses its number."""
+    """Without the guard, the member lacks one record, and reuses its number."""
     cluster = new_cluster
-    await cluster.initialize_log(TEST_SNAPSHOT_COUNT="10")
+    await cluster.initialize_log(TEST_SNAPSHOT_COUNT="10", TEST_NO_SNAPSHOT_GUARD="1")
     leader, name, etcd = await pause_until_snapshot_is_needed(cluster)
     path, sequence, record = await store_records(cluster, leader)
     damage_key(path, record)

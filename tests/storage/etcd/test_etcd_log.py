@@ -79,7 +79,7 @@ async def test_corrupt_copy_is_read_from_another_member(cluster: EtcdCluster):
         if record in path.read_bytes():
             replace_bytes(path, record, record[::-1])
         try:
-            await verify_records(cluster.gateway, cluster.voters[name], [cluster.voters["node1"]])
+            await verify_records(cluster.gateway, cluster.voters[name])
         except CorruptionError:
             return True
         # Until its next write, etcd can serve the intact record although its file is damaged.

@@ -8,8 +8,8 @@ from fedpace.storage.etcd.membership import EtcdMember
 from fedpace.storage.etcd.recovery_plan import (
     DataLossError,
     choose_second_member,
+    describe_missing_entries,
     find_diverged_pairs,
-    find_missing_entries,
     is_new_installation,
     rank_first_members,
     rank_logs,
@@ -44,7 +44,7 @@ def test_corrupt_disk_that_knows_later_commit_proves_second_loss():
         "c": create_report(2, 40),
     }
     assert rank_first_members("abc", reports, set()) == ["b", "c"]
-    assert "node=a has index=90 and commit_index=89" in find_missing_entries("b", reports)
+    assert "node=a has index=90 and commit_index=89" in describe_missing_entries("b", reports)
 
 
 @pytest.mark.parametrize(
@@ -55,7 +55,7 @@ def test_only_newer_log_of_single_corrupt_disk_is_dispensable(corrupt_names, is_
         name: create_report(2, index, commit_index=40, is_corrupt=name in corrupt_names)
         for name, index in {"a": 51, "b": 50, "c": 40}.items()
     }
-    assert (find_missing_entries("b", reports) == "") == is_complete
+    assert (describe_missing_entries("b", reports) == "") == is_complete
 
 
 def test_bootstrap_needs_three_markers_and_no_election():
@@ -97,6 +97,14 @@ def test_unverified_member_sends_no_snapshot(third_position, expected_names):
     assert choices == [(name, True) for name in expected_names]
     with pytest.raises(UnavailableError, match="node=a needs a verification"):
         choose_second(first, StopReport("nonce", None), create_report(3, 10_000))
+
+
+def test_member_that_cannot_be_verified_is_copied_only_beside_another_fault():
+    first, old = create_report(3, 12_000, is_verified=False), create_report(3, 7999)
+    assert choose_second(first, StopReport("nonce", None), old) == ("b", False)
+    assert choose_second(first, old, create_report(3, 8000)) == ("c", True)
+    with pytest.raises(UnavailableError, match="node=a needs a verification"):
+        choose_second(first, old, old)
 
 
 def test_intact_data_is_discarded_only_after_it_has_differed():

@@ -11,7 +11,7 @@ import pytest
 from fedpace.errors import InputError
 from fedpace.storage.etcd.process import find_etcd, has_terminated
 from tests.support.etcd_cluster import NAMES, EtcdCluster, create_voter, replace_bytes
-from tests.support.waiting import wait_until
+from tests.support.waiting import TIMEOUT_SECONDS, wait_until
 
 REJOIN_FAILPOINTS = [
     "gate.after_remove",
@@ -70,10 +70,10 @@ async def test_cold_start_releases_the_reserves_of_full_disks(cluster: EtcdClust
     cluster.kill_nodes("node1", "node2")
     cluster.start_nodes(*NAMES, TEST_FULL_DISK="1")
     await cluster.append_records(1)
+    assert [name for name in NAMES if paths[name].exists()] == ["node3"]
     cluster.kill_nodes("node3")
     cluster.start_nodes("node3")
     await cluster.verify_recovery()
-    assert [name for name in NAMES if paths[name].exists()] == ["node3"]
 
 
 async def test_new_machine_takes_over_name_at_new_address(cluster: EtcdCluster):
@@ -121,10 +121,13 @@ async def test_running_member_is_replaced_when_corrupt_or_hung(new_cluster: Etcd
     path.hardlink_to(cluster.get_directory("node2").wal_directory.parent / "snap" / "db")
     (corrupt_etcd,) = cluster.list_children("node2")
     # A commit that is in progress rewrites the page from memory, so one attempt may not last.
-    while not has_terminated(corrupt_etcd):
-        if record in path.read_bytes():
-            replace_bytes(path, record, record[::-1])
-        await asyncio.sleep(0.05)
+    # An idle etcd 3.5 may answer from memory until its next write.
+    async with asyncio.timeout(TIMEOUT_SECONDS):
+        while not has_terminated(corrupt_etcd):
+            if record in path.read_bytes():
+                replace_bytes(path, record, record[::-1])
+            await cluster.append_records(1)
+            await asyncio.sleep(0.2)
     await cluster.verify_recovery()
     assert "fails its checksum" in (cluster.directory / "node2.log").read_text()
 

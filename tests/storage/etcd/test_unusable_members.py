@@ -6,7 +6,7 @@ import signal
 
 import pytest
 
-from fedpace.storage.etcd import keyspace
+from fedpace.storage.etcd import keyspace, wal
 from fedpace.storage.etcd.process import find_etcd
 from tests.support import etcd_damage
 from tests.support.etcd_cluster import NAMES, EtcdCluster, read_records, replace_bytes
@@ -76,9 +76,11 @@ async def test_damage_is_found_without_third_member(new_cluster: EtcdCluster, na
 
 @pytest.mark.parametrize("next_fault", ["none", "third_stops", "all_stop"])
 async def test_damage_in_two_members_is_repaired_from_third(new_cluster: EtcdCluster, next_fault):
-    """A lagging member receives the leader's damaged record, so that their hashes agree."""
+    """Without the guard, a lagging member copies the leader's damage, so their hashes agree."""
     cluster = new_cluster
-    await cluster.initialize_log(TEST_SNAPSHOT_COUNT="10", TEST_FREQUENT_CHECKS="1")
+    await cluster.initialize_log(
+        TEST_SNAPSHOT_COUNT="10", TEST_FREQUENT_CHECKS="1", TEST_NO_SNAPSHOT_GUARD="1"
+    )
     leader, name, etcd = await etcd_damage.pause_until_snapshot_is_needed(cluster)
     (third,) = set(NAMES) - {leader, name}
     path, _, record = await etcd_damage.store_records(cluster, leader)
@@ -135,3 +137,18 @@ async def test_start_without_full_disk_survives_coordinator_crashes(new_cluster:
         await cluster.crash_at_failpoint("node1", f"gate.{step}")
     cluster.start_nodes("node1")
     await verify_recovery_around_full_disk(cluster, "node2")
+
+
+async def test_wal_record_with_wrong_type_is_not_replicated(cluster: EtcdCluster):
+    """etcd would read the hard state as a committed entry whose term is the ID of its vote."""
+    cluster.kill_nodes(*NAMES)
+    directory = cluster.get_directory("node1").wal_directory
+    (path,) = directory.glob("*.wal")
+    *_, (_, offset) = wal._split_frames(path.read_bytes())
+    wal.write_commit_index(directory, wal.read_wal_state(directory).commit_index)
+    with path.open("r+b") as file:
+        file.seek(offset + 9)
+        file.write(b"\x02")
+    cluster.start_nodes(*NAMES)
+    await cluster.verify_recovery()
+    assert [name for name in NAMES if cluster.has_replaced_data(name)] == ["node1"]

@@ -6,6 +6,7 @@ import signal
 import pytest
 
 from fedpace.storage.etcd import anchors, keyspace, membership, wal
+from fedpace.storage.etcd.protobuf import encode_fields
 from fedpace.storage.etcd.raft_log import Entry, LogTail
 from fedpace.storage.ledger_log import Manifest
 from tests.support.etcd_cluster import NAMES, EtcdCluster, create_voter, replace_bytes
@@ -72,6 +73,7 @@ async def test_appended_tail_replaces_only_conflicting_entries(cluster: EtcdClus
     cluster.kill_nodes(*NAMES)
     directory = cluster.get_directory("node1").wal_directory
     term, index = wal.read_wal_state(directory).position
+    vote = wal._read_wal(directory).vote
     entries = [Entry(term, index + offset, 0, b"") for offset in (1, 2, 3)]
     wal.append_tail(directory, LogTail((term, index), entries))
     wal.append_tail(directory, LogTail((term, index), entries[:1]))
@@ -80,7 +82,8 @@ async def test_appended_tail_replaces_only_conflicting_entries(cluster: EtcdClus
     wal.append_tail(directory, LogTail((term + (not is_connected), index + 1), [newer_entry]))
     tail = wal.read_tail(directory, lambda _: True).select_entries(index, 1000)
     assert tail.entries == ([entries[0], newer_entry] if is_connected else entries)
-    assert wal.read_wal_state(directory).term >= tail.entries[-1].term
+    reader = wal._read_wal(directory)
+    assert (reader.state.term, reader.vote) == ((term + 2, 0) if is_connected else (term, vote))
 
 
 async def test_versions_follow_from_own_anchor_and_later_writes(cluster: EtcdCluster):
@@ -102,3 +105,6 @@ async def test_versions_follow_from_own_anchor_and_later_writes(cluster: EtcdClu
     tail = tail.select_entries(1, 1 << 20)
     assert anchors.compute_versions(tail, voter) == expected
     assert anchors.compute_versions(tail, create_voter("unknown")) is None
+    alarm = encode_fields({10: encode_fields({1: 1, 3: 1}), 100: b""})
+    tail.add_entry(Entry(9, tail.entries[-1].index + 1, 0, alarm))
+    assert anchors.compute_versions(tail, voter) is None

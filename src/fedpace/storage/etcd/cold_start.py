@@ -20,7 +20,7 @@ from collections.abc import Mapping
 import structlog
 
 from fedpace.errors import UnavailableError
-from fedpace.storage.etcd import log_transfer, recovery_plan
+from fedpace.storage.etcd import keyspace, log_transfer, recovery_plan
 from fedpace.storage.etcd.gate_client import GateClient
 from fedpace.storage.etcd.gate_messages import Command, StartCommand, StopReport, SupervisorStatus
 from fedpace.storage.etcd.gateway import Gateway, get_peer_url
@@ -33,6 +33,8 @@ _logger = structlog.get_logger()
 POLL_SECONDS = 0.1
 _IDLE_POLL_SECONDS = 0.5
 _MAX_RETRY_SECONDS = 5.0
+# About 20 s, since a barrier without a quorum ends at its timeout.
+_MAX_FAILED_BARRIER_COUNT = 6
 
 
 class ColdStartCoordinator:
@@ -43,12 +45,13 @@ class ColdStartCoordinator:
         self.failure = ""
         # The members whose data differed, until etcd runs again.
         self._diverged_pairs: set[recovery_plan.NamePair] = set()
+        self._failed_barrier_count = 0
 
     async def run(self) -> None:
         attempt_count = 0
         while True:
             statuses = await self._client.read_statuses()
-            if sum(status.is_running for status in statuses.values()) >= 2:
+            if await self._is_cluster_running(statuses):
                 attempt_count, self.failure, self._diverged_pairs = 0, "", set()
                 await asyncio.sleep(_IDLE_POLL_SECONDS)
             elif len(statuses) < len(self._client.voters):
@@ -64,15 +67,29 @@ class ColdStartCoordinator:
                     await asyncio.sleep(min(_MAX_RETRY_SECONDS, POLL_SECONDS * attempt_count))
                 attempt_count += 1
 
+    async def _is_cluster_running(self, statuses: Mapping[str, SupervisorStatus]) -> bool:
+        """Two members that cannot commit do not count, if the third waits for their quorum."""
+        voters = [self._client.voters[name] for name, item in statuses.items() if item.is_running]
+        is_third_waiting = len(voters) == 2 and any(
+            item.phase == "waiting" for item in statuses.values()
+        )
+        if is_third_waiting and not await keyspace.select_committing_voters(self._gateway, voters):
+            self._failed_barrier_count += 1
+        else:
+            self._failed_barrier_count = 0
+        return len(voters) >= 2 and self._failed_barrier_count < _MAX_FAILED_BARRIER_COUNT
+
     async def _start_cluster(self, attempt_count: int) -> None:
         reports = await self._stop_members()
         reach_failpoint("gate.after_stop")
         if recovery_plan.is_new_installation(reports):
             await self._bootstrap_cluster(reports)
             return
-        # A member on a full disk can start and then crash, so the first attempt tries without it.
-        has_full_disk = not all(report.has_free_space for report in reports.values())
-        if (attempt_count + has_full_disk) % 2:
+        # A faulty member can start and then crash or hang. If one is likely, verification is first.
+        is_fault_likely = self._failed_barrier_count > 0 or not all(
+            report.has_free_space for report in reports.values()
+        )
+        if (attempt_count + is_fault_likely) % 2:
             reports = await self._verify_members(reports)
         rotation_count, attempt_id = attempt_count // 2, secrets.token_hex(16)
         first_name, members = await self._start_first_member(reports, rotation_count, attempt_id)
@@ -121,6 +138,7 @@ class ColdStartCoordinator:
         """Return new reports with the results. Each supervisor limits the time of its check."""
         for name, report in reports.items():
             await self._client.start_verification(name, Command(report.nonce))
+        reach_failpoint("gate.during_verification")
         for name in reports:
             while (await self._client.read_status(name)).phase == "starting":
                 await asyncio.sleep(POLL_SECONDS)
@@ -128,7 +146,6 @@ class ColdStartCoordinator:
         for name, report in verified_reports.items():
             if report.is_verified is None:
                 raise UnavailableError(f"node={name} restarted during its verification")
-        reach_failpoint("gate.during_verification")
         return verified_reports
 
     async def _start_first_member(
@@ -139,9 +156,9 @@ class ColdStartCoordinator:
         evidence = "no voting member has a usable log"
         for name in recovery_plan.rank_first_members(names, reports, self._diverged_pairs):
             for source_name in reversed(names):
-                if recovery_plan.find_missing_entries(name, reports):
+                if recovery_plan.describe_missing_entries(name, reports):
                     await log_transfer.copy_newer_entries(self._client, source_name, name, reports)
-            if missing_entries := recovery_plan.find_missing_entries(name, reports):
+            if missing_entries := recovery_plan.describe_missing_entries(name, reports):
                 evidence = missing_entries
                 continue
             members = await self._start_alone(name, reports[name], attempt_id)

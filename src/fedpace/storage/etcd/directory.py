@@ -1,18 +1,13 @@
 """A voter's etcd directory: the current data, two replaced ones, the marker and the reserve."""
 
-import asyncio
 import contextlib
 import os
 import re
 import shutil
-from collections.abc import Callable
 from pathlib import Path
-from typing import TypeVar
 
 from fedpace.errors import UnavailableError
 from fedpace.storage.durability import sync_path
-
-_Result = TypeVar("_Result")
 
 _MAX_REPLACED_COUNT = 2
 # etcd preallocates two WAL files of 64 MB, and then receives the database.
@@ -22,20 +17,12 @@ _RESERVE_BYTES = 128 << 20
 _SNAPSHOT_NAME = re.compile(r"[0-9a-f]{16}-([0-9a-f]{16})\.snap")
 
 
-async def run_to_completion(function: Callable[[], _Result]) -> _Result:
-    """Run `function` in a thread. Cancellation waits for it, so no later step can overlap it."""
-    task = asyncio.ensure_future(asyncio.to_thread(function))
-    try:
-        return await asyncio.shield(task)
-    finally:
-        await asyncio.wait([task])
-
-
 class MemberDirectory:
     def __init__(self, root: Path) -> None:
         self.root = root.resolve()
         self.data_directory = self.root / "current"
         self.wal_directory = self.data_directory / "member" / "wal"
+        self.snapshot_directory = self.data_directory / "member" / "snap"
         self.log_path = self.root / "etcd.log"
         # Permits the creation of a new cluster. It is deleted when the member first has a quorum.
         self.marker_path = self.root / "bootstrap"
@@ -54,19 +41,26 @@ class MemberDirectory:
         self.synchronize_entries()
 
     def synchronize_entries(self) -> None:
-        """Make the path to the data durable. etcd synchronizes only what lies below it."""
-        for directory in (self.data_directory, self.root, self.root.parent):
+        """Make the path to the data and a renamed database durable, which etcd does not."""
+        for directory in (
+            self.snapshot_directory,
+            self.data_directory,
+            self.root,
+            self.root.parent,
+        ):
             if directory.exists():
                 sync_path(directory)
 
     def read_snapshot_index(self) -> int:
         """Return the Raft index of the newest snapshot, from its name `TERM-INDEX.snap`, or 0."""
-        names = (path.name for path in self.data_directory.glob("member/snap/*.snap"))
+        names = (path.name for path in self.snapshot_directory.glob("*.snap"))
         matches = filter(None, map(_SNAPSHOT_NAME.fullmatch, names))
         return max((int(match[1], 16) for match in matches), default=0)
 
-    def read_database_inode(self) -> int:
-        return (self.data_directory / "member" / "snap" / "db").stat().st_ino
+    def read_database_inode(self) -> int | None:
+        with contextlib.suppress(FileNotFoundError):
+            return (self.snapshot_directory / "db").stat().st_ino
+        return None
 
     def has_free_space(self) -> bool:
         """Return whether a new member fits, after the deletion of replaced data."""
@@ -109,6 +103,9 @@ class MemberDirectory:
     def release_reserve_if_needed(self) -> None:
         if self.reserve_path.exists() and self._read_free_bytes() < _REQUIRED_FREE_BYTES:
             self.reserve_path.unlink()
+
+    def delete_data(self) -> None:
+        shutil.rmtree(self.data_directory, ignore_errors=True)
 
     def move_data_aside(self) -> None:
         """Leave an empty data directory."""

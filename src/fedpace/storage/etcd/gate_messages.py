@@ -9,8 +9,8 @@ from fedpace.storage.etcd.raft_log import LogTail
 from fedpace.storage.etcd.verification import Fingerprint
 from fedpace.storage.etcd.wal import WalState
 
-# waiting: etcd is stopped. joining: it catches up as a learner. starting: a cold start has started
-# it or verifies it, and it has not yet seen a quorum. running: it has passed the gate.
+# waiting: etcd is stopped. joining: it catches up without clients. starting: a cold start has
+# started it or verifies it, and it has not yet seen a quorum. running: it has passed the gate.
 Phase = Literal["waiting", "joining", "starting", "running"]
 
 STATUS_CALL = "gate.status"

@@ -9,9 +9,9 @@ import structlog
 from fedpace.errors import UnavailableError
 from fedpace.ledger.records import Member
 from fedpace.storage.etcd import anchors, keyspace, membership
-from fedpace.storage.etcd.directory import run_to_completion
 from fedpace.storage.etcd.gateway import Gateway, get_peer_url
 from fedpace.storage.etcd.member import LocalMember
+from fedpace.storage.etcd.threads import run_to_completion
 
 _logger = structlog.get_logger()
 
@@ -68,7 +68,7 @@ class HealthMonitor:
             await keyspace.compact_records(self._gateway, self._voter, root)
         for alarm in alarms:
             if alarm.member_id == status.header.member_id:
-                await membership.defragment_member(self._gateway, self._voter)
+                await self._member.defragment_database()
             elif await self._is_member_up(alarm.member_id):
                 continue
             await membership.disarm_alarm(self._gateway, self._voter, alarm)
@@ -83,8 +83,4 @@ class HealthMonitor:
         own_url = str(get_peer_url(self._voter))
         if not await membership.is_peer_url_responsive(self._gateway, own_url):
             return True
-        try:
-            await keyspace.commit_barrier(self._gateway, self._get_others()[0])
-        except UnavailableError:
-            return False
-        return True
+        return bool(await keyspace.select_committing_voters(self._gateway, self._get_others()[:1]))

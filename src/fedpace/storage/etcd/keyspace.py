@@ -5,7 +5,10 @@ numbers that record. Compaction is therefore trimming, and nothing else may comp
 Initialization writes version 1, which stands for the first manifest's sequence number.
 """
 
+import asyncio
 import contextlib
+import itertools
+from collections.abc import Sequence
 from typing import NamedTuple
 
 from fedpace.errors import CorruptionError, UnavailableError
@@ -90,6 +93,18 @@ def decode_record(value: KeyValue, voter: Member) -> bytes:
 async def commit_barrier(gateway: Gateway, voter: Member, absent_key: bytes = _BARRIER_KEY) -> None:
     """Return once `voter` has applied a new Raft entry. Unlike a transaction, it needs no quota."""
     await gateway.call(voter, "kv/deleterange", {"key": absent_key}, RangeResponse)
+
+
+async def select_committing_voters(gateway: Gateway, voters: Sequence[Member]) -> list[Member]:
+    """Return those of `voters` that commit a barrier."""
+
+    async def try_barrier(voter: Member) -> bool:
+        with contextlib.suppress(UnavailableError):
+            await commit_barrier(gateway, voter)
+            return True
+        return False
+
+    return list(itertools.compress(voters, await asyncio.gather(*map(try_barrier, voters))))
 
 
 async def create_root(gateway: Gateway, voter: Member, manifest: Manifest) -> None:

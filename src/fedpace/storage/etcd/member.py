@@ -3,11 +3,12 @@
 import asyncio
 import contextlib
 from collections.abc import Awaitable, Callable, Iterator, Mapping
+from functools import partial
 
 from fedpace.errors import CorruptionError, InvariantError, UnavailableError
 from fedpace.ledger.records import Member
-from fedpace.storage.etcd import anchors, keyspace, membership, wal
-from fedpace.storage.etcd.directory import MemberDirectory, run_to_completion
+from fedpace.storage.etcd import anchors, keyspace, membership, replacement, wal
+from fedpace.storage.etcd.directory import MemberDirectory
 from fedpace.storage.etcd.gate_messages import StartCommand, SupervisorStatus
 from fedpace.storage.etcd.gateway import Gateway, NoSpaceError, get_client_url, get_peer_url
 from fedpace.storage.etcd.private_copy import verify_stopped_member
@@ -17,11 +18,14 @@ from fedpace.storage.etcd.process import (
     build_command,
     create_private_voter,
 )
+from fedpace.storage.etcd.snapshot_guard import SnapshotGuard
+from fedpace.storage.etcd.threads import run_to_completion
 from fedpace.storage.etcd.verification import (
     Fingerprint,
     read_fingerprint,
-    verify_learner,
+    verify_received_data,
     verify_records,
+    verify_running_member,
 )
 from fedpace.storage.failpoints import reach_failpoint
 from fedpace.storage.retries import retry_until_available
@@ -47,12 +51,18 @@ class LocalMember:
         self.has_replayed_log = False
         self.fingerprint: Fingerprint | None = None
         self.attempt_id = ""
-        # Where etcd serves clients while a cold start has not yet compared its data.
+        # Where etcd serves clients until its data has been compared with another member's.
         self.private_voter: Member | None = None
         # Whether the stopped member passed `verify_stopped_data`. The next report clears it.
         self.is_verified: bool | None = None
         # The database file whose records were all read. A snapshot from the leader replaces it.
         self._verified_inode: int | None = None
+        self._start_inode: int | None = None
+        self._guard = SnapshotGuard(directory.snapshot_directory)
+        # The data is that of a learner which has not passed its check.
+        self._is_learner = False
+        # The last rejoin did not get a usable database, so the next one asks the other member.
+        self._has_transfer_failed = False
         self._tls = tls
         self._gateway = gateway
         self._crash_count = 0
@@ -70,6 +80,7 @@ class LocalMember:
         member_id, initial_cluster = await self._replace_membership(others)
         status = await membership.read_member_status(self._gateway, others[0])
         await self._start_empty(initial_cluster)
+        self._is_learner = True
         reach_failpoint("gate.after_learner_start")
         await self.run_until_exit(self._wait_for_index(status.raft_index))
         try:
@@ -81,17 +92,45 @@ class LocalMember:
             await self.stop()
             self._start_process(InitialCluster({}))
             await self.run_until_exit(self._wait_until_serving())
-        inode = await run_to_completion(self.directory.read_database_inode)
-        await self.run_until_exit(
-            retry_until_available(lambda: verify_learner(self._gateway, self.voter, others))
-        )
-        self._verified_inode = inode
+        await self.run_until_exit(self._verify_received_data(others))
+        self._is_learner = self._has_transfer_failed = False
         await run_to_completion(self.directory.synchronize_entries)
         reach_failpoint("gate.before_promote")
         await self.run_until_exit(
-            retry_until_available(lambda: self._promote_learner(member_id, others))
+            retry_until_available(
+                lambda: replacement.promote_learner(self._gateway, member_id, others)
+            )
         )
         reach_failpoint("gate.after_promote")
+        await self._wait_for_quorum()
+        await self.run_until_exit(retry_until_available(self.defragment_database))
+        await self.run_until_exit(retry_until_available(lambda: self.verify_running_data(others)))
+        self._verified_inode = await run_to_completion(self.directory.read_database_inode)
+
+    async def has_refused_snapshot(self) -> bool:
+        """Return whether the guard has stopped the member, which can then `receive_snapshot`."""
+        return self._get_process().has_exited() and await run_to_completion(
+            self._guard.delete_refused_snapshots
+        )
+
+    async def receive_snapshot(self, others: list[Member]) -> None:
+        """Catch up without the client port, and open it once another member has the same data.
+
+        The member keeps its log and its vote, so it needs only one other. Its disk is not old,
+        since the supervisor has run meanwhile.
+        """
+        await self.stop()
+        log = await run_to_completion(partial(wal.read_wal_state, self.directory.wal_directory))
+        if log is None or log.has_wrong_type:
+            raise CorruptionError(f"the log in {self.directory.wal_directory} is damaged")
+        self.private_voter = create_private_voter(self.voter)
+        self._start_process(InitialCluster({}))
+        await self.run_until_exit(self._defragment_received_database(self.private_voter))
+        with self._record_corruption():
+            await self.run_until_exit(self._verify_received_data(others))
+        await self.stop()
+        self._start_process(InitialCluster({}))
+        self._verified_inode = await run_to_completion(self.directory.read_database_inode)
         await self._wait_for_quorum()
 
     async def start_cold(self, command: StartCommand, read_statuses: _ReadStatuses) -> None:
@@ -111,6 +150,7 @@ class LocalMember:
         else:
             self._start_process(InitialCluster({}))
         if self.private_voter is not None:
+            await self.run_until_exit(self._defragment_received_database(self.private_voter))
             await self.run_until_exit(self._compare_data(self.private_voter, read_statuses))
             await self._restart_with_client_port(read_statuses)
         await self._wait_for_quorum()
@@ -129,6 +169,7 @@ class LocalMember:
             await self.process.wait_for_exit()
             self._crash_count += self.process.has_data_failure()
             self.process = None
+        self._guard.disable()
         self.private_voter = None
 
     async def run_until_exit(self, step: Awaitable[object]) -> None:
@@ -136,15 +177,24 @@ class LocalMember:
 
     async def verify_running_data(self, others: list[Member]) -> None:
         with self._record_corruption():
-            await verify_records(self._gateway, self.voter, others)
-        self._crash_count = 0
+            await verify_running_member(self._gateway, self.voter, others)
 
     async def verify_new_database(self) -> None:
         """Read every record once after a start or a snapshot, since others may share its damage."""
         inode = await run_to_completion(self.directory.read_database_inode)
         if inode != self._verified_inode:
-            await self.verify_running_data([])
-            self._verified_inode = inode
+            with self._record_corruption():
+                await verify_records(self._gateway, self.voter)
+            self._verified_inode, self._crash_count = inode, 0
+
+    async def defragment_database(self) -> None:
+        """Rewrite the file. This also drops damage to its tree, which reads may not reveal."""
+        self._guard.disable()
+        try:
+            await membership.defragment_member(self._gateway, self.private_voter or self.voter)
+        finally:
+            self._enable_guard_if_public()
+        await run_to_completion(self.directory.synchronize_entries)
 
     async def transfer_leadership(self) -> None:
         """If this member is the leader, transfer that role to avoid an election timeout."""
@@ -163,6 +213,11 @@ class LocalMember:
         except CorruptionError:
             self._crash_count = _MAX_CRASH_COUNT
             raise
+
+    async def _defragment_received_database(self, private_voter: Member) -> None:
+        await retry_until_available(lambda: keyspace.commit_barrier(self._gateway, private_voter))
+        if await run_to_completion(self.directory.read_database_inode) != self._start_inode:
+            await retry_until_available(self.defragment_database)
 
     async def _compare_data(self, private_voter: Member, read_statuses: _ReadStatuses) -> None:
         """Raise unless the other started member has the same data, now that both have one log."""
@@ -193,33 +248,25 @@ class LocalMember:
         self._start_process(InitialCluster({}))
 
     async def _replace_membership(self, others: list[Member]) -> tuple[int, InitialCluster]:
-        """Return the new learner's ID and the member list that includes it."""
         await run_to_completion(self.directory.require_free_space)
-        own_members = await self._list_own_members(others)
+        own_members = await replacement.list_own_members(self._gateway, self.voter, others)
+        if self._has_transfer_failed:
+            self._has_transfer_failed = False
+            await replacement.swap_leader(self._gateway, others)
         # The learner will get the leader's database. If that is damaged, this member's is needed.
         # The follower's hash is no evidence: it may have received the same database.
-        status = await membership.read_member_status(self._gateway, others[0])
-        leader = others[0] if status.leader == status.header.member_id else others[1]
+        leader = await replacement.find_leader(self._gateway, others)
         await keyspace.commit_barrier(self._gateway, leader)
-        await verify_records(self._gateway, leader, [])
-        for member in own_members:
-            await membership.remove_member(self._gateway, others[0], member.id)
-            reach_failpoint("gate.after_remove")
-        await membership.add_learner(self._gateway, others[0], self.voter)
-        reach_failpoint("gate.after_add")
-        # etcd compares its `--initial-cluster` with the list of either peer.
-        await asyncio.gather(*(keyspace.commit_barrier(self._gateway, other) for other in others))
-        members = await membership.list_members(self._gateway, others[0])
-        learners = [item for item in members if item.is_learner and item.belongs_to(self.voter)]
-        if not learners:
-            raise UnavailableError(f"the learner of node={self.voter.name} was removed again")
-        peer_urls = membership.map_peer_urls(members, [self.voter, *others])
-        return learners[0].id, InitialCluster(peer_urls)
+        self._has_transfer_failed = True
+        await verify_records(self._gateway, leader)
+        return await replacement.replace_members(self._gateway, self.voter, others, own_members)
 
-    async def _promote_learner(self, member_id: int, others: list[Member]) -> None:
-        members = await membership.list_members(self._gateway, others[0])
-        if not any(member.id == member_id and not member.is_learner for member in members):
-            await membership.promote_member(self._gateway, others[0], member_id)
+    async def _verify_received_data(self, others: list[Member]) -> None:
+        self._guard.enable(self._get_process().pid)
+        voter, peer_url = self.private_voter or self.voter, get_peer_url(self.voter)
+        await retry_until_available(
+            lambda: verify_received_data(self._gateway, voter, peer_url, others)
+        )
 
     async def _wait_for_index(self, raft_index: int) -> None:
         process = self._get_process()
@@ -242,14 +289,18 @@ class LocalMember:
                 await anchors.commit_anchor(self._gateway, self.voter)
 
         await self.run_until_exit(retry_until_available(commit_entry))
+        self._enable_guard_if_public()
         reach_failpoint("gate.after_quorum")
         await run_to_completion(self.directory.delete_marker)
         await run_to_completion(self.directory.allocate_reserve)
 
     async def _start_empty(self, initial_cluster: InitialCluster) -> None:
         await run_to_completion(self.directory.require_free_space)
+        # The data of a learner that failed must not displace that of the last voter.
+        if self._is_learner:
+            await run_to_completion(self.directory.delete_data)
         await run_to_completion(self.directory.move_data_aside)
-        self._crash_count = 0
+        self._crash_count, self._is_learner = 0, False
         reach_failpoint("gate.after_move_aside")
         self._start_process(initial_cluster)
 
@@ -261,7 +312,14 @@ class LocalMember:
         command = build_command(
             self.directory, self.voter, self.listen_address, self._tls, initial_cluster, **flags
         )
+        self._start_inode = self.directory.read_database_inode()
         self.process = EtcdProcess(command, self.directory.log_path)
+        if self._start_inode is not None:
+            self._enable_guard_if_public()
+
+    def _enable_guard_if_public(self) -> None:
+        if self.private_voter is None:
+            self._guard.enable(self._get_process().pid)
 
     def _get_process(self) -> EtcdProcess:
         if self.process is None:
@@ -281,17 +339,3 @@ class LocalMember:
             log.commit_index = log.position[1]
             wal.write_commit_index(self.directory.wal_directory, log.commit_index)
         return log.commit_index if log.commit_index > log.snapshot_index else 0
-
-    async def _list_own_members(self, others: list[Member]) -> list[membership.EtcdMember]:
-        """Return the members that are not `others`: this node's, at any of its addresses."""
-        await keyspace.commit_barrier(self._gateway, others[0])
-        members = await membership.list_members(self._gateway, others[0])
-        own_members = [item for item in members if not any(map(item.belongs_to, others))]
-        other_count = sum(not item.is_learner for item in members if item not in own_members)
-        if other_count != len(others):
-            raise UnavailableError(f"etcd has {other_count} other voters, expected {len(others)}")
-        for url in (url for member in own_members for url in member.peer_urls):
-            is_elsewhere = url != str(get_peer_url(self.voter))
-            if is_elsewhere and await membership.is_peer_url_responsive(self._gateway, url):
-                raise UnavailableError(f"another node={self.voter.name} is running at {url}")
-        return own_members

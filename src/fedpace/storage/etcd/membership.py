@@ -38,6 +38,7 @@ class MemberStatus(msgspec.Struct, rename="camel"):
     db_size: int = 0
     raft_term: int = 0
     raft_index: int = 0
+    raft_applied_index: int = 0
 
 
 class _EmptyResponse(msgspec.Struct):

@@ -8,7 +8,7 @@ from functools import partial
 from fedpace.errors import CorruptionError, InputError, UnavailableError
 from fedpace.ledger.records import Member
 from fedpace.storage.etcd import anchors, keyspace, wal
-from fedpace.storage.etcd.directory import MemberDirectory, run_to_completion
+from fedpace.storage.etcd.directory import MemberDirectory
 from fedpace.storage.etcd.gateway import Gateway
 from fedpace.storage.etcd.process import (
     LOOPBACK,
@@ -17,6 +17,7 @@ from fedpace.storage.etcd.process import (
     build_command,
     create_private_voter,
 )
+from fedpace.storage.etcd.threads import run_to_completion
 from fedpace.storage.etcd.verification import verify_records
 from fedpace.storage.retries import retry_until_available
 from fedpace.storage.tls import TlsFiles
@@ -88,6 +89,6 @@ async def _verify_database(gateway: Gateway, voter: Member, expected: anchors.Ve
     if (found := anchors.get_versions(root)) != expected:
         raise CorruptionError(f"etcd's database has {found}, but its log has {expected}")
     if root is not None:
-        await retry_until_available(lambda: verify_records(gateway, voter, []))
+        await retry_until_available(lambda: verify_records(gateway, voter))
         # Some damage to the last value, such as a lease, crashes etcd only at the next write.
         await retry_until_available(lambda: keyspace.append_value(gateway, voter, b""))

@@ -2,7 +2,7 @@
 
 Every acknowledged entry is on two disks and at most one disk is old, empty or corrupt, so the
 newest log has them all. While only that member and one other run, no older log can be elected.
-A database is copied to another member only if it was verified, since the copy would confirm it.
+A copy of a database would confirm its damage, so only one that is known to be intact is copied.
 Where the reports prove that two disks have lost data, there is no plan: an operator must decide.
 """
 
@@ -40,7 +40,7 @@ def is_new_installation(reports: Mapping[str, StopReport]) -> bool:
     )
 
 
-def rank_logs(reports: Mapping[str, StopReport], attempt_count: int) -> dict[str, WalState]:
+def rank_logs(reports: Mapping[str, StopReport], rotation_count: int) -> dict[str, WalState]:
     """Return the readable logs, newest first. Successive attempts take equal logs in turn."""
     logs = {name: report.wal for name, report in reports.items() if report.wal is not None}
     cluster_ids = Counter(
@@ -52,7 +52,7 @@ def rank_logs(reports: Mapping[str, StopReport], attempt_count: int) -> dict[str
     if disk_count == 1 and len(cluster_ids) > 1:
         raise DataLossError("the disks belong to different clusters")
     names = sorted(name for name, log in logs.items() if log.cluster_id == cluster_id)
-    names = _rotate_names(names, attempt_count)
+    names = _rotate_names(names, rotation_count)
     names.sort(key=lambda name: logs[name].position, reverse=True)
     return {name: logs[name] for name in names}
 
@@ -83,7 +83,7 @@ def rank_first_members(
     )
 
 
-def find_missing_entries(name: str, reports: Mapping[str, StopReport]) -> str:
+def describe_missing_entries(name: str, reports: Mapping[str, StopReport]) -> str:
     """Return why the log of `name` may lack a committed entry, or nothing.
 
     It may be older than the log of one corrupt disk, if that knows of no later commit.
@@ -126,7 +126,7 @@ def choose_second_member(
     members: Sequence[EtcdMember],
     voting_names: Sequence[str],
     diverged_pairs: Set[NamePair],
-    attempt_count: int,
+    rotation_count: int,
 ) -> tuple[str, bool]:
     """Return the node that completes the quorum, and whether it keeps its data.
 
@@ -134,7 +134,7 @@ def choose_second_member(
     """
     logs = {
         name: log
-        for name, log in rank_logs(reports, attempt_count).items()
+        for name, log in rank_logs(reports, rotation_count).items()
         if name in voting_names and is_voting_member(log, members)
     }
     if first_name not in logs or len(voting_names) != sum(not item.is_learner for item in members):
@@ -146,7 +146,10 @@ def choose_second_member(
     ):
         raise DataLossError(f"only node={first_name} has a usable log")
     usable_names = [name for name in logs if not reports[name].is_corrupt]
-    if not reports[first_name].is_verified:
+    # If a verification is impossible, a fault on another disk shows that the first is intact.
+    has_other_fault = len(usable_names) < len(voting_names) - 1
+    is_verified = reports[first_name].is_verified
+    if not (is_verified or (is_verified is not None and has_other_fault)):
         names = [
             name
             for name in usable_names
@@ -154,11 +157,16 @@ def choose_second_member(
         ]
         if not names:
             raise UnavailableError(f"the data of node={first_name} needs a verification")
-        return _rotate_names(names, attempt_count)[0], True
+        return _rotate_names(names, rotation_count)[0], True
 
-    usable_names = [name for name in usable_names if {first_name, name} not in diverged_pairs]
+    usable_names = [
+        name
+        for name in usable_names
+        if {first_name, name} not in diverged_pairs
+        and (reports[name].is_verified or not logs[name].has_invalid_record)
+    ]
     if names := [name for name in usable_names if reports[name].is_verified]:
-        return _rotate_names(names, attempt_count)[0], True
+        return _rotate_names(names, rotation_count)[0], True
     other_names = [name for name in reports if name != first_name and reports[name].has_free_space]
     if names := [name for name in other_names if name not in usable_names]:
         # The least useful log is discarded. An interrupted attempt then chooses the same again.
@@ -171,7 +179,7 @@ def choose_second_member(
         return min(names, key=rate_log), False
     if not other_names:
         raise UnavailableError(f"only node={first_name} has enough free space for etcd")
-    return _rotate_names(other_names, attempt_count)[0], True
+    return _rotate_names(other_names, rotation_count)[0], True
 
 
 def _can_catch_up(log: WalState, source_log: WalState, source_snapshot_index: int) -> bool:

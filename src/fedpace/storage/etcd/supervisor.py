@@ -24,7 +24,7 @@ from fedpace.errors import FedpaceError, InputError, UnavailableError
 from fedpace.ledger.records import VOTER_COUNT, Member
 from fedpace.storage.etcd import keyspace, wal
 from fedpace.storage.etcd.cold_start import POLL_SECONDS, ColdStartCoordinator
-from fedpace.storage.etcd.directory import MemberDirectory, run_to_completion
+from fedpace.storage.etcd.directory import MemberDirectory
 from fedpace.storage.etcd.gate_client import GateClient
 from fedpace.storage.etcd.gate_messages import (
     EXTEND_LOG_CALL,
@@ -50,6 +50,7 @@ from fedpace.storage.etcd.process import (
     resolve_listen_address,
 )
 from fedpace.storage.etcd.raft_log import LogTail
+from fedpace.storage.etcd.threads import run_to_completion
 from fedpace.storage.peers import PeerClient, PeerHandler, PeerServer
 from fedpace.storage.tls import TlsFiles
 
@@ -214,11 +215,19 @@ class EtcdSupervisor:
             self._set_phase("waiting", str(error))
 
     async def _run_member(self, pass_gate: Callable[[], Awaitable[None]]) -> None:
-        await self._run_with_timeout(pass_gate, "etcd did not reach a quorum in time")
-        self._phase, self._failure_count = "running", 0
-        self._start_timeout_seconds = _START_TIMEOUT_SECONDS
-        _logger.info("etcd is running")
-        await self._member.run_until_exit(self._health.monitor_member())
+        while True:
+            await self._run_with_timeout(pass_gate, "etcd did not reach a quorum in time")
+            self._phase, self._failure_count = "running", 0
+            self._start_timeout_seconds = _START_TIMEOUT_SECONDS
+            _logger.info("etcd is running")
+            try:
+                await self._member.run_until_exit(self._health.monitor_member())
+            except UnavailableError:
+                if not await self._member.has_refused_snapshot():
+                    raise
+            _logger.info("etcd needs a snapshot")
+            self._set_phase("joining", "etcd is catching up")
+            pass_gate = partial(self._member.receive_snapshot, self._client.get_other_voters())
 
     async def _run_verification(self) -> None:
         verify = self._member.verify_stopped_data
@@ -308,11 +317,12 @@ class EtcdSupervisor:
 
     def _read_report(self) -> StopReport:
         directory = self._member.directory
+        log = wal.read_wal_state(directory.wal_directory)
         return StopReport(
             self._nonce,
-            wal.read_wal_state(directory.wal_directory),
+            log,
             directory.marker_path.exists(),
-            self._member.is_corrupt,
+            self._member.is_corrupt or (log is not None and log.has_wrong_type),
             directory.read_snapshot_index(),
             directory.has_free_space(),
             self._member.is_verified,

@@ -2,7 +2,7 @@
 
 A checksum covers a record, but not its number. A starting member derives the next number from the
 keys in its database, and replays the WAL from an index that is stored there. Damage to either
-renumbers the log on that member, which only a comparison of fingerprints reveals.
+renumbers the log on that member, which a comparison of fingerprints or an anchor reveals.
 """
 
 import asyncio
@@ -12,7 +12,7 @@ from collections.abc import Sequence
 import msgspec
 from yarl import URL
 
-from fedpace.errors import CorruptionError, UnavailableError
+from fedpace.errors import CorruptionError, FedpaceError, UnavailableError
 from fedpace.ledger.records import Member
 from fedpace.storage.etcd import keyspace, membership
 from fedpace.storage.etcd.gateway import (
@@ -28,6 +28,10 @@ _CURRENT_REVISION = 0
 # A cold start needs the hash, also of a database that has reached its quota.
 _HASH_TIMEOUT_SECONDS = 300.0
 _POLL_SECONDS = 0.02
+
+
+class MinorityError(FedpaceError):
+    """The member's records are intact, but its database differs from two that agree."""
 
 
 class _Hash(msgspec.Struct):
@@ -52,44 +56,79 @@ async def read_fingerprint(gateway: Gateway, voter: Member, peer_url: URL) -> Fi
     return await _read_local_fingerprint(gateway, voter, peer_url, _CURRENT_REVISION)
 
 
-async def verify_learner(gateway: Gateway, learner: Member, voters: Sequence[Member]) -> None:
-    """Raise CorruptionError unless `learner` has the same data as an intact one of two `voters`.
+async def verify_received_data(
+    gateway: Gateway, receiver: Member, peer_url: URL, others: Sequence[Member]
+) -> None:
+    """Raise CorruptionError unless `receiver` has the same data as an intact one of `others`.
 
-    A learner refuses the transactions of `verify_records`, and so those of clients too. It must
-    have installed its snapshot. UnavailableError means that it lags, or that a trim interfered.
+    It must have installed its snapshot. It may be a learner, which refuses the transactions of
+    `verify_records`. UnavailableError means that it lags, or that a trim interfered.
     """
-    await keyspace.commit_barrier(gateway, voters[0])
+    voters = await keyspace.select_committing_voters(gateway, others)
+    if not voters:
+        raise UnavailableError("no other member has a quorum")
     # Unless the comparison covers the whole snapshot, it misses a last record that was dropped.
-    minimum_revision = (await membership.read_member_status(gateway, voters[0])).header.revision
-
-    async def read_member_fingerprint(member: Member, revision: int) -> Fingerprint:
-        return await _read_local_fingerprint(gateway, member, get_peer_url(member), revision)
-
-    while True:
-        own = await read_member_fingerprint(learner, _CURRENT_REVISION)
-        if own.revision >= minimum_revision:
-            break
+    statuses = await asyncio.gather(
+        *(membership.read_member_status(gateway, item) for item in voters)
+    )
+    minimum_revision = max(status.header.revision for status in statuses)
+    minimum_index = max(status.raft_index for status in statuses)
+    while (
+        await membership.read_member_status(gateway, receiver)
+    ).raft_applied_index < minimum_index:
         await asyncio.sleep(_POLL_SECONDS)
-    await asyncio.gather(*(keyspace.commit_barrier(gateway, voter) for voter in voters))
-    found = await asyncio.gather(*(read_member_fingerprint(item, own.revision) for item in voters))
+    await keyspace.read_local_root(gateway, receiver)
+    own = await _read_local_fingerprint(gateway, receiver, peer_url, _CURRENT_REVISION)
+    if own.revision < minimum_revision:
+        raise CorruptionError(f"the received data has {own}, expected revision={minimum_revision}")
+
+    async def read_voter_fingerprint(voter: Member) -> Fingerprint:
+        await keyspace.commit_barrier(gateway, voter)
+        return await _read_local_fingerprint(gateway, voter, get_peer_url(voter), own.revision)
+
+    found = await asyncio.gather(*map(read_voter_fingerprint, voters))
     if any(item.compact_revision != own.compact_revision for item in found):
         raise UnavailableError(f"etcd was compacted after compact_revision={own.compact_revision}")
     equal_voters = [voter for voter, item in zip(voters, found, strict=True) if item == own]
     if not equal_voters:
-        raise CorruptionError(f"the learner's data has {own}, but the voters' has {found}")
-    if len(equal_voters) < len(voters):
-        # One voter is damaged, and it may be the one that sent the snapshot.
-        await verify_records(gateway, equal_voters[0], [])
-        if await read_member_fingerprint(equal_voters[0], own.revision) != own:
+        raise CorruptionError(f"the received data has {own}, but the other members' has {found}")
+    if len(equal_voters) < len(others):
+        # The equal one may have sent the snapshot, and be damaged.
+        await verify_records(gateway, equal_voters[0])
+        if await read_voter_fingerprint(equal_voters[0]) != own:
             raise UnavailableError(f"the data of node={equal_voters[0].name} changed in its check")
 
 
-async def verify_records(gateway: Gateway, voter: Member, others: Sequence[Member]) -> None:
-    """Raise CorruptionError if the copy of `voter` is incomplete or damaged.
+async def verify_running_member(gateway: Gateway, voter: Member, others: Sequence[Member]) -> None:
+    """Raise CorruptionError if the copy of `voter` is damaged, or MinorityError.
 
     Comparing etcd's hashes with `others` is fast, but cannot tell which copy is wrong, and misses
     damage that one inherited from the other. Unless all that answer agree, the checksums decide.
     """
+    revision = (await membership.read_member_status(gateway, voter)).header.revision
+
+    async def read_optional_hash(member: Member) -> tuple[int, int] | None:
+        try:
+            await keyspace.commit_barrier(gateway, member)  # It may not have applied `revision`.
+            result = await _read_hash(gateway, get_peer_url(member), revision, 3.0)
+        except UnavailableError:
+            return None
+        return result.compact_revision, result.hash
+
+    own, *hashes = await asyncio.gather(*map(read_optional_hash, (voter, *others)))
+    if set(filter(None, hashes)) == {own}:
+        return
+    await verify_records(gateway, voter)
+    first, second = hashes
+    if own and first and first == second and first[0] == own[0]:
+        raise MinorityError(
+            f"etcd on node={voter.name} has hash={own[1]} at revision={revision}, "
+            f"but both other members have hash={first[1]}"
+        )
+
+
+async def verify_records(gateway: Gateway, voter: Member) -> None:
+    """Raise CorruptionError unless every record after the manifest passes its checks."""
     root = await keyspace.read_local_root(gateway, voter)
     if root is None:
         return
@@ -99,7 +138,7 @@ async def verify_records(gateway: Gateway, voter: Member, others: Sequence[Membe
     with contextlib.suppress(NoSpaceError):
         while root is not None and root.trimmed_version <= head.version:
             try:
-                await _verify_range(gateway, voter, others, root.trimmed_version, head)
+                await _verify_range(gateway, voter, root.trimmed_version, head)
                 return
             except CompactedError as error:
                 manifest_version = root.manifest_version
@@ -111,36 +150,13 @@ async def verify_records(gateway: Gateway, voter: Member, others: Sequence[Membe
 
 
 async def _verify_range(
-    gateway: Gateway,
-    voter: Member,
-    others: Sequence[Member],
-    after_version: int,
-    head: keyspace.Position,
+    gateway: Gateway, voter: Member, after_version: int, head: keyspace.Position
 ) -> None:
     position = await keyspace.find_position(gateway, voter, after_version, head)
-    if others and await _compare_hashes(gateway, voter, others, head.revision):
-        return
     read_count = 1
     while position.version < head.version:
         records, position = await keyspace.read_records(gateway, voter, position, head, read_count)
         read_count = keyspace.compute_read_count(records)
-
-
-async def _compare_hashes(
-    gateway: Gateway, voter: Member, others: Sequence[Member], revision: int
-) -> bool:
-    """Return whether at least one of `others` answers, and all that do agree with `voter`."""
-
-    async def read_optional_hash(member: Member) -> tuple[int, int] | None:
-        try:
-            await keyspace.commit_barrier(gateway, member)  # It may not have applied `revision`.
-            result = await _read_hash(gateway, get_peer_url(member), revision, 3.0)
-        except UnavailableError:
-            return None
-        return result.hash, result.compact_revision
-
-    own_hash, *hashes = await asyncio.gather(*map(read_optional_hash, (voter, *others)))
-    return {other_hash for other_hash in hashes if other_hash is not None} == {own_hash}
 
 
 async def _read_local_fingerprint(

@@ -37,6 +37,8 @@ class WalState(msgspec.Struct):
     term: int = 0
     # The log ends at a torn or damaged record, after which it may have had more entries.
     has_invalid_record: bool = False
+    # That record has a valid CRC and a wrong type. etcd would accept it, so it must not start.
+    has_wrong_type: bool = False
 
 
 class _Reader:
@@ -56,33 +58,6 @@ class _Reader:
         except (LookupError, TypeError, ValueError, struct.error):
             self.state.has_invalid_record = True
 
-    def append_records(self, term: int, commit_index: int, entries: Sequence[Entry]) -> None:
-        """Append a hard state and then `entries`, so that no entry exceeds the stored term."""
-        vote = self.vote if term <= self.state.term else 0
-        hard_state = {1: max(term, self.state.term), 2: vote, 3: commit_index}
-        frames = [self._encode_frame(_HARD_STATE, encode_fields(hard_state))]
-        for entry in entries:
-            data = encode_fields(
-                {1: entry.entry_type, 2: entry.term, 3: entry.index, 4: entry.data}
-            )
-            frames.append(self._encode_frame(_ENTRY, data))
-        with self.end_path.open("r+b") as file:
-            file_bytes = file.seek(0, os.SEEK_END)
-            # Zero what a torn write left behind the last record, keeping the preallocated size.
-            file.truncate(self.end_offset)
-            file.truncate(file_bytes)
-            file.seek(self.end_offset)
-            file.writelines(frames)
-            file.flush()
-            os.fsync(file.fileno())
-
-    def _encode_frame(self, record_type: int, data: bytes) -> bytes:
-        self.crc = google_crc32c.extend(self.crc, data)
-        record = encode_fields({1: record_type, 2: self.crc, 3: data})
-        padding = -len(record) % 8
-        header = len(record) | ((0x80 | padding) << 56 if padding else 0)
-        return _FRAME_HEADER.pack(header) + record + bytes(padding)
-
     def _read_file(self, path: Path) -> None:
         self.end_path, self.end_offset = path, 0
         for frame, end_offset in _split_frames(path.read_bytes()):
@@ -91,7 +66,11 @@ class _Reader:
             if record[1] != _CRC or data:
                 if google_crc32c.extend(self.crc, data) != record[2]:
                     raise ValueError(f"the record before offset={end_offset} fails its CRC")
-                self._apply_record(record[1], decode_fields(data))
+                try:
+                    self._apply_record(record[1], decode_fields(data))
+                except (LookupError, TypeError, ValueError):
+                    self.state.has_wrong_type = True
+                    raise
             self.crc, self.end_offset = record[2], end_offset
 
     def _apply_record(self, record_type: int, fields: dict[int, Any]) -> None:
@@ -140,7 +119,7 @@ def read_tail(wal_directory: Path, is_sufficient: Callable[[LogTail], bool]) -> 
 def write_commit_index(wal_directory: Path, commit_index: int) -> None:
     """Append a hard state with `commit_index`. Every later leader must have that entry."""
     reader = _read_wal(wal_directory)
-    reader.append_records(reader.state.position[0], commit_index, [])
+    _append_records(reader, reader.state.position[0], commit_index, [])
 
 
 def append_tail(wal_directory: Path, tail: LogTail) -> None:
@@ -156,7 +135,7 @@ def append_tail(wal_directory: Path, tail: LogTail) -> None:
 
     entries = list(itertools.dropwhile(lambda item: has_entry(item.term, item.index), tail.entries))
     if entries and has_entry(*tail.base):
-        reader.append_records(entries[-1].term, commit_index, entries)
+        _append_records(reader, entries[-1].term, commit_index, entries)
 
 
 def _read_wal(
@@ -174,6 +153,39 @@ def _read_wal(
         ):
             break
     return reader
+
+
+def _append_records(
+    reader: _Reader, term: int, commit_index: int, entries: Sequence[Entry]
+) -> None:
+    """Append a hard state and then `entries`, so that no entry exceeds the stored term."""
+    vote = reader.vote if term <= reader.state.term else 0
+    records: list[tuple[int, dict[int, int | bytes]]] = [
+        (_HARD_STATE, {1: max(term, reader.state.term), 2: vote, 3: commit_index})
+    ]
+    records += [
+        (_ENTRY, {1: item.entry_type, 2: item.term, 3: item.index, 4: item.data})
+        for item in entries
+    ]
+    with reader.end_path.open("r+b") as file:
+        file_bytes = file.seek(0, os.SEEK_END)
+        # Zero what a torn write left behind the last record, keeping the preallocated size.
+        file.truncate(reader.end_offset)
+        file.truncate(file_bytes)
+        file.seek(reader.end_offset)
+        crc = reader.crc
+        for record_type, fields in records:
+            data = encode_fields(fields)
+            crc = google_crc32c.extend(crc, data)
+            file.write(_encode_frame(encode_fields({1: record_type, 2: crc, 3: data})))
+        file.flush()
+        os.fsync(file.fileno())
+
+
+def _encode_frame(record: bytes) -> bytes:
+    padding = -len(record) % 8
+    header = len(record) | ((0x80 | padding) << 56 if padding else 0)
+    return _FRAME_HEADER.pack(header) + record + bytes(padding)
 
 
 def _split_frames(data: bytes) -> Iterator[tuple[bytes, int]]:

@@ -1,0 +1,93 @@
+"""A database from the leader serves no client and replaces no intact copy until it is checked."""
+
+import os
+import signal
+
+import pytest
+
+from fedpace.storage.etcd import keyspace
+from fedpace.storage.etcd.process import has_terminated
+from tests.support import etcd_damage
+from tests.support.etcd_cluster import NAMES, EtcdCluster
+from tests.support.waiting import poll_until, wait_until_async
+
+
+async def test_lagging_member_catches_up_from_a_single_other(new_cluster: EtcdCluster):
+    cluster = new_cluster
+    await cluster.initialize_log(TEST_SNAPSHOT_COUNT="10")
+    leader, name, etcd = await etcd_damage.pause_until_snapshot_is_needed(cluster)
+    await cluster.append_records(5)
+    cluster.kill_nodes(leader)
+    cluster.signal_nodes(signal.SIGCONT, name)
+    await cluster.append_records(5)
+    await cluster.wait_for_status(
+        name, lambda item: item.is_running and item.process_id != etcd.pid
+    )
+    assert not cluster.has_replaced_data(name)
+    cluster.start_nodes(leader)
+    await cluster.verify_recovery()
+
+
+async def test_snapshot_without_last_record_is_never_served(new_cluster: EtcdCluster):
+    """The receiver would be consistent in itself, and reuse the last sequence number."""
+    cluster = new_cluster
+    await cluster.initialize_log(TEST_SNAPSHOT_COUNT="10")
+    leader, name, etcd = await etcd_damage.pause_until_snapshot_is_needed(cluster)
+    path, _, record = await etcd_damage.store_records(cluster, leader)
+    expected_head = await keyspace.read_head(cluster.gateway, cluster.voters[leader])
+    os.kill(cluster.processes[leader].pid, signal.SIGSTOP)  # Its next read would crash etcd.
+    etcd_damage.drop_last_revision(path, record)
+    etcd.resume()
+    await wait_until_async(lambda: has_terminated(etcd))  # Although its supervisor is paused.
+    cluster.signal_nodes(signal.SIGCONT, name)
+    await cluster.wait_for_status(name, lambda status: "expected revision=" in status.reason)
+    cluster.signal_nodes(signal.SIGCONT, leader)
+    head = await poll_until(lambda: keyspace.read_head(cluster.gateway, cluster.voters[name]))
+    assert head == expected_head
+    await cluster.verify_recovery()
+
+
+@pytest.mark.parametrize("has_written", [False, True])
+async def test_damaged_tree_does_not_spread_through_rejoins(new_cluster: EtcdCluster, has_written):
+    """The next write duplicates a leaf. The member still answers, but cannot start again."""
+    cluster = new_cluster
+    await cluster.initialize_log(TEST_SNAPSHOT_COUNT="10")
+    await cluster.append_records(100)
+    leader = await cluster.find_leader()
+    path, _, _ = await etcd_damage.store_records(cluster, leader)
+    etcd_damage.damage_last_branch_key(path)
+    for name in sorted(set(NAMES) - {leader}):
+        await cluster.append_records(has_written)
+        cluster.kill_nodes(name)
+        cluster.start_nodes(name)
+        await cluster.wait_until_running()
+    await etcd_damage.store_records(cluster, leader)
+    cluster.kill_nodes(*NAMES)
+    cluster.start_nodes(*NAMES)
+    await cluster.verify_recovery()
+
+
+async def test_member_that_differs_from_both_others_is_replaced(new_cluster: EtcdCluster):
+    cluster = new_cluster
+    await cluster.initialize_log(TEST_FREQUENT_CHECKS="1")
+    path, _, record = await etcd_damage.store_records(cluster, "node2")
+    await cluster.append_records(100)  # No later write changes the record's page.
+    await etcd_damage.store_records(cluster, "node2")
+    etcd_damage.damage_creation_revision(path, record)
+    await wait_until_async(lambda: cluster.has_replaced_data("node2"))
+    await cluster.verify_recovery()
+    assert [name for name in NAMES if cluster.has_replaced_data(name)] == ["node2"]
+
+
+async def test_two_running_members_without_quorum_cause_cold_start(new_cluster: EtcdCluster):
+    """The leader's file lacks its trailing zeros, so it cannot send the snapshot."""
+    cluster = new_cluster
+    await cluster.initialize_log(TEST_SNAPSHOT_COUNT="10")
+    leader, name, _ = await etcd_damage.pause_until_snapshot_is_needed(cluster)
+    (third,) = set(NAMES) - {leader, name}
+    path, _, _ = await etcd_damage.store_records(cluster, leader)
+    cluster.kill_nodes(third)
+    os.truncate(path, len(path.read_bytes().rstrip(b"\0")))
+    cluster.signal_nodes(signal.SIGCONT, name)
+    cluster.start_nodes(third)
+    await cluster.verify_recovery()
