@@ -4,9 +4,10 @@ A node cannot tell whether its own disk is current, and etcd with an old disk si
 acknowledged writes. So the member never simply restarts:
 
 - If the other two have a quorum, it is replaced by an empty learner, which catches up and is then
-  promoted (`member.py`).
+  promoted (`catch_up.py`).
 - Otherwise it waits for a cold start, which needs all three nodes (`cold_start.py`).
 
+A running member that needs a snapshot also gets it without serving clients (`snapshot_guard.py`).
 At most one activity owns the member at a time. It ends with etcd stopped and the phase "waiting".
 """
 
@@ -23,6 +24,8 @@ import structlog
 from fedpace.errors import FedpaceError, InputError, UnavailableError
 from fedpace.ledger.records import VOTER_COUNT, Member
 from fedpace.storage.etcd import keyspace, wal
+from fedpace.storage.etcd.catch_up import CatchUp
+from fedpace.storage.etcd.cold_member import ColdMember
 from fedpace.storage.etcd.cold_start import POLL_SECONDS, ColdStartCoordinator
 from fedpace.storage.etcd.directory import MemberDirectory
 from fedpace.storage.etcd.gate_client import GateClient
@@ -101,6 +104,8 @@ class EtcdSupervisor:
         self._member = LocalMember(
             MemberDirectory(directory), self._client.voters[node_name], tls, self._gateway
         )
+        self._catch_up = CatchUp(self._member, self._gateway)
+        self._cold_member = ColdMember(self._member, self._gateway, self._client)
         self._health = HealthMonitor(self._member, self._gateway, self._client.get_other_voters)
         self._coordinator = ColdStartCoordinator(self._client, self._gateway)
         self._coordinator_name = names[0]
@@ -133,9 +138,9 @@ class EtcdSupervisor:
             cold_start_failure=failure,
             nonce=self._nonce,
             has_replayed_log=self._member.has_replayed_log,
-            is_private=self._member.private_voter is not None,
-            fingerprint=self._member.fingerprint,
-            attempt_id=self._member.attempt_id,
+            is_private=self._member.is_private,
+            fingerprint=self._cold_member.fingerprint,
+            attempt_id=self._cold_member.attempt_id,
             process_id=process.pid if process else None,
             database_bytes=self._health.database_bytes,
         )
@@ -175,7 +180,7 @@ class EtcdSupervisor:
                 async with self._lock:
                     if nonce == self._nonce:
                         others = self._client.get_other_voters()
-                        rejoin = partial(self._member.rejoin_cluster, others)
+                        rejoin = partial(self._catch_up.rejoin_cluster, others)
                         self._start_activity("joining", partial(self._run_member, rejoin))
             if self._activity is not None:
                 await asyncio.wait([self._activity])
@@ -227,7 +232,7 @@ class EtcdSupervisor:
                     raise
             _logger.info("etcd needs a snapshot")
             self._set_phase("joining", "etcd is catching up")
-            pass_gate = partial(self._member.receive_snapshot, self._client.get_other_voters())
+            pass_gate = partial(self._catch_up.receive_snapshot, self._client.get_other_voters())
 
     async def _run_verification(self) -> None:
         verify = self._member.verify_stopped_data
@@ -262,7 +267,7 @@ class EtcdSupervisor:
                 await asyncio.wait([self._activity])
             await self._member.stop()
             self._set_phase("waiting", "etcd was stopped for a cold start")
-            self._failure_count, self._member.fingerprint = 0, None
+            self._failure_count, self._cold_member.fingerprint = 0, None
             report = await self._run_log_operation(self._read_report)
             self._member.is_verified = None
             return report
@@ -270,7 +275,7 @@ class EtcdSupervisor:
     async def _handle_start(self, body: bytes) -> bytes:
         command = msgspec.msgpack.decode(body, type=StartCommand)
         async with self._lock_stopped_member(command):
-            start = partial(self._member.start_cold, command, self._client.read_statuses)
+            start = partial(self._cold_member.start, command)
             self._start_activity("starting", partial(self._run_member, start))
         return msgspec.msgpack.encode(self.get_status())
 

@@ -1,0 +1,100 @@
+"""Brings this node's member up to date from a running cluster, before it serves clients."""
+
+import asyncio
+from functools import partial
+
+from fedpace.errors import CorruptionError
+from fedpace.ledger.records import Member
+from fedpace.storage.etcd import keyspace, membership, replacement, wal
+from fedpace.storage.etcd.gateway import Gateway
+from fedpace.storage.etcd.member import LocalMember
+from fedpace.storage.etcd.process import InitialCluster
+from fedpace.storage.etcd.threads import run_to_completion
+from fedpace.storage.etcd.verification import verify_records
+from fedpace.storage.failpoints import reach_failpoint
+
+# How long a learner that has caught up may take to serve clients before it is restarted.
+_ANNOUNCEMENT_SECONDS = 0.5
+
+
+class CatchUp:
+    def __init__(self, member: LocalMember, gateway: Gateway) -> None:
+        self._member = member
+        self._gateway = gateway
+        # The last rejoin did not get a usable database, so the next one asks the other member.
+        self._has_transfer_failed = False
+
+    async def rejoin_cluster(self, others: list[Member]) -> None:
+        """Replace the member by an empty learner, and promote that once it has caught up.
+
+        The caller has seen `others` commit a barrier while this member was stopped, so both of
+        them hold every committed entry. A crash at any step leaves them as the quorum.
+        """
+        member = self._member
+        member_id, initial_cluster = await self._replace_membership(others)
+        status = await membership.read_member_status(self._gateway, others[0])
+        await member.start_empty(initial_cluster)
+        member.is_unchecked_learner = True
+        reach_failpoint("gate.after_learner_start")
+        await member.wait_for_index(status.raft_index)
+        await self._wait_until_serving()
+        await member.verify_received_data(others)
+        member.is_unchecked_learner = self._has_transfer_failed = False
+        await run_to_completion(member.directory.synchronize_entries)
+        reach_failpoint("gate.before_promote")
+        await member.retry_until_exit(
+            lambda: replacement.promote_learner(self._gateway, member_id, others)
+        )
+        reach_failpoint("gate.after_promote")
+        await member.wait_for_quorum()
+        # A learner refuses a defragmentation.
+        await member.retry_until_exit(member.defragment_database)
+        await member.retry_until_exit(lambda: member.verify_running_data(others))
+        await member.mark_database_verified()
+
+    async def receive_snapshot(self, others: list[Member]) -> None:
+        """Catch up without the client port, and open it once another member has the same data.
+
+        The member keeps its log and its vote, so it needs only one other. Its disk is not old,
+        since the supervisor has run meanwhile.
+        """
+        member, wal_directory = self._member, self._member.directory.wal_directory
+        await member.stop()
+        log = await run_to_completion(partial(wal.read_wal_state, wal_directory))
+        if log is None or log.has_wrong_type:
+            raise CorruptionError(f"the log in {wal_directory} is damaged")
+        member.make_private()
+        member.start_process()
+        await member.defragment_received_database()
+        await member.verify_received_data(others)
+        await member.stop()
+        member.start_process()
+        await member.mark_database_verified()
+        await member.wait_for_quorum()
+
+    async def _replace_membership(self, others: list[Member]) -> tuple[int, InitialCluster]:
+        gateway, voter = self._gateway, self._member.voter
+        await run_to_completion(self._member.directory.require_free_space)
+        own_members = await replacement.list_own_members(gateway, voter, others)
+        if self._has_transfer_failed:
+            self._has_transfer_failed = False
+            await replacement.swap_leader(gateway, others)
+        # The learner will get the leader's database. If that is damaged, this member's is needed.
+        # The follower's hash is no evidence: it may have received the same database.
+        leader = await replacement.find_leader(gateway, others)
+        await keyspace.commit_barrier(gateway, leader)
+        self._has_transfer_failed = True
+        await verify_records(gateway, leader)
+        return await replacement.replace_members(gateway, voter, others, own_members)
+
+    async def _wait_until_serving(self) -> None:
+        read_root = partial(keyspace.read_local_root, self._gateway, self._member.voter)
+        try:
+            async with asyncio.timeout(_ANNOUNCEMENT_SECONDS):
+                await self._member.retry_until_exit(read_root)
+        except TimeoutError:
+            # etcd serves clients once it has applied its own announcement. If it misses that
+            # entry, it proposes it again only after 5.8 s, or after a restart.
+            await self._member.stop()
+            self._member.start_process()
+            await self._member.retry_until_exit(read_root)
