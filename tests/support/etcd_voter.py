@@ -34,6 +34,8 @@ def run_voter(
     if "TEST_FULL_DISK" in environment:
         usage = shutil.disk_usage(directory)._replace(free=0)
         shutil.disk_usage = lambda _: usage
+    if "TEST_PAUSE_AFTER_SNAPSHOT" in environment:
+        member.LocalMember.defragment_database = lambda _: signal.raise_signal(signal.SIGSTOP)
     if "TEST_PAUSE_BEFORE_TRANSFER" in environment:
         member.reach_failpoint = pause_before_first_transfer
     asyncio.run(run_supervisor(directory, voter, voters, tls))

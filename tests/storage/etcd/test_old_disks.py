@@ -45,10 +45,10 @@ async def test_old_disk_with_bootstrap_marker_creates_no_cluster(new_cluster: Et
     await cluster.append_records(10)
     cluster.kill_nodes("node1", "node2")
     cluster.restore_disk("node1")
-    assert cluster.get_directory("node1").marker_path.exists()
+    assert cluster.get_directory("node1").bootstrap_path.exists()
     cluster.start_nodes(*NAMES)
     await cluster.verify_recovery()
-    assert not cluster.get_directory("node1").marker_path.exists()
+    assert not cluster.get_directory("node1").bootstrap_path.exists()
 
 
 async def test_old_disk_from_before_other_rejoins_completes_quorum(cluster: EtcdCluster):

@@ -107,6 +107,14 @@ def test_member_that_cannot_be_verified_is_copied_only_beside_another_fault():
         choose_second(first, old, old)
 
 
+def test_database_that_may_be_a_copy_confirms_no_other():
+    checked, unchecked = create_report(3, 50), create_report(3, 50, is_unchecked=True)
+    assert rank_first_members("ab", {"a": unchecked, "b": checked}, set()) == ["b", "a"]
+    assert choose_second(checked, unchecked, create_report(3, 40)) == ("c", True)
+    with pytest.raises(UnavailableError, match="node=a needs a verification"):
+        choose_second(unchecked, checked, checked)
+
+
 def test_intact_data_is_discarded_only_after_it_has_differed():
     first, second = (create_report(3, 9000, is_verified=True) for _ in range(2))
     third = create_report(2, 50, is_verified=True)

@@ -3,6 +3,7 @@
 import os
 import signal
 
+import psutil
 import pytest
 
 from fedpace.storage.etcd import keyspace
@@ -47,6 +48,44 @@ async def test_snapshot_without_last_record_is_never_served(new_cluster: EtcdClu
     await cluster.verify_recovery()
 
 
+async def test_cold_start_does_not_trust_unchecked_snapshot(new_cluster: EtcdCluster):
+    """Sender and receiver agree without the last record, and have the two newest logs."""
+    cluster = new_cluster
+    await cluster.initialize_log(TEST_SNAPSHOT_COUNT="10", TEST_PAUSE_AFTER_SNAPSHOT="1")
+    leader, name, etcd = await etcd_damage.pause_until_snapshot_is_needed(cluster)
+    (third,) = set(NAMES) - {leader, name}
+    path, _, record = await etcd_damage.store_records(cluster, leader)
+    os.kill(cluster.processes[leader].pid, signal.SIGSTOP)
+    etcd_damage.drop_last_revision(path, record)
+    cluster.signal_nodes(signal.SIGCONT, name)
+    await wait_until_async(lambda: has_terminated(etcd))
+    supervisor = psutil.Process(cluster.processes[name].pid)
+    await wait_until_async(lambda: supervisor.status() == psutil.STATUS_STOPPED)
+    cluster.kill_nodes(third)
+    await etcd_damage.commit_barrier(cluster, leader)
+    cluster.kill_nodes(leader, name)
+    cluster.start_nodes(*NAMES)
+    await cluster.verify_recovery()
+
+
+async def test_member_keeps_asking_for_snapshot_while_it_is_alone(new_cluster: EtcdCluster):
+    cluster = new_cluster
+    await cluster.initialize_log(TEST_SNAPSHOT_COUNT="10", TEST_START_TIMEOUT_SECONDS="8")
+    leader, name, etcd = await etcd_damage.pause_until_snapshot_is_needed(cluster)
+    (third,) = set(NAMES) - {leader, name}
+    etcd.resume()
+    await wait_until_async(lambda: has_terminated(etcd))
+    cluster.kill_nodes(leader)
+    cluster.signal_nodes(signal.SIGSTOP, third)
+    cluster.signal_nodes(signal.SIGCONT, name)
+    log_path = cluster.directory / f"{name}.log"
+    await wait_until_async(lambda: log_path.read_text().count("etcd needs a snapshot") == 2)
+    cluster.signal_nodes(signal.SIGCONT, third)
+    await cluster.append_records(3)
+    cluster.start_nodes(leader)
+    await cluster.verify_recovery()
+
+
 @pytest.mark.parametrize("has_written", [False, True])
 async def test_damaged_tree_does_not_spread_through_rejoins(new_cluster: EtcdCluster, has_written):
     """The next write duplicates a leaf. The member still answers, but cannot start again."""
@@ -61,7 +100,8 @@ async def test_damaged_tree_does_not_spread_through_rejoins(new_cluster: EtcdClu
         cluster.kill_nodes(name)
         cluster.start_nodes(name)
         await cluster.wait_until_running()
-    await etcd_damage.store_records(cluster, leader)
+    # Not in the damaged member's file, which its crash and rejoin can remove at any time.
+    await etcd_damage.store_records(cluster, name)
     cluster.kill_nodes(*NAMES)
     cluster.start_nodes(*NAMES)
     await cluster.verify_recovery()

@@ -3,7 +3,7 @@
 import asyncio
 from functools import partial
 
-from fedpace.errors import CorruptionError
+from fedpace.errors import CorruptionError, UnavailableError
 from fedpace.ledger.records import Member
 from fedpace.storage.etcd import keyspace, membership, replacement, wal
 from fedpace.storage.etcd.gateway import Gateway
@@ -22,7 +22,7 @@ class CatchUp:
         self._member = member
         self._gateway = gateway
         # The last rejoin did not get a usable database, so the next one asks the other member.
-        self._has_transfer_failed = False
+        self._is_leader_suspect = False
 
     async def rejoin_cluster(self, others: list[Member]) -> None:
         """Replace the member by an empty learner, and promote that once it has caught up.
@@ -30,6 +30,38 @@ class CatchUp:
         The caller has seen `others` commit a barrier while this member was stopped, so both of
         them hold every committed entry. A crash at any step leaves them as the quorum.
         """
+        try:
+            await self._rejoin_as_learner(others)
+        except (CorruptionError, asyncio.CancelledError):  # The caller's timeout cancels it.
+            self._is_leader_suspect = True
+            raise
+        except UnavailableError:
+            process = self._member.process
+            self._is_leader_suspect = process is not None and process.has_data_failure()
+            raise
+
+    async def receive_snapshot(self, others: list[Member]) -> None:
+        """Catch up without the client port, and open it once another member has the same data.
+
+        The member keeps its log and its vote, so it needs only one other. Its disk is not old,
+        since the supervisor has run meanwhile.
+        """
+        member, directory = self._member, self._member.directory
+        await member.stop()
+        log = await run_to_completion(partial(wal.read_wal_state, directory.wal_directory))
+        if log is None or log.has_wrong_type:
+            raise CorruptionError(f"the log in {directory.wal_directory} is damaged")
+        await run_to_completion(partial(directory.create_marker, directory.unchecked_path))
+        member.make_private()
+        member.start_process()
+        await member.defragment_received_database()
+        await member.verify_received_data(others)
+        await member.stop()
+        member.start_process()
+        await member.mark_database_verified()
+        await member.wait_for_quorum()
+
+    async def _rejoin_as_learner(self, others: list[Member]) -> None:
         member = self._member
         member_id, initial_cluster = await self._replace_membership(others)
         status = await membership.read_member_status(self._gateway, others[0])
@@ -39,7 +71,7 @@ class CatchUp:
         await member.wait_for_index(status.raft_index)
         await self._wait_until_serving()
         await member.verify_received_data(others)
-        member.is_unchecked_learner = self._has_transfer_failed = False
+        member.is_unchecked_learner = False
         await run_to_completion(member.directory.synchronize_entries)
         reach_failpoint("gate.before_promote")
         await member.retry_until_exit(
@@ -52,38 +84,17 @@ class CatchUp:
         await member.retry_until_exit(lambda: member.verify_running_data(others))
         await member.mark_database_verified()
 
-    async def receive_snapshot(self, others: list[Member]) -> None:
-        """Catch up without the client port, and open it once another member has the same data.
-
-        The member keeps its log and its vote, so it needs only one other. Its disk is not old,
-        since the supervisor has run meanwhile.
-        """
-        member, wal_directory = self._member, self._member.directory.wal_directory
-        await member.stop()
-        log = await run_to_completion(partial(wal.read_wal_state, wal_directory))
-        if log is None or log.has_wrong_type:
-            raise CorruptionError(f"the log in {wal_directory} is damaged")
-        member.make_private()
-        member.start_process()
-        await member.defragment_received_database()
-        await member.verify_received_data(others)
-        await member.stop()
-        member.start_process()
-        await member.mark_database_verified()
-        await member.wait_for_quorum()
-
     async def _replace_membership(self, others: list[Member]) -> tuple[int, InitialCluster]:
         gateway, voter = self._gateway, self._member.voter
         await run_to_completion(self._member.directory.require_free_space)
         own_members = await replacement.list_own_members(gateway, voter, others)
-        if self._has_transfer_failed:
-            self._has_transfer_failed = False
+        if self._is_leader_suspect:
+            self._is_leader_suspect = False
             await replacement.swap_leader(gateway, others)
         # The learner will get the leader's database. If that is damaged, this member's is needed.
         # The follower's hash is no evidence: it may have received the same database.
         leader = await replacement.find_leader(gateway, others)
         await keyspace.commit_barrier(gateway, leader)
-        self._has_transfer_failed = True
         await verify_records(gateway, leader)
         return await replacement.replace_members(gateway, voter, others, own_members)
 

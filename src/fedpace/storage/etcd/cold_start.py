@@ -70,9 +70,7 @@ class ColdStartCoordinator:
     async def _is_cluster_running(self, statuses: Mapping[str, SupervisorStatus]) -> bool:
         """Two members that cannot commit do not count, if the third waits for their quorum."""
         voters = [self._client.voters[name] for name, item in statuses.items() if item.is_running]
-        is_third_waiting = len(voters) == 2 and any(
-            item.phase == "waiting" for item in statuses.values()
-        )
+        is_third_waiting = len(voters) == 2 and len(statuses) == len(self._client.voters)
         if is_third_waiting and not await keyspace.select_committing_voters(self._gateway, voters):
             self._failed_barrier_count += 1
         else:

@@ -1,4 +1,4 @@
-"""A voter's etcd directory: the current data, two replaced ones, the marker and the reserve."""
+"""A voter's etcd directory: the current data, two replaced ones, the markers and the reserve."""
 
 import contextlib
 import os
@@ -23,21 +23,24 @@ class MemberDirectory:
         self.data_directory = self.root / "current"
         self.wal_directory = self.data_directory / "member" / "wal"
         self.snapshot_directory = self.data_directory / "member" / "snap"
+        # Exists while the database may be one from the leader that has not been compared yet.
+        self.unchecked_path = self.data_directory / "unchecked"
         self.log_path = self.root / "etcd.log"
         # Permits the creation of a new cluster. It is deleted when the member first has a quorum.
-        self.marker_path = self.root / "bootstrap"
+        self.bootstrap_path = self.root / "bootstrap"
         # Allocated space for a cold start, which may need this member although its disk is full.
         self.reserve_path = self.root / "reserve"
         # A temporary copy of the data, while a cold start verifies it.
         self.copy_root = self.root / "copy"
 
-    def create_marker(self) -> None:
+    def create_marker(self, path: Path) -> None:
         self.root.mkdir(mode=0o700, parents=True, exist_ok=True)
-        self.marker_path.touch()
+        path.touch()
         self.synchronize_entries()
 
-    def delete_marker(self) -> None:
-        self.marker_path.unlink(missing_ok=True)
+    def delete_markers(self) -> None:
+        self.bootstrap_path.unlink(missing_ok=True)
+        self.unchecked_path.unlink(missing_ok=True)
         self.synchronize_entries()
 
     def synchronize_entries(self) -> None:

@@ -59,6 +59,8 @@ class StopReport(msgspec.Struct):
     has_free_space: bool = True
     # Whether the data passed a verification since the previous report. None: there was none.
     is_verified: bool | None = None
+    # The database may be a copy of another member's, so their agreement shows nothing.
+    is_unchecked: bool = False
 
 
 class Command(msgspec.Struct):

@@ -126,7 +126,7 @@ class LocalMember:
         await self.retry_until_exit(commit_entry)
         self._enable_guard_if_public()
         reach_failpoint("gate.after_quorum")
-        await run_to_completion(self.directory.delete_marker)
+        await run_to_completion(self.directory.delete_markers)
         await run_to_completion(self.directory.allocate_reserve)
 
     async def verify_stopped_data(self) -> None:

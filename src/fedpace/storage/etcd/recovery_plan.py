@@ -72,12 +72,13 @@ def rank_first_members(
 ) -> list[str]:
     """Return those of `names`, which are newest first, that may start first, in that order.
 
-    Verified members come first, and last among them one whose data differs from both others'.
+    Verified members come first. Unchecked ones, and one that differs from both others, come later.
     """
     return sorted(
         (name for name in names if not reports[name].is_corrupt),
         key=lambda name: (
             not reports[name].is_verified,
+            reports[name].is_unchecked,
             sum(name in pair for pair in diverged_pairs) > 1,
         ),
     )
@@ -154,6 +155,7 @@ def choose_second_member(
             name
             for name in usable_names
             if _can_catch_up(logs[name], first_log, reports[first_name].snapshot_index)
+            and not (reports[name].is_unchecked or reports[first_name].is_unchecked)
         ]
         if not names:
             raise UnavailableError(f"the data of node={first_name} needs a verification")

@@ -70,7 +70,8 @@ _MAX_TAIL_BYTES = 8 << 20
 
 def prepare_bootstrap(etcd_directory: Path) -> None:
     """Permit a new cluster. It is created once all three voters have this permission."""
-    MemberDirectory(etcd_directory).create_marker()
+    directory = MemberDirectory(etcd_directory)
+    directory.create_marker(directory.bootstrap_path)
 
 
 class EtcdSupervisor:
@@ -220,8 +221,8 @@ class EtcdSupervisor:
             self._set_phase("waiting", str(error))
 
     async def _run_member(self, pass_gate: Callable[[], Awaitable[None]]) -> None:
+        await self._run_with_timeout(pass_gate, "etcd did not reach a quorum in time")
         while True:
-            await self._run_with_timeout(pass_gate, "etcd did not reach a quorum in time")
             self._phase, self._failure_count = "running", 0
             self._start_timeout_seconds = _START_TIMEOUT_SECONDS
             _logger.info("etcd is running")
@@ -230,9 +231,23 @@ class EtcdSupervisor:
             except UnavailableError:
                 if not await self._member.has_refused_snapshot():
                     raise
+            await self._receive_snapshot()
+
+    async def _receive_snapshot(self) -> None:
+        """Give up only if a rejoin is possible: a single other member may need this one's vote."""
+        self._set_phase("joining", "etcd is catching up")
+        while True:
             _logger.info("etcd needs a snapshot")
-            self._set_phase("joining", "etcd is catching up")
-            pass_gate = partial(self._catch_up.receive_snapshot, self._client.get_other_voters())
+            others = self._client.get_other_voters()
+            receive = partial(self._catch_up.receive_snapshot, others)
+            try:
+                return await self._run_with_timeout(receive, "etcd got no snapshot in time")
+            except UnavailableError:
+                await self._member.stop()
+                committing = await keyspace.select_committing_voters(self._gateway, others)
+                if committing or self._member.is_corrupt:
+                    raise
+            await asyncio.sleep(POLL_SECONDS)
 
     async def _run_verification(self) -> None:
         verify = self._member.verify_stopped_data
@@ -326,9 +341,10 @@ class EtcdSupervisor:
         return StopReport(
             self._nonce,
             log,
-            directory.marker_path.exists(),
+            directory.bootstrap_path.exists(),
             self._member.is_corrupt or (log is not None and log.has_wrong_type),
             directory.read_snapshot_index(),
             directory.has_free_space(),
             self._member.is_verified,
+            directory.unchecked_path.exists(),
         )
