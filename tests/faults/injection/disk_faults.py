@@ -100,7 +100,7 @@ def cut_power(cluster: Cluster, *, is_total: bool) -> None:
 def _tolerate_exits(cluster: Cluster, node: Node) -> Iterator[None]:
     cluster.failing_nodes.add(node)
     yield
-    cluster.wait_until_restored()
+    cluster.wait_until_restored(node)
     cluster.failing_nodes.remove(node)
 
 

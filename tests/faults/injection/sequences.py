@@ -111,7 +111,7 @@ def corrupt_etcd_at_cold_start(cluster: Cluster) -> None:
 
 
 def fill_disk_at_cold_start(cluster: Cluster) -> None:
-    """One voter lags beyond the Raft log, so a cold start needs the member whose disk is full.
+    """A lagging voter has no space to catch up, so a cold start needs a member on a full disk.
 
     A start discards the spool, and a failed one frees what etcd had preallocated. Either can be
     enough for etcd, so both are freed before the disk fills, which leaves only the reserve.
@@ -124,9 +124,12 @@ def fill_disk_at_cold_start(cluster: Cluster) -> None:
         with cluster.record_fault("kill_two_nodes", full, healthy):
             full.stop()
             healthy.stop()
-    full.release_reclaimable_space()
+    for node in (full, lagging):
+        node.release_reclaimable_space()
     with keep_disk_full(cluster, full):
-        cluster.start_nodes()
+        with keep_disk_full(cluster, lagging):
+            cluster.start_nodes()
+            cluster.wait_until_restored(healthy)
         cluster.wait_until_restored(lagging, healthy)
         require_publication(cluster)
         # Without the reserve, the member can tear its log and be excluded as corrupt. The other two
