@@ -36,6 +36,8 @@ def run_voter(
         shutil.disk_usage = lambda _: usage
     if "TEST_PAUSE_AFTER_SNAPSHOT" in environment:
         member.LocalMember.defragment_database = lambda _: signal.raise_signal(signal.SIGSTOP)
+    if "TEST_SLOW_DEFRAGMENTATION" in environment:
+        member.LocalMember.defragment_database = lambda _: asyncio.sleep(5)
     if "TEST_PAUSE_BEFORE_TRANSFER" in environment:
         member.reach_failpoint = pause_before_first_transfer
     asyncio.run(run_supervisor(directory, voter, voters, tls))

@@ -89,8 +89,8 @@ async def test_learner_is_promoted_only_with_intact_data(
     joining.resume()
     await cluster.wait_for_status("node3", lambda status: status.is_running)
     await verify_records(cluster.gateway, cluster.voters["node3"])
-    has_failed = "etcd has stopped" in (cluster.directory / "node3.log").read_text()
-    assert has_failed == (damaged_role == "leader")
+    before_promotion, _ = (cluster.directory / "node3.log").read_text().split("was promoted")
+    assert ("the head and the manifest have" in before_promotion) == (damaged_role == "leader")
     supervisor.resume()
     await wait_until_async(lambda: cluster.has_replaced_data(name))
     await cluster.verify_recovery()
@@ -119,22 +119,24 @@ async def test_lagging_member_that_receives_damaged_snapshot_is_not_used(new_clu
 
 
 async def test_read_barrier_ignores_a_running_member_with_a_damaged_head(cluster: EtcdCluster):
-    path, sequence, record = await store_records(cluster, "node1")
     voter, log = cluster.voters["node1"], cluster.create_log("node1")
-    async with contextlib.AsyncExitStack() as stack:
-        stack.push_async_callback(log.close)
+    os.kill(cluster.processes["node1"].pid, signal.SIGSTOP)  # It would stop the member.
+
+    async def damage_new_head() -> int | None:
+        """Return its sequence, unless etcd serves the intact value from memory."""
+        path, sequence, record = await store_records(cluster, "node1")
         assert await log.read_head() == sequence
-        os.kill(cluster.processes["node1"].pid, signal.SIGSTOP)  # It would stop the member.
         version, revision = await keyspace.read_head(cluster.gateway, voter)
         # In protobuf: the version's tag and its one byte, then the value with its checksum.
         value = add_checksum(record)
         stored = b"\x20" + bytes([version]) + b"\x2a" + bytes([len(value)]) + value
         replace_bytes(path, stored, b"\x20" + bytes([version - 1]))
+        position = await keyspace.read_position(cluster.gateway, voter, revision)
+        return sequence if position.version < version else None
 
-        async def is_damage_served() -> bool:
-            return (await keyspace.read_position(cluster.gateway, voter, revision))[0] < version
-
-        await poll_until(is_damage_served)
+    async with contextlib.AsyncExitStack() as stack:
+        stack.push_async_callback(log.close)
+        sequence = await poll_until(damage_new_head)
         assert await log.read_head() == sequence
 
 

@@ -1,15 +1,20 @@
 """A database from the leader serves no client and replaces no intact copy until it is checked."""
 
+import asyncio
 import os
 import signal
+from types import SimpleNamespace
 
 import psutil
 import pytest
 
+from fedpace.errors import UnavailableError
 from fedpace.storage.etcd import keyspace
+from fedpace.storage.etcd.cold_start import ColdStartCoordinator
+from fedpace.storage.etcd.gate_messages import SupervisorStatus
 from fedpace.storage.etcd.process import has_terminated
 from tests.support import etcd_damage
-from tests.support.etcd_cluster import NAMES, EtcdCluster
+from tests.support.etcd_cluster import NAMES, EtcdCluster, replace_bytes
 from tests.support.waiting import poll_until, wait_until_async
 
 
@@ -27,6 +32,20 @@ async def test_lagging_member_catches_up_from_a_single_other(new_cluster: EtcdCl
     assert not cluster.has_replaced_data(name)
     cluster.start_nodes(leader)
     await cluster.verify_recovery()
+
+
+async def test_returning_voter_does_not_stop_quorum_that_needs_receiver(new_cluster: EtcdCluster):
+    cluster = new_cluster
+    await cluster.initialize_log(TEST_SNAPSHOT_COUNT="10", TEST_SLOW_DEFRAGMENTATION="1")
+    leader, name, _ = await etcd_damage.pause_until_snapshot_is_needed(cluster)
+    (third,) = set(NAMES) - {leader, name}
+    cluster.kill_nodes(leader)
+    cluster.signal_nodes(signal.SIGCONT, name)
+    await cluster.append_records(1)
+    process_id = (await cluster.read_status(third)).process_id
+    cluster.start_nodes(leader)
+    await cluster.verify_recovery()
+    assert (await cluster.read_status(third)).process_id == process_id
 
 
 async def test_snapshot_without_last_record_is_never_served(new_cluster: EtcdCluster):
@@ -107,6 +126,22 @@ async def test_damaged_tree_does_not_spread_through_rejoins(new_cluster: EtcdClu
     await cluster.verify_recovery()
 
 
+async def test_rejoin_takes_database_of_other_member_after_failure(new_cluster: EtcdCluster):
+    """The leader finds its base key through the index in memory. A learner loads the wrong name."""
+    cluster = new_cluster
+    await cluster.initialize_log(TEST_SNAPSHOT_COUNT="10")
+    await cluster.append_records(100)
+    leader = await cluster.find_leader()
+    name = next(name for name in NAMES if name != leader)
+    path, _, _ = await etcd_damage.store_records(cluster, leader)
+    cluster.kill_nodes(name)
+    os.kill(cluster.processes[leader].pid, signal.SIGSTOP)  # It must not replace the member.
+    replace_bytes(path, keyspace.BASE_KEY, b"gedpace/base")
+    cluster.start_nodes(name)
+    await cluster.wait_for_status(name, lambda status: status.is_running)
+    assert "2 of 3 ledger keys" in (cluster.directory / f"{name}.log").read_text()
+
+
 async def test_member_that_differs_from_both_others_is_replaced(new_cluster: EtcdCluster):
     cluster = new_cluster
     await cluster.initialize_log(TEST_FREQUENT_CHECKS="1")
@@ -119,15 +154,27 @@ async def test_member_that_differs_from_both_others_is_replaced(new_cluster: Etc
     assert [name for name in NAMES if cluster.has_replaced_data(name)] == ["node2"]
 
 
-async def test_two_running_members_without_quorum_cause_cold_start(new_cluster: EtcdCluster):
-    """The leader's file lacks its trailing zeros, so it cannot send the snapshot."""
-    cluster = new_cluster
-    await cluster.initialize_log(TEST_SNAPSHOT_COUNT="10")
-    leader, name, _ = await etcd_damage.pause_until_snapshot_is_needed(cluster)
-    (third,) = set(NAMES) - {leader, name}
-    path, _, _ = await etcd_damage.store_records(cluster, leader)
-    cluster.kill_nodes(third)
-    os.truncate(path, len(path.read_bytes().rstrip(b"\0")))
-    cluster.signal_nodes(signal.SIGCONT, name)
-    cluster.start_nodes(third)
-    await cluster.verify_recovery()
+@pytest.mark.parametrize("status_count", [2, 3])
+async def test_two_members_that_cannot_commit_are_restarted_if_third_answers(
+    new_cluster: EtcdCluster, status_count
+):
+    """No etcd runs, so each barrier fails. A leader that cannot send its snapshot causes this."""
+    running = SupervisorStatus("running", "", "", is_voting=True)
+    statuses = {"node1": running, "node2": running, "node3": SupervisorStatus("waiting", "", "")}
+    events = []
+
+    async def read_statuses():
+        events.append("read")
+        return dict(list(statuses.items())[:status_count])
+
+    async def stop_member(_):
+        events.append("stop")
+        raise UnavailableError("stopped")
+
+    client = SimpleNamespace(
+        voters=new_cluster.voters, read_statuses=read_statuses, stop_member=stop_member
+    )
+    task = asyncio.create_task(ColdStartCoordinator(client, new_cluster.gateway).run())
+    await wait_until_async(lambda: events.count("read") > 7)
+    task.cancel()
+    assert events[:7] == ["read"] * 6 + ["stop" if status_count == 3 else "read"]

@@ -3,6 +3,8 @@
 import asyncio
 from functools import partial
 
+import structlog
+
 from fedpace.errors import CorruptionError, UnavailableError
 from fedpace.ledger.records import Member
 from fedpace.storage.etcd import keyspace, membership, replacement, wal
@@ -12,6 +14,8 @@ from fedpace.storage.etcd.process import InitialCluster
 from fedpace.storage.etcd.threads import run_to_completion
 from fedpace.storage.etcd.verification import verify_records
 from fedpace.storage.failpoints import reach_failpoint
+
+_logger = structlog.get_logger()
 
 # How long a learner that has caught up may take to serve clients before it is restarted.
 _ANNOUNCEMENT_SECONDS = 0.5
@@ -23,6 +27,8 @@ class CatchUp:
         self._gateway = gateway
         # The last rejoin did not get a usable database, so the next one asks the other member.
         self._is_leader_suspect = False
+        # While joining: the member belongs to the quorum, and has not failed a comparison.
+        self.is_voting = False
 
     async def rejoin_cluster(self, others: list[Member]) -> None:
         """Replace the member by an empty learner, and promote that once it has caught up.
@@ -30,6 +36,7 @@ class CatchUp:
         The caller has seen `others` commit a barrier while this member was stopped, so both of
         them hold every committed entry. A crash at any step leaves them as the quorum.
         """
+        self.is_voting = False
         try:
             await self._rejoin_as_learner(others)
         except (CorruptionError, asyncio.CancelledError):  # The caller's timeout cancels it.
@@ -55,16 +62,24 @@ class CatchUp:
         member.make_private()
         member.start_process()
         await member.defragment_received_database()
-        await member.verify_received_data(others)
-        await member.stop()
-        member.start_process()
-        await member.mark_database_verified()
-        await member.wait_for_quorum()
+        await self._open_client_port(others)
+
+    async def _open_client_port(self, others: list[Member]) -> None:
+        try:
+            await self._member.verify_received_data(others)
+        except BaseException:
+            self.is_voting = False
+            raise
+        await self._member.stop()
+        self._member.start_process()
+        await self._member.mark_database_verified()
+        await self._member.wait_for_quorum()
 
     async def _rejoin_as_learner(self, others: list[Member]) -> None:
         member = self._member
         member_id, initial_cluster = await self._replace_membership(others)
         status = await membership.read_member_status(self._gateway, others[0])
+        member.make_private()
         await member.start_empty(initial_cluster)
         member.is_unchecked_learner = True
         reach_failpoint("gate.after_learner_start")
@@ -77,12 +92,13 @@ class CatchUp:
         await member.retry_until_exit(
             lambda: replacement.promote_learner(self._gateway, member_id, others)
         )
+        _logger.info("etcd was promoted")
         reach_failpoint("gate.after_promote")
-        await member.wait_for_quorum()
-        # A learner refuses a defragmentation.
-        await member.retry_until_exit(member.defragment_database)
-        await member.retry_until_exit(lambda: member.verify_running_data(others))
-        await member.mark_database_verified()
+        # Only a voter can defragment, and it must do so without the guard.
+        directory = member.directory
+        await run_to_completion(partial(directory.create_marker, directory.unchecked_path))
+        await member.defragment_received_database()
+        await self._open_client_port(others)
 
     async def _replace_membership(self, others: list[Member]) -> tuple[int, InitialCluster]:
         gateway, voter = self._gateway, self._member.voter
@@ -99,13 +115,18 @@ class CatchUp:
         return await replacement.replace_members(gateway, voter, others, own_members)
 
     async def _wait_until_serving(self) -> None:
-        read_root = partial(keyspace.read_local_root, self._gateway, self._member.voter)
+        member = self._member
+
+        async def read_root() -> None:
+            await keyspace.read_local_root(self._gateway, member.client_voter)
+
         try:
             async with asyncio.timeout(_ANNOUNCEMENT_SECONDS):
-                await self._member.retry_until_exit(read_root)
+                await member.retry_until_exit(read_root)
         except TimeoutError:
             # etcd serves clients once it has applied its own announcement. If it misses that
             # entry, it proposes it again only after 5.8 s, or after a restart.
-            await self._member.stop()
-            self._member.start_process()
-            await self._member.retry_until_exit(read_root)
+            await member.stop()
+            member.make_private()
+            member.start_process()
+            await member.retry_until_exit(read_root)

@@ -69,7 +69,7 @@ class ColdStartCoordinator:
 
     async def _is_cluster_running(self, statuses: Mapping[str, SupervisorStatus]) -> bool:
         """Two members that cannot commit do not count, if the third waits for their quorum."""
-        voters = [self._client.voters[name] for name, item in statuses.items() if item.is_running]
+        voters = [self._client.voters[name] for name, item in statuses.items() if item.is_voting]
         is_third_waiting = len(voters) == 2 and len(statuses) == len(self._client.voters)
         if is_third_waiting and not await keyspace.select_committing_voters(self._gateway, voters):
             self._failed_barrier_count += 1
@@ -87,6 +87,7 @@ class ColdStartCoordinator:
         is_fault_likely = self._failed_barrier_count > 0 or not all(
             report.has_free_space for report in reports.values()
         )
+        self._failed_barrier_count = 0
         if (attempt_count + is_fault_likely) % 2:
             reports = await self._verify_members(reports)
         rotation_count, attempt_id = attempt_count // 2, secrets.token_hex(16)

@@ -32,7 +32,9 @@ class SupervisorStatus(msgspec.Struct):
     cold_start_failure: str = ""
     # While starting: whether the member has applied the entries that it knows to be committed.
     has_replayed_log: bool = False
-    # While starting: whether the member runs without its client port.
+    # Whether it runs, or has only left its clients to receive a snapshot.
+    is_voting: bool = False
+    # Whether the member runs without its client port.
     is_private: bool = False
     # Of the member's data in the last cold start. The next cold start clears it.
     fingerprint: Fingerprint | None = None

@@ -41,9 +41,8 @@ class LocalMember:
         self.is_verified: bool | None = None
         # The data is that of a learner which has not passed its check, and not worth keeping.
         self.is_unchecked_learner = False
-        # The database file at the process's start, and the last one that was verified. A snapshot
-        # from the leader replaces the file.
-        self._start_inode: int | None = None
+        # The database file that did not come from the leader, and the last one that was verified.
+        self._own_inode: int | None = None
         self._verified_inode: int | None = None
         self._guard = SnapshotGuard(directory.snapshot_directory)
         self._tls = tls
@@ -69,9 +68,10 @@ class LocalMember:
         command = build_command(
             self.directory, self.voter, self.listen_address, self._tls, initial_cluster, **flags
         )
-        self._start_inode = self.directory.read_database_inode()
+        inode = self.directory.read_database_inode()
+        self._own_inode = None if self.is_unchecked_learner else inode
         self.process = EtcdProcess(command, self.directory.log_path)
-        if self._start_inode is not None:
+        if inode is not None:
             self._enable_guard_if_public()
 
     async def start_empty(self, initial_cluster: InitialCluster) -> None:
@@ -93,8 +93,8 @@ class LocalMember:
         self._guard.disable()
         self.client_voter = self.voter
 
-    async def has_refused_snapshot(self) -> bool:
-        """Return whether the guard has stopped the member."""
+    async def delete_refused_snapshots(self) -> bool:
+        """Return whether there were any, which means that the guard has stopped the member."""
         return self._get_process().has_exited() and await run_to_completion(
             self._guard.delete_refused_snapshots
         )
@@ -169,11 +169,11 @@ class LocalMember:
         await run_to_completion(self.directory.synchronize_entries)
 
     async def defragment_received_database(self) -> None:
-        """Wait until the member has caught up, and rewrite its file if that needed a snapshot."""
+        """Wait until the member has caught up, and rewrite its file if that is new."""
         await self.retry_until_exit(
             lambda: keyspace.commit_barrier(self._gateway, self.client_voter)
         )
-        if await run_to_completion(self.directory.read_database_inode) != self._start_inode:
+        if await run_to_completion(self.directory.read_database_inode) != self._own_inode:
             await self.retry_until_exit(self.defragment_database)
 
     async def transfer_leadership(self) -> None:

@@ -148,7 +148,10 @@ def choose_second_member(
         raise DataLossError(f"only node={first_name} has a usable log")
     usable_names = [name for name in logs if not reports[name].is_corrupt]
     # If a verification is impossible, a fault on another disk shows that the first is intact.
-    has_other_fault = len(usable_names) < len(voting_names) - 1
+    has_other_fault = any(
+        name not in (first_name, *usable_names) and not reports[name].is_unchecked
+        for name in voting_names
+    )
     is_verified = reports[first_name].is_verified
     if not (is_verified or (is_verified is not None and has_other_fault)):
         names = [

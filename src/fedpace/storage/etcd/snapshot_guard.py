@@ -8,7 +8,6 @@ signal within that call. So the guard also works while the supervisor is paused.
 import fcntl
 import os
 import signal
-import sys
 from pathlib import Path
 
 import structlog
@@ -24,7 +23,7 @@ class SnapshotGuard:
 
     def enable(self, process_id: int) -> None:
         """Kill the process at the next rename in the directory."""
-        if self._descriptor is not None or sys.platform != "linux":
+        if self._descriptor is not None:
             return
         self._earlier_paths = self._list_snapshots()
         self._descriptor = os.open(self._directory, os.O_RDONLY | os.O_DIRECTORY)
@@ -32,7 +31,7 @@ class SnapshotGuard:
             fcntl.fcntl(self._descriptor, fcntl.F_SETOWN, process_id)
             fcntl.fcntl(self._descriptor, fcntl.F_SETSIG, signal.SIGKILL)
             fcntl.fcntl(self._descriptor, fcntl.F_NOTIFY, fcntl.DN_RENAME)
-        except OSError as error:
+        except (AttributeError, OSError) as error:  # Only Linux has these constants.
             self.disable()
             _logger.warning("etcd's snapshots are checked only after their use", reason=str(error))
 

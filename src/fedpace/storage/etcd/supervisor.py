@@ -139,6 +139,8 @@ class EtcdSupervisor:
             cold_start_failure=failure,
             nonce=self._nonce,
             has_replayed_log=self._member.has_replayed_log,
+            is_voting=self._phase == "running"
+            or (self._phase == "joining" and self._catch_up.is_voting),
             is_private=self._member.is_private,
             fingerprint=self._cold_member.fingerprint,
             attempt_id=self._cold_member.attempt_id,
@@ -229,13 +231,14 @@ class EtcdSupervisor:
             try:
                 await self._member.run_until_exit(self._health.monitor_member())
             except UnavailableError:
-                if not await self._member.has_refused_snapshot():
+                if not await self._member.delete_refused_snapshots():
                     raise
             await self._receive_snapshot()
 
     async def _receive_snapshot(self) -> None:
         """Give up only if a rejoin is possible: a single other member may need this one's vote."""
         self._set_phase("joining", "etcd is catching up")
+        self._catch_up.is_voting = True
         while True:
             _logger.info("etcd needs a snapshot")
             others = self._client.get_other_voters()
