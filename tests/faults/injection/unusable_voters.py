@@ -1,11 +1,12 @@
 """One voter is far behind or removed, while another's etcd database or disk is unusable."""
 
 import asyncio
+import contextlib
 import functools
 import shutil
 import signal
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterator
 from pathlib import Path
 from typing import TypeVar
 
@@ -13,7 +14,7 @@ from fedpace.deployment.node_files import load_node_config
 from fedpace.ledger.records import Member
 from fedpace.server.directory import NodeDirectory
 from fedpace.storage.etcd import keyspace, membership
-from fedpace.storage.etcd.gateway import Gateway, KeyValue, RangeResponse
+from fedpace.storage.etcd.gateway import Gateway, RangeResponse
 from fedpace.storage.retries import retry_until_available
 from fedpace.storage.tls import TlsFiles
 from tests.faults.checks.availability import RECOVERY_DEADLINE_SECONDS
@@ -25,7 +26,7 @@ from tests.faults.injection.faults import (
     get_failpoint_faults,
     restart_nodes,
 )
-from tests.faults.injection.node import Node
+from tests.faults.injection.node import Node, Part
 from tests.faults.injection.sequences import (
     RAFT_LAG_ENTRY_COUNT,
     require_publication,
@@ -65,47 +66,81 @@ def damage_applied_index(cluster: Cluster, entry_count: int) -> None:
             cluster.start_nodes()
 
 
-def spread_damage_by_snapshot(cluster: Cluster, *, is_cold_start: bool) -> None:
-    """A paused member receives the leader's database with a damaged record, and passes no gate.
+def catch_up_from_one_voter(cluster: Cluster, *, is_partitioned: bool) -> None:
+    """A member needs a snapshot and the leader dies, so nothing commits without that member.
 
-    Their hashes then agree. If the third trusted that, its rejoin would discard the intact copy.
+    After a pause, the leader dies at once. After a partition, it has sent its snapshot already.
     """
     lagging, *others = cluster.shuffle_voters()
-    with cluster.record_fault("pause_all", lagging):
-        lagging.send_signal(signal.SIGSTOP)
-        index = lagging.read_raft_index() + _QUEUED_ENTRY_COUNT + RAFT_LAG_ENTRY_COUNT
-        _wait_for_load(
-            cluster,
-            lambda: all(node.etcd_directory.read_snapshot_index() > index for node in others),
-            f"snapshot after index={index}",
-        )
-        value = _call_member(others[0], _read_head_value)
+    snapshot_count = _count_needed_snapshots(lagging)
+    with contextlib.ExitStack() as stack:
+        if is_partitioned:
+            stack.enter_context(cluster.record_fault("partition_node", lagging))
+            stack.enter_context(cluster.cut_off_node(lagging))
+        else:
+            stack.enter_context(_pause_node(cluster, lagging))
+        _wait_until_snapshot_is_needed(cluster, lagging, others)
+        leader, third = _sort_leader_first(others)
+
+    def has_needed_snapshot() -> bool:
+        return _count_needed_snapshots(lagging) > snapshot_count
+
+    if is_partitioned:
+        _wait_until(has_needed_snapshot, f"snapshot on node {lagging.index}")
+    with cluster.record_fault("keep_node_down", leader):
+        leader.stop()
+        # The checks excuse the time in which one voter is down and another is recovering.
+        versions: set[int] = set()
+
+        def has_published() -> bool:
+            statuses = [cluster.operator.get_status(node.index) for node in (lagging, third)]
+            if all(statuses):
+                versions.add(max(status["version"] for status in statuses if status))
+            return len(versions) > 1
+
+        seconds = cluster.run.resolution_deadline_seconds
+        _wait_until(has_published, f"new version without node {leader.index}", seconds)
+        if not has_needed_snapshot():
+            raise RuntimeError(f"node {lagging.index} caught up without a snapshot")
+        cluster.supervise_nodes(seconds + 2, seconds + 2)
+        leader.start()
+
+
+def spread_damage_by_snapshot(cluster: Cluster, *, is_cold_start: bool) -> None:
+    """A lagging member receives the leader's database with a damaged record, and the third stops.
+
+    The two hashes then agree. A rejoin or a cold start that trusted them would discard the only
+    intact copy. Both servers are paused, since their checks could find the damage first.
+    """
+    lagging, *others = cluster.shuffle_voters()
+    with contextlib.ExitStack() as pauses:
+        pauses.enter_context(_pause_node(cluster, lagging))
+        _wait_until_snapshot_is_needed(cluster, lagging, others)
+        leader, third = _sort_leader_first(others)
+        pauses.enter_context(_pause_node(cluster, leader, "server", "spread_damage"))
+        record = _call_member(leader, _read_head_record)
         cluster.supervise_nodes(1, 1)  # etcd writes it to the database within 0.1 s.
-        status = _call_member(others[0], membership.read_member_status)
-        leader, third = others if status.leader == status.header.member_id else others[::-1]
-        with cluster.record_fault("spread_damage", leader):
-            leader.send_signal(signal.SIGSTOP, "server")  # Its check could find the damage first.
-            replace_bytes(_get_database_path(leader), value.value, value.value[::-1])
-            lagging.send_signal(signal.SIGCONT, "etcd")
-            try:
-                _call_member(lagging, keyspace.commit_barrier)
-                read_copy = functools.partial(_read_head_value, revision=value.mod_revision)
-                if _call_member(lagging, read_copy).value != value.value[::-1]:
-                    raise RuntimeError(
-                        f"the damage to revision={value.mod_revision} did not reach "
-                        f"node {lagging.index}"
-                    )
-            finally:
-                for node in (leader, lagging):
-                    node.send_signal(signal.SIGCONT)
-    with cluster.record_fault("kill_node", third):
-        third.stop()
-        cluster.supervise_nodes(1, 1)  # Only the logs of the damaged members get these entries.
-        if is_cold_start:
-            restart_nodes(cluster, "kill_two_nodes", [leader, lagging])
-        third.start()
+        replace_bytes(_get_database_path(leader), record, record[::-1])
+        path = _get_database_path(lagging)
+        lagging.send_signal(signal.SIGCONT, "etcd")
+        _wait_until(lambda: not lagging.get_processes("etcd"), f"etcd exit on node {lagging.index}")
+        if record[::-1] in path.read_bytes():
+            raise RuntimeError(f"node {lagging.index} installed a snapshot while it served clients")
+        lagging.send_signal(signal.SIGCONT)
+        _wait_until(lambda: record[::-1] in path.read_bytes(), f"damaged record in {path}")
+        lagging.send_signal(signal.SIGSTOP, "server")
+        with cluster.record_fault("kill_node", third):
+            third.stop()
+            if not is_cold_start:
+                pauses.close()
+            cluster.supervise_nodes(1, 1)
+            if is_cold_start:
+                if lagging.get_processes("etcd"):  # Its check may have stopped it already.
+                    _call_member(leader, keyspace.commit_barrier)  # The third's log is now older.
+                restart_nodes(cluster, "kill_two_nodes", [leader, lagging])
+            third.start()
     cluster.wait_until_restored()
-    # A running node has applied the damaged record already. A starting one must read it.
+    # A running node may have applied the damaged record already. A starting one must read it.
     restart_nodes(cluster, "kill_all_nodes", cluster.shuffle_voters())
 
 
@@ -158,6 +193,27 @@ def start_without_reserve(
         require_publication(cluster)
 
 
+@contextlib.contextmanager
+def _pause_node(
+    cluster: Cluster, node: Node, part: Part = "all", kind: str = "pause_all"
+) -> Iterator[None]:
+    with cluster.record_fault(kind, node):
+        node.send_signal(signal.SIGSTOP, part)
+        try:
+            yield
+        finally:
+            node.send_signal(signal.SIGCONT)
+
+
+def _wait_until_snapshot_is_needed(cluster: Cluster, lagging: Node, others: list[Node]) -> None:
+    index = lagging.read_raft_index() + _QUEUED_ENTRY_COUNT + RAFT_LAG_ENTRY_COUNT
+    _wait_for_load(
+        cluster,
+        lambda: all(node.etcd_directory.read_snapshot_index() > index for node in others),
+        f"snapshot after index={index}",
+    )
+
+
 def _wait_for_load(cluster: Cluster, is_done: Callable[[], bool], description: str) -> None:
     deadline = time.monotonic() + _LOAD_TIMEOUT_SECONDS
     while not is_done():
@@ -166,10 +222,29 @@ def _wait_for_load(cluster: Cluster, is_done: Callable[[], bool], description: s
         cluster.supervise_nodes(1, 1)
 
 
-async def _read_head_value(gateway: Gateway, voter: Member, revision: int = 0) -> KeyValue:
-    """Return the member's own copy of the record at `revision` (default: the newest)."""
-    request = {"key": keyspace.HEAD_KEY, "revision": revision, "serializable": True}
-    return (await gateway.call(voter, "kv/range", request, RangeResponse)).kvs[0]
+def _wait_until(
+    is_done: Callable[[], bool], description: str, timeout_seconds: float = _CALL_TIMEOUT_SECONDS
+) -> None:
+    """Poll often enough to interrupt a step of the start gate."""
+    deadline = time.monotonic() + timeout_seconds
+    while not is_done():
+        time.sleep(0.005)
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"no {description} within {timeout_seconds} s")
+
+
+def _count_needed_snapshots(node: Node) -> int:
+    return node.log_path.read_bytes().count(b"etcd needs a snapshot")
+
+
+def _sort_leader_first(pair: list[Node]) -> list[Node]:
+    status = _call_member(pair[0], membership.read_member_status)
+    return pair if status.leader == status.header.member_id else pair[::-1]
+
+
+async def _read_head_record(gateway: Gateway, voter: Member) -> bytes:
+    request = {"key": keyspace.HEAD_KEY, "serializable": True}
+    return (await gateway.call(voter, "kv/range", request, RangeResponse)).kvs[0].value
 
 
 def _call_member(node: Node, operation: Callable[[Gateway, Member], Awaitable[_Result]]) -> _Result:
@@ -195,6 +270,8 @@ def _get_database_path(node: Node) -> Path:
 SEQUENCES: list[Fault] = [
     functools.partial(damage_applied_index, entry_count=-_REPEATED_ENTRY_COUNT),
     functools.partial(damage_applied_index, entry_count=1 << 40),
+    functools.partial(catch_up_from_one_voter, is_partitioned=False),
+    functools.partial(catch_up_from_one_voter, is_partitioned=True),
     functools.partial(spread_damage_by_snapshot, is_cold_start=False),
     functools.partial(spread_damage_by_snapshot, is_cold_start=True),
     start_without_reserve,
