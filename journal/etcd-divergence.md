@@ -64,7 +64,7 @@ now tried once, and the same sequence of flips took 6 s there.
 | A cold start above the quota | Passes the gate |
 | From the start of three nodes to the first append, two cores, 14 runs each in alternating groups | 1.1-1.6 s before, 1.9-2.3 s after |
 
-The remaining cases are in the [limits](../docs/ledger.md#limits).
+The choice between two copies has since moved to a [check of each against its WAL](etcd-single-copy.md).
 
 ## A damaged number on a running member
 
@@ -102,6 +102,6 @@ A watch event has no manifest version. A follower therefore takes only events in
 | A damaged key at a cold start, with the third voter behind a snapshot | Recovers by itself: the sum shows which copy is damaged |
 | A damaged `consistent_index`, with the third voter 4,480 entries behind | Waits for an operator |
 
-In that last case etcd applies its WAL twice, and the result passes every check of one copy. It has more records than the intact copy, but so has an intact copy beside one that lost its last entries. Neither length is evidence, so the gate does not guess.
+In that last case etcd applies its WAL twice, and the result passes every check of one copy. It has more records than the intact copy, but so has an intact copy beside one that lost its last entries. Neither length is evidence, so the gate did not guess. [Anchors](etcd-single-copy.md) later supplied the evidence, and [further damage](etcd-snapshots.md) showed that the sum alone was not enough.
 
 The paused member's test first missed the snapshot in one run: the leader queues 512 messages for a silent member, and those held enough entries to catch up. It now fills that queue with single entries.

@@ -53,7 +53,8 @@ does the same on its copy, because `--force-new-cluster` drops entries beyond th
 - **Verifying a learner's copy before promotion.** Learners refuse transactions, so every rejoin timed
   out. The leader's copy, which the learner inherits, is verified instead. A later [comparison of hashes](etcd-divergence.md#damage-in-a-snapshot) needs no transaction.
 - **Reading every record for that.** It made a rejoin with 17,000 records take 2.6-3.6 s. Comparing
-  hashes first, and reading only if they differ, gives 0.5-1.3 s.
+  hashes first, and reading only if they differ, gives 0.5-1.3 s. That was
+  [unsafe](etcd-single-copy.md#what-failed), and a rejoin reads every record again.
 - **Repairing by majority of hashes.** Rejected: a corrupt leader passes its database to a joining
   member, and the two would outvote the good copy.
 - **Waiting for a learner to serve.** 4 of 12 rejoins took 6.7-9.6 s. In two, etcd logged that its
@@ -83,5 +84,7 @@ One full disk is within the promises, yet it could stop a cold start. With real 
 | Delete etcd's preallocated WAL file | Not built. etcd allocates it again at its start |
 | Delete the replaced data | Not enough. A member that has never rejoined has none |
 | **Keep 128 MiB allocated, and delete that for a cold start** | Chosen. Publication resumed 4.4 to 4.8 s after the nodes' start, in three runs on ext4 and tmpfs |
+
+A single full disk is now [left out of the start](etcd-single-copy.md), so the reserve is for two or three.
 
 Under load, the full node then took 62 s to restore its copies after its disk was freed: each refused repair had doubled the walk's backoff. The walk now restarts when space returns, and the same step took 5 s.
