@@ -46,4 +46,5 @@ because a copy of the damaged leader could outvote the intact member. A copy is 
 | A receiver that timed out waited for a rejoin | After 30 s alone, it no longer formed a quorum with one other node | It keeps trying unless the other two can commit |
 | A receiver did not count as running | A returning third caused a cold start of a working quorum | It counts until a comparison fails |
 | Every failed rejoin moved the leadership | Nine terms in 30 s, for a port that was in use | Only damage, a crash or a timeout does |
+| Only a database that was received in this start was defragmented | A kill before that left a copy with the sender's damaged tree, which then reached all three | Every start defragments |
 | A promoted member defragmented with its client port open | The guard is off meanwhile | It stays private |

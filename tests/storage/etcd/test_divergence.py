@@ -18,6 +18,7 @@ from tests.support.etcd_damage import (
     damage_key,
     damage_revision,
     delete_applied_index,
+    drop_last_revision,
     get_database_path,
     pause_until_snapshot_is_needed,
     store_records,
@@ -68,7 +69,7 @@ async def test_damaged_key_is_found_before_joining_member_inherits_it(cluster: E
     await poll_until(is_damage_found)
 
 
-@pytest.mark.parametrize("damaged_role", ["leader", "follower"])
+@pytest.mark.parametrize("damaged_role", ["leader", "leader_without_last", "follower"])
 async def test_learner_is_promoted_only_with_intact_data(
     new_cluster: EtcdCluster, damaged_role: str
 ):
@@ -81,16 +82,20 @@ async def test_learner_is_promoted_only_with_intact_data(
     joining = psutil.Process(cluster.processes["node3"].pid)
     await wait_until_async(lambda: joining.status() == psutil.STATUS_STOPPED)
     leader = await cluster.find_leader()
-    name = leader if damaged_role == "leader" else {"node1": "node2", "node2": "node1"}[leader]
+    name = leader if damaged_role != "follower" else {"node1": "node2", "node2": "node1"}[leader]
     path, _, record = await store_records(cluster, name)
     supervisor = psutil.Process(cluster.processes[name].pid)
     supervisor.suspend()  # Its etcd keeps running, without the periodic check.
-    damage_key(path, record)
+    (drop_last_revision if damaged_role == "leader_without_last" else damage_key)(path, record)
     joining.resume()
     await cluster.wait_for_status("node3", lambda status: status.is_running)
     await verify_records(cluster.gateway, cluster.voters["node3"])
     before_promotion, _ = (cluster.directory / "node3.log").read_text().split("was promoted")
-    assert ("the head and the manifest have" in before_promotion) == (damaged_role == "leader")
+    reasons = {"leader": "the manifest have versions=", "leader_without_last": "expected revision="}
+    if damaged_role == "follower":
+        assert "etcd has stopped" not in before_promotion
+    else:
+        assert reasons[damaged_role] in before_promotion
     supervisor.resume()
     await wait_until_async(lambda: cluster.has_replaced_data(name))
     await cluster.verify_recovery()

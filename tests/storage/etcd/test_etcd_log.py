@@ -6,6 +6,7 @@ import os
 import signal
 from collections.abc import AsyncGenerator
 
+import psutil
 import pytest
 
 from fedpace.errors import CorruptionError, UnavailableError
@@ -15,7 +16,7 @@ from fedpace.storage.etcd.gateway import Gateway, NoSpaceError, WatchResponse
 from fedpace.storage.etcd.verification import verify_records
 from fedpace.storage.ledger_log import Manifest
 from tests.support.etcd_cluster import NAMES, EtcdCluster, read_records, replace_bytes
-from tests.support.waiting import poll_until
+from tests.support.waiting import poll_until, wait_until_async
 
 
 async def test_clients_leave_paused_leader_and_read_no_stale_head(cluster: EtcdCluster):
@@ -39,7 +40,8 @@ async def test_clients_leave_paused_leader_and_read_no_stale_head(cluster: EtcdC
     assert await stale_read >= max(cluster.acknowledged)
     await cluster.verify_recovery()
 
-    cluster.signal_nodes(signal.SIGSTOP, *(name for name in NAMES if name != leader))
+    paused = cluster.signal_nodes(signal.SIGSTOP, *(name for name in NAMES if name != leader))
+    await wait_until_async(lambda: all(etcd.status() == psutil.STATUS_STOPPED for etcd in paused))
     with pytest.raises(UnavailableError, match="no quorum"):
         await reader_log.read_head()
     await follower_log.close()

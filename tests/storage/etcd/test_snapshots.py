@@ -126,6 +126,25 @@ async def test_damaged_tree_does_not_spread_through_rejoins(new_cluster: EtcdClu
     await cluster.verify_recovery()
 
 
+async def test_cold_start_rewrites_damaged_tree_of_interrupted_rejoin(new_cluster: EtcdCluster):
+    cluster = new_cluster
+    await cluster.initialize_log(TEST_SNAPSHOT_COUNT="10")
+    await cluster.append_records(100)
+    leader = await cluster.find_leader()
+    name, third = sorted(set(NAMES) - {leader})
+    path, _, _ = await etcd_damage.store_records(cluster, leader)
+    etcd_damage.damage_last_branch_key(path)
+    cluster.kill_nodes(name)
+    await cluster.crash_at_failpoint(name, "gate.after_promote")
+    cluster.kill_nodes(leader, third)
+    cluster.erase_disk(third)  # The start must use the two damaged files.
+    for _ in range(2):
+        cluster.start_nodes(*NAMES)
+        await cluster.verify_recovery()
+        await etcd_damage.store_records(cluster, third)
+        cluster.kill_nodes(*NAMES)
+
+
 async def test_rejoin_takes_database_of_other_member_after_failure(new_cluster: EtcdCluster):
     """The leader finds its base key through the index in memory. A learner loads the wrong name."""
     cluster = new_cluster

@@ -105,6 +105,7 @@ async def test_versions_follow_from_own_anchor_and_later_writes(cluster: EtcdClu
     tail = tail.select_entries(1, 1 << 20)
     assert anchors.compute_versions(tail, voter) == expected
     assert anchors.compute_versions(tail, create_voter("unknown")) is None
+    assert anchors.compute_versions(tail, None) is not None
     alarm = encode_fields({10: encode_fields({1: 1, 3: 1}), 100: b""})
     tail.add_entry(Entry(9, tail.entries[-1].index + 1, 0, alarm))
     assert anchors.compute_versions(tail, voter) is None

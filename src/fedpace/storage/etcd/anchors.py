@@ -2,7 +2,7 @@
 
 A running member regularly commits two entries that store nothing: a marker, which reads the
 versions, and an anchor, which names the marker and what it read. From the last such marker on,
-every write is in the WAL. A member uses only its own, so another's damage cannot discredit it.
+every write is in the WAL. A member prefers its own, so another's damage cannot discredit it.
 """
 
 import secrets
@@ -16,6 +16,7 @@ from fedpace.storage.etcd.gateway import Gateway
 from fedpace.storage.etcd.protobuf import decode_fields
 from fedpace.storage.etcd.raft_log import MEMBERSHIP_ENTRY, Entry, LogTail
 
+_MARKER_PREFIX = b"fedpace/absent/"
 _VERSIONS = struct.Struct(">QQ")
 
 # Field numbers in etcd's `raft_internal.proto` and `rpc.proto`.
@@ -44,9 +45,12 @@ async def commit_anchor(gateway: Gateway, voter: Member) -> None:
     await keyspace.commit_barrier(gateway, voter, marker + _VERSIONS.pack(*get_versions(root)))
 
 
-def compute_versions(tail: LogTail, voter: Member) -> Versions | None:
-    """Return the versions after `tail`, or None if `voter` has no anchor since the last alarm."""
-    prefix = _get_marker_prefix(voter)
+def compute_versions(tail: LogTail, voter: Member | None) -> Versions | None:
+    """Return the versions after `tail`, or None if it has no anchor since the last alarm.
+
+    Only anchors of `voter` count, unless that is None.
+    """
+    prefix = _get_marker_prefix(voter) if voter else _MARKER_PREFIX
     anchors: dict[bytes, bytes] = {}
     # The writes after the current entry, last first: the manifest version that each requires.
     conditions: list[int | None] = []
@@ -70,7 +74,7 @@ def compute_versions(tail: LogTail, voter: Member) -> Versions | None:
 
 
 def _get_marker_prefix(voter: Member) -> bytes:
-    return f"fedpace/absent/{voter.name}/".encode()
+    return _MARKER_PREFIX + f"{voter.name}/".encode()
 
 
 def _apply_writes(versions: Versions, conditions: Iterable[int | None]) -> Versions:

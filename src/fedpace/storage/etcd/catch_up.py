@@ -61,7 +61,7 @@ class CatchUp:
         await run_to_completion(partial(directory.create_marker, directory.unchecked_path))
         member.make_private()
         member.start_process()
-        await member.defragment_received_database()
+        await member.defragment_after_catching_up()
         await self._open_client_port(others)
 
     async def _open_client_port(self, others: list[Member]) -> None:
@@ -97,7 +97,7 @@ class CatchUp:
         # Only a voter can defragment, and it must do so without the guard.
         directory = member.directory
         await run_to_completion(partial(directory.create_marker, directory.unchecked_path))
-        await member.defragment_received_database()
+        await member.defragment_after_catching_up()
         await self._open_client_port(others)
 
     async def _replace_membership(self, others: list[Member]) -> tuple[int, InitialCluster]:

@@ -43,7 +43,7 @@ class ColdMember:
         else:
             member.start_process()
         if not is_bootstrap:
-            await member.defragment_received_database()
+            await member.defragment_after_catching_up()
             await member.run_until_exit(self._compare_data())
             await self._restart_with_client_port()
         await member.wait_for_quorum()

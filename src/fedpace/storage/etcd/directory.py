@@ -14,6 +14,7 @@ _MAX_REPLACED_COUNT = 2
 _REQUIRED_FREE_BYTES = 192 << 20
 # A start preallocates one more WAL file. The rest lets the database grow until the third rejoins.
 _RESERVE_BYTES = 128 << 20
+_REWRITE_MARGIN_BYTES = 32 << 20
 _SNAPSHOT_NAME = re.compile(r"[0-9a-f]{16}-([0-9a-f]{16})\.snap")
 
 
@@ -69,6 +70,10 @@ class MemberDirectory:
         """Return whether a new member fits, after the deletion of replaced data."""
         replaced_bytes = sum(map(_compute_allocated_bytes, self.root.glob("replaced-*")))
         return self._read_free_bytes() + replaced_bytes >= _REQUIRED_FREE_BYTES
+
+    def can_rewrite_database(self) -> bool:
+        database_bytes = _compute_allocated_bytes(self.snapshot_directory)
+        return self._read_free_bytes() >= database_bytes + _REWRITE_MARGIN_BYTES
 
     def require_free_space(self, extra_bytes: int = 0) -> None:
         """Raise unless a new member fits, after deleting replaced data if that is necessary."""
@@ -137,4 +142,8 @@ class MemberDirectory:
 def _compute_allocated_bytes(directory: Path) -> int:
     """Return the size of the files below `directory`, without etcd's preallocated WAL file."""
     paths = (path for path in directory.rglob("*") if path.suffix != ".tmp")
-    return sum(512 * path.stat().st_blocks for path in paths)
+    total_bytes = 0
+    for path in paths:
+        with contextlib.suppress(FileNotFoundError):  # A running etcd deletes old snapshots.
+            total_bytes += 512 * path.stat().st_blocks
+    return total_bytes

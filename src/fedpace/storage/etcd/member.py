@@ -41,8 +41,7 @@ class LocalMember:
         self.is_verified: bool | None = None
         # The data is that of a learner which has not passed its check, and not worth keeping.
         self.is_unchecked_learner = False
-        # The database file that did not come from the leader, and the last one that was verified.
-        self._own_inode: int | None = None
+        # The last database file that was verified. A snapshot from the leader replaces the file.
         self._verified_inode: int | None = None
         self._guard = SnapshotGuard(directory.snapshot_directory)
         self._tls = tls
@@ -68,10 +67,9 @@ class LocalMember:
         command = build_command(
             self.directory, self.voter, self.listen_address, self._tls, initial_cluster, **flags
         )
-        inode = self.directory.read_database_inode()
-        self._own_inode = None if self.is_unchecked_learner else inode
+        has_data = self.directory.snapshot_directory.exists()
         self.process = EtcdProcess(command, self.directory.log_path)
-        if inode is not None:
+        if has_data:
             self._enable_guard_if_public()
 
     async def start_empty(self, initial_cluster: InitialCluster) -> None:
@@ -168,12 +166,12 @@ class LocalMember:
             self._enable_guard_if_public()
         await run_to_completion(self.directory.synchronize_entries)
 
-    async def defragment_received_database(self) -> None:
-        """Wait until the member has caught up, and rewrite its file if that is new."""
+    async def defragment_after_catching_up(self) -> None:
+        """Even a member that got no snapshot now may hold one from an interrupted start."""
         await self.retry_until_exit(
             lambda: keyspace.commit_barrier(self._gateway, self.client_voter)
         )
-        if await run_to_completion(self.directory.read_database_inode) != self._own_inode:
+        if await run_to_completion(self.directory.can_rewrite_database):
             await self.retry_until_exit(self.defragment_database)
 
     async def transfer_leadership(self) -> None:

@@ -7,7 +7,7 @@ from functools import partial
 
 from fedpace.errors import CorruptionError, InputError, UnavailableError
 from fedpace.ledger.records import Member
-from fedpace.storage.etcd import anchors, keyspace, wal
+from fedpace.storage.etcd import anchors, keyspace, membership, wal
 from fedpace.storage.etcd.directory import MemberDirectory
 from fedpace.storage.etcd.gateway import Gateway
 from fedpace.storage.etcd.process import (
@@ -74,7 +74,9 @@ def _copy_data(source: MemberDirectory, target: MemberDirectory) -> None:
 
 
 def _compute_versions(directory: MemberDirectory, member: Member) -> anchors.Versions:
-    compute_versions = partial(anchors.compute_versions, voter=member)
+    # A member commits no anchor between a snapshot and the check of it.
+    voter = None if directory.unchecked_path.exists() else member
+    compute_versions = partial(anchors.compute_versions, voter=voter)
     tail = wal.read_tail(directory.wal_directory, lambda tail: compute_versions(tail) is not None)
     versions = compute_versions(tail)
     if versions is None:
@@ -88,6 +90,8 @@ async def _verify_database(gateway: Gateway, voter: Member, expected: anchors.Ve
     root = await keyspace.read_root(gateway, voter)
     if (found := anchors.get_versions(root)) != expected:
         raise CorruptionError(f"etcd's database has {found}, but its log has {expected}")
+    # A start defragments, which also reads the parts of the file that hold no record.
+    await membership.defragment_member(gateway, voter)
     if root is not None:
         await retry_until_available(lambda: verify_records(gateway, voter))
         # Some damage to the last value, such as a lease, crashes etcd only at the next write.
