@@ -48,3 +48,31 @@ because a copy of the damaged leader could outvote the intact member. A copy is 
 | Every failed rejoin moved the leadership | Nine terms in 30 s, for a port that was in use | Only damage, a crash or a timeout does |
 | Only a database that was received in this start was defragmented | A kill before that left a copy with the sender's damaged tree, which then reached all three | Every start defragments |
 | A promoted member defragmented with its client port open | The guard is off meanwhile | It stays private |
+| A member with an unchecked snapshot needed its own anchor | Two such members beside an old or full disk could not start | It uses any member's anchor |
+
+## Results
+
+Seeded runs with real etcd 3.4.16, 3.4.23 and 3.5.16 damaged one file of a stopped or running member, or gave
+it an old, empty or full disk, and killed nodes inside the gate. The third voter was current, far behind or
+removed. A seed fixes the choices but not the timing or the page layout, so one pass is weak evidence.
+
+| Commit | Runs | Failed |
+|---|---|---|
+| `69be3f6`, `1898230`: before the guard | 624 | 21 |
+| `19d6665` to `248ac3c` | 761 | 12, of which 5 were the driver's own |
+| `77fba56`, with every seed that had failed | 127 | 0 |
+
+No undamaged member reported corruption in any of them. On `77fba56`, service resumed after a median of 5 s.
+Four runs needed 77 to 101 s until all three voters ran, because timeouts of 30 and 60 s added up. A separate
+timeout for the verification would shorten that, and was not built. The rate of new findings fell with each
+round, but the database has no checksums, so other damage may still pass every check.
+
+Three alternating pairs on an idle machine, `92b29dc` and then `77fba56`:
+
+| Benchmark | Before | After |
+|---|---|---|
+| Three nodes, cycles/s | 1,764; 1,985; 1,734 | 1,729; 1,665; 1,512 |
+| Burst, p99 in seconds | 9.8; 7.5; 8.6 | 8.8; 9.7; 8.4 |
+| Embedded, cycles/s (the same code in both) | 1,270; 1,524; 1,417 | 1,292; 1,415; 1,541 |
+
+Three nodes were slower in each pair, by 6% in the median. That is within the embedded node's spread, and was not profiled.

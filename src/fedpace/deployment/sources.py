@@ -44,7 +44,8 @@ def load_and_probe_connection(directory: Path) -> Connection:
     if not connection.is_any_node_listening():
         print(
             f"No node is listening at {', '.join(connection.urls)}. Start the nodes with "
-            "`fedpace serve` or `fedpace cluster up`. Retrying; Ctrl-C stops.",
+            "`fedpace serve` or `fedpace cluster up`. If they run, they wait for a quorum, and "
+            "their logs give the reason. Retrying; Ctrl-C stops.",
             file=sys.stderr,
         )
     return connection

@@ -2,7 +2,8 @@
 
 A running member regularly commits two entries that store nothing: a marker, which reads the
 versions, and an anchor, which names the marker and what it read. From the last such marker on,
-every write is in the WAL. A member prefers its own, so another's damage cannot discredit it.
+every write is in the WAL. A member uses only its own, so that another's damage cannot discredit it,
+unless it holds an unchecked snapshot.
 """
 
 import secrets

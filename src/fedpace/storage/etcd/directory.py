@@ -14,6 +14,7 @@ _MAX_REPLACED_COUNT = 2
 _REQUIRED_FREE_BYTES = 192 << 20
 # A start preallocates one more WAL file. The rest lets the database grow until the third rejoins.
 _RESERVE_BYTES = 128 << 20
+# bbolt grows the new file in steps of 16 MiB, and the old one can take a step meanwhile.
 _REWRITE_MARGIN_BYTES = 32 << 20
 _SNAPSHOT_NAME = re.compile(r"[0-9a-f]{16}-([0-9a-f]{16})\.snap")
 
