@@ -89,20 +89,13 @@ def catch_up_from_one_voter(cluster: Cluster, *, is_partitioned: bool) -> None:
         _wait_until(has_needed_snapshot, f"snapshot on node {lagging.index}")
     with cluster.record_fault("keep_node_down", leader):
         leader.stop()
-        # The checks excuse the time in which one voter is down and another is recovering.
-        versions: set[int] = set()
-
-        def has_published() -> bool:
-            statuses = [cluster.operator.get_status(node.index) for node in (lagging, third)]
-            if all(statuses):
-                versions.add(max(status["version"] for status in statuses if status))
-            return len(versions) > 1
-
-        seconds = cluster.run.resolution_deadline_seconds
-        _wait_until(has_published, f"new version without node {leader.index}", seconds)
+        # The checks excuse all of this time if the two faults overlap, and would accept a stall.
+        _wait_for_new_version(cluster, [lagging, third])
         if not has_needed_snapshot():
             raise RuntimeError(f"node {lagging.index} caught up without a snapshot")
-        cluster.supervise_nodes(seconds + 2, seconds + 2)
+        end_time = time.monotonic() + cluster.run.resolution_deadline_seconds
+        while time.monotonic() < end_time:
+            _wait_for_new_version(cluster, [lagging, third])
         leader.start()
 
 
@@ -231,6 +224,20 @@ def _wait_until(
         time.sleep(0.005)
         if time.monotonic() > deadline:
             raise TimeoutError(f"no {description} within {timeout_seconds} s")
+
+
+def _wait_for_new_version(cluster: Cluster, nodes: list[Node]) -> None:
+    """Within the resolution deadline, all `nodes` must be ready and their version must rise."""
+    versions: set[int] = set()
+
+    def has_published() -> bool:
+        statuses = [cluster.operator.get_status(node.index) for node in nodes]
+        if all(statuses):
+            versions.add(min(status["version"] for status in statuses if status))
+        return len(versions) > 1
+
+    description = f"new version on nodes {[node.index for node in nodes]}"
+    _wait_until(has_published, description, cluster.run.resolution_deadline_seconds)
 
 
 def _count_needed_snapshots(node: Node) -> int:
