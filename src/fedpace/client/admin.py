@@ -19,7 +19,7 @@ from fedpace.client.admin_messages import (
     RollbackResult,
     VersionReport,
 )
-from fedpace.client.retry import RetryPolicy
+from fedpace.client.retry import RetryPolicy, TransientError
 from fedpace.client.transport import Exchange, Transport
 from fedpace.errors import UnavailableError
 from fedpace.ledger.records import (
@@ -129,9 +129,11 @@ class AdminClient:
     async def wait_until_drained(self) -> ClusterStatus:
         """Return the status once no update is pending, or at the deadline."""
         deadline = time.monotonic() + _DEADLINE_SECONDS
-        while (status := await self.get_status()).pending_count and time.monotonic() < deadline:
+        while True:
+            status = await self._transport.run_with_retries(self._read_current_status)
+            if not status.pending_count or time.monotonic() >= deadline:
+                return status
             await asyncio.sleep(_POLL_SECONDS)
-        return status
 
     async def change_settings(self, change: Callable[[Settings], Settings]) -> Settings:
         """`change` must be idempotent: it is applied again to see whether it took effect."""
@@ -158,6 +160,14 @@ class AdminClient:
     async def open_history(self) -> HistorySource:
         history = decode_value(await self._request_bytes("GET", "history"), History)
         return HistorySource(history, self._read_extents)
+
+    async def _read_current_status(self, url: str) -> ClusterStatus:
+        exchange = Exchange("GET", self._prefix + "status")
+        await self._transport.send_request(url, exchange)
+        status = exchange.decode_response(ClusterStatus)
+        if not status.has_quorum:
+            raise TransientError(f"node={status.node} has no quorum, so its status may be outdated")
+        return status
 
     async def _read_extents(self, extents: Sequence[Extent]) -> list[memoryview | None]:
         """One stalled attempt can use up the deadline, and must not end a long export."""

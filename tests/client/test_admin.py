@@ -1,0 +1,62 @@
+"""The administrator's client against nodes with fixed answers."""
+
+import contextlib
+
+import msgspec
+import pytest
+from aiohttp import test_utils, web
+
+from fedpace.client.admin import AdminClient
+from fedpace.client.admin_messages import ClusterStatus
+from fedpace.client.retry import RetryPolicy
+from fedpace.errors import UnavailableError
+
+
+@contextlib.asynccontextmanager
+async def create_client(*answers: tuple[bool, int, int]):
+    """A node gives `answers` of (has_quorum, version, pending_count), and repeats the last."""
+    remaining = list(answers)
+
+    async def handle_status(_: web.Request) -> web.Response:
+        has_quorum, version, pending_count = remaining.pop(0) if remaining[1:] else remaining[0]
+        status = ClusterStatus(
+            node="node1",
+            model_name="model",
+            has_quorum=has_quorum,
+            problems=[],
+            publisher=None,
+            is_paused=True,
+            version=version,
+            version_age_seconds=0,
+            inference_version=version,
+            policy="fedpace",
+            device_count=1,
+            pending_count=pending_count,
+            buffer_size=1,
+            max_staleness=1,
+            staleness=None,
+            outcome_counts={},
+            refusal_counts={},
+            nodes={},
+        )
+        return web.json_response(msgspec.to_builtins(status))
+
+    application = web.Application()
+    application.router.add_get("/v1/models/model/admin/status", handle_status)
+    policy = RetryPolicy(deadline_seconds=10 if answers[1:] else 0)
+    async with (
+        test_utils.TestServer(application) as server,
+        AdminClient([str(server.make_url(""))], "model", "token", retry_policy=policy) as client,
+    ):
+        yield client
+
+
+async def test_drain_ignores_the_status_of_a_node_without_quorum():
+    async with create_client((False, 4, 0), (True, 7, 3), (True, 8, 0)) as client:
+        assert (await client.wait_until_drained()).version == 8
+
+
+async def test_drain_fails_if_no_node_has_a_quorum():
+    async with create_client((False, 4, 0)) as client:
+        with pytest.raises(UnavailableError, match="node=node1 has no quorum"):
+            await client.wait_until_drained()
