@@ -131,6 +131,7 @@ At `f7f74b6`: 63 faults on separate machines and 495 on single ones without a vi
 No limit was changed.
 
 - **The deadline** is missed beside 16 busy loops per core; see [publisher-takeover.md](publisher-takeover.md#where-it-still-fails).
+- **No check covers the output of `pause`, `status` or `node wait`.** `pause` trusted a node without a quorum, which was noticed only in a run's log. On separate machines, `node wait` twice did not return within 12 s while the archive hung, with 1 or 2 missing copies per node. Three local attempts did not reproduce that.
 - **`overload`** passes on idle cores, but its repair exceeded 90 s on shared ones; see [overload.md](overload.md#starting-requests-in-idle-time).
 
 ## Faults of the harness itself
