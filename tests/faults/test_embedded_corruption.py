@@ -1,6 +1,7 @@
 """An embedded node has one copy of everything. It must report corruption, never serve it."""
 
 import asyncio
+import hashlib
 import io
 import random
 import time
@@ -19,6 +20,9 @@ from tests.faults.recording.devices import Workload
 from tests.faults.scenario import Scenario, create_cluster
 from tests.support.waiting import wait_until
 
+# The default scenario's 256 parameters.
+PAYLOAD_BYTES = 1024
+
 
 @pytest.mark.parametrize("file_kind", ["payload", "model"])
 def test_corrupt_file_is_reported_and_never_served(file_kind: str, tmp_path: Path) -> None:
@@ -30,11 +34,12 @@ def test_corrupt_file_is_reported_and_never_served(file_kind: str, tmp_path: Pat
         with record_load(tmp_path, operator.directory, cluster.run, [Workload()], seed=1):
             wait_until(lambda: operator.get_any_status().get("version", 0) >= 5)
         node.stop()
-        # The largest file starts with a payload, or with version 1, which nothing else needs.
+        # The largest file holds payloads, or starts with version 1, which nothing else needs.
         paths = (node.data_directory / "files").glob(f"{file_kind}-*")
         path = max(paths, key=lambda path: path.stat().st_size)
+        offset = find_applied_payload(path, tmp_path) if file_kind == "payload" else 0
         with cluster.record_fault("corrupt_file", node), path.open("r+b") as file:
-            file.seek(100)
+            file.seek(offset + 100)
             file.write(b"corrupt!")
         node.start()
 
@@ -94,6 +99,21 @@ def test_update_with_lost_payload_is_rejected_at_the_deadline(tmp_path: Path) ->
         if request.end < lost_time
     ]
     assert set(reasons) == {"payload_unavailable"}
+
+
+def find_applied_payload(path: Path, history_directory: Path) -> int:
+    """Return the offset of a float32 payload. The file also holds some that no version needs."""
+    digests = {
+        request.response.digest
+        for request in read_lines(history_directory / "requests-0.jsonl", Request)
+        if request.kind == "final_receipt" and request.response.status == "applied"
+    }
+    data = path.read_bytes()
+    return next(
+        offset
+        for offset in range(0, len(data), PAYLOAD_BYTES)
+        if hashlib.sha256(data[offset : offset + PAYLOAD_BYTES]).hexdigest() in digests
+    )
 
 
 async def download_versions(installation: Path, versions: range) -> list[Request]:
