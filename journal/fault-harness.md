@@ -126,6 +126,10 @@ At `dd3ab88`, before guarantees 18 to 22 had checks: 1,779 faults and 1,952,597 
 
 At `f7f74b6`: 63 faults on separate machines and 495 on single ones without a violation, but `long_history` and a saturated `slow_disks` each failed a check. At `3189461`: 63 faults and 412,584 acknowledged updates on separate machines, with one violation that was the fault log's (see below).
 
+## A rollback that depended on the archive
+
+In one `archive` run (seed 640), a rollback was committed during an archive outage, and a disk was erased at the same moment. The record referred to the restored version's own extent, which the other nodes had deleted after archiving it. No node could read the parent of the next version, so nothing was published for 90 s, until the archive returned (guarantees 5, 16 and 27). A rollback now stores the weights again before its record, as a publication does. Keeping every archived model on the nodes would also work, but defeats the archive.
+
 ## Still open
 
 No limit was changed.

@@ -9,7 +9,7 @@ from fedpace.ledger.records import CredentialsRecord
 from fedpace.protocol.reasons import Reason, RefusedError
 from fedpace.protocol.tokens import format_subject, verify_token
 from fedpace.server.authentication import read_root_secret
-from tests.support.installations import run_fedpace, send_request
+from tests.support.installations import restart_node, run_fedpace, send_request
 from tests.support.protocol_vectors import REPOSITORY_DIRECTORY
 from tests.support.traffic import (
     FAST_SETTINGS,
@@ -77,6 +77,24 @@ def test_rollback_restores_weights_under_a_new_version(start_cluster):
     assert [item["base_version"] for item in run_json("lineage", directory, 3)["updates"]] == [2]
     assert MARKUP_ID in run_fedpace("lineage", directory, 6).stdout
     assert run_json("verify", directory)["verified_version_count"] == 7
+
+
+def test_publication_after_rollback_does_not_need_the_old_file(start_cluster):
+    """That file may be only in an archive, whose outage must not stop publication."""
+    cluster = start_cluster(settings=FAST_SETTINGS)
+    connection = cluster.connection
+    upload_and_resolve(connection, "a")
+    metadata = call_admin(connection, lambda client: client.get_metadata())
+    extent = metadata.versions[1].training.extent
+    upload_and_resolve(connection, "a")
+    run_fedpace("rollback", cluster.directory, 1, "--yes")
+    (path,) = cluster.directory.rglob(extent.file_name)
+    with path.open("r+b") as file:
+        file.seek(extent.offset)
+        file.write(b"corrupt!")
+    restart_node(cluster, "node1")
+    upload_and_resolve(connection, "a")
+    assert get_status(connection).version == 4
 
 
 def test_pause_drains_the_buffer_and_resume_accepts_again(start_cluster):

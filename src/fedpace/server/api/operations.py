@@ -9,7 +9,7 @@ from fedpace.client.admin_messages import (
     RollbackResult,
     VersionReport,
 )
-from fedpace.ledger.records import RollbackRecord
+from fedpace.ledger.records import RollbackRecord, StoredWeights
 from fedpace.protocol.messages import validate_device_id
 from fedpace.protocol.reasons import Reason, RefusedError
 from fedpace.server.api.admin import authorize_administrator
@@ -93,16 +93,20 @@ class OperationsApi:
         entry = await self._services.versions.get_entry(rollback.version)
         if entry.version < replica.state.metadata.pruned_version:
             raise RefusedError(Reason.PRUNED, f"version={entry.version} was pruned")
-        for weights in (entry.training, entry.inference):
-            await self._services.versions.read_weights(entry.version, weights)
+        # The next step reads these weights. Their old copies may be only in an archive.
+        incarnation, copies = replica.incarnation, {}
+        for weights in {entry.training, entry.inference}:
+            content = await self._services.versions.read_weights(entry.version, weights)
+            extent = await self._services.store.append("model", [content])
+            copies[weights] = StoredWeights(weights.digest, extent)
         await replica.commit_record(
             RollbackRecord(
                 node=replica.node_name,
-                incarnation=replica.incarnation,
+                incarnation=incarnation,
                 time_seconds=replica.clock.get_time(),
                 restored_version=entry.version,
-                training=entry.training,
-                inference=entry.inference,
+                training=copies[entry.training],
+                inference=copies[entry.inference],
                 control_epoch=rollback.control_epoch,
             )
         )
