@@ -40,6 +40,18 @@ async def test_by_default_nothing_referenced_is_deleted(start_maintained: StartM
     assert all(cluster.stores.list_copies(extent) == VOTERS for extent in extents)
 
 
+async def test_publications_do_not_close_the_file_of_a_pending_rollback(
+    start_maintained: StartMaintained,
+) -> None:
+    cluster = await start_maintained()
+    extent = await cluster.stores["node1"].append("rollback", [b"weights"])
+    for _ in range(3):
+        await cluster.publish_version()
+    await cluster.wait_for_copies([extent], VOTERS)
+    await cluster.collect_garbage()
+    assert cluster.stores.list_copies(extent) == VOTERS
+
+
 async def test_uncommitted_data_is_deleted_only_after_the_fence(
     start_maintained: StartMaintained,
 ) -> None:

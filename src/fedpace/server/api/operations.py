@@ -97,7 +97,7 @@ class OperationsApi:
         incarnation, copies = replica.incarnation, {}
         for weights in {entry.training, entry.inference}:
             content = await self._services.versions.read_weights(entry.version, weights)
-            extent = await self._services.store.append("model", [content])
+            extent = await self._services.store.append("rollback", [content])
             copies[weights] = StoredWeights(weights.digest, extent)
         await replica.commit_record(
             RollbackRecord(

@@ -9,6 +9,7 @@ No future record can refer to a file once one of these is applied:
 - payload: a CloseRecord with a higher file number;
 - model, state, snapshot: a record that refers to a later file of the same kind and incarnation.
   A node publishes and seals one at a time, so its earlier record has lost its parent by then.
+  A rollback has no parent, so its weights have their own kind, which only a fence closes.
 """
 
 from collections.abc import Iterable

@@ -7,7 +7,7 @@ The random token separates installations, including those restored from the same
 import re
 from typing import Literal, NamedTuple, cast, get_args
 
-FileKind = Literal["payload", "model", "state", "snapshot", "ledger"]
+FileKind = Literal["payload", "model", "rollback", "state", "snapshot", "ledger"]
 
 _NAME_PATTERN = re.compile(
     rf"({'|'.join(get_args(FileKind))})-([^/\0]+)-([0-9]+)-([0-9a-f]+)-([0-9]+)"
