@@ -68,14 +68,17 @@ class ColdStartCoordinator:
                 attempt_count += 1
 
     async def _is_cluster_running(self, statuses: Mapping[str, SupervisorStatus]) -> bool:
-        """Two members that cannot commit do not count, if the third waits for their quorum."""
-        voters = [self._client.voters[name] for name, item in statuses.items() if item.is_voting]
-        is_third_waiting = len(voters) == 2 and len(statuses) == len(self._client.voters)
-        if is_third_waiting and not await keyspace.select_committing_voters(self._gateway, voters):
+        """Two members do not count if one cannot commit, since the third needs both to rejoin."""
+        voting_count = sum(status.is_voting for status in statuses.values())
+        running = [self._client.voters[name] for name, item in statuses.items() if item.is_running]
+        is_third_waiting = voting_count == 2 and len(statuses) == len(self._client.voters)
+        if is_third_waiting and (
+            await keyspace.select_committing_voters(self._gateway, running) != running
+        ):
             self._failed_barrier_count += 1
         else:
             self._failed_barrier_count = 0
-        return len(voters) >= 2 and self._failed_barrier_count < _MAX_FAILED_BARRIER_COUNT
+        return voting_count >= 2 and self._failed_barrier_count < _MAX_FAILED_BARRIER_COUNT
 
     async def _start_cluster(self, attempt_count: int) -> None:
         reports = await self._stop_members()
