@@ -48,6 +48,7 @@ because a copy of the damaged leader could outvote the intact member. A copy is 
 | Every failed rejoin moved the leadership | Nine terms in 30 s, for a port that was in use | Only damage, a crash or a timeout does |
 | Only a database that was received in this start was defragmented | A kill before that left a copy with the sender's damaged tree, which then reached all three | Every start defragments |
 | A promoted member defragmented with its client port open | The guard is off meanwhile | It stays private |
+| One of two running members had to commit | A damaged tree once made the old leader hang while it still voted, so the third never rejoined. The cause is inferred from the logs | Both must commit while the third waits, or a cold start follows |
 | A member with an unchecked snapshot needed its own anchor | Two such members beside an old or full disk could not start | It uses any member's anchor |
 
 ## Results

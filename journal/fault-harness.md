@@ -130,6 +130,8 @@ At `f7f74b6`: 63 faults on separate machines and 495 on single ones without a vi
 
 In one `archive` run (seed 640), a rollback was committed during an archive outage, and a disk was erased at the same moment. The record referred to the restored version's own extent, which the other nodes had deleted after archiving it. No node could read the parent of the next version, so nothing was published for 90 s, until the archive returned (guarantees 5, 16 and 27). A rollback now stores the weights again before its record, as a publication does. The copy has its own kind of file: a review showed that a publication could close a `model` file, and garbage collection delete it, before the rollback's record was committed. Keeping every archived model on the nodes would also work, but defeats the archive.
 
+In one `embedded_disk` run, a power loss came a second after a full disk had been freed, while uploads were paused. The node then refused every upload as `disk_full`. The harness had not synchronized the deletion of its filler file, which probably returned. It now does.
+
 ## Still open
 
 No limit was changed.

@@ -14,6 +14,8 @@ import subprocess
 from collections.abc import Iterator
 from pathlib import Path
 
+from fedpace.storage.durability import sync_path
+
 # The shell is the namespace's init process, and reaps the etcd processes of killed nodes.
 UNSHARE_COMMAND = [
     *["unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc", "sh", "-c"],
@@ -129,3 +131,4 @@ class Disk:
             yield
         finally:
             path.unlink()
+            sync_path(self._directory)  # Otherwise a power loss brings the file back.
