@@ -17,9 +17,9 @@ from benchmarks.report import Report, print_report, summarize_burst, summarize_c
 from benchmarks.resources import create_memory_sampler, split_cpus
 from fedpace.deployment.launcher import LocalCluster
 from fedpace.deployment.node_files import load_node_config
+from fedpace.log.etcd.supervisor import find_etcd
 from fedpace.server.directory import NodeDirectory
-from fedpace.storage.etcd.supervisor import find_etcd
-from fedpace.storage.tls import TlsFiles
+from fedpace.transport.tls import TlsFiles
 
 _PROBES_PER_SECOND = 200.0
 _SLOW_LINK_KILOBITS_PER_SECOND = (20.0, 250.0)

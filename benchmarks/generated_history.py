@@ -7,17 +7,17 @@ from pathlib import Path
 import msgspec
 
 from fedpace.deployment.node_files import load_node_config
+from fedpace.extents.checksum import compute_checksum
+from fedpace.extents.store import ExtentStore
+from fedpace.history.reader import EncodedRecords, read_sealed_state
+from fedpace.history.sealing import Root, capture_seal_contents, write_seal
 from fedpace.ledger.machine import add_seal, apply_record
 from fedpace.ledger.records import Record, SegmentRecord, StartRecord, decode_value, encode_value
 from fedpace.ledger.state import LedgerState
+from fedpace.log.ledger_log import Manifest
 from fedpace.server.bootstrap import open_offline_store, write_bootstrap
 from fedpace.server.directory import NodeDirectory
-from fedpace.storage.extents.buffers import BLOCK_BYTES
-from fedpace.storage.extents.checksum import compute_checksum
-from fedpace.storage.extents.store import ExtentStore
-from fedpace.storage.history import EncodedRecords, read_sealed_state
-from fedpace.storage.ledger_log import Manifest
-from fedpace.storage.sealing import Root, capture_seal_contents, write_seal
+from fedpace.transport.buffers import BLOCK_BYTES
 
 _SEGMENT_BYTES = 1024
 

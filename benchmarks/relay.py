@@ -19,7 +19,7 @@ from benchmarks import options
 from benchmarks.load.results import LoadResult
 from benchmarks.report import print_report, summarize_cycles
 from fedpace.deployment.limits import raise_open_file_limit
-from fedpace.server.allocator import configure_allocator
+from fedpace.runtime.allocator import configure_allocator
 
 _PAYLOAD = bytes(200_000)
 _BUFFER_BYTES = 1 << 20

@@ -53,7 +53,7 @@ A third reading added these:
 | No history had an evaluation hook | Guarantee 24. The hook's loss is a function of the weights' digest, so the check recomputes every decision |
 | No import was followed by load and faults | Guarantee 25. The import is a fault within one history, so every other check spans it |
 | A false report of a corrupt copy passed | It is a violation on any node without a corrupted file, a power loss or a full disk. The last two can tear a write: a full disk gave one such report on separate machines |
-| A rejoin discards a member's disk, so etcd never started from damaged files | `corrupt_etcd_at_cold_start`. 31 in a row passed. Random bytes almost never keep the checksums valid; `tests/storage/etcd/test_divergence.py` has that case |
+| A rejoin discards a member's disk, so etcd never started from damaged files | `corrupt_etcd_at_cold_start`. 31 in a row passed. Random bytes almost never keep the checksums valid; `tests/log/etcd/test_divergence.py` has that case |
 | "Saturated cores" could not be reproduced | `--busy-loops` |
 
 A fourth added these:

@@ -6,8 +6,8 @@ import msgspec
 import numpy as np
 from threadpoolctl import threadpool_limits
 
+from fedpace.files.toml_files import apply_assignments
 from fedpace.model.schema import Vector
-from fedpace.model.toml_files import apply_assignments
 from fedpace.simulation.scenario import Scenario
 from fedpace.simulation.tasks.interface import TrainingJob
 from fedpace.simulation.tasks.registry import create_task

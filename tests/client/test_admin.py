@@ -7,9 +7,9 @@ import pytest
 from aiohttp import test_utils, web
 
 from fedpace.client.admin import AdminClient
-from fedpace.client.admin_messages import ClusterStatus
 from fedpace.client.retry import RetryPolicy
 from fedpace.errors import UnavailableError
+from fedpace.protocol.admin_messages import ClusterStatus
 
 
 @contextlib.asynccontextmanager

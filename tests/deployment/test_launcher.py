@@ -12,7 +12,7 @@ from fedpace.deployment.connection import load_connection
 from fedpace.deployment.launcher import LocalCluster
 from fedpace.deployment.node_files import find_node_directory, load_node_config
 from fedpace.errors import UnavailableError
-from fedpace.storage.etcd.process import has_terminated
+from fedpace.log.etcd.process import has_terminated
 from tests.support.installations import create_test_installation, run_fedpace
 from tests.support.traffic import upload_and_resolve
 from tests.support.waiting import wait_until

@@ -2,8 +2,8 @@ from types import SimpleNamespace
 
 from fedpace.errors import UnavailableError
 from fedpace.ledger.records import encode_value
-from fedpace.server.replication.heartbeats import Heartbeat, HeartbeatMonitor
-from fedpace.storage.peers import PeerStoppedError
+from fedpace.server.replica.heartbeats import Heartbeat, HeartbeatMonitor
+from fedpace.transport.peers import PeerStoppedError
 
 
 async def test_only_a_refused_connection_shows_that_a_member_has_stopped():

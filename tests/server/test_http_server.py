@@ -7,19 +7,19 @@ import socket
 import ssl
 
 import pytest
+from fedpace.storage import stream_server
 
 from fedpace.deployment.certificates import create_authority
 from fedpace.deployment.ports import find_free_ports
 from fedpace.protocol.reasons import RefusedError
-from fedpace.server.http import connection as http_connection
 from fedpace.server.http import server as http_server
-from fedpace.server.http.messages import (
+from fedpace.transport.http import connection as http_connection
+from fedpace.transport.http.messages import (
     BodyInterruptedError,
     Response,
     build_json_response,
     build_refusal_response,
 )
-from fedpace.storage import stream_server
 
 HOST = "127.0.0.1"
 LARGE_BODY = bytes(range(256)) * 65536

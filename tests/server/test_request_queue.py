@@ -6,9 +6,9 @@ import pytest
 from fedpace.protocol.reasons import Reason, RefusedError
 from fedpace.server.activity import Activity
 from fedpace.server.http import request_queue
-from fedpace.server.http.messages import Request, build_json_response
 from fedpace.server.http.request_queue import RequestQueue
 from fedpace.server.http.routing import Route, Router
+from fedpace.transport.http.messages import Request, build_json_response
 
 LIMIT = request_queue._BATCH_SIZE
 
@@ -49,28 +49,28 @@ async def clock(backpressure, monkeypatch):
 
 
 async def test_each_iteration_starts_a_bounded_number_in_order(queue):
-    turns = [queue.request_turn() for _ in range(3 * LIMIT + 1)]
+    turns = [queue.acquire_admission() for _ in range(3 * LIMIT + 1)]
     for started_count in (LIMIT, 2 * LIMIT, 3 * LIMIT, 3 * LIMIT + 1):
         is_started = [turn is None or turn.done() for turn in turns]
         assert is_started == [index < started_count for index in range(len(turns))]
         await asyncio.sleep(0)
-    assert queue.request_turn() is None
+    assert queue.acquire_admission() is None
 
 
 async def test_cancelled_request_does_not_block_later_ones(queue):
-    *_, cancelled, last = [queue.request_turn() for _ in range(LIMIT + 2)]
+    *_, cancelled, last = [queue.acquire_admission() for _ in range(LIMIT + 2)]
     cancelled.cancel()
     await last
 
 
 async def test_long_wait_refuses_new_requests_until_the_queue_drains(queue, monkeypatch):
     monkeypatch.setattr(request_queue, "_MAX_WAIT_SECONDS", -1.0)
-    *_, last = [queue.request_turn() for _ in range(LIMIT + 1)]
+    *_, last = [queue.acquire_admission() for _ in range(LIMIT + 1)]
     with pytest.raises(RefusedError) as refusal:
-        queue.request_turn()
+        queue.acquire_admission()
     assert refusal.value.reason is Reason.OVERLOADED
     await last
-    assert queue.request_turn() is None
+    assert queue.acquire_admission() is None
 
 
 def list_started_indexes(turns):
@@ -78,7 +78,7 @@ def list_started_indexes(turns):
 
 
 async def test_backpressure_starts_the_newest_requests_after_each_timer(queue, clock):
-    turns = [queue.request_turn() for _ in range(3 * LIMIT)]
+    turns = [queue.acquire_admission() for _ in range(3 * LIMIT)]
     await asyncio.sleep(0)
     assert list_started_indexes(turns) == list(range(LIMIT))
     await clock.run_timer()
@@ -88,7 +88,7 @@ async def test_backpressure_starts_the_newest_requests_after_each_timer(queue, c
 
 
 async def test_late_timers_delay_a_batch_until_the_maximum_period(queue, clock):
-    *_, last = [queue.request_turn() for _ in range(LIMIT + 1)]
+    *_, last = [queue.acquire_admission() for _ in range(LIMIT + 1)]
     for _ in range(3):
         await clock.run_timer(lag_seconds=0.2)
         assert not last.done()
@@ -97,30 +97,30 @@ async def test_late_timers_delay_a_batch_until_the_maximum_period(queue, clock):
 
 
 async def test_first_punctual_timer_starts_a_batch(queue, clock):
-    *_, last = [queue.request_turn() for _ in range(LIMIT + 1)]
+    *_, last = [queue.acquire_admission() for _ in range(LIMIT + 1)]
     await clock.run_timer(lag_seconds=0.2)
     await clock.run_timer(lag_seconds=0.001)
     assert last.done()
 
 
 async def test_limit_outlasts_backpressure_until_the_queue_is_empty(queue, clock, backpressure):
-    turns = [queue.request_turn() for _ in range(2 * LIMIT)]
+    turns = [queue.acquire_admission() for _ in range(2 * LIMIT)]
     backpressure.is_active = False
-    turns.append(queue.request_turn())
+    turns.append(queue.acquire_admission())
     await clock.run_timer()
     assert turns[-1].done() and not turns[LIMIT].done()
     while clock.timers:
         await clock.run_timer()
-    *_, last = [queue.request_turn() for _ in range(LIMIT + 1)]
+    *_, last = [queue.acquire_admission() for _ in range(LIMIT + 1)]
     await asyncio.sleep(0)
     assert last.done()
 
 
 async def test_backpressure_refuses_the_oldest_requests_instead_of_new_ones(queue, clock):
-    *_, cancelled, oldest = [queue.request_turn() for _ in range(LIMIT + 2)]
+    *_, cancelled, oldest = [queue.acquire_admission() for _ in range(LIMIT + 2)]
     cancelled.cancel()
     clock.seconds += 15
-    newest = queue.request_turn()
+    newest = queue.acquire_admission()
     await clock.run_timer(lag_seconds=1)
     assert oldest.exception().reason is Reason.OVERLOADED
     assert newest.result() is None
@@ -128,14 +128,14 @@ async def test_backpressure_refuses_the_oldest_requests_instead_of_new_ones(queu
 
 async def test_backlog_extends_the_limit_only_for_a_bounded_time(queue, clock, backpressure):
     for _ in range(LIMIT + 1):
-        queue.request_turn()
+        queue.acquire_admission()
     backpressure.is_active, turns = False, []
     while clock.seconds < 20:
-        turns += [queue.request_turn() for _ in range(LIMIT + 1)]
+        turns += [queue.acquire_admission() for _ in range(LIMIT + 1)]
         await clock.run_timer(lag_seconds=1)
     assert clock.timers
     with pytest.raises(RefusedError):
-        queue.request_turn()
+        queue.acquire_admission()
     await clock.run_timer()
     await asyncio.gather(*turns, return_exceptions=True)
     assert not clock.timers

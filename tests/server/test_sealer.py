@@ -54,10 +54,10 @@ class DeletedPolicyState:
     def get_unsealed_records(self):
         return list(enumerate(map(encode_value, self.coordinator.log), 1))
 
-    def is_short_of_space(self, _):
+    def is_disk_space_low(self, _):
         return False
 
-    async def synchronize(self):
+    async def run_read_barrier(self):
         for record in self.unapplied_records:
             assert self.coordinator.apply_record(record)
 

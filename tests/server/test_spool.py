@@ -6,12 +6,12 @@ from types import SimpleNamespace
 
 import pytest
 
+from fedpace.extents import space
 from fedpace.protocol.reasons import RefusedError
 from fedpace.server.config import Limits
 from fedpace.server.ingest.receiver import Receiver
 from fedpace.server.ingest.spool import Spool
 from fedpace.server.ingest.uploads import Ingest
-from fedpace.storage.extents import space
 from tests.support.core import MemoryCoordinator
 
 BROADCAST = SimpleNamespace(register_query=lambda *_, **__: None)

@@ -9,13 +9,13 @@ import pytest
 
 from fedpace.aggregation.segments import SegmentTask
 from fedpace.deployment.installation import create_zero_model
+from fedpace.extents.checksum import compute_checksum
+from fedpace.extents.local import LocalFiles
+from fedpace.extents.names import FileName
 from fedpace.ledger.records import Extent
+from fedpace.log.etcd.process import has_terminated
 from fedpace.model.encoding import Encoding
 from fedpace.server.publication import sum_process
-from fedpace.storage.etcd.process import has_terminated
-from fedpace.storage.extents.checksum import compute_checksum
-from fedpace.storage.extents.local import LocalFiles
-from fedpace.storage.extents.names import FileName
 from tests.support.traffic import FAST_SETTINGS, run_json, upload_and_resolve
 from tests.support.waiting import wait_until
 

@@ -13,6 +13,7 @@ import pytest
 
 from fedpace.client.device import Model
 from fedpace.errors import InputError
+from fedpace.log.etcd.process import has_terminated
 from fedpace.protocol.messages import CheckIn, Receipt
 from fedpace.simulation.devices import create_devices
 from fedpace.simulation.fleet.capacity import check_capacity
@@ -22,7 +23,6 @@ from fedpace.simulation.fleet.reports import compute_median
 from fedpace.simulation.scenario import Cohort, Scenario, TaskSpec, load_scenario
 from fedpace.simulation.tasks.registry import create_task
 from fedpace.simulation.virtual.engine import run_simulation
-from fedpace.storage.etcd.process import has_terminated
 from tests.support.installations import run_fedpace
 from tests.support.simulations import MeanTask
 from tests.support.traffic import call_admin, run_json, upload_constant

@@ -3,7 +3,7 @@ import math
 import pytest
 
 from fedpace.errors import InputError
-from fedpace.model.toml_files import apply_assignments
+from fedpace.files.toml_files import apply_assignments
 from fedpace.simulation.devices import DeviceModel, JobPlan, create_devices
 from fedpace.simulation.scenario import (
     Distribution,

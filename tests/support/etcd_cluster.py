@@ -16,16 +16,16 @@ import psutil
 from fedpace.deployment.certificates import create_authority
 from fedpace.deployment.ports import find_free_ports
 from fedpace.ledger.records import Member
-from fedpace.storage.etcd import membership
-from fedpace.storage.etcd.directory import MemberDirectory
-from fedpace.storage.etcd.gate_client import GateClient
-from fedpace.storage.etcd.gate_messages import SupervisorStatus
-from fedpace.storage.etcd.gateway import Gateway
-from fedpace.storage.etcd.log import EtcdLog
-from fedpace.storage.etcd.process import has_terminated
-from fedpace.storage.etcd.supervisor import prepare_bootstrap
-from fedpace.storage.ledger_log import LedgerLog, Manifest
-from fedpace.storage.peers import PeerClient
+from fedpace.log.etcd import membership
+from fedpace.log.etcd.directory import MemberDirectory
+from fedpace.log.etcd.gate_client import GateClient
+from fedpace.log.etcd.gate_messages import SupervisorStatus
+from fedpace.log.etcd.gateway import Gateway
+from fedpace.log.etcd.log import EtcdLog
+from fedpace.log.etcd.process import has_terminated
+from fedpace.log.etcd.supervisor import prepare_bootstrap
+from fedpace.log.ledger_log import LedgerLog, Manifest
+from fedpace.transport.peers import PeerClient
 from tests.support.etcd_voter import run_voter
 from tests.support.waiting import TIMEOUT_SECONDS, poll_until, wait_until
 

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import psutil
 
-from fedpace.storage.etcd import keyspace
+from fedpace.log.etcd import keyspace
 from tests.support.etcd_cluster import NAMES, EtcdCluster, replace_bytes
 from tests.support.waiting import poll_until, wait_until_async
 

@@ -8,10 +8,10 @@ import signal
 from pathlib import Path
 
 from fedpace.ledger.records import Member
-from fedpace.storage import failpoints
-from fedpace.storage.etcd import health, member, process, supervisor
-from fedpace.storage.peers import PeerClient, PeerServer
-from fedpace.storage.tls import TlsFiles
+from fedpace.log.etcd import health, member, process, supervisor
+from fedpace.runtime import failpoints
+from fedpace.transport.peers import PeerClient, PeerServer
+from fedpace.transport.tls import TlsFiles
 
 
 def run_voter(

@@ -8,12 +8,12 @@ from pathlib import Path
 
 from fedpace.deployment.certificates import create_authority
 from fedpace.deployment.ports import find_free_ports
+from fedpace.extents.config import StorageConfig
+from fedpace.extents.local import LocalFiles
+from fedpace.extents.store import ExtentStore, FileKind
 from fedpace.ledger.records import Extent, Member
 from fedpace.model.encoding import ByteBuffer
-from fedpace.storage.config import StorageConfig
-from fedpace.storage.extents.local import LocalFiles
-from fedpace.storage.extents.store import ExtentStore, FileKind
-from fedpace.storage.peers import BufferHandler, PeerClient, PeerServer
+from fedpace.transport.peers import BufferHandler, PeerClient, PeerServer
 from tests.support.waiting import wait_until_async
 
 VOTERS = ["node1", "node2", "node3"]

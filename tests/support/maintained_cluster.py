@@ -12,21 +12,21 @@ import msgspec
 import numpy as np
 
 from fedpace.deployment.installation import create_zero_model
+from fedpace.extents.config import StorageConfig
+from fedpace.history.retention import Retention
+from fedpace.history.sealing import build_manifest, capture_seal_contents, write_seal
 from fedpace.ledger import records
 from fedpace.ledger.machine import add_seal
 from fedpace.ledger.records import Extent, Seal, StoredWeights, VersionEntry
 from fedpace.ledger.settings import RetentionSettings, Settings
 from fedpace.ledger.state import Metadata, create_state
 from fedpace.ledger.updates import RESOLUTION_DTYPE, Outcome
+from fedpace.log.sqlite_log import SqliteLog
+from fedpace.maintenance.garbage import GarbageCollector, PolicyStateCollector
+from fedpace.maintenance.jobs import advance_retention, run_maintenance
 from fedpace.policy.interface import Pace
 from fedpace.server.activity import Activity
-from fedpace.server.replication.replica import Replica
-from fedpace.storage.config import StorageConfig
-from fedpace.storage.extents.garbage import GarbageCollector, PolicyStateCollector
-from fedpace.storage.extents.maintenance import advance_retention, run_maintenance
-from fedpace.storage.extents.retention import Retention
-from fedpace.storage.sealing import build_manifest, capture_seal_contents, write_seal
-from fedpace.storage.sqlite_log import SqliteLog
+from fedpace.server.replica.replica import Replica
 from tests.support.extent_cluster import ExtentCluster
 from tests.support.waiting import wait_until_async
 
@@ -173,7 +173,7 @@ class MaintainedCluster:
         is_valid = await self.get_replica().commit_record(record)
         for node in self._nodes.values():
             if not node.tasks[0].done():
-                await node.replica.synchronize()
+                await node.replica.run_read_barrier()
         return is_valid
 
     async def advance_retention(self) -> None:

@@ -45,7 +45,7 @@ def verify_directory(
     import msgspec
 
     from fedpace.deployment.sources import open_history
-    from fedpace.storage.verification import VerificationReport, verify_history
+    from fedpace.history.verification import VerificationReport, verify_history
 
     async def verify_source() -> VerificationReport:
         async with open_history(directory) as source:
@@ -85,7 +85,7 @@ def export_directory(
 
     from fedpace.deployment.offline import open_stopped_node
     from fedpace.deployment.sources import open_history
-    from fedpace.storage.export import ExportReport, write_export
+    from fedpace.history.export import ExportReport, write_export
 
     async def export_source() -> ExportReport:
         async with (open_stopped_node if offline else open_history)(directory) as source:

@@ -9,8 +9,8 @@ from fedpace.cli.options import InstallationArgument, JsonOption
 from fedpace.cli.output import format_time, print_json, print_table
 
 if TYPE_CHECKING:
-    from fedpace.client.admin_messages import ClusterStatus
-    from fedpace.storage.lineage import LineageStep
+    from fedpace.history.lineage import LineageStep
+    from fedpace.protocol.admin_messages import ClusterStatus
 
 _CountOption = Annotated[int, typer.Option(min=1, max=1000, help="The most rows to show.")]
 _DIGEST_DIGITS = 12
@@ -112,7 +112,7 @@ def show_lineage(
 ) -> None:
     """Show the updates that a version applied or rejected, heaviest first. JSON has all of them."""
     from fedpace.deployment.sources import open_history
-    from fedpace.storage.lineage import find_lineage
+    from fedpace.history.lineage import find_lineage
 
     async def read_lineage() -> "LineageStep":
         async with open_history(directory) as source:

@@ -133,7 +133,7 @@ def start_cluster(
 ) -> None:
     """Start every node and etcd member on this machine. Ctrl-C stops them all."""
     from fedpace.deployment.launcher import LocalCluster
-    from fedpace.storage.etcd.process import find_etcd
+    from fedpace.log.etcd.process import find_etcd
 
     if not directory.exists() or not any(directory.iterdir()):
         if nodes != 1:

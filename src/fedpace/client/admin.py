@@ -12,16 +12,10 @@ from urllib.parse import quote
 
 import msgspec
 
-from fedpace.client.admin_messages import (
-    ClusterStatus,
-    DeviceReport,
-    RollbackRequest,
-    RollbackResult,
-    VersionReport,
-)
 from fedpace.client.retry import RetryPolicy, TransientError
 from fedpace.client.transport import Exchange, Transport
 from fedpace.errors import UnavailableError
+from fedpace.history.reader import History, HistorySource
 from fedpace.ledger.records import (
     Extent,
     PauseRecord,
@@ -32,8 +26,14 @@ from fedpace.ledger.records import (
 )
 from fedpace.ledger.settings import Settings
 from fedpace.ledger.state import Metadata
+from fedpace.protocol.admin_messages import (
+    ClusterStatus,
+    DeviceReport,
+    RollbackRequest,
+    RollbackResult,
+    VersionReport,
+)
 from fedpace.protocol.messages import validate_device_id
-from fedpace.storage.history import History, HistorySource
 
 _Result = TypeVar("_Result")
 

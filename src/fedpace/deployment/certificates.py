@@ -18,7 +18,7 @@ from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from fedpace.deployment.private_files import write_private_file
 from fedpace.errors import InputError
-from fedpace.storage.tls import TlsFiles
+from fedpace.transport.tls import TlsFiles
 
 # Firmware pins the authority for a meter's service life.
 AUTHORITY_LIFETIME = datetime.timedelta(days=30 * 365)

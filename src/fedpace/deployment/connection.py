@@ -17,9 +17,9 @@ import tomli_w
 from fedpace.deployment.credentials import TOKEN_FILE_NAMES, TokenIssuer
 from fedpace.deployment.private_files import write_private_file
 from fedpace.errors import InputError
-from fedpace.model.toml_files import read_toml
+from fedpace.files.toml_files import read_toml
 from fedpace.protocol.tokens import Role
-from fedpace.storage.tls import TlsFiles
+from fedpace.transport.tls import TlsFiles
 
 ADMIN_DIRECTORY_NAME = "admin"
 _CONNECTION_FILE_NAME = "connection.toml"

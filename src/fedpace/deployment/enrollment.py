@@ -9,7 +9,7 @@ from pathlib import Path
 from fedpace.deployment.credentials import TokenIssuer, validate_name
 from fedpace.deployment.private_files import open_private_file
 from fedpace.errors import InputError
-from fedpace.model.csv_files import TOTAL_NAMES, open_csv
+from fedpace.files.csv_files import TOTAL_NAMES, open_csv
 from fedpace.protocol.tokens import Role
 
 # In order of preference.

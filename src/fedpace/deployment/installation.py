@@ -17,11 +17,11 @@ from fedpace.deployment.node_files import write_node_files
 from fedpace.errors import InputError
 from fedpace.ledger.records import Member
 from fedpace.ledger.settings import Settings
+from fedpace.log.etcd.supervisor import prepare_bootstrap
 from fedpace.model.schema import ModelSchema, TensorSpec, Vector
+from fedpace.runtime.durability import sync_path
 from fedpace.server.bootstrap import write_initial_state
 from fedpace.server.directory import NodeDirectory
-from fedpace.storage.durability import sync_path
-from fedpace.storage.etcd.supervisor import prepare_bootstrap
 
 DEFAULT_MODEL_NAME = "default"
 _MODEL_NAME_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9_.-]{0,63}")

@@ -15,8 +15,8 @@ import psutil
 from fedpace.deployment.connection import Connection, load_connection
 from fedpace.deployment.node_files import list_node_directories, load_node_config
 from fedpace.errors import InputError, UnavailableError
-from fedpace.server.http.server import check_port_is_free
-from fedpace.storage.etcd.process import find_etcd, has_terminated
+from fedpace.log.etcd.process import find_etcd, has_terminated
+from fedpace.transport.http.server import check_port_is_free
 
 _POLL_INTERVAL_SECONDS = 0.1
 _LOG_TAIL_LINE_COUNT = 8

@@ -5,8 +5,8 @@ from dataclasses import dataclass
 
 from fedpace.deployment.ports import find_free_ports
 from fedpace.errors import InputError
+from fedpace.files.toml_files import apply_assignments
 from fedpace.ledger.records import VOTER_COUNT, Member
-from fedpace.model.toml_files import apply_assignments
 from fedpace.protocol.messages import DEFAULT_PORT
 from fedpace.server.config import NodeConfig, TlsMode
 

@@ -12,11 +12,11 @@ from fedpace.deployment.connection import create_directory_error
 from fedpace.deployment.credentials import write_root_secret
 from fedpace.deployment.private_files import write_private_file
 from fedpace.errors import InputError
-from fedpace.model.toml_files import read_toml
+from fedpace.files.toml_files import read_toml
+from fedpace.runtime.durability import sync_path
 from fedpace.server.authentication import read_root_secret
 from fedpace.server.config import NodeConfig, is_valid_host
 from fedpace.server.directory import NodeDirectory
-from fedpace.storage.durability import sync_path
 
 
 def write_node_files(directory: NodeDirectory, config: NodeConfig, admin_directory: Path) -> None:

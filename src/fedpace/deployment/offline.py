@@ -8,17 +8,17 @@ from pathlib import Path
 
 from fedpace.deployment.node_files import find_node_directory, load_node_config
 from fedpace.errors import CorruptionError, UnavailableError
+from fedpace.extents.archive import Archive
+from fedpace.history.export import open_files
+from fedpace.history.reader import History, HistorySource, capture_history, read_sealed_state
+from fedpace.history.sealing import Root
 from fedpace.ledger.machine import apply_record
 from fedpace.ledger.records import Extent, decode_record, decode_value
+from fedpace.log.etcd.recovery import open_offline_log
+from fedpace.log.ledger_log import LedgerLog
+from fedpace.log.sqlite_log import SqliteLog
 from fedpace.server.directory import lock_directory
-from fedpace.storage.etcd.recovery import open_offline_log
-from fedpace.storage.export import open_files
-from fedpace.storage.extents.archive import Archive
-from fedpace.storage.history import History, HistorySource, capture_history, read_sealed_state
-from fedpace.storage.ledger_log import LedgerLog
-from fedpace.storage.sealing import Root
-from fedpace.storage.sqlite_log import SqliteLog
-from fedpace.storage.tls import TlsFiles
+from fedpace.transport.tls import TlsFiles
 
 _logger = logging.getLogger(__name__)
 

@@ -4,8 +4,8 @@ from collections.abc import Sequence
 
 import msgspec
 
+from fedpace.files.toml_files import apply_assignments
 from fedpace.ledger.settings import Settings
-from fedpace.model.toml_files import apply_assignments
 from fedpace.server.settings_check import validate_settings
 
 

@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import TextIO
 
-from fedpace.storage.durability import sync_path
+from fedpace.runtime.durability import sync_path
 
 
 @contextlib.contextmanager

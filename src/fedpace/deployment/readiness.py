@@ -4,10 +4,10 @@ import asyncio
 import time
 from collections.abc import Callable
 
-from fedpace.client.admin_messages import NodeStatus
 from fedpace.deployment.connection import Connection
 from fedpace.deployment.sources import create_admin_client
 from fedpace.errors import UnavailableError
+from fedpace.protocol.admin_messages import NodeStatus
 
 _POLL_INTERVAL_SECONDS = 0.2
 

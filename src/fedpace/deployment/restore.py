@@ -10,11 +10,11 @@ from fedpace.deployment.connection import Connection
 from fedpace.deployment.installation import create_installation
 from fedpace.deployment.layout import Layout
 from fedpace.errors import InputError
+from fedpace.history.export import FILES_DIRECTORY_NAME, open_export
 from fedpace.ledger.machine import apply_record
 from fedpace.ledger.records import RestoreRecord, encode_value
 from fedpace.ledger.state import LedgerState, Metadata
 from fedpace.server.bootstrap import open_offline_store, write_bootstrap
-from fedpace.storage.export import FILES_DIRECTORY_NAME, open_export
 
 # A record names versions as 64-bit integers, and JSON readers keep only 53 bits.
 _MAX_VERSION = 2**53

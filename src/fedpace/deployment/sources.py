@@ -11,8 +11,8 @@ from fedpace.client.admin import AdminClient
 from fedpace.client.device import DeviceClient
 from fedpace.client.retry import RetryPolicy
 from fedpace.deployment.connection import Connection, load_connection
-from fedpace.storage.export import is_export, open_export
-from fedpace.storage.history import HistorySource
+from fedpace.history.export import is_export, open_export
+from fedpace.history.reader import HistorySource
 
 _Result = TypeVar("_Result")
 

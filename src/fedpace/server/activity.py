@@ -7,10 +7,10 @@ from typing import NamedTuple
 import numpy as np
 from prometheus_client import Histogram
 
-from fedpace.client.admin_messages import DELAY_BUCKETS, RecentRefusal
 from fedpace.ledger.records import VersionEntry
 from fedpace.ledger.rows import Rows
 from fedpace.ledger.updates import Outcome
+from fedpace.protocol.admin_messages import DELAY_BUCKETS, RecentRefusal
 from fedpace.protocol.reasons import HTTP_STATUS, RETRYABLE_STATUSES, Reason
 
 # Holds a whole reconnect burst of 15,000 refusals.

@@ -9,7 +9,7 @@ import asyncio
 import time
 from typing import NoReturn
 
-from fedpace.server.replication.replica import Replica
+from fedpace.server.replica.replica import Replica
 
 POLL_SECONDS = 0.1
 # Longer than an ordinary step, and than a takeover after a crash.

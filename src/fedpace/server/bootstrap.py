@@ -8,23 +8,23 @@ from collections.abc import AsyncIterator, Sequence
 from contextlib import asynccontextmanager
 
 from fedpace.errors import CorruptionError
+from fedpace.extents.config import StorageConfig
+from fedpace.extents.local import LocalFiles
+from fedpace.extents.store import ExtentStore
+from fedpace.history.checkpoints import write_weights
+from fedpace.history.reader import EncodedRecords
+from fedpace.history.sealing import build_manifest, capture_seal_contents, write_seal
 from fedpace.ledger.machine import add_seal
 from fedpace.ledger.records import Member, VersionEntry, decode_value, encode_value
 from fedpace.ledger.settings import Settings
 from fedpace.ledger.state import LedgerState, create_state
+from fedpace.log.ledger_log import LedgerLog, Manifest
 from fedpace.model.schema import ModelSchema, Vector
+from fedpace.runtime.durability import sync_path
+from fedpace.runtime.retries import retry_until_available
 from fedpace.server.directory import NodeDirectory
-from fedpace.server.replication.replica import RETRY_SECONDS
+from fedpace.server.replica.replica import RETRY_SECONDS
 from fedpace.server.settings_check import validate_settings
-from fedpace.storage.checkpoints import write_weights
-from fedpace.storage.config import StorageConfig
-from fedpace.storage.durability import sync_path
-from fedpace.storage.extents.local import LocalFiles
-from fedpace.storage.extents.store import ExtentStore
-from fedpace.storage.history import EncodedRecords
-from fedpace.storage.ledger_log import LedgerLog, Manifest
-from fedpace.storage.retries import retry_until_available
-from fedpace.storage.sealing import build_manifest, capture_seal_contents, write_seal
 
 
 def write_initial_state(

@@ -9,8 +9,8 @@ from typing import Literal
 
 import msgspec
 
+from fedpace.extents.config import PositiveFloat, PositiveInteger, StorageConfig
 from fedpace.ledger.records import VOTER_COUNT, Member
-from fedpace.storage.config import PositiveFloat, PositiveInteger, StorageConfig
 
 TlsMode = Literal["auto", "on", "proxy"]
 _NODE_NAME_PATTERN = re.compile(r"[a-z0-9][a-z0-9-]{0,31}")

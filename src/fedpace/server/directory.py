@@ -7,7 +7,7 @@ from pathlib import Path
 import filelock
 
 from fedpace.errors import InputError
-from fedpace.storage.durability import create_directory
+from fedpace.runtime.durability import create_directory
 
 
 @dataclass(frozen=True)

@@ -15,8 +15,9 @@ import uvloop
 
 from fedpace.errors import FedpaceError
 from fedpace.model.encoding import get_max_payload_length
+from fedpace.runtime.allocator import configure_allocator, release_memory_periodically
+from fedpace.runtime.retries import retry_until_available
 from fedpace.server.activity import Activity
-from fedpace.server.allocator import configure_allocator, release_memory_periodically
 from fedpace.server.api.admin import AdminApi
 from fedpace.server.api.device import DeviceApi
 from fedpace.server.api.operations import OperationsApi
@@ -26,11 +27,10 @@ from fedpace.server.bootstrap import consume_bootstrap
 from fedpace.server.config import NodeConfig
 from fedpace.server.directory import NodeDirectory, lock_directory
 from fedpace.server.http.routing import Router
-from fedpace.server.http.server import check_port_is_free, serve_http
-from fedpace.server.replication.replica import Replica
+from fedpace.server.replica.replica import Replica
 from fedpace.server.wiring import open_storage, start_services
-from fedpace.storage.retries import retry_until_available
-from fedpace.storage.tls import TlsFiles
+from fedpace.transport.http.server import check_port_is_free, serve_http
+from fedpace.transport.tls import TlsFiles
 
 _DRAIN_SECONDS = 10.0
 _MEMBERSHIP_CHECK_SECONDS = 0.5
@@ -109,7 +109,7 @@ async def _serve_node(
             )
         )
         await retry_until_available(
-            replica.synchronize,
+            replica.run_read_barrier,
             _MEMBERSHIP_CHECK_SECONDS,
             lambda error: _logger.warning("catching up with the ledger", cause=str(error)),
         )

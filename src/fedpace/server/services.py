@@ -2,6 +2,9 @@
 
 from dataclasses import dataclass
 
+from fedpace.extents.store import ExtentStore
+from fedpace.history.seal_reader import SealReader
+from fedpace.log.etcd.supervisor import EtcdSupervisor
 from fedpace.server.activity import Activity
 from fedpace.server.authentication import Authenticator
 from fedpace.server.backpressure import Backpressure
@@ -9,13 +12,10 @@ from fedpace.server.config import NodeConfig
 from fedpace.server.ingest.spool import Spool
 from fedpace.server.ingest.uploads import Ingest
 from fedpace.server.publication.leadership import Leadership
-from fedpace.server.replication.broadcast import Broadcast
-from fedpace.server.replication.heartbeats import HeartbeatMonitor
-from fedpace.server.replication.replica import Replica
-from fedpace.server.replication.versions import VersionCatalog
-from fedpace.storage.etcd.supervisor import EtcdSupervisor
-from fedpace.storage.extents.store import ExtentStore
-from fedpace.storage.seal_reader import SealReader
+from fedpace.server.replica.broadcast import Broadcast
+from fedpace.server.replica.heartbeats import HeartbeatMonitor
+from fedpace.server.replica.replica import Replica
+from fedpace.server.replica.versions import VersionCatalog
 
 
 @dataclass(frozen=True)

@@ -4,10 +4,10 @@ import importlib.util
 
 from fedpace.aggregation.step import normalize_pace
 from fedpace.errors import InputError
+from fedpace.extents.archive import validate_archive_url
 from fedpace.ledger.settings import Settings
 from fedpace.policy.interface import Pace
 from fedpace.policy.registry import create_policy
-from fedpace.storage.extents.archive import validate_archive_url
 
 
 def validate_settings(settings: Settings) -> Pace:

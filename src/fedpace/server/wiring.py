@@ -5,14 +5,20 @@ from collections.abc import Iterable
 from contextlib import AsyncExitStack
 from dataclasses import dataclass
 
+from fedpace.extents.store import ExtentStore
+from fedpace.history.seal_reader import SealReader
 from fedpace.ledger.records import Member
+from fedpace.log.etcd.log import EtcdLog
+from fedpace.log.etcd.supervisor import EtcdSupervisor
+from fedpace.log.ledger_log import LedgerLog
+from fedpace.log.sqlite_log import SqliteLog
+from fedpace.maintenance.jobs import run_maintenance
 from fedpace.model.encoding import get_max_payload_length
 from fedpace.server.activity import Activity
 from fedpace.server.authentication import Authenticator
 from fedpace.server.backpressure import Backpressure
 from fedpace.server.config import NodeConfig
 from fedpace.server.directory import NodeDirectory
-from fedpace.server.http.server import check_port_is_free
 from fedpace.server.ingest.segment_writer import SegmentWriter
 from fedpace.server.ingest.spool import Spool
 from fedpace.server.ingest.uploads import Ingest
@@ -24,20 +30,14 @@ from fedpace.server.publication.publisher import Publisher
 from fedpace.server.publication.sealer import Sealer
 from fedpace.server.publication.sum_process import SumProcess
 from fedpace.server.publication.summation import Summation
-from fedpace.server.replication.broadcast import Broadcast
-from fedpace.server.replication.heartbeats import HeartbeatMonitor
-from fedpace.server.replication.replica import Replica
-from fedpace.server.replication.versions import VersionCatalog
+from fedpace.server.replica.broadcast import Broadcast
+from fedpace.server.replica.heartbeats import HeartbeatMonitor
+from fedpace.server.replica.replica import Replica
+from fedpace.server.replica.versions import VersionCatalog
 from fedpace.server.services import Services
-from fedpace.storage.etcd.log import EtcdLog
-from fedpace.storage.etcd.supervisor import EtcdSupervisor
-from fedpace.storage.extents.maintenance import run_maintenance
-from fedpace.storage.extents.store import ExtentStore
-from fedpace.storage.ledger_log import LedgerLog
-from fedpace.storage.peers import PeerClient, PeerServer
-from fedpace.storage.seal_reader import SealReader
-from fedpace.storage.sqlite_log import SqliteLog
-from fedpace.storage.tls import TlsFiles
+from fedpace.transport.http.server import check_port_is_free
+from fedpace.transport.peers import PeerClient, PeerServer
+from fedpace.transport.tls import TlsFiles
 
 _JOB_RETRY_SECONDS = 2.0
 

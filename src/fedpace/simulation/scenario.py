@@ -13,8 +13,8 @@ from typing import Annotated, Any
 import msgspec
 
 from fedpace.errors import InputError
+from fedpace.files.toml_files import apply_assignments, read_toml
 from fedpace.ledger.settings import Settings
-from fedpace.model.toml_files import apply_assignments, read_toml
 
 SCENARIO_DIRECTORY = Path(__file__).with_name("scenarios")
 MAX_EVALUATION_COUNT = 100_000

@@ -14,7 +14,7 @@ import threading
 import time
 from collections.abc import Callable
 
-from fedpace.storage import failpoints
+from fedpace.runtime import failpoints
 
 
 def map_float(path: str) -> "memoryview[float]":

@@ -14,7 +14,7 @@ import subprocess
 from collections.abc import Iterator
 from pathlib import Path
 
-from fedpace.storage.durability import sync_path
+from fedpace.runtime.durability import sync_path
 
 # The shell is the namespace's init process, and reaps the etcd processes of killed nodes.
 UNSHARE_COMMAND = [

@@ -13,11 +13,11 @@ from typing import Literal
 
 import psutil
 
+from fedpace.log.etcd.directory import MemberDirectory
+from fedpace.log.etcd.process import has_terminated
+from fedpace.log.etcd.wal import read_wal_state
 from fedpace.server.directory import NodeDirectory
 from fedpace.server.publication import sum_process
-from fedpace.storage.etcd.directory import MemberDirectory
-from fedpace.storage.etcd.process import has_terminated
-from fedpace.storage.etcd.wal import read_wal_state
 from tests.faults.injection.isolation import Disk
 
 Part = Literal["server", "etcd", "sum_process", "hook", "all"]

@@ -12,11 +12,11 @@ from typing import TypeVar
 
 from fedpace.deployment.node_files import load_node_config
 from fedpace.ledger.records import Member
+from fedpace.log.etcd import keyspace, membership
+from fedpace.log.etcd.gateway import Gateway, RangeResponse
+from fedpace.runtime.retries import retry_until_available
 from fedpace.server.directory import NodeDirectory
-from fedpace.storage.etcd import keyspace, membership
-from fedpace.storage.etcd.gateway import Gateway, RangeResponse
-from fedpace.storage.retries import retry_until_available
-from fedpace.storage.tls import TlsFiles
+from fedpace.transport.tls import TlsFiles
 from tests.faults.checks.availability import RECOVERY_DEADLINE_SECONDS
 from tests.faults.injection.cluster import Cluster
 from tests.faults.injection.disk_faults import copy_live_disk, keep_disk_full

@@ -7,15 +7,15 @@ from typing import Any
 import msgspec
 
 from fedpace.errors import CorruptionError, InputError
+from fedpace.history.reader import MAX_GROUP_SIZE, capture_history
 from fedpace.ledger import records
 from fedpace.ledger.records import Extent, decode_value, encode_value
+from fedpace.log.ledger_log import MAX_RECORD_BYTES
 from fedpace.server.config import validate_member
-from fedpace.server.http.messages import Request, Response, build_json_response, build_response
 from fedpace.server.http.routing import Route, get_model_prefix
 from fedpace.server.services import Services
 from fedpace.server.settings_check import validate_settings
-from fedpace.storage.history import MAX_GROUP_SIZE, capture_history
-from fedpace.storage.ledger_log import MAX_RECORD_BYTES
+from fedpace.transport.http.messages import Request, Response, build_json_response, build_response
 
 _CONTROL_RECORD_TYPE: Any = (
     records.SettingsRecord | records.PauseRecord | records.MemberRecord | records.CredentialsRecord
@@ -32,7 +32,7 @@ async def authorize_administrator(
     header, replica = request.headers.get("authorization"), services.replica
     authorize = services.authenticator.authorize_administrator
     authorize(replica.state.metadata, header, read_only=read_only)
-    await replica.synchronize()
+    await replica.run_read_barrier()
     authorize(replica.state.metadata, header, read_only=read_only)
 
 

@@ -4,17 +4,17 @@ A read barrier, started after the request arrived, precedes every answer that na
 version or says that something does not exist.
 """
 
-from fedpace.client.admin_messages import RecentRefusal
+from fedpace.protocol.admin_messages import RecentRefusal
 from fedpace.protocol.messages import CheckIn, UploadProgress, validate_device_id
 from fedpace.protocol.reasons import Reason, RefusedError
 from fedpace.protocol.tokens import Role, format_subject
 from fedpace.server.api.rate_limit import RateLimiter
 from fedpace.server.http.downloads import build_download_response
-from fedpace.server.http.messages import Request, Response, build_json_response, parse_integer
 from fedpace.server.http.routing import Route, convert_to_refusal, get_model_prefix
 from fedpace.server.ingest.upload_request import parse_upload_request
-from fedpace.server.replication.receipts import build_receipt, find_update
+from fedpace.server.replica.receipts import build_receipt, find_update
 from fedpace.server.services import Services
+from fedpace.transport.http.messages import Request, Response, build_json_response, parse_integer
 
 _DEVICE_SUBJECT_PREFIX = format_subject(Role.DEVICE, "")
 
@@ -43,7 +43,7 @@ class DeviceApi:
 
     async def _check_in(self, request: Request, device_id: str) -> Response:
         self._admit_request(request, device_id)
-        await self._replica.synchronize()
+        await self._replica.run_read_barrier()
         state = self._replica.state
         wait_seconds = state.compute_check_in_wait(
             state.find_device(device_id), self._replica.clock.get_time()
@@ -88,7 +88,7 @@ class DeviceApi:
     async def _get_receipt(self, request: Request, version_text: str, device_id: str) -> Response:
         self._admit_request(request, device_id)
         base_version = parse_integer("base_version", version_text)
-        await self._replica.synchronize()
+        await self._replica.run_read_barrier()
         state = self._replica.state
         device = state.find_device(device_id)
         row = await find_update(state, self._services.seal_reader, device, base_version)

@@ -2,21 +2,21 @@
 
 from urllib.parse import parse_qsl
 
-from fedpace.client.admin_messages import (
+from fedpace.ledger.records import RollbackRecord, StoredWeights
+from fedpace.protocol.admin_messages import (
     DeviceReport,
     RecentRefusal,
     RollbackRequest,
     RollbackResult,
     VersionReport,
 )
-from fedpace.ledger.records import RollbackRecord, StoredWeights
 from fedpace.protocol.messages import validate_device_id
 from fedpace.protocol.reasons import Reason, RefusedError
 from fedpace.server.api.admin import authorize_administrator
-from fedpace.server.http.messages import Request, Response, build_json_response, parse_integer
 from fedpace.server.http.routing import Route, get_model_prefix
-from fedpace.server.replication.receipts import build_receipt, find_update
+from fedpace.server.replica.receipts import build_receipt, find_update
 from fedpace.server.services import Services
+from fedpace.transport.http.messages import Request, Response, build_json_response, parse_integer
 
 _DEFAULT_COUNT = 20
 _MAX_COUNT = 1000

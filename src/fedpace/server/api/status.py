@@ -3,13 +3,13 @@
 from prometheus_client import CONTENT_TYPE_LATEST
 
 from fedpace.errors import UnavailableError
-from fedpace.server.http.messages import Request, Response, build_json_response, build_response
 from fedpace.server.http.routing import Route, get_model_prefix
 from fedpace.server.monitoring.dashboard import CONTENT_SECURITY_POLICY, render_dashboard
 from fedpace.server.monitoring.metrics import render_metrics
 from fedpace.server.monitoring.problems import BLOCKING_CODES
 from fedpace.server.monitoring.status import StatusCollector
 from fedpace.server.services import Services
+from fedpace.transport.http.messages import Request, Response, build_json_response, build_response
 
 
 class StatusApi:
@@ -33,7 +33,7 @@ class StatusApi:
         if supervisor is not None and not supervisor.get_status().is_running:
             # The node can already serve through the other voters, but they must not stop yet.
             raise UnavailableError("this voter's etcd member has not rejoined yet")
-        await self._replica.synchronize()
+        await self._replica.run_read_barrier()
         return build_json_response({"status": "ok"})
 
     async def _get_health(self, request: Request) -> Response:

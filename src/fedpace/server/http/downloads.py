@@ -3,7 +3,7 @@
 import re
 
 from fedpace.protocol.reasons import Reason, RefusedError
-from fedpace.server.http.messages import Request, Response, build_refusal_response, shorten_text
+from fedpace.transport.http.messages import Request, Response, build_refusal_response, shorten_text
 
 _RANGE_PATTERN = re.compile(r"bytes=([0-9]{0,30})-([0-9]{0,30})", re.I)
 

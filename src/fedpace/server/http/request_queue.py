@@ -42,7 +42,7 @@ class RequestQueue:
         self._started_count = 0  # In this period.
         self._is_limited, self._limit_deadline = False, 0.0
 
-    def request_turn(self) -> asyncio.Future[None] | None:
+    def acquire_admission(self) -> asyncio.Future[None] | None:
         """Return None to start now, or a future to await first.
 
         Under overload this call or the future raises RefusedError.

@@ -8,17 +8,17 @@ from typing import NamedTuple
 import structlog
 
 from fedpace.errors import FedpaceError, InputError
+from fedpace.extents.space import DiskFullError
 from fedpace.protocol.reasons import Reason, RefusedError
 from fedpace.server.activity import Activity
-from fedpace.server.http.messages import (
+from fedpace.server.http.request_queue import RequestQueue
+from fedpace.transport.http.messages import (
     BodyInterruptedError,
     Request,
     Response,
     build_refusal_response,
     shorten_text,
 )
-from fedpace.server.http.request_queue import RequestQueue
-from fedpace.storage.extents.space import DiskFullError
 
 _logger = structlog.get_logger()
 
@@ -65,7 +65,7 @@ class Router:
         try:
             route, arguments = self._find_route(request)
             route_name = route.name
-            if (turn := self._queues[route_name].request_turn()) is not None:
+            if (turn := self._queues[route_name].acquire_admission()) is not None:
                 await turn
             handler = route.handlers.get("GET" if request.method == "HEAD" else request.method)
             if handler is None:

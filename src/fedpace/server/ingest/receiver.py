@@ -15,9 +15,9 @@ from fedpace.errors import FedpaceError
 from fedpace.model.encoding import ByteBuffer
 from fedpace.protocol.reasons import Reason, RefusedError
 from fedpace.server.config import Limits
-from fedpace.server.http.messages import Body, BodyInterruptedError
 from fedpace.server.ingest.spool import Spool
 from fedpace.server.ingest.upload_request import UploadRequest, check_body_length
+from fedpace.transport.http.messages import Body, BodyInterruptedError
 
 _Commit = Callable[[UploadRequest, ByteBuffer], Awaitable[None]]
 

@@ -10,6 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 
 from fedpace.errors import UnavailableError
+from fedpace.extents.store import ExtentStore
 from fedpace.ledger.records import SegmentRecord, UpdateHeader
 from fedpace.model.encoding import (
     ByteBuffer,
@@ -19,14 +20,13 @@ from fedpace.model.encoding import (
 )
 from fedpace.model.schema import ModelSchema
 from fedpace.protocol.reasons import RefusedError
+from fedpace.runtime.failpoints import reach_failpoint
 from fedpace.server.activity import Activity
 from fedpace.server.backpressure import Backpressure
 from fedpace.server.ingest.throttle import CommitThrottle
 from fedpace.server.ingest.upload_request import UploadRequest, validate_payload
-from fedpace.server.replication.batching import Batcher, compute_batch_interval
-from fedpace.server.replication.replica import Replica
-from fedpace.storage.extents.store import ExtentStore
-from fedpace.storage.failpoints import reach_failpoint
+from fedpace.server.replica.batching import Batcher, compute_batch_interval
+from fedpace.server.replica.replica import Replica
 
 _SEGMENT_BYTES = 8 << 20
 # A header is at most 200 bytes, which keeps the record well under MAX_RECORD_BYTES.
@@ -97,7 +97,7 @@ class SegmentWriter:
             return
         if not replica.has_quorum:
             # Without this, retries during an outage would fill the disks with unrecorded segments.
-            await replica.synchronize()
+            await replica.run_read_barrier()
         payloads = [upload.payload for upload in uploads if upload.refusal is None]
         # Read before the write: a fence in between must invalidate the record.
         incarnation, start_time = replica.incarnation, time.monotonic()

@@ -18,7 +18,7 @@ from fedpace.errors import UnavailableError
 from fedpace.model.encoding import ByteBuffer
 from fedpace.protocol.reasons import Reason, RefusedError
 from fedpace.server.config import Limits
-from fedpace.server.replication.broadcast import Broadcast
+from fedpace.server.replica.broadcast import Broadcast
 
 _PEER_TIMEOUT_SECONDS = 1.0
 _MINIMUM_PEER_BYTES_PER_SECOND = 10e6

@@ -15,7 +15,7 @@ from fedpace.model.encoding import (
 from fedpace.model.schema import ModelSchema
 from fedpace.protocol import messages
 from fedpace.protocol.reasons import Reason, RefusedError
-from fedpace.server.http.messages import parse_integer, shorten_text
+from fedpace.transport.http.messages import parse_integer, shorten_text
 
 _DIGEST_PATTERN = re.compile(r"[0-9a-fA-F]{64}")
 _RANGE_PATTERN = re.compile(r"bytes (?:([0-9]{1,19})-([0-9]{1,19})|\*)/([0-9]{1,19})", re.I)

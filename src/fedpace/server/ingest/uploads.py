@@ -1,21 +1,21 @@
 """The path of one upload: admission from its headers, the body, validation, commit, receipt."""
 
 from fedpace.errors import UnavailableError
+from fedpace.extents.store import ExtentStore
+from fedpace.history.seal_reader import SealReader
 from fedpace.ledger.devices import Device
 from fedpace.ledger.state import LedgerState
 from fedpace.model.encoding import ByteBuffer, get_max_payload_length
 from fedpace.protocol.messages import Receipt, UploadProgress
 from fedpace.protocol.reasons import Reason, RefusedError
 from fedpace.server.config import Limits
-from fedpace.server.http.messages import Body
 from fedpace.server.ingest.receiver import Receiver
 from fedpace.server.ingest.segment_writer import SegmentWriter
 from fedpace.server.ingest.spool import Spool
 from fedpace.server.ingest.upload_request import UploadRequest
-from fedpace.server.replication.receipts import build_receipt, find_update
-from fedpace.server.replication.replica import Replica
-from fedpace.storage.extents.store import ExtentStore
-from fedpace.storage.seal_reader import SealReader
+from fedpace.server.replica.receipts import build_receipt, find_update
+from fedpace.server.replica.replica import Replica
+from fedpace.transport.http.messages import Body
 
 # Twice the largest seal_bytes. A full etcd would refuse even the seal record that could free it.
 _MAX_UNSEALED_BYTES = 512 << 20
@@ -41,7 +41,7 @@ class Ingest:
         replica = self._replica
         device = replica.state.find_device(upload.device_id)
         if upload.start == upload.stop or _check_admission(replica.state, device, upload):
-            await replica.synchronize()
+            await replica.run_read_barrier()
             if (receipt := await self._answer_from_ledger(upload)) is not None:
                 return receipt
         self._check_capacity()

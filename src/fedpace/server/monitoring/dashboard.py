@@ -7,9 +7,9 @@ from typing import NamedTuple
 import jinja2
 import numpy as np
 
-from fedpace.client.admin_messages import DELAY_BUCKETS, ClusterStatus
 from fedpace.ledger.records import EvaluationRecord
 from fedpace.ledger.rows import Rows
+from fedpace.protocol.admin_messages import DELAY_BUCKETS, ClusterStatus
 from fedpace.server.activity import Activity
 from fedpace.server.publication.hook_process import LOSS_NAME
 

@@ -7,8 +7,8 @@ import psutil
 from prometheus_client import generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 
-from fedpace.client.admin_messages import NodeStatus, Problem, StalenessSummary
 from fedpace.ledger.updates import Outcome
+from fedpace.protocol.admin_messages import NodeStatus, Problem, StalenessSummary
 from fedpace.protocol.reasons import Reason
 from fedpace.server.services import Services
 

@@ -2,9 +2,9 @@
 
 from collections.abc import Iterator
 
-from fedpace.client.admin_messages import Problem
 from fedpace.ledger.state import LedgerState
-from fedpace.storage.extents.status import StorageStatus
+from fedpace.protocol.admin_messages import Problem
+from fedpace.protocol.storage_status import StorageStatus
 
 # While one of these holds, the node makes no progress, and /health answers 503.
 BLOCKING_CODES = frozenset({"no_quorum", "etcd_waiting", "publication_stalled", "disk_full"})

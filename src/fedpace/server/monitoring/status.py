@@ -6,8 +6,8 @@ from contextlib import suppress
 
 import numpy as np
 
-from fedpace.client.admin_messages import ClusterStatus, NodeStatus, Problem, StalenessSummary
 from fedpace.errors import UnavailableError
+from fedpace.protocol.admin_messages import ClusterStatus, NodeStatus, Problem, StalenessSummary
 from fedpace.server.monitoring.problems import find_ledger_problems, find_storage_problems
 from fedpace.server.services import Services
 
@@ -23,7 +23,7 @@ class StatusCollector:
 
     async def _check_quorum(self) -> bool:
         with suppress(UnavailableError, TimeoutError):
-            await asyncio.wait_for(self._replica.synchronize(), _QUORUM_TIMEOUT_SECONDS)
+            await asyncio.wait_for(self._replica.run_read_barrier(), _QUORUM_TIMEOUT_SECONDS)
             return True
         return False
 

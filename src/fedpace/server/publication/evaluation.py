@@ -9,8 +9,8 @@ import structlog
 
 from fedpace.ledger.records import EvaluationRecord, StoredWeights
 from fedpace.server.publication.hook_process import LOSS_NAME, HookError, HookProcess
-from fedpace.server.replication.replica import Replica
-from fedpace.server.replication.versions import VersionCatalog
+from fedpace.server.replica.replica import Replica
+from fedpace.server.replica.versions import VersionCatalog
 
 _BEST_LOSS_NAME = "best_loss"
 

@@ -12,8 +12,8 @@ from fedpace.errors import FedpaceError
 from fedpace.ledger.records import ClaimRecord
 from fedpace.model.encoding import get_max_payload_length
 from fedpace.server.publication.publisher import Publisher
-from fedpace.server.replication.heartbeats import HeartbeatMonitor
-from fedpace.server.replication.replica import RETRY_SECONDS, Replica
+from fedpace.server.replica.heartbeats import HeartbeatMonitor
+from fedpace.server.replica.replica import RETRY_SECONDS, Replica
 
 _POLL_SECONDS = 0.1
 # How long a publisher may fail its heartbeats before a standby claims the role. Nodes that are

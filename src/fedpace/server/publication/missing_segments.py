@@ -10,9 +10,9 @@ import time
 from collections.abc import Iterable
 
 from fedpace.errors import CorruptionError, UnavailableError
+from fedpace.extents.store import ExtentStore
 from fedpace.ledger.records import Extent
-from fedpace.server.replication.replica import Replica
-from fedpace.storage.extents.store import ExtentStore
+from fedpace.server.replica.replica import Replica
 
 _CONCURRENT_SEARCH_COUNT = 8
 _SEARCH_INTERVAL_SECONDS = 0.5

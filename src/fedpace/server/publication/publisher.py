@@ -15,15 +15,15 @@ from fedpace.aggregation.checkpoint import Checkpoint, SavedPolicy, decode_polic
 from fedpace.aggregation.selection import Selection, exclude_segments, select_updates
 from fedpace.aggregation.step import Publication, StepFailedError, finish_step, plan_step, skip_step
 from fedpace.errors import CorruptionError, UnavailableError
+from fedpace.extents.store import ExtentStore
+from fedpace.history.checkpoints import read_checkpoint, write_weights
 from fedpace.ledger.records import Extent, VersionEntry
 from fedpace.ledger.updates import Outcome
+from fedpace.runtime.failpoints import reach_failpoint
 from fedpace.server.publication.cancellation import run_while
 from fedpace.server.publication.missing_segments import MissingSegments
 from fedpace.server.publication.summation import Summation
-from fedpace.server.replication.replica import Replica
-from fedpace.storage.checkpoints import read_checkpoint, write_weights
-from fedpace.storage.extents.store import ExtentStore
-from fedpace.storage.failpoints import reach_failpoint
+from fedpace.server.replica.replica import Replica
 
 _logger = structlog.get_logger()
 
@@ -105,7 +105,7 @@ class Publisher:
             policy = decode_policy(await self._store.read(entry.policy_state))
         except CorruptionError as error:
             # A newer version deletes this policy state. After the barrier, the step is discarded.
-            await self._replica.synchronize()
+            await self._replica.run_read_barrier()
             if self._is_current(selection):
                 _logger.error("policy state is lost", version=entry.version, cause=str(error))
             return checkpoint

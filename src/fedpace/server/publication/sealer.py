@@ -10,15 +10,15 @@ import asyncio
 import structlog
 
 from fedpace.errors import CorruptionError, UnavailableError
+from fedpace.extents.store import ExtentStore
+from fedpace.history.seal_index import open_seal_index
+from fedpace.history.sealing import build_manifest, capture_seal_contents, write_seal
 from fedpace.ledger.records import SealRecord
 from fedpace.ledger.state import LedgerState
 from fedpace.model.encoding import get_max_payload_length
-from fedpace.server.replication.heartbeats import HeartbeatMonitor
-from fedpace.server.replication.replica import Replica
-from fedpace.storage.extents.store import ExtentStore
-from fedpace.storage.failpoints import reach_failpoint
-from fedpace.storage.seal_index import open_seal_index
-from fedpace.storage.sealing import build_manifest, capture_seal_contents, write_seal
+from fedpace.runtime.failpoints import reach_failpoint
+from fedpace.server.replica.heartbeats import HeartbeatMonitor
+from fedpace.server.replica.replica import Replica
 
 # etcd's file keeps the size of the longest interval between two seals. _MAX_VERSION_COUNT versions
 # of one update each have about this size, so a small fleet's intervals are equal at any load.
@@ -70,7 +70,7 @@ class Sealer:
             policy_state = None if extent is None else await self._store.read(extent)
         except CorruptionError:
             # A newer version deletes this policy state. The next call captures that version.
-            await replica.synchronize()
+            await replica.run_read_barrier()
             if replica.state.get_current_entry().policy_state != extent:
                 return
             raise
@@ -121,7 +121,7 @@ class Sealer:
             return True
         # Only sealed payloads can be archived or pruned, and a full disk brings no more records.
         resolved_count = state.updates.first_pending_number - metadata.get_last_seal().update_count
-        if self._store.is_short_of_space(resolved_count * get_max_payload_length(metadata.schema)):
+        if self._store.is_disk_space_low(resolved_count * get_max_payload_length(metadata.schema)):
             return True
         record_count = metadata.sequence - metadata.seals[-1].sequence
         threshold_bytes = compute_seal_threshold(state)

@@ -18,9 +18,9 @@ import structlog
 from threadpoolctl import threadpool_limits
 
 from fedpace.aggregation.segments import SegmentTask, SumResult, sum_segments
+from fedpace.extents.local import LocalFiles
 from fedpace.model.schema import ModelSchema
-from fedpace.server.allocator import configure_allocator
-from fedpace.storage.extents.local import LocalFiles
+from fedpace.runtime.allocator import configure_allocator
 
 # Values per model. Smaller updates need few calls each, and larger ones few calls per byte.
 _MODEL_SIZES = range(10_000, 1_000_000)

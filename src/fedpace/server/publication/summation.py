@@ -10,15 +10,15 @@ from fedpace.aggregation.segments import SegmentTask, SumResult, build_segment_t
 from fedpace.aggregation.step import StepPlan
 from fedpace.aggregation.sums import IntegerArray
 from fedpace.errors import UnavailableError
+from fedpace.extents.store import ExtentStore
 from fedpace.ledger.records import Extent, decode_value, encode_value
 from fedpace.server.publication.cancellation import run_while
 from fedpace.server.publication.missing_segments import MissingSegments
 from fedpace.server.publication.sum_process import SumProcess
 from fedpace.server.publication.sum_scheduler import SumScheduler
-from fedpace.server.replication.heartbeats import HeartbeatMonitor
-from fedpace.server.replication.replica import Replica
-from fedpace.storage.extents.store import ExtentStore
-from fedpace.storage.peers import PeerClient, PeerServer
+from fedpace.server.replica.heartbeats import HeartbeatMonitor
+from fedpace.server.replica.replica import Replica
+from fedpace.transport.peers import PeerClient, PeerServer
 
 _HANDLER_NAME = "sum"
 

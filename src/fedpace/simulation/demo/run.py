@@ -12,15 +12,15 @@ from fedpace.deployment.launcher import LocalCluster
 from fedpace.deployment.layout import Layout
 from fedpace.deployment.sources import create_admin_client, open_history
 from fedpace.errors import InputError
+from fedpace.extents.config import StorageConfig
+from fedpace.history.verification import VerificationReport, verify_history
 from fedpace.ledger.state import Metadata
+from fedpace.log.etcd.process import find_etcd
 from fedpace.simulation.fleet.capacity import get_core_count
 from fedpace.simulation.fleet.reports import FleetResult
 from fedpace.simulation.fleet.supervisor import FleetObserver, run_fleet
 from fedpace.simulation.scenario import Scenario
 from fedpace.simulation.tasks.registry import create_task
-from fedpace.storage.config import StorageConfig
-from fedpace.storage.etcd.process import find_etcd
-from fedpace.storage.verification import VerificationReport, verify_history
 
 # As shares of the scenario's duration.
 _KILL_SHARE, _RESTART_SHARE = 0.3, 0.55

@@ -20,8 +20,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedpace.errors import InputError
+from fedpace.files.csv_files import TOTAL_NAMES, CsvTable, normalize_column_name, open_csv
 from fedpace.model.arithmetic import Float64Array
-from fedpace.model.csv_files import TOTAL_NAMES, CsvTable, normalize_column_name, open_csv
 from fedpace.simulation.tasks.networks import Array
 
 _METER_COLUMNS = ("meter_id", "device_id", "meter", "device", "household", "vid", "lclid", "id")

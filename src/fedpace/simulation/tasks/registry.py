@@ -4,9 +4,9 @@ import pkgutil
 from pathlib import Path
 
 from fedpace.errors import InputError
+from fedpace.files.toml_files import convert_value
 from fedpace.model.files import load_model
 from fedpace.model.schema import Vector
-from fedpace.model.toml_files import convert_value
 from fedpace.simulation.scenario import TaskSpec
 from fedpace.simulation.tasks.fashion import FashionOptions
 from fedpace.simulation.tasks.interface import Task

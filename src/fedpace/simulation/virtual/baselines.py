@@ -11,10 +11,10 @@ from typing import Annotated, Literal, NamedTuple
 import msgspec
 import numpy as np
 
+from fedpace.files.toml_files import convert_value
 from fedpace.ledger.settings import Settings
 from fedpace.model.arithmetic import Float64Array, sum_values
 from fedpace.model.schema import Vector
-from fedpace.model.toml_files import convert_value
 from fedpace.policy.fedbuff import FedBuff
 from fedpace.policy.interface import PolicySpec, PolicyState, StepContext, StepResult, UpdateBatch
 from fedpace.simulation.scenario import Scenario

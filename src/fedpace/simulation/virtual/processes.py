@@ -11,7 +11,7 @@ from typing import Any, TypeVar
 from threadpoolctl import threadpool_limits
 
 from fedpace.errors import FedpaceError
-from fedpace.server.allocator import configure_allocator
+from fedpace.runtime.allocator import configure_allocator
 
 _Item = TypeVar("_Item")
 

@@ -1,0 +1,1 @@
+"""Replicated, checksummed byte ranges: writes, reads, repair and the archive."""

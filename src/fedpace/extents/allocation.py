@@ -1,0 +1,120 @@
+"""Assigns each new extent a file, an offset and holders."""
+
+import secrets
+import time
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+from fedpace.extents.config import StorageConfig
+from fedpace.extents.names import FileKind, FileName
+from fedpace.ledger.records import Extent
+from fedpace.transport.buffers import round_up_to_block
+
+# These are deleted one by one, so each extent gets its own file.
+_SINGLE_EXTENT_KINDS = ("state", "snapshot")
+_PLACEMENT_CHECK_SECONDS = 1.0
+# An extent whose record has not been applied by then no longer keeps its file from being closed.
+COMMIT_TIMEOUT_SECONDS = 5.0
+
+
+@dataclass
+class OpenFile:
+    name: str
+    number: int
+    holders: tuple[str, ...]
+    start_time: float
+    check_time: float
+    size: int = 0
+    is_abandoned: bool = False
+
+
+@dataclass
+class _Outstanding:
+    """The extents of one payload file that a record may still come to refer to."""
+
+    number: int
+    # By offset: when the append returned, or None while it runs.
+    finish_times: dict[int, float | None] = field(default_factory=dict)
+
+
+class FileAllocator:
+    """Serves one incarnation of a writer."""
+
+    def __init__(
+        self,
+        writer: str,
+        incarnation: int,
+        config: StorageConfig,
+        choose_holders: Callable[[FileKind], tuple[str, ...]],
+    ) -> None:
+        self.incarnation = incarnation
+        self._writer, self._config, self._choose_holders = writer, config, choose_holders
+        self._token = secrets.token_hex(4)
+        self._next_number = self._closed_number = 0
+        self._open_files: dict[FileKind, OpenFile] = {}
+        self._outstanding: dict[str, _Outstanding] = {}  # By file name, oldest first.
+
+    def allocate_range(self, kind: FileKind, length: int) -> tuple[OpenFile, int]:
+        """Return the file and offset. Call `finish_range` when the write has ended."""
+        file = self._open_files.get(kind)
+        if file is None or self._is_finished(file) or self._has_better_holders(kind, file):
+            file = self._start_file(kind)
+        offset, file.size = file.size, file.size + round_up_to_block(max(length, 1))
+        if kind == "payload":
+            self._outstanding[file.name].finish_times[offset] = None
+        return file, offset
+
+    def finish_range(self, file: OpenFile, offset: int, *, is_written: bool) -> None:
+        if outstanding := self._outstanding.get(file.name):
+            if is_written:
+                outstanding.finish_times[offset] = time.monotonic()
+            else:
+                del outstanding.finish_times[offset]
+
+    def observe_extent(self, extent: Extent) -> None:
+        if outstanding := self._outstanding.get(extent.file_name):
+            outstanding.finish_times.pop(extent.offset, None)
+
+    def close_payload_files(self) -> int:
+        """Return the number below which no payload file is written or awaits a record."""
+        open_file = self._open_files.get("payload")
+        if open_file is not None and self._is_finished(open_file):
+            del self._open_files["payload"]
+            open_file = None
+        oldest_time = time.monotonic() - COMMIT_TIMEOUT_SECONDS
+        for name, outstanding in list(self._outstanding.items()):
+            if (open_file is not None and name == open_file.name) or any(
+                finish_time is None or finish_time > oldest_time
+                for finish_time in outstanding.finish_times.values()
+            ):
+                return outstanding.number
+            del self._outstanding[name]
+            self._closed_number = outstanding.number + 1
+        return self._closed_number
+
+    def _is_finished(self, file: OpenFile) -> bool:
+        return (
+            file.is_abandoned
+            or file.size >= self._config.max_file_bytes
+            or time.monotonic() - file.start_time >= self._config.max_file_age_seconds
+        )
+
+    def _has_better_holders(self, kind: FileKind, file: OpenFile) -> bool:
+        now = time.monotonic()
+        if now - file.check_time < _PLACEMENT_CHECK_SECONDS:
+            return False
+        file.check_time = now
+        return set(self._choose_holders(kind)) != set(file.holders)
+
+    def _start_file(self, kind: FileKind) -> OpenFile:
+        if kind == "payload":
+            self.close_payload_files()  # Bounds `_outstanding` where nothing else calls it.
+        name = FileName(kind, self._writer, self.incarnation, self._token, self._next_number)
+        self._next_number += 1
+        now = time.monotonic()
+        file = OpenFile(str(name), name.number, self._choose_holders(kind), now, now)
+        if kind not in _SINGLE_EXTENT_KINDS:
+            self._open_files[kind] = file
+        if kind == "payload":
+            self._outstanding[file.name] = _Outstanding(file.number)
+        return file

@@ -1,0 +1,212 @@
+"""Extents in a directory or an S3-compatible bucket.
+
+An object holds one byte range of one file, and is named FILE/START-END-CHECKSUM. Bytes between
+its extents are zeros. Names depend only on content, so any node may repeat any upload.
+"""
+
+import asyncio
+import contextlib
+import os
+import re
+import secrets
+from collections.abc import AsyncIterator, Awaitable, Callable
+from concurrent.futures import ThreadPoolExecutor
+from datetime import timedelta
+from pathlib import Path
+from typing import TYPE_CHECKING, TypeVar, cast
+from urllib.parse import parse_qsl
+
+from obstore.store import LocalStore, S3Store
+
+from fedpace.errors import InputError, UnavailableError
+from fedpace.extents.checksum import compute_checksum
+from fedpace.extents.runs import ByteRange, Span
+from fedpace.ledger.records import Extent
+from fedpace.runtime.durability import sync_path
+from fedpace.runtime.failpoints import reach_failpoint
+
+if TYPE_CHECKING:
+    from obstore.store import S3Config
+
+_Result = TypeVar("_Result")
+_Verifier = Callable[[memoryview], Awaitable[bool]]
+
+_OBJECT_PATTERN = re.compile(r"[^/]+/([0-9]+)-[0-9]+-[0-9a-f]+")
+_BUCKET_PATTERN = re.compile(r"[A-Za-z0-9._-]+")
+_PREFIX_PATTERN = re.compile(r"(/[A-Za-z0-9_=-][A-Za-z0-9._=-]*)*/?")
+_PARAMETER_PATTERNS = {
+    "endpoint": re.compile(r"https?://([A-Za-z0-9.-]+|\[[0-9A-Fa-f:]+\])(:[0-9]{1,5})?/?"),
+    "region": re.compile(r"[A-Za-z0-9_-]+"),
+}
+_TIMEOUT_SECONDS = 600.0
+_MAX_CACHED_LISTING_COUNT = 256
+_CREDENTIAL_VARIABLES = ("AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY")
+
+
+def validate_archive_url(url: str) -> None:
+    """Raise InputError unless `url` is an absolute path or s3://BUCKET/PREFIX?endpoint=&region=."""
+    if not Path(url).is_absolute():
+        _parse_s3_url(url)
+
+
+def _parse_s3_url(url: str) -> tuple[str, str, dict[str, str]]:
+    """Return the bucket, the prefix and the parameters."""
+    location, _, query = url.partition("?")
+    bucket, separator, prefix = location[len("s3://") :].partition("/")
+    if not (
+        location.lower().startswith("s3://")
+        and _BUCKET_PATTERN.fullmatch(bucket)
+        and _PREFIX_PATTERN.fullmatch(separator + prefix)
+    ):
+        raise InputError(
+            "archive_url must be an absolute directory, or s3://BUCKET/PREFIX of letters, digits "
+            f"and ._-, got {url!r}"
+        )
+    parameters = dict(parse_qsl(query, keep_blank_values=True))
+    for name, value in parameters.items():
+        if name not in _PARAMETER_PATTERNS or not _PARAMETER_PATTERNS[name].fullmatch(value):
+            raise InputError(
+                f"archive_url has an unknown or invalid parameter {name!r}; "
+                "expected endpoint=http[s]://HOST[:PORT] or region=NAME"
+            )
+    return bucket, prefix.strip("/"), parameters
+
+
+class Archive:
+    """Every method raises UnavailableError when the archive does not answer."""
+
+    def __init__(self, url: str) -> None:
+        self.url = url
+        self._store: LocalStore | S3Store | None = None
+        # By file name: each object's path, start and length.
+        self._listings: dict[str, list[tuple[str, int, int]]] = {}
+        # Its own threads, so that a hung network file system blocks no other user of threads.
+        self._threads = ThreadPoolExecutor(4, "archive")
+
+    async def write_range(self, file_name: str, start: int, data: memoryview) -> None:
+        """Store bytes of a file durably, and read them back."""
+        checksum = await self._run_blocking(compute_checksum, data)
+        path = f"{file_name}/{start:012d}-{start + len(data):012d}-{checksum:016x}"
+        async with self._open_store() as store:
+            if isinstance(store, LocalStore):
+                await self._run_blocking(_replace_file, Path(store.prefix or self.url), path, data)
+            else:
+                await store.put_async(path, data)
+            reach_failpoint("archive.after_upload")
+            stored = await (await store.get_async(path)).bytes_async()
+        if await self._run_blocking(compute_checksum, memoryview(stored)) != checksum:
+            raise UnavailableError(f"archive_url={self.url} returned other bytes for {path}")
+
+    def has_served_file(self, file_name: str) -> bool:
+        """Return whether a recent read found objects of this file."""
+        return file_name in self._listings
+
+    async def read_extent(self, extent: Extent) -> memoryview | None:
+        """Return the verified bytes, or None if the archive has no good copy."""
+
+        async def has_checksum(data: memoryview) -> bool:
+            return await self._run_blocking(compute_checksum, data) == extent.checksum
+
+        return await self._read_range(extent, has_checksum)
+
+    async def read_span(self, span: Span) -> memoryview | None:
+        """Return unverified bytes, or None if no object covers the whole span."""
+        return await self._read_range(span, None)
+
+    async def _read_range(self, extent: ByteRange, verify: _Verifier | None) -> memoryview | None:
+        async with self._open_store() as store:
+            if self.has_served_file(extent.file_name):
+                with contextlib.suppress(FileNotFoundError):
+                    objects = self._listings[extent.file_name]
+                    if (
+                        data := await self._read_objects(store, objects, extent, verify)
+                    ) is not None:
+                        return data
+            objects = [
+                (entry["path"], int(match[1]), entry["size"])
+                for entry in await store.list(extent.file_name).collect_async()
+                if (match := _OBJECT_PATTERN.fullmatch(entry["path"]))
+            ]
+            if len(self._listings) >= _MAX_CACHED_LISTING_COUNT:
+                self._listings.clear()
+            self._listings.pop(extent.file_name, None)
+            if (data := await self._read_objects(store, objects, extent, verify)) is not None:
+                self._listings[extent.file_name] = objects
+            return data
+
+    async def _read_objects(
+        self,
+        store: LocalStore | S3Store,
+        objects: list[tuple[str, int, int]],
+        extent: ByteRange,
+        verify: _Verifier | None,
+    ) -> memoryview | None:
+        for path, object_start, object_length in objects:
+            start = extent.offset - object_start
+            if start >= 0 and start + extent.length <= object_length:
+                data = memoryview(
+                    await store.get_range_async(path, start=start, length=extent.length)
+                )
+                if verify is None or await verify(data):
+                    return data
+        return None
+
+    def _run_blocking(
+        self, function: Callable[..., _Result], *arguments: object
+    ) -> asyncio.Future[_Result]:
+        return asyncio.get_running_loop().run_in_executor(self._threads, function, *arguments)
+
+    @contextlib.asynccontextmanager
+    async def _open_store(self) -> AsyncIterator[LocalStore | S3Store]:
+        try:
+            async with asyncio.timeout(_TIMEOUT_SECONDS):
+                if self._store is None:
+                    self._store = await self._run_blocking(_create_store, self.url)
+                if isinstance(self._store, LocalStore):
+                    # A missing directory usually means a missing mount. obstore would create it.
+                    await self._run_blocking(os.stat, self._store.prefix)
+                yield self._store
+        # obstore reports some bad settings as a Rust panic, whose class cannot be imported.
+        # Letting it through would stop every node, since `archive_url` is a logged setting.
+        except Exception as error:
+            cause = str(error).partition("\n")[0] or f"timeout_seconds={_TIMEOUT_SECONDS} passed"
+            raise UnavailableError(f"archive_url={self.url} failed: {cause}") from error
+
+
+def _replace_file(root: Path, object_path: str, data: memoryview) -> None:
+    """obstore renames without an fsync, so a repeated upload could destroy the only copy."""
+    path = root / object_path
+    path.parent.mkdir(exist_ok=True)
+    temporary_path = path.with_name(f".{path.name}.{secrets.token_hex(8)}")
+    try:
+        temporary_path.write_bytes(data)
+        sync_path(temporary_path)
+        temporary_path.replace(path)
+    finally:
+        temporary_path.unlink(missing_ok=True)
+    sync_path(path.parent)
+    sync_path(root)
+
+
+def _create_store(url: str) -> LocalStore | S3Store:
+    if Path(url).is_absolute():
+        return LocalStore(url)
+    # Credentials come only from the environment. Without them obstore would query the cloud's
+    # instance metadata address, which an installation outside that cloud must never contact.
+    for name in _CREDENTIAL_VARIABLES:
+        if not re.fullmatch(r"[!-~]+", os.environ.get(name, "")):
+            raise InputError(f"{name} must be set, without spaces or line breaks")
+    bucket, prefix, parameters = _parse_s3_url(url)
+    # obstore prefers this variable to the configured endpoint, unlike every other one.
+    if "endpoint" in parameters and "AWS_ENDPOINT_URL_S3" in os.environ:
+        raise InputError("unset AWS_ENDPOINT_URL_S3, which would replace the URL's endpoint")
+    return S3Store(
+        bucket,
+        prefix=prefix or None,
+        config=cast("S3Config", parameters),
+        client_options={
+            "allow_http": parameters.get("endpoint", "").startswith("http://"),
+            "timeout": timedelta(seconds=120),
+        },
+        retry_config={"max_retries": 2, "retry_timeout": timedelta(seconds=10)},
+    )

@@ -1,0 +1,297 @@
+"""Extents in one directory. Every method blocks and is thread-safe.
+
+Each operation opens its own descriptor. Linux reports a writeback error once per descriptor, so
+with a shared one a thread could consume the error that belongs to another thread's write.
+"""
+
+import contextlib
+import errno
+import math
+import os
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from itertools import groupby
+from pathlib import Path
+from typing import TypeVar
+
+from fedpace.errors import CorruptionError
+from fedpace.extents.checksum import compute_checksum, create_hasher
+from fedpace.extents.names import has_kind, parse_file_name
+from fedpace.extents.runs import (
+    ByteRange,
+    Span,
+    build_span,
+    extract_verified_extents,
+    split_into_contiguous_runs,
+    split_into_reads,
+)
+from fedpace.ledger.records import Extent
+from fedpace.model.encoding import ByteBuffer
+from fedpace.runtime.durability import create_directory, sync_path
+from fedpace.transport.buffers import (
+    BLOCK_BYTES,
+    CHUNK_BYTES,
+    allocate_aligned,
+    round_up_to_block,
+)
+
+_Range = TypeVar("_Range", bound=ByteRange)
+
+# Forgetting a name costs only one more fsync of the directory.
+_MAX_DURABLE_NAME_COUNT = 1024
+# Buffers of varying sizes fragment the heap, so a scrub raises resident memory by several of these.
+MAX_CHECK_BYTES = 1 << 20
+
+
+class LocalFiles:
+    """Writes raise OSError unless the bytes and the file's directory entry are durable."""
+
+    def __init__(self, directory: Path) -> None:
+        self.directory = directory
+        create_directory(directory)
+        self._direct_flag = getattr(os, "O_DIRECT", 0)
+        self._durable_names: set[str] = set()
+
+    def read_extent(self, extent: Extent) -> memoryview | None:
+        """Return the verified bytes, or None if they are missing, unreadable or corrupt."""
+        data = self.read_range(extent.file_name, extent.offset, extent.length)
+        if data is None or compute_checksum(data) != extent.checksum:
+            return None
+        return data
+
+    def read_span(self, span: Span) -> memoryview | None:
+        return self.read_range(span.file_name, span.offset, span.length)
+
+    def read_range(self, file_name: str, offset: int, length: int) -> memoryview | None:
+        """Return unverified bytes, or None if they are unreadable or past the end of the file."""
+        skipped_bytes = offset % BLOCK_BYTES
+        blocks, position = allocate_aligned(round_up_to_block(skipped_bytes + length)), 0
+        try:
+            with self._open_file(file_name, os.O_RDONLY | self._direct_flag) as descriptor:
+                while position < skipped_bytes + length:
+                    block_offset = offset - skipped_bytes + position
+                    read_bytes = os.preadv(descriptor, [blocks[position:]], block_offset)
+                    position += read_bytes
+                    if read_bytes == 0 or read_bytes % BLOCK_BYTES:
+                        break
+        except OSError as error:
+            if error.errno in (errno.EMFILE, errno.ENFILE, errno.ENOMEM):
+                raise  # This says nothing about the copy.
+            return None
+        if position < skipped_bytes + length:
+            return None
+        return blocks[skipped_bytes : skipped_bytes + length]
+
+    def find_incomplete_ranges(self, ranges: Iterable[_Range]) -> list[_Range]:
+        """Return the ranges that do not exist or have a hole, without reading any data.
+
+        Its system calls are per file and per hole, not per range.
+        """
+        return [
+            item
+            for file_name, file_ranges in _group_by_file(ranges)
+            for item in self._find_holes(file_name, file_ranges)
+        ]
+
+    def find_damaged_extents(
+        self, extents: Iterable[Extent], *, reads_data: bool
+    ) -> dict[Extent, bool]:
+        """Map each extent that is missing to False, and with `reads_data` each corrupt one to True.
+
+        An extent is corrupt if one file had no hole in its range and then failed to return it.
+        Comparing two files of the same name would report an intact disk:
+
+        1. The check for holes finds the extent complete.
+        2. Garbage collection deletes the file, so the read fails.
+        3. A late third copy or a repair creates the file again.
+        """
+        damaged = {}
+        for file_name, file_extents in _group_by_file(extents):
+            with self._watch_file(file_name) as is_same_file:
+                incomplete = set(self._find_holes(file_name, file_extents))
+                # A hole may be a good copy: sparse copies and compression turn zeros into holes.
+                for extent in self.find_incorrect_extents(
+                    file_extents if reads_data else incomplete
+                ):
+                    damaged[extent] = extent not in incomplete and is_same_file()
+        return damaged
+
+    def find_incorrect_extents(self, extents: Iterable[Extent]) -> list[Extent]:
+        """Return the extents that are missing or fail their checksum, with one read per run."""
+        runs = split_into_reads((extent for extent in extents if extent.length), MAX_CHECK_BYTES)
+        return [extent for run in runs for extent in self._check_run(run)]
+
+    def _check_run(self, run: list[Extent]) -> list[Extent]:
+        """Return the incorrect extents. The run's buffer is freed before the next is allocated."""
+        size = self._get_size(run[0].file_name)
+        existing = [extent for extent in run if extent.offset + extent.length <= size]
+        data = self.read_span(build_span(existing)) if len(existing) > 1 else None
+        # After a read error, only the extents on the failing blocks are incorrect.
+        correct = (
+            set(filter(self._verify_extent, existing))
+            if data is None
+            else extract_verified_extents(existing, data).keys()
+        )
+        return [extent for extent in run if extent not in correct]
+
+    def _verify_extent(self, extent: Extent) -> bool:
+        """Return whether the copy is correct, using one chunk of memory."""
+        hasher, end = create_hasher(), extent.offset + extent.length
+        for offset in range(extent.offset, end, CHUNK_BYTES):
+            data = self.read_range(extent.file_name, offset, min(CHUNK_BYTES, end - offset))
+            if data is None:
+                return False
+            hasher.update(data)
+        return hasher.intdigest() == extent.checksum
+
+    def sync_file(self, file_name: str) -> None:
+        """A process that was killed before its fsync leaves bytes that are not durable."""
+        self._write_ranges(file_name, [], os.O_WRONLY)
+
+    def write_extents(self, contents: Mapping[Extent, ByteBuffer]) -> None:
+        """Write the extents, at any alignment, with one fsync per file."""
+        for extent, data in contents.items():
+            if compute_checksum(data) != extent.checksum:
+                raise CorruptionError(f"the data for {describe_extent(extent)} fails its checksum")
+        ranges: defaultdict[str, list[tuple[int, ByteBuffer]]] = defaultdict(list)
+        for run in split_into_contiguous_runs(contents):
+            ranges[run[0].file_name] += _join_run(run, contents)
+        for file_name, file_ranges in ranges.items():
+            self._write_ranges(file_name, file_ranges, os.O_WRONLY)
+
+    def write_blocks(self, file_name: str, offset: int, blocks: memoryview) -> None:
+        """Write whole blocks from aligned memory, bypassing the page cache where possible."""
+        self._write_ranges(file_name, [(offset, blocks)], os.O_WRONLY | self._direct_flag)
+
+    def iterate_file_names(self) -> Iterator[str]:
+        with os.scandir(self.directory) as entries:
+            yield from (entry.name for entry in entries)
+
+    def delete_file(self, file_name: str) -> int:
+        """Return the number of bytes freed."""
+        path = self.directory / file_name
+        try:
+            freed_bytes = path.stat().st_blocks * 512
+            path.unlink()
+        except FileNotFoundError:
+            return 0
+        return freed_bytes
+
+    def sync_all_files(self) -> None:
+        """Make durable the files that were copied into the directory by other means."""
+        for file_name in self.iterate_file_names():
+            sync_path(self.directory / file_name)
+        sync_path(self.directory)
+
+    def _find_holes(self, file_name: str, ranges: list[_Range]) -> list[_Range]:
+        """`ranges` are in the order of their offsets."""
+        incomplete: list[_Range] = []
+        checked_count = data_start = data_end = 0
+        # Past the last data, SEEK_DATA fails too.
+        with contextlib.suppress(OSError), self._open_file(file_name, os.O_RDONLY) as descriptor:
+            for item in ranges:
+                if item.offset >= data_end:
+                    data_start = os.lseek(descriptor, item.offset, os.SEEK_DATA)
+                    data_end = os.lseek(descriptor, data_start, os.SEEK_HOLE)
+                if item.offset < data_start or item.offset + item.length > data_end:
+                    incomplete.append(item)
+                checked_count += 1
+        return incomplete + ranges[checked_count:]
+
+    def _get_size(self, file_name: str) -> float:
+        """Return infinity if it is unknown, which leaves the decision to a read."""
+        try:
+            return (self.directory / file_name).stat().st_size
+        except FileNotFoundError:
+            return 0
+        except OSError:
+            return math.inf
+
+    def _write_ranges(
+        self, file_name: str, ranges: list[tuple[int, ByteBuffer]], flags: int
+    ) -> None:
+        with self._open_file(file_name, flags) as descriptor:
+            try:
+                for offset, data in ranges:
+                    remainder = memoryview(data)
+                    while remainder:
+                        written_bytes = os.pwrite(descriptor, remainder, offset)
+                        remainder, offset = remainder[written_bytes:], offset + written_bytes
+                getattr(os, "fdatasync", os.fsync)(descriptor)
+            except OSError:
+                # After a failed fsync the cached pages look clean, and a read would trust them.
+                if hasattr(os, "posix_fadvise"):
+                    os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
+                raise
+        if file_name not in self._durable_names:
+            sync_path(self.directory)
+            if len(self._durable_names) >= _MAX_DURABLE_NAME_COUNT:
+                self._durable_names.clear()
+            self._durable_names.add(file_name)
+
+    @contextlib.contextmanager
+    def _watch_file(self, file_name: str) -> Iterator[Callable[[], bool]]:
+        """Yield a function that returns whether the file existed at entry and is not deleted."""
+        with contextlib.ExitStack() as stack:
+            try:
+                descriptor = stack.enter_context(self._open_file(file_name, os.O_RDONLY))
+            except OSError:
+                descriptor = None
+            yield lambda: descriptor is not None and os.fstat(descriptor).st_nlink > 0
+
+    @contextlib.contextmanager
+    def _open_file(self, file_name: str, flags: int) -> Iterator[int]:
+        if parse_file_name(file_name) is None:
+            raise CorruptionError(f"file_name={file_name!r} is not the name of an extent file")
+        descriptor = self._open_descriptor(file_name, flags)
+        try:
+            yield descriptor
+        finally:
+            os.close(descriptor)
+
+    def _open_descriptor(self, file_name: str, flags: int) -> int:
+        try:
+            return os.open(f"{self.directory}/{file_name}", flags, 0o600)
+        except OSError as error:
+            direct_flag = flags & getattr(os, "O_DIRECT", 0)
+            if error.errno == errno.EINVAL and direct_flag:
+                self._direct_flag = 0  # The file system does not support it.
+                return self._open_descriptor(file_name, flags & ~direct_flag)
+            if error.errno == errno.ENOENT and flags & (os.O_WRONLY | os.O_CREAT) == os.O_WRONLY:
+                self._durable_names.discard(file_name)
+                return self._open_descriptor(file_name, flags | os.O_CREAT)
+            raise
+
+
+def _group_by_file(ranges: Iterable[_Range]) -> Iterator[tuple[str, list[_Range]]]:
+    """Yield each file's name and its non-empty ranges, in the order of their offsets."""
+    ordered = sorted((item for item in ranges if item.length), key=_get_position)
+    for file_name, file_ranges in groupby(ordered, key=lambda item: item.file_name):
+        yield file_name, list(file_ranges)
+
+
+def _get_position(item: ByteRange) -> tuple[str, int]:
+    return item.file_name, item.offset
+
+
+def _join_run(
+    run: list[Extent], contents: Mapping[Extent, ByteBuffer]
+) -> list[tuple[int, ByteBuffer]]:
+    """Return the offsets and bytes that write a contiguous run, in one piece where that is safe.
+
+    Each system call gives up the interpreter lock, which a busy event loop returns only after
+    milliseconds. Payloads and models are only addressed whole, so the bytes between them are
+    padding. Between two parts of a seal's extent lies other data, which zeros would destroy.
+    """
+    is_padded = has_kind(run[0].file_name, "payload") or has_kind(run[0].file_name, "model")
+    if len(run) == 1 or not is_padded or any(extent.offset % BLOCK_BYTES for extent in run):
+        return [(extent.offset, contents[extent]) for extent in run]
+    data = bytearray(build_span(run).length)
+    for extent in run:
+        start = extent.offset - run[0].offset
+        data[start : start + extent.length] = contents[extent]
+    return [(run[0].offset, memoryview(data))]
+
+
+def describe_extent(extent: ByteRange) -> str:
+    return f"file={extent.file_name} offset={extent.offset} length={extent.length}"

@@ -1,0 +1,194 @@
+"""Reads an extent from the first source that has a good copy.
+
+The next source starts when one fails, or when none has made progress for HEDGE_SECONDS. A source
+serves a few reads at a time. A read that waits its turn at a working source is not hedged, or a
+bulk reader such as an export would multiply its own load.
+"""
+
+import asyncio
+import contextlib
+import time
+from collections import defaultdict
+from collections.abc import Awaitable, Callable, Sequence
+from dataclasses import dataclass, field
+from functools import partial
+
+from fedpace.errors import CorruptionError, FedpaceError, UnavailableError
+from fedpace.extents.checksum import create_hasher
+from fedpace.extents.local import describe_extent
+from fedpace.extents.runs import (
+    MAX_READ_BYTES,
+    ByteRange,
+    Span,
+    build_span,
+    extract_verified_extents,
+)
+from fedpace.extents.topology import Topology
+from fedpace.ledger.records import Extent
+from fedpace.transport.buffers import allocate_aligned
+
+HEDGE_SECONDS = 0.25
+_MAX_READS_PER_SOURCE = 8
+# A local read is one call, which is given this long before it counts as stalled.
+_LOCAL_BYTES_PER_SECOND = 100 << 20
+# A source that failed or stalled is asked after the others for this long.
+_DEMOTION_SECONDS = 5.0
+
+
+@dataclass
+class _Source:
+    """A node or an archive."""
+
+    semaphore: asyncio.Semaphore = field(
+        default_factory=lambda: asyncio.Semaphore(_MAX_READS_PER_SOURCE)
+    )
+    answer_time: float = 0.0
+    demotion_end_time: float = 0.0
+
+    def demote_source(self) -> None:
+        self.demotion_end_time = time.monotonic() + _DEMOTION_SECONDS
+
+
+@dataclass
+class _Attempt:
+    source: _Source
+    progress_time: float = field(default_factory=time.monotonic)
+    is_queued: bool = True
+
+    def get_hedge_time(self) -> float:
+        answer_time = self.source.answer_time if self.is_queued else 0.0
+        return max(self.progress_time, answer_time) + HEDGE_SECONDS
+
+
+# Reads from the node or archive of the given name, or returns None if that has no good copy.
+_ReadFunction = Callable[[str, _Attempt], Awaitable[memoryview | None]]
+
+
+class ExtentReader:
+    def __init__(
+        self, topology: Topology, read_local: Callable[[Extent], memoryview | None]
+    ) -> None:
+        self._topology, self._read_local = topology, read_local
+        self._sources: defaultdict[str, _Source] = defaultdict(_Source)  # By node name or URL.
+
+    async def read(self, extent: Extent, *, includes_local: bool = True) -> memoryview:
+        if extent.length == 0:
+            return memoryview(b"")
+        return await self._read_hedged(extent, partial(self._read_extent, extent), includes_local)
+
+    async def read_run(
+        self, run: Sequence[Extent], *, includes_local: bool = True
+    ) -> dict[Extent, memoryview | FedpaceError]:
+        """Read a run's whole span at once, and then singly each extent that it got wrong."""
+        results: dict[Extent, memoryview | FedpaceError] = {}
+        if len(run) > 1:
+            with contextlib.suppress(CorruptionError, UnavailableError):
+                span = build_span(run)
+                data = await self._read_hedged(span, partial(self._read_span, span), includes_local)
+                results.update(extract_verified_extents(run, data))
+
+        async def read_singly(extent: Extent) -> None:
+            try:
+                results[extent] = await self.read(extent, includes_local=includes_local)
+            except FedpaceError as error:
+                results[extent] = error
+
+        await asyncio.gather(*(read_singly(extent) for extent in run if extent not in results))
+        return results
+
+    async def _read_hedged(
+        self, extent: ByteRange, read_copy: _ReadFunction, includes_local: bool
+    ) -> memoryview:
+        names, errors = self._list_sources(extent), []
+        if not includes_local:
+            names.remove(self._topology.node_name)
+        running: dict[asyncio.Task[memoryview | None], _Attempt] = {}
+        try:
+            while names or running:
+                hedge_time = max((item.get_hedge_time() for item in running.values()), default=0.0)
+                if names and time.monotonic() >= hedge_time:
+                    for attempt in running.values():
+                        attempt.source.demote_source()
+                    name = names.pop(0)
+                    attempt = _Attempt(self._sources[name])
+                    running[asyncio.create_task(self._read_source(name, read_copy, attempt))] = (
+                        attempt
+                    )
+                    hedge_time = attempt.get_hedge_time()
+                done, _ = await asyncio.wait(
+                    running,
+                    timeout=hedge_time - time.monotonic() if names else None,
+                    return_when=asyncio.FIRST_COMPLETED,
+                )
+                for task in done:
+                    source = running.pop(task).source
+                    if isinstance(error := task.exception(), UnavailableError):
+                        source.demote_source()
+                        errors.append(str(error))
+                    elif (data := task.result()) is not None:
+                        return data
+        finally:
+            for task in running:
+                if not task.cancel():
+                    task.exception()  # Marks it as retrieved.
+        if errors:
+            raise UnavailableError(f"cannot read {describe_extent(extent)}: {'; '.join(errors)}")
+        # A node may have deleted its copy after an archive answered, but not before it had one.
+        for url in self._topology.list_archive_urls(extent):
+            data = await self._read_source(url, read_copy, _Attempt(self._sources[url]))
+            if data is not None:
+                return data
+        raise CorruptionError(f"every copy of {describe_extent(extent)} is corrupt or missing")
+
+    def _list_sources(self, extent: ByteRange) -> list[str]:
+        """Order: this node, the holders, the archives, and then nodes that once were holders."""
+        topology, now = self._topology, time.monotonic()
+        holders, members = topology.placement.get_holders(extent), topology.placement.members
+        urls = topology.list_archive_urls(extent)
+        serving_urls = [
+            url for url in urls if topology.archives[url].has_served_file(extent.file_name)
+        ]
+        likely = [topology.node_name, *serving_urls, *holders]
+        likely.sort(key=lambda name: self._sources[name].demotion_end_time > now)
+        others = sorted(members, key=lambda name: not members[name].is_voter)
+        return list(dict.fromkeys([*likely, *urls, *others]))
+
+    async def _read_source(
+        self, name: str, read_copy: _ReadFunction, attempt: _Attempt
+    ) -> memoryview | None:
+        async with attempt.source.semaphore:
+            attempt.is_queued, attempt.progress_time = False, time.monotonic()
+            data = await read_copy(name, attempt)
+        attempt.source.answer_time = time.monotonic()
+        return data
+
+    async def _read_extent(self, extent: Extent, name: str, attempt: _Attempt) -> memoryview | None:
+        topology = self._topology
+        if name in topology.archives:
+            return await topology.archives[name].read_extent(extent)
+        if name != topology.node_name:
+            return await self._read_peer(name, extent, attempt)
+        attempt.progress_time += extent.length / _LOCAL_BYTES_PER_SECOND
+        return await topology.disk.run_read(self._read_local, extent)
+
+    async def _read_span(self, span: Span, name: str, _: _Attempt) -> memoryview | None:
+        """Return unverified bytes."""
+        topology = self._topology
+        if name in topology.archives:
+            return await topology.archives[name].read_span(span)
+        if name != topology.node_name:
+            return await topology.peers.read_span(topology.get_member(name), span)
+        return await topology.disk.run_read(topology.disk.files.read_span, span)
+
+    async def _read_peer(self, name: str, extent: Extent, attempt: _Attempt) -> memoryview | None:
+        member, hasher = self._topology.get_member(name), create_hasher()
+        data = allocate_aligned(extent.length)
+        for start in range(0, extent.length, MAX_READ_BYTES):
+            length = min(MAX_READ_BYTES, extent.length - start)
+            chunk = await self._topology.peers.read_range(member, extent, start, length)
+            if len(chunk) != length:
+                return None
+            attempt.progress_time = time.monotonic()
+            data[start : start + length] = chunk
+            hasher.update(chunk)
+        return data if hasher.intdigest() == extent.checksum else None

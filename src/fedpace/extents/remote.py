@@ -1,0 +1,112 @@
+"""Both ends of the calls with which nodes write, read and verify each other's copies."""
+
+import struct
+from collections.abc import Awaitable, Callable
+
+import msgspec
+
+from fedpace.errors import UnavailableError
+from fedpace.extents.disk import LocalDisk
+from fedpace.extents.runs import Span
+from fedpace.ledger.records import Extent, Member, decode_value, encode_value
+from fedpace.model.encoding import ByteBuffer
+from fedpace.transport.peers import PeerClient, PeerServer
+
+# A write's body is the blocks, the file name, and then the offset and the length of the blocks.
+# The blocks come first, so that they arrive aligned.
+_TRAILER_FORMAT = struct.Struct("<QQ")
+_BASE_TIMEOUT_SECONDS = 5.0
+_MINIMUM_BYTES_PER_SECOND = 1 << 20
+
+
+class _ReadRequest(msgspec.Struct, array_like=True):
+    extent: Extent
+    start: int  # From the extent's first byte.
+    length: int
+
+
+def compute_timeout_seconds(byte_count: int) -> float:
+    return _BASE_TIMEOUT_SECONDS + byte_count / _MINIMUM_BYTES_PER_SECOND
+
+
+class RemoteDisks:
+    """Every method raises UnavailableError unless the member answers."""
+
+    def __init__(self, client: PeerClient | None) -> None:
+        self._client = client
+
+    async def write_blocks(
+        self, member: Member, file_name: str, offset: int, blocks: memoryview
+    ) -> None:
+        trailer = file_name.encode() + _TRAILER_FORMAT.pack(offset, len(blocks))
+        await self._call_member(member, "extent.write", [blocks, trailer], len(blocks))
+
+    async def read_range(
+        self, member: Member, extent: Extent, start: int, length: int
+    ) -> memoryview:
+        """Return unverified bytes, or none if the member has no good copy."""
+        body = encode_value(_ReadRequest(extent, start, length))
+        return await self._call_member(member, "extent.read", [body], length)
+
+    async def read_span(self, member: Member, span: Span) -> memoryview | None:
+        """Return unverified bytes, or None if the member's file does not have the range."""
+        data = await self._call_member(member, "extent.span", [encode_value(span)], span.length)
+        return data if len(data) == span.length else None
+
+    async def verify_copy(self, member: Member, extent: Extent) -> None:
+        """Have the member read its copy back, after repairing it if necessary."""
+        await self._call_member(member, "extent.verify", [encode_value(extent)], extent.length)
+
+    async def check_writable(self, member: Member) -> None:
+        await self._call_member(member, "extent.probe", [], 0)
+
+    async def _call_member(
+        self, member: Member, name: str, parts: list[ByteBuffer], byte_count: int
+    ) -> memoryview:
+        if self._client is None:
+            raise UnavailableError(f"this store has no connection to node={member.name}")
+        timeout_seconds = compute_timeout_seconds(byte_count)
+        return await self._client.call_with_buffers(member, name, parts, timeout_seconds)
+
+
+def add_handlers(
+    server: PeerServer,
+    disk: LocalDisk,
+    *,
+    read_local: Callable[[Extent], memoryview | None],
+    verify_copy: Callable[[Extent], Awaitable[None]],
+) -> None:
+    async def handle_write(body: memoryview) -> bytes:
+        offset, length = _TRAILER_FORMAT.unpack(body[-_TRAILER_FORMAT.size :])
+        file_name = str(body[length : -_TRAILER_FORMAT.size], "utf-8")
+        await disk.write_blocks(file_name, offset, body[:length])
+        return b""
+
+    async def handle_read(body: memoryview) -> ByteBuffer:
+        request = decode_value(body, _ReadRequest)
+        extent = request.extent
+        if request.length == extent.length:
+            data = await disk.run_read(read_local, extent)
+        else:
+            offset = extent.offset + request.start
+            data = await disk.run_read(
+                disk.files.read_range, extent.file_name, offset, request.length
+            )
+        return b"" if data is None else data
+
+    async def handle_span(body: memoryview) -> ByteBuffer:
+        return await disk.run_read(disk.files.read_span, decode_value(body, Span)) or b""
+
+    async def handle_verify(body: bytes) -> bytes:
+        await verify_copy(decode_value(body, Extent))
+        return b""
+
+    async def handle_probe(body: bytes) -> bytes:
+        disk.space.check_free_space()
+        return b""
+
+    server.add_buffer_handler("extent.write", handle_write)
+    server.add_buffer_handler("extent.read", handle_read)
+    server.add_buffer_handler("extent.span", handle_span)
+    server.add_handler("extent.verify", handle_verify)
+    server.add_handler("extent.probe", handle_probe)

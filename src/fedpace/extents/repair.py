@@ -1,0 +1,138 @@
+"""Checks this node's copies, and fetches those that are missing or corrupt."""
+
+import asyncio
+import time
+from collections import OrderedDict
+from collections.abc import Callable, Sequence
+from functools import partial
+
+import structlog
+
+from fedpace.errors import FedpaceError
+from fedpace.extents.bandwidth import BandwidthLimiter
+from fedpace.extents.local import describe_extent
+from fedpace.extents.reader import ExtentReader
+from fedpace.extents.runs import split_into_reads
+from fedpace.extents.topology import Topology
+from fedpace.ledger.records import Extent
+from fedpace.protocol.storage_status import StorageStatus
+
+_logger = structlog.get_logger()
+
+# About 15 MB. When the queue overflows, a walk over the ledger finds what it dropped.
+MAX_QUEUE_LENGTH = 50_000
+# The third copy usually arrives just after its record, and then needs no repair.
+_QUEUE_DELAY_SECONDS = 1.0
+# A small run is limited by the event loop's latency, not by the network or the disk. These use at
+# most half of the disk's write threads.
+_CONCURRENT_SMALL_RUN_COUNT = 12
+_SMALL_RUN_BYTES = 4 << 20
+# A large extent is in memory as a whole.
+_CONCURRENT_LARGE_RUN_COUNT = 4
+
+
+class RepairQueue:
+    """Extents that this node should hold and may not. `add_extent` is thread-safe."""
+
+    def __init__(self, confirm_write: Callable[[Extent], bool]) -> None:
+        self._confirm_write = confirm_write
+        self._due_times: OrderedDict[Extent, float] = OrderedDict()
+        self._due_extents: dict[Extent, None] = {}
+        self._taken_count = 0  # Of the last batch, which is in progress until the next is taken.
+        # While this is set, some copies may be missing that the queue does not list.
+        self.needs_scan = True
+
+    def __len__(self) -> int:
+        return len(self._due_times) + len(self._due_extents)
+
+    def count_overdue_extents(self) -> int:
+        """Leave out the newest entries, whose copy is probably still on its way."""
+        return len(self._due_extents) + self._taken_count
+
+    def add_extent(self, extent: Extent) -> None:
+        if len(self) >= MAX_QUEUE_LENGTH:
+            self.needs_scan = True
+        else:
+            self._due_times.setdefault(extent, time.monotonic() + _QUEUE_DELAY_SECONDS)
+
+    def take_due_extents(self, max_count: int) -> list[Extent]:
+        """Return the newest first, since a publication is more likely to need those."""
+        now = time.monotonic()
+        while self._due_times:
+            extent, due_time = self._due_times.popitem(last=False)
+            if due_time > now:
+                self._due_times[extent] = due_time
+                self._due_times.move_to_end(extent, last=False)
+                break
+            if not self._confirm_write(extent):
+                self._due_extents[extent] = None
+        self._taken_count = min(max_count, len(self._due_extents))
+        return [self._due_extents.popitem()[0] for _ in range(self._taken_count)]
+
+    def clear(self) -> None:
+        self._due_times.clear()
+        self._due_extents.clear()
+
+
+class Repairer:
+    def __init__(
+        self, topology: Topology, reader: ExtentReader, status: StorageStatus, bytes_per_second: int
+    ) -> None:
+        self._disk, self._reader, self._status = topology.disk, reader, status
+        self._rate_limiter = BandwidthLimiter(bytes_per_second)
+        self._small_run_slots = asyncio.Semaphore(_CONCURRENT_SMALL_RUN_COUNT)
+        self._large_run_slots = asyncio.Semaphore(_CONCURRENT_LARGE_RUN_COUNT)
+        self._reported_extents: set[Extent] = set()  # Corrupt, and not repaired yet.
+
+    async def verify_copy(self, extent: Extent) -> None:
+        """Read the copy back, repairing it first if necessary. It is not rate-limited."""
+        if await self.find_damaged([extent], reads_data=True):
+            if failures := await self._fetch_copies([extent]):
+                raise failures[extent]
+        else:
+            await self.sync_copies([extent])
+
+    async def sync_copies(self, extents: Sequence[Extent]) -> None:
+        for file_name in {extent.file_name for extent in extents if extent.length}:
+            await self._disk.run_read(self._disk.files.sync_file, file_name)
+
+    async def find_damaged(self, extents: Sequence[Extent], *, reads_data: bool) -> list[Extent]:
+        """Return the extents that are missing here, or with `reads_data` also the corrupt ones."""
+        if not extents:
+            return []
+        find_extents = partial(self._disk.files.find_damaged_extents, reads_data=reads_data)
+        damaged = await self._disk.run_read(find_extents, extents)
+        corrupt = {extent for extent, is_corrupt in damaged.items() if is_corrupt}
+        for extent in corrupt - self._reported_extents:
+            if len(self._reported_extents) < MAX_QUEUE_LENGTH:
+                self._reported_extents.add(extent)
+            self._status.corrupt_count += 1
+            _logger.warning("local copy is corrupt", extent=describe_extent(extent))
+        return list(damaged)
+
+    async def repair_extents(self, extents: Sequence[Extent]) -> dict[Extent, FedpaceError]:
+        """Fetch a copy of each extent, at the repair rate. Return the failures."""
+        failures: dict[Extent, FedpaceError] = {}
+
+        async def repair_run(run: list[Extent]) -> None:
+            byte_count = sum(extent.length for extent in run)
+            is_small = byte_count <= _SMALL_RUN_BYTES
+            async with self._small_run_slots if is_small else self._large_run_slots:
+                await self._rate_limiter.consume_bytes(byte_count)
+                failures.update(await self._fetch_copies(run))
+
+        await asyncio.gather(*map(repair_run, split_into_reads(extents)))
+        return failures
+
+    async def _fetch_copies(self, run: list[Extent]) -> dict[Extent, FedpaceError]:
+        try:
+            self._disk.check_space_for(run[0].file_name)
+            results = await self._reader.read_run(run, includes_local=False)
+            copies = {key: data for key, data in results.items() if isinstance(data, memoryview)}
+            if copies:
+                await self._disk.write_extents(copies)
+        except FedpaceError as error:
+            return dict.fromkeys(run, error)
+        self._status.repaired_count += len(copies)
+        self._reported_extents.difference_update(copies)
+        return {key: error for key, error in results.items() if isinstance(error, FedpaceError)}

@@ -1,0 +1,174 @@
+"""A node's interface to replicated extents.
+
+An extent is durable when `append` returns, but it is part of the history only once a valid ledger
+record refers to it. `fedpace.maintenance.jobs` repairs and deletes by that rule.
+"""
+
+import asyncio
+import contextlib
+from collections.abc import Iterable, Mapping, Sequence
+from pathlib import Path
+
+import msgspec
+
+from fedpace.errors import FedpaceError, UnavailableError
+from fedpace.extents.config import StorageConfig
+from fedpace.extents.disk import LocalDisk
+from fedpace.extents.names import FileKind
+from fedpace.extents.placement import COPY_COUNT, Placement
+from fedpace.extents.reader import ExtentReader
+from fedpace.extents.remote import RemoteDisks, add_handlers
+from fedpace.extents.repair import Repairer, RepairQueue
+from fedpace.extents.runs import split_into_reads
+from fedpace.extents.space import DiskFullError
+from fedpace.extents.topology import Topology
+from fedpace.extents.writer import ExtentWriter
+from fedpace.ledger.records import Extent, Member
+from fedpace.model.encoding import ByteBuffer
+from fedpace.protocol.storage_status import StorageStatus
+from fedpace.transport.peers import PeerClient, PeerServer
+
+__all__ = ["DiskFullError", "ExtentStore", "FileKind", "StorageStatus"]
+
+
+class ExtentStore:
+    """Without a `peer_client` it keeps one copy. It serves peers as soon as it exists."""
+
+    def __init__(
+        self,
+        directory: Path,
+        *,
+        node_name: str,
+        members: Mapping[str, Member],
+        config: StorageConfig,
+        peer_server: PeerServer | None,
+        peer_client: PeerClient | None,
+    ) -> None:
+        self.config, self.status = config, StorageStatus()
+        disk = LocalDisk(directory, config, self.status)
+        quorum_count = 1 if peer_client is None else 2
+        self.topology = Topology(
+            node_name, quorum_count, Placement(members), disk, RemoteDisks(peer_client)
+        )
+        self.writer = ExtentWriter(self.topology, config)
+        self._reader = ExtentReader(self.topology, self._read_copy)
+        self.repair_queue = RepairQueue(disk.confirm_recent_write)
+        self.repairer = Repairer(
+            self.topology, self._reader, self.status, config.repair_bytes_per_second
+        )
+        if peer_server is not None:
+            add_handlers(
+                peer_server, disk, read_local=self._read_copy, verify_copy=self.repairer.verify_copy
+            )
+
+    def set_members(self, members: Mapping[str, Member]) -> None:
+        if members != self.topology.placement.members:
+            self.topology.placement = Placement(members)
+            self.repair_queue.needs_scan = True
+
+    def set_archive(self, url: str) -> None:
+        """Also read from this archive, besides the earlier ones. An empty `url` adds none."""
+        if url:
+            self.topology.add_archive(url)
+
+    def start_writing(self, incarnation: int) -> None:
+        self.writer.start_writing(incarnation)
+
+    async def append(self, kind: FileKind, parts: Sequence[ByteBuffer]) -> Extent:
+        """Store the concatenated `parts` on a quorum of holders.
+
+        The caller may reuse the memory of `parts` once this has returned or raised. After
+        UnavailableError or DiskFullError some copies may exist, but nothing refers to them.
+        """
+        return await self.writer.append(kind, parts)
+
+    async def read(self, extent: Extent) -> memoryview:
+        """Return the verified bytes of an extent, or of any part of one with its own checksum.
+
+        It raises CorruptionError if every node and archive has answered without a good copy, and
+        otherwise UnavailableError.
+        """
+        return await self._reader.read(extent)
+
+    async def read_extents(self, extents: Sequence[Extent]) -> list[memoryview | None]:
+        """As `read`, with neighbours read together, and None where that raises CorruptionError."""
+        contents: dict[Extent, memoryview | None] = {}
+        for results in await asyncio.gather(*map(self._reader.read_run, split_into_reads(extents))):
+            for extent, result in results.items():
+                if isinstance(result, UnavailableError):
+                    raise result
+                contents[extent] = result if isinstance(result, memoryview) else None
+        return [contents[extent] for extent in extents]
+
+    def read_local(self, extent: Extent) -> memoryview | None:
+        """Return the verified local copy, or queue a repair. It blocks and is thread-safe."""
+        try:
+            return self._read_copy(extent)
+        except OSError:
+            return None
+
+    async def verify_copies(self, extents: Iterable[Extent]) -> int:
+        """Have each holder read back, or repair, its copies. Return the lowest count of copies."""
+        topology, copy_counts = self.topology, dict.fromkeys(extents, 0)
+
+        async def verify_holder(holder: str) -> None:
+            """Stop at the first failure, so that a paused holder costs one timeout."""
+            with contextlib.suppress(FedpaceError):
+                for extent in [item for item in copy_counts if holder in self.get_holders(item)]:
+                    if holder == topology.node_name:
+                        await self.repairer.verify_copy(extent)
+                    else:
+                        await topology.peers.verify_copy(topology.get_member(holder), extent)
+                    copy_counts[extent] += 1
+
+        await asyncio.gather(*map(verify_holder, topology.placement.members))
+        return min(copy_counts.values(), default=COPY_COUNT)
+
+    def get_holders(self, extent: Extent) -> list[str]:
+        """Return the nodes that should hold the extent now, the writer first if it is one."""
+        return list(self.topology.placement.get_holders(extent))
+
+    def observe_extents(self, extents: Iterable[Extent]) -> None:
+        """Check possession of the extents of a valid record that was just applied."""
+        topology, allocator = self.topology, self.writer.allocator
+        for extent in extents:
+            if allocator is not None:
+                allocator.observe_extent(extent)
+            if topology.is_holder(extent) and not topology.disk.confirm_recent_write(extent):
+                self.repair_queue.add_extent(extent)
+
+    def has_free_space(self) -> bool:
+        return self.topology.disk.space.has_free_space()
+
+    def is_disk_space_low(self, unsealed_payload_bytes: int) -> bool:
+        """Return whether to seal early, since only sealed payloads can be archived or pruned."""
+        member_count = len(self.topology.placement.members)
+        held_bytes = unsealed_payload_bytes * min(1.0, COPY_COUNT / member_count)
+        available_bytes = self.topology.disk.space.get_available_bytes()
+        return held_bytes >= max(available_bytes / 2, self.config.max_file_bytes)
+
+    def get_status(self) -> StorageStatus:
+        space = self.topology.disk.space
+        return msgspec.structs.replace(
+            self.status,
+            days_until_full=space.compute_days_until_full(),
+            free_bytes=space.free_bytes,
+            used_bytes=space.used_bytes,
+            write_bytes_per_second=space.compute_write_rate(),
+            deleted_bytes=space.deleted_bytes,
+            failing_nodes=self.writer.list_failing_nodes(),
+            missing_count=self.status.missing_count + self.repair_queue.count_overdue_extents(),
+            is_repairing=self.status.is_repairing or self.repair_queue.needs_scan,
+            errors=dict(self.status.errors),
+        )
+
+    async def close(self) -> None:
+        await self.writer.close()
+        await self.topology.disk.close()
+
+    def _read_copy(self, extent: Extent) -> memoryview | None:
+        """Raise OSError where a lack of descriptors or memory leaves the copy's state unknown."""
+        data = self.topology.disk.files.read_extent(extent)
+        if data is None and self.topology.is_holder(extent):
+            self.repair_queue.add_extent(extent)
+        return data

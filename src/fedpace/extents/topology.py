@@ -1,0 +1,39 @@
+"""Everywhere that this node can find a copy: its disk, its peers and the archives."""
+
+from dataclasses import dataclass, field
+
+from fedpace.errors import UnavailableError
+from fedpace.extents.archive import Archive
+from fedpace.extents.disk import LocalDisk
+from fedpace.extents.names import has_kind
+from fedpace.extents.placement import Placement
+from fedpace.extents.remote import RemoteDisks
+from fedpace.extents.runs import ByteRange
+from fedpace.ledger.records import Member
+
+
+@dataclass
+class Topology:
+    node_name: str
+    quorum_count: int
+    placement: Placement
+    disk: LocalDisk
+    peers: RemoteDisks
+    archives: dict[str, Archive] = field(default_factory=dict)  # By URL.
+
+    def get_member(self, name: str) -> Member:
+        if name not in self.placement.members:
+            raise UnavailableError(f"node={name} is not a member")
+        return self.placement.members[name]
+
+    def is_holder(self, extent: ByteRange) -> bool:
+        return self.node_name in self.placement.get_holders(extent)
+
+    def list_archive_urls(self, extent: ByteRange) -> list[str]:
+        """Policy states are never archived, so an outage must not leave their loss in doubt."""
+        return [] if has_kind(extent.file_name, "state") else list(self.archives)
+
+    def add_archive(self, url: str) -> Archive:
+        if url not in self.archives:
+            self.archives[url] = Archive(url)
+        return self.archives[url]

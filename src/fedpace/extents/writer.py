@@ -1,0 +1,180 @@
+"""Writes a new extent to its holders, and returns when enough of them have fsynced it.
+
+A holder counts only if it has stored every chunk. Copies still in flight at the quorum continue in
+the background; copies still queued are dropped, and their holder repairs them from the ledger.
+"""
+
+import asyncio
+import contextlib
+import time
+from collections import defaultdict
+from collections.abc import Coroutine, Sequence
+from typing import Any
+
+from fedpace.errors import FedpaceError, UnavailableError
+from fedpace.extents.allocation import FileAllocator, OpenFile
+from fedpace.extents.checksum import create_hasher
+from fedpace.extents.config import StorageConfig
+from fedpace.extents.names import FileKind
+from fedpace.extents.remote import compute_timeout_seconds
+from fedpace.extents.space import DiskFullError
+from fedpace.extents.topology import Topology
+from fedpace.extents.write_queue import WriteQueue
+from fedpace.ledger.records import Extent
+from fedpace.model.encoding import ByteBuffer
+from fedpace.runtime.failpoints import reach_failpoint
+from fedpace.transport.buffers import copy_to_blocks, split_into_chunks
+
+_PROBE_INTERVAL_SECONDS = 3.0
+_MAX_TRIED_COUNT = 5
+
+# The result of a holder's write of one chunk, and of every chunk before it: None or the failure.
+_CopyTask = asyncio.Task[FedpaceError | None]
+
+
+class ExtentWriter:
+    def __init__(self, topology: Topology, config: StorageConfig) -> None:
+        self._topology, self._config = topology, config
+        self.allocator: FileAllocator | None = None
+        self._queues: defaultdict[str, WriteQueue] = defaultdict(WriteQueue)
+        self._probe_times: dict[str, float] = {}
+        self._tasks: set[_CopyTask] = set()
+
+    def start_writing(self, incarnation: int) -> None:
+        node_name = self._topology.node_name
+        self.allocator = FileAllocator(node_name, incarnation, self._config, self._choose_holders)
+
+    def list_failing_nodes(self) -> list[str]:
+        return [name for name in self._topology.placement.members if self._is_failing(name)]
+
+    async def append(self, kind: FileKind, parts: Sequence[ByteBuffer]) -> Extent:
+        allocator = self.allocator
+        if allocator is None:
+            raise UnavailableError("this node has no writer incarnation yet")
+        views = [memoryview(part).cast("B") for part in parts if memoryview(part).nbytes]
+        length = sum(map(len, views))
+        tried_holders: set[str] = set()
+        while True:
+            file, offset = allocator.allocate_range(kind, length)
+            checksum = None
+            try:
+                checksum = await self._write_chunks(file, offset, views)
+            except UnavailableError:
+                # Retry once or twice, and only if there are other nodes to try.
+                tried_holders.update(file.holders)
+                if (
+                    tried_holders.issuperset(self._choose_holders(kind))
+                    or len(tried_holders) > _MAX_TRIED_COUNT
+                ):
+                    raise
+                file.is_abandoned = True
+                continue
+            finally:
+                allocator.finish_range(file, offset, is_written=checksum is not None)
+            reach_failpoint("extent.after_quorum")
+            return Extent(file.name, offset, length, checksum, file.holders)
+
+    async def close(self) -> None:
+        """Give the copies in flight a moment to finish."""
+        if self._tasks:
+            await asyncio.wait(self._tasks, timeout=0.5)
+        for task in self._tasks:
+            task.cancel()
+        await asyncio.gather(*self._tasks, return_exceptions=True)
+
+    async def _write_chunks(self, file: OpenFile, offset: int, views: list[memoryview]) -> int:
+        """Return the checksum. Each chunk is copied first, so no write refers to `views`."""
+        hasher, required_count = create_hasher(), self._topology.quorum_count
+        copies: dict[str, _CopyTask | None] = dict.fromkeys(file.holders)
+        for chunk in split_into_chunks(views) if views else ():
+            blocks = copy_to_blocks(chunk)
+            hasher.update(blocks[: sum(map(len, chunk))])
+            queued_holders = set(copies)
+            tasks = {
+                holder: self._start_task(
+                    self._write_copy(holder, file, offset, blocks, queued_holders, previous)
+                )
+                for holder, previous in copies.items()
+            }
+            try:
+                await _wait_for_quorum(tasks, required_count, compute_timeout_seconds(len(blocks)))
+            finally:
+                for holder in queued_holders:
+                    tasks[holder].cancel()
+            copies = {name: task for name, task in tasks.items() if name not in queued_holders}
+            offset += len(blocks)
+        return hasher.intdigest()
+
+    async def _write_copy(
+        self,
+        holder: str,
+        file: OpenFile,
+        offset: int,
+        blocks: memoryview,
+        queued_holders: set[str],
+        previous: _CopyTask | None,
+    ) -> FedpaceError | None:
+        queue, topology = self._queues[holder], self._topology
+        try:
+            async with queue.admit_write(len(blocks)):
+                queued_holders.remove(holder)
+                try:
+                    if holder == topology.node_name:
+                        await topology.disk.write_blocks(file.name, offset, blocks)
+                    else:
+                        member = topology.get_member(holder)
+                        await topology.peers.write_blocks(member, file.name, offset, blocks)
+                except UnavailableError:
+                    # A holder that keeps failing must not cost one new file per append.
+                    is_only_copy = len(file.holders) == 1
+                    file.is_abandoned |= not queue.has_failed or (is_only_copy and offset > 0)
+                    raise
+        except UnavailableError as error:
+            return error
+        del blocks
+        return None if previous is None else await previous
+
+    def _choose_holders(self, kind: FileKind) -> tuple[str, ...]:
+        topology = self._topology
+        holders = topology.placement.choose_holders(kind, topology.node_name, self._is_failing)
+        now = time.monotonic()
+        for name in self.list_failing_nodes() if kind == "payload" else ():
+            # No write reaches a node that is avoided, so only a probe can show that it is back.
+            if name not in holders and now >= self._probe_times.get(name, 0.0):
+                self._probe_times[name] = now + _PROBE_INTERVAL_SECONDS
+                self._start_task(self._probe_node(name))
+        return holders
+
+    def _is_failing(self, name: str) -> bool:
+        return name in self._queues and self._queues[name].is_failing()
+
+    async def _probe_node(self, name: str) -> None:
+        with contextlib.suppress(UnavailableError):
+            await self._topology.peers.check_writable(self._topology.get_member(name))
+            self._queues[name].has_failed = False
+
+    def _start_task(self, coroutine: Coroutine[Any, Any, FedpaceError | None]) -> _CopyTask:
+        task = asyncio.create_task(coroutine)
+        self._tasks.add(task)
+        task.add_done_callback(self._tasks.discard)
+        return task
+
+
+async def _wait_for_quorum(
+    tasks: dict[str, _CopyTask], required_count: int, timeout_seconds: float
+) -> None:
+    pending, stored_count = set(tasks.values()), 0
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(timeout_seconds):
+            while stored_count < required_count <= stored_count + len(pending):
+                done, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
+                stored_count += sum(task.result() is None for task in done)
+    # Counted again: after a pause of this process, the timeout fires along with the answers.
+    errors = {name: task.result() for name, task in tasks.items() if task.done()}
+    if (stored_count := sum(error is None for error in errors.values())) >= required_count:
+        return
+    causes = "; ".join(f"{name}: {errors.get(name, 'no answer') or 'stored'}" for name in tasks)
+    is_full = any(isinstance(error, DiskFullError) for error in errors.values())
+    raise (DiskFullError if is_full else UnavailableError)(
+        f"{stored_count} of required_count={required_count} copies were stored ({causes})"
+    )

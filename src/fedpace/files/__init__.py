@@ -1,0 +1,1 @@
+"""Readers for CSV, TOML and text files."""

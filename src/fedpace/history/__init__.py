@@ -1,0 +1,1 @@
+"""Seals, checkpoints, lineage, export and verification."""

@@ -1,0 +1,175 @@
+"""Derives, from the records alone, which update went into which version."""
+
+from collections.abc import AsyncGenerator
+from contextlib import aclosing
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+
+from fedpace.errors import InputError
+from fedpace.history.reader import (
+    HistorySource,
+    read_sealed_records,
+    read_sealed_state,
+    replay_record,
+)
+from fedpace.ledger import records
+from fedpace.ledger.machine import decode_resolutions
+from fedpace.ledger.records import Record, Seal, VersionEntry
+from fedpace.ledger.state import LedgerState
+from fedpace.ledger.updates import Outcome, UpdateNumbers
+from fedpace.policy.interface import PolicySpec
+
+
+class VersionSummary(msgspec.Struct, frozen=True):
+    """`max_staleness` and `policy` are the settings under which the version was published."""
+
+    version: int
+    digest: str
+    inference_digest: str
+    time_seconds: float
+    restored_version: int | None
+    max_staleness: int
+    policy: PolicySpec
+    applied_count: int
+    rejected_count: int
+
+
+class UpdateSummary(msgspec.Struct, frozen=True):
+    device_id: str
+    base_version: int
+    digest: str
+    sample_count: int
+    norm: float
+    training_loss: float | None
+    arrival_time_seconds: float
+    delay_seconds: float
+    gap_seconds: float | None
+    status: str
+    version: int | None
+    staleness: int | None
+    weight: float | None
+    reason: str | None
+
+
+class LineageStep(NamedTuple):
+    """A record, the version that it published, and the updates that it resolved.
+
+    The first step has no record, and names the start version. The last has neither a record nor a
+    version, and lists the updates that are still pending.
+    """
+
+    sequence: int
+    record: Record | None
+    version: VersionSummary | None
+    updates: list[UpdateSummary]
+
+
+# The device identifier of each payload offset, by the segment's sequence number.
+_DeviceIds = dict[int, dict[int, str]]
+
+
+async def trace_lineage(
+    source: HistorySource, start_seal: Seal
+) -> AsyncGenerator[LineageStep, None]:
+    state = await read_sealed_state(source.read_extent, start_seal)
+    device_ids = await _read_pending_device_ids(source, state)
+    yield LineageStep(start_seal.sequence, None, _summarize_version(state), [])
+    async for sequence, record in source.read_records(state):
+        previous_version, numbers = state.metadata.version, np.empty(0, np.int64)
+        match record:
+            case records.SegmentRecord():
+                device_ids[sequence] = _get_device_ids(record)
+            case records.PublicationRecord():
+                numbers = decode_resolutions(record)[0]
+            case records.RollbackRecord() | records.RestoreRecord():
+                numbers = state.updates.get_pending_numbers()
+        replay_record(state, sequence, record)
+        if state.metadata.version == previous_version:
+            yield LineageStep(sequence, record, None, [])
+            continue
+        updates = _summarize_updates(state, numbers, device_ids)
+        yield LineageStep(sequence, record, _summarize_version(state), updates)
+        device_ids = {sequence: device_ids[sequence] for sequence in state.metadata.segments}
+    pending = _summarize_updates(state, state.updates.get_pending_numbers(), device_ids)
+    yield LineageStep(state.metadata.sequence, None, None, pending)
+
+
+async def find_lineage(source: HistorySource, version: int) -> LineageStep:
+    """Return the step that published `version`."""
+    start_seal = await source.find_start_seal(version - 1 if version else 0)
+    if version <= source.history.version and (version == 0 or version > start_seal.version):
+        async with aclosing(trace_lineage(source, start_seal)) as steps:
+            async for step in steps:
+                if step.version is not None and step.version.version == version:
+                    return step
+    raise InputError(
+        f"version={version} was not published, or its history was pruned; "
+        f"the current version is {source.history.version}"
+    )
+
+
+async def _read_pending_device_ids(source: HistorySource, state: LedgerState) -> _DeviceIds:
+    sequences, device_ids = state.metadata.segments, {}
+    if not sequences:
+        return {}
+    async for seal in source.open_seal_index().iterate_seals_after(min(sequences) - 1):
+        for sequence, record in await read_sealed_records(source.read_extent, seal):
+            if sequence in sequences and isinstance(record, records.SegmentRecord):
+                device_ids[sequence] = _get_device_ids(record)
+        if seal.sequence >= state.metadata.sequence:
+            break
+    return device_ids
+
+
+def _get_device_ids(record: records.SegmentRecord) -> dict[int, str]:
+    return {header.offset: header.device_id for header in record.headers}
+
+
+def _summarize_version(state: LedgerState) -> VersionSummary:
+    entry: VersionEntry = state.get_current_entry()
+    return VersionSummary(
+        version=entry.version,
+        digest=entry.training.digest.hex(),
+        inference_digest=entry.inference.digest.hex(),
+        time_seconds=entry.time_seconds,
+        restored_version=entry.restored_version,
+        max_staleness=state.metadata.settings.max_staleness,
+        policy=state.metadata.settings.policy,
+        applied_count=entry.applied_count,
+        rejected_count=entry.rejected_count,
+    )
+
+
+def _summarize_updates(
+    state: LedgerState, numbers: UpdateNumbers, device_ids: _DeviceIds
+) -> list[UpdateSummary]:
+    rows, summaries = state.updates.copy_rows(numbers), []
+    for values in rows.tolist():
+        row = dict(zip(rows.dtype.names or (), values, strict=True))
+        outcome = Outcome(row["outcome"])
+        is_resolved = outcome is not Outcome.PENDING
+        summaries.append(
+            UpdateSummary(
+                device_id=device_ids[row["segment"]][row["offset"]],
+                base_version=row["base_version"],
+                digest=row["digest"].hex(),
+                sample_count=row["sample_count"],
+                norm=row["norm"],
+                training_loss=_replace_nan(row["training_loss"]),
+                arrival_time_seconds=row["arrival_time_seconds"],
+                delay_seconds=row["delay_seconds"],
+                gap_seconds=_replace_nan(row["gap_seconds"]),
+                status=outcome.get_status(),
+                version=row["version"] if is_resolved else None,
+                staleness=row["version"] - 1 - row["base_version"] if is_resolved else None,
+                weight=row["weight"] if outcome is Outcome.APPLIED else None,
+                reason=outcome.get_reason(),
+            )
+        )
+    return summaries
+
+
+def _replace_nan(value: float) -> float | None:
+    return None if np.isnan(value) else value

@@ -1,0 +1,166 @@
+"""Reading the whole history: the seals, then the records after the last of them."""
+
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator, Sequence
+from typing import NamedTuple, Protocol, TypeVar
+
+import msgspec
+
+from fedpace.errors import CorruptionError
+from fedpace.extents.local import describe_extent
+from fedpace.history.seal_index import ReadExtentFunction, SealIndex, open_seal_index
+from fedpace.ledger.machine import add_seal, apply_record
+from fedpace.ledger.records import (
+    Extent,
+    Record,
+    Seal,
+    SealEntry,
+    SealRecord,
+    decode_record,
+    decode_value,
+)
+from fedpace.ledger.seal_pages import get_last_seal
+from fedpace.ledger.snapshot import decode_snapshot
+from fedpace.ledger.state import LedgerState
+
+MAX_GROUP_SIZE = 256
+_GROUP_BYTES = 8 << 20
+
+_Item = TypeVar("_Item")
+
+# Valid records only, as (sequence, stored form).
+EncodedRecords = list[tuple[int, bytes]]
+
+
+class LedgerView(Protocol):
+    """A node's applied state, and its way to append records."""
+
+    @property
+    def state(self) -> LedgerState:
+        """The object is replaced when the node falls behind a trim, so do not keep it."""
+
+    async def commit_record(self, record: Record) -> bool:
+        """Append `record` and apply the log through it. Return whether it was valid.
+
+        After UnavailableError the record may still take effect.
+        """
+
+    async def run_read_barrier(self) -> None:
+        """Apply every record that was appended before this call: the read barrier."""
+
+    async def read_manifest_sequence(self) -> int:
+        """Return the sequence of the seal that a starting node loads."""
+
+    def get_unsealed_records(self) -> EncodedRecords: ...
+
+
+class History(msgspec.Struct, frozen=True):
+    """Leads to everything that an installation has recorded up to one sequence number."""
+
+    seals: list[SealEntry]
+    records: EncodedRecords
+    version: int
+    policy_state: Extent | None  # Of `version`.
+    pruned_sequence: int
+
+    async def find_start_seal(self, read_extent: ReadExtentFunction, version: int = 0) -> Seal:
+        """Return the last seal at or before `version` from which replay can start, or the first."""
+        index = open_seal_index(self.seals, read_extent)
+        seal = (
+            await index.find_seal_before(lambda item: item.version > version) if version else None
+        )
+        if seal is None or seal.sequence < self.pruned_sequence:
+            seal = await index.find_first_seal(lambda item: item.sequence >= self.pruned_sequence)
+        if seal is None:
+            raise CorruptionError(f"no seal is at or after pruned_sequence={self.pruned_sequence}")
+        return seal
+
+
+class HistorySource(NamedTuple):
+    """A history and access to its extents: a running installation, a directory or an export."""
+
+    history: History
+    # Returns verified bytes for each extent, or None where it is missing or corrupt.
+    read_extents: Callable[[Sequence[Extent]], Awaitable[Sequence[bytes | memoryview | None]]]
+
+    async def read_extent(self, extent: Extent) -> bytes | memoryview:
+        return require_content(extent, (await self.read_extents([extent]))[0])
+
+    def open_seal_index(self) -> SealIndex:
+        return open_seal_index(self.history.seals, self.read_extent)
+
+    async def find_start_seal(self, version: int = 0) -> Seal:
+        return await self.history.find_start_seal(self.read_extent, version)
+
+    async def read_records(self, state: LedgerState) -> AsyncIterator[tuple[int, Record]]:
+        """Yield the valid records after a sealed `state`. Pass each to `replay_record`."""
+        async for seal in self.open_seal_index().iterate_seals_after(state.metadata.sequence):
+            for item in await read_sealed_records(self.read_extent, seal):
+                yield item
+            # An import adds its seal without a record, so seals are taken from the index.
+            if not add_seal(state, seal):
+                raise CorruptionError(f"the seal at sequence={seal.sequence} is out of order")
+        for item in decode_records(self.history.records):
+            yield item
+
+    async def read_final_state(self) -> LedgerState:
+        state = await read_sealed_state(self.read_extent, get_last_seal(self.history.seals))
+        async for sequence, record in self.read_records(state):
+            replay_record(state, sequence, record)
+        return state
+
+
+def replay_record(state: LedgerState, sequence: int, record: Record) -> None:
+    """Apply a record from `HistorySource.read_records` to the state that precedes it."""
+    # A seal is added before its record here, and may be in a page by the time of a late duplicate.
+    if not apply_record(state, sequence, record) and not isinstance(record, SealRecord):
+        raise CorruptionError(f"the record with sequence={sequence} is invalid on replay")
+
+
+def require_content(extent: Extent, content: bytes | memoryview | None) -> bytes | memoryview:
+    if content is None:
+        raise CorruptionError(f"no intact copy of {describe_extent(extent)}")
+    return content
+
+
+def group_extents(
+    items: Iterable[_Item], get_extent: Callable[[_Item], Extent]
+) -> Iterator[list[_Item]]:
+    """Split `items` into groups whose extents suit one call of `read_extents`."""
+    group: list[_Item] = []
+    byte_count = 0
+    for item in items:
+        group.append(item)
+        byte_count += get_extent(item).length
+        if byte_count >= _GROUP_BYTES or len(group) == MAX_GROUP_SIZE:
+            yield group
+            group, byte_count = [], 0
+    if group:
+        yield group
+
+
+def capture_history(state: LedgerState, unsealed_records: EncodedRecords) -> History:
+    metadata, policy_state = state.metadata, state.get_current_entry().policy_state
+    return History(
+        list(metadata.seals),
+        unsealed_records,
+        metadata.version,
+        policy_state,
+        metadata.pruned_sequence,
+    )
+
+
+async def read_sealed_records(
+    read_extent: ReadExtentFunction, seal: Seal
+) -> Iterator[tuple[int, Record]]:
+    return decode_records(decode_value(await read_extent(seal.records), EncodedRecords))
+
+
+async def read_sealed_state(read_extent: ReadExtentFunction, seal: Seal) -> LedgerState:
+    """Return the state after `seal.sequence`, with the seal itself added."""
+    state = decode_snapshot(await read_extent(seal.snapshot))
+    add_seal(state, seal)
+    return state
+
+
+def decode_records(records: EncodedRecords) -> Iterator[tuple[int, Record]]:
+    return ((sequence, decode_record(data)) for sequence, data in records)

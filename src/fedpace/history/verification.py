@@ -1,0 +1,205 @@
+"""Replays a history from its payloads, and compares every version with the ledger.
+
+The ledger state does not depend on replay, so one task applies the records ahead of it and starts
+the reads that each version will need. Small versions would otherwise cost a round trip each.
+"""
+
+import asyncio
+from collections import deque
+from collections.abc import Callable, Coroutine
+from contextlib import aclosing
+from typing import Any, NamedTuple, TypeVar
+
+import msgspec
+import numpy as np
+
+from fedpace.aggregation.checkpoint import Checkpoint
+from fedpace.aggregation.replay import replay_publication, select_logged_updates
+from fedpace.aggregation.segments import build_segment_tasks, slice_payload, sum_segments
+from fedpace.aggregation.selection import Selection
+from fedpace.aggregation.step import StepPlan
+from fedpace.aggregation.sums import IntegerArray
+from fedpace.errors import CorruptionError
+from fedpace.history.checkpoints import read_checkpoint
+from fedpace.history.reader import (
+    HistorySource,
+    group_extents,
+    read_sealed_state,
+    replay_record,
+    require_content,
+)
+from fedpace.ledger.records import Extent, PublicationRecord, VersionEntry
+from fedpace.ledger.state import LedgerState
+from fedpace.model.encoding import ByteBuffer, compute_digest
+from fedpace.model.schema import ModelSchema
+
+_Result = TypeVar("_Result")
+
+# Each read holds one group of segments (8 MiB, or one larger segment) or one version's weights.
+_MAX_READ_AHEAD_COUNT = 16
+# Summation releases the interpreter lock.
+_MAX_CONCURRENT_SUMS = 3
+
+# By the sequence of a segment: the offset, encoding and digest of each applied payload.
+_PayloadHeaders = dict[int, list[tuple[int, int, bytes]]]
+
+
+class VerificationReport(msgspec.Struct):
+    """The counts include `first_version`, which is read and not recomputed."""
+
+    first_version: int
+    last_version: int
+    version_count: int = 1
+    verified_version_count: int = 1
+    update_count: int = 0
+
+
+class _Version(NamedTuple):
+    """`group_count` reads of segments follow it in the queue, and then the stored weights."""
+
+    entry: VersionEntry
+    publication: tuple[Selection, PublicationRecord] | None  # None for a rollback or restore.
+    group_count: int
+
+
+class _ReadAhead:
+    """A queue of running tasks, in the order in which replay needs their results."""
+
+    def __init__(self, source: HistorySource, state: LedgerState) -> None:
+        self._source = source
+        self._queue: asyncio.Queue[Any] = asyncio.Queue(_MAX_READ_AHEAD_COUNT)
+        self._tasks: set[asyncio.Task[Any]] = set()
+        self.start_task(self._produce_items(state))
+
+    def start_task(self, coroutine: Coroutine[Any, Any, _Result]) -> asyncio.Task[_Result]:
+        self._tasks.add(task := asyncio.create_task(coroutine))
+        return task
+
+    async def get_item(self) -> Any:
+        """Return the next item, or None at the end. Errors are raised in the order of replay."""
+        item = await self._queue.get()
+        if isinstance(item, Exception):
+            raise item
+        return await self.finish_task(item) if isinstance(item, asyncio.Task) else item
+
+    async def finish_task(self, task: asyncio.Task[_Result]) -> _Result:
+        self._tasks.discard(task)
+        return await task
+
+    async def aclose(self) -> None:
+        for task in self._tasks:
+            task.cancel()
+        await asyncio.gather(*self._tasks, return_exceptions=True)
+
+    async def _produce_items(self, state: LedgerState) -> None:
+        try:
+            async for sequence, record in self._source.read_records(state):
+                publication, version = None, state.metadata.version
+                if isinstance(record, PublicationRecord):
+                    publication = select_logged_updates(state, record), record
+                replay_record(state, sequence, record)
+                if state.metadata.version != version:
+                    await self._start_reads(state, publication)
+        except Exception as error:
+            await self._queue.put(error)
+        await self._queue.put(None)
+
+    async def _start_reads(
+        self, state: LedgerState, publication: tuple[Selection, PublicationRecord] | None
+    ) -> None:
+        entry, schema = state.get_current_entry(), state.metadata.schema
+        headers: _PayloadHeaders = {}
+        segments: dict[int, Extent] = {}
+        if publication is not None:
+            segments, rows = publication[0].segments, publication[0].get_applied_rows()
+            for sequence, *header in rows[["segment", "offset", "encoding", "digest"]].tolist():
+                headers.setdefault(sequence, []).append(tuple(header))
+        groups = list(group_extents(headers, segments.__getitem__))
+        await self._queue.put(_Version(entry, publication, len(groups)))
+        for sequences in groups:
+            extents = {sequence: segments[sequence] for sequence in sequences}
+            await self._queue.put(self.start_task(self._read_group(schema, extents, headers)))
+        # This also checks that the stored weights, which devices download, have their digests.
+        read = self._source.read_extent
+        stored = read_checkpoint(read, schema, entry.training, entry.inference)
+        await self._queue.put(self.start_task(stored))
+
+    async def _read_group(
+        self, schema: ModelSchema, extents: dict[int, Extent], headers: _PayloadHeaders
+    ) -> dict[int, ByteBuffer]:
+        """Return the segments by sequence, after checking the digest of each applied payload."""
+        contents = await self._source.read_extents(list(extents.values()))
+        segments: dict[int, ByteBuffer] = dict(
+            zip(extents, map(require_content, extents.values(), contents), strict=True)
+        )
+
+        def check_digests() -> None:
+            for sequence, segment in segments.items():
+                for offset, encoding, digest in headers[sequence]:
+                    if compute_digest(slice_payload(schema, segment, offset, encoding)) != digest:
+                        raise CorruptionError(
+                            f"the payload at offset={offset} of the segment with "
+                            f"sequence={sequence} does not have its logged digest"
+                        )
+
+        await asyncio.to_thread(check_digests)
+        return segments
+
+
+async def verify_history(
+    source: HistorySource,
+    *,
+    from_version: int = 0,
+    on_progress: Callable[[VerificationReport], None] | None = None,
+) -> VerificationReport:
+    """Raise CorruptionError at the first missing payload or differing version."""
+    seal = await source.find_start_seal(from_version)
+    state = await read_sealed_state(source.read_extent, seal)
+    entry, schema = state.get_current_entry(), state.metadata.schema
+    checkpoint = await read_checkpoint(
+        source.read_extent, schema, entry.training, entry.inference, seal.policy_state
+    )
+    report = VerificationReport(entry.version, entry.version)
+    async with aclosing(_ReadAhead(source, state)) as items:
+        while (version := await items.get_item()) is not None:
+            checkpoint = await _replay_version(items, version, checkpoint)
+            report.last_version = version.entry.version
+            report.version_count += 1
+            report.verified_version_count += 1
+            report.update_count += version.entry.applied_count
+            if on_progress is not None:
+                on_progress(report)
+    if report.last_version != source.history.version:
+        raise CorruptionError(
+            f"the records end at version={report.last_version}, expected {source.history.version}"
+        )
+    return report
+
+
+async def _replay_version(items: _ReadAhead, version: _Version, parent: Checkpoint) -> Checkpoint:
+    group_indexes = iter(range(version.group_count))
+
+    async def compute_totals(plan: StepPlan) -> IntegerArray:
+        schema, tasks = (
+            plan.selection.schema,
+            {task.sequence: task for task in build_segment_tasks(plan)},
+        )
+        totals = np.zeros((len(plan.fixed_point.integers), schema.size), np.int64)
+        sums: deque[asyncio.Task[tuple[IntegerArray, list[int]]]] = deque()
+        for index in group_indexes:
+            segments = await items.get_item()
+            contents = {tasks[sequence].extent: segment for sequence, segment in segments.items()}
+            group = [tasks[sequence] for sequence in segments]
+            sums.append(
+                items.start_task(asyncio.to_thread(sum_segments, schema, group, contents.get))
+            )
+            while len(sums) >= (_MAX_CONCURRENT_SUMS if index + 1 < version.group_count else 1):
+                totals += (await items.finish_task(sums.popleft()))[0]
+        return totals
+
+    if version.publication is not None:
+        parent = await replay_publication(*version.publication, parent, compute_totals)
+    for _ in group_indexes:  # Left over only if the step failed before it summed.
+        await items.get_item()
+    stored: Checkpoint = await items.get_item()
+    return stored if version.publication is None else parent

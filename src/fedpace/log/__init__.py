@@ -1,0 +1,1 @@
+"""The ordered ledger log: SQLite and etcd."""

@@ -1,0 +1,132 @@
+"""Brings this node's member up to date from a running cluster, before it serves clients."""
+
+import asyncio
+from functools import partial
+
+import structlog
+
+from fedpace.errors import CorruptionError, UnavailableError
+from fedpace.ledger.records import Member
+from fedpace.log.etcd import keyspace, membership, replacement, wal
+from fedpace.log.etcd.gateway import Gateway
+from fedpace.log.etcd.member import LocalMember
+from fedpace.log.etcd.process import InitialCluster
+from fedpace.log.etcd.threads import run_to_completion
+from fedpace.log.etcd.verification import verify_records
+from fedpace.runtime.failpoints import reach_failpoint
+
+_logger = structlog.get_logger()
+
+# How long a learner that has caught up may take to serve clients before it is restarted.
+_ANNOUNCEMENT_SECONDS = 0.5
+
+
+class CatchUp:
+    def __init__(self, member: LocalMember, gateway: Gateway) -> None:
+        self._member = member
+        self._gateway = gateway
+        # The last rejoin did not get a usable database, so the next one asks the other member.
+        self._is_leader_suspect = False
+        # While joining: the member belongs to the quorum, and has not failed a comparison.
+        self.is_voting = False
+
+    async def rejoin_cluster(self, others: list[Member]) -> None:
+        """Replace the member by an empty learner, and promote that once it has caught up.
+
+        The caller has seen `others` commit a barrier while this member was stopped, so both of
+        them hold every committed entry. A crash at any step leaves them as the quorum.
+        """
+        self.is_voting = False
+        try:
+            await self._rejoin_as_learner(others)
+        except (CorruptionError, asyncio.CancelledError):  # The caller's timeout cancels it.
+            self._is_leader_suspect = True
+            raise
+        except UnavailableError:
+            process = self._member.process
+            self._is_leader_suspect = process is not None and process.has_data_failure()
+            raise
+
+    async def receive_snapshot(self, others: list[Member]) -> None:
+        """Catch up without the client port, and open it once another member has the same data.
+
+        The member keeps its log and its vote, so it needs only one other. Its disk is not old,
+        since the supervisor has run meanwhile.
+        """
+        member, directory = self._member, self._member.directory
+        await member.stop()
+        log = await run_to_completion(partial(wal.read_wal_state, directory.wal_directory))
+        if log is None or log.has_wrong_type:
+            raise CorruptionError(f"the log in {directory.wal_directory} is damaged")
+        await run_to_completion(partial(directory.create_marker, directory.unchecked_path))
+        member.make_private()
+        member.start_process()
+        await member.defragment_after_catching_up()
+        await self._open_client_port(others)
+
+    async def _open_client_port(self, others: list[Member]) -> None:
+        try:
+            await self._member.verify_received_data(others)
+        except BaseException:
+            self.is_voting = False
+            raise
+        await self._member.stop()
+        self._member.start_process()
+        await self._member.mark_database_verified()
+        await self._member.wait_for_quorum()
+
+    async def _rejoin_as_learner(self, others: list[Member]) -> None:
+        member = self._member
+        member_id, initial_cluster = await self._replace_membership(others)
+        status = await membership.read_member_status(self._gateway, others[0])
+        member.make_private()
+        await member.start_empty(initial_cluster)
+        member.is_unchecked_learner = True
+        reach_failpoint("gate.after_learner_start")
+        await member.wait_for_index(status.raft_index)
+        await self._wait_until_serving()
+        await member.verify_received_data(others)
+        member.is_unchecked_learner = False
+        await run_to_completion(member.directory.synchronize_entries)
+        reach_failpoint("gate.before_promote")
+        await member.retry_until_exit(
+            lambda: replacement.promote_learner(self._gateway, member_id, others)
+        )
+        _logger.info("etcd was promoted")
+        reach_failpoint("gate.after_promote")
+        # Only a voter can defragment, and it must do so without the guard.
+        directory = member.directory
+        await run_to_completion(partial(directory.create_marker, directory.unchecked_path))
+        await member.defragment_after_catching_up()
+        await self._open_client_port(others)
+
+    async def _replace_membership(self, others: list[Member]) -> tuple[int, InitialCluster]:
+        gateway, voter = self._gateway, self._member.voter
+        await run_to_completion(self._member.directory.require_free_space)
+        own_members = await replacement.list_own_members(gateway, voter, others)
+        if self._is_leader_suspect:
+            self._is_leader_suspect = False
+            await replacement.swap_leader(gateway, others)
+        # The learner will get the leader's database. If that is damaged, this member's is needed.
+        # The follower's hash is no evidence: it may have received the same database.
+        leader = await replacement.find_leader(gateway, others)
+        await keyspace.commit_barrier(gateway, leader)
+        await verify_records(gateway, leader)
+        return await replacement.replace_members(gateway, voter, others, own_members)
+
+    async def _wait_until_serving(self) -> None:
+        member = self._member
+
+        async def read_root() -> None:
+            await keyspace.read_local_root(self._gateway, member.client_voter)
+
+        try:
+            async with asyncio.timeout(_ANNOUNCEMENT_SECONDS):
+                await member.retry_until_exit(read_root)
+        except TimeoutError:
+            # etcd serves clients once it has applied its own announcement. If it misses that
+            # entry, it proposes it again only after 5.8 s, or after a restart.
+            await member.stop()
+            member.make_private()
+            member.start_process()
+            await member.retry_until_exit(read_root)

@@ -1,0 +1,192 @@
+"""Restarts etcd when two or three members have stopped. The first voter by name coordinates.
+
+1. Every member stops, also one that is still running: it could win an election with an old log.
+2. Each reports its log, and a second round confirms that none has started since.
+3. In every other attempt, each member with free space verifies a copy of its data. A verified
+   member is preferred below, and only its database may be copied to another.
+4. One member gets the entries of any newer log, starts alone, and tells which members are voters.
+5. One other starts. No client can reach either until they have compared their data. If it differs,
+   both stop.
+6. Both restart with their client ports. The third rejoins by itself once these two have a quorum.
+
+A command carries the nonce of the member's report, so a restart or a newer attempt invalidates it.
+The coordinator keeps no state on disk, and an interrupted attempt is repeated from step 1.
+"""
+
+import asyncio
+import secrets
+from collections.abc import Mapping
+
+import structlog
+
+from fedpace.errors import UnavailableError
+from fedpace.log.etcd import keyspace, log_transfer, recovery_plan
+from fedpace.log.etcd.gate_client import GateClient
+from fedpace.log.etcd.gate_messages import Command, StartCommand, StopReport, SupervisorStatus
+from fedpace.log.etcd.gateway import Gateway, get_peer_url
+from fedpace.log.etcd.membership import EtcdMember, list_members, map_peer_urls
+from fedpace.log.etcd.process import InitialCluster
+from fedpace.runtime.failpoints import reach_failpoint
+
+_logger = structlog.get_logger()
+
+POLL_SECONDS = 0.1
+_IDLE_POLL_SECONDS = 0.5
+_MAX_RETRY_SECONDS = 5.0
+# About 20 s, since a barrier without a quorum ends at its timeout.
+_MAX_FAILED_BARRIER_COUNT = 6
+
+
+class ColdStartCoordinator:
+    def __init__(self, client: GateClient, gateway: Gateway) -> None:
+        self._client = client
+        self._gateway = gateway
+        # Why the last attempt failed, until etcd runs again.
+        self.failure = ""
+        # The members whose data differed, until etcd runs again.
+        self._diverged_pairs: set[recovery_plan.NamePair] = set()
+        self._failed_barrier_count = 0
+
+    async def run(self) -> None:
+        attempt_count = 0
+        while True:
+            statuses = await self._client.read_statuses()
+            if await self._is_cluster_running(statuses):
+                attempt_count, self.failure, self._diverged_pairs = 0, "", set()
+                await asyncio.sleep(_IDLE_POLL_SECONDS)
+            elif len(statuses) < len(self._client.voters):
+                self.failure = ""
+                await asyncio.sleep(POLL_SECONDS)
+            else:
+                self._diverged_pairs |= recovery_plan.find_diverged_pairs(statuses)
+                try:
+                    await self._start_cluster(attempt_count)
+                except UnavailableError as error:
+                    self.failure = str(error)
+                    _logger.warning("etcd cold start failed", reason=self.failure)
+                    await asyncio.sleep(min(_MAX_RETRY_SECONDS, POLL_SECONDS * attempt_count))
+                attempt_count += 1
+
+    async def _is_cluster_running(self, statuses: Mapping[str, SupervisorStatus]) -> bool:
+        """Two members do not count if one cannot commit, since the third needs both to rejoin."""
+        voting_count = sum(status.is_voting for status in statuses.values())
+        running = [self._client.voters[name] for name, item in statuses.items() if item.is_running]
+        is_third_waiting = voting_count == 2 and len(statuses) == len(self._client.voters)
+        if is_third_waiting and (
+            await keyspace.select_committing_voters(self._gateway, running) != running
+        ):
+            self._failed_barrier_count += 1
+        else:
+            self._failed_barrier_count = 0
+        return voting_count >= 2 and self._failed_barrier_count < _MAX_FAILED_BARRIER_COUNT
+
+    async def _start_cluster(self, attempt_count: int) -> None:
+        reports = await self._stop_members()
+        reach_failpoint("gate.after_stop")
+        if recovery_plan.is_new_installation(reports):
+            await self._bootstrap_cluster(reports)
+            return
+        # A faulty member can start and then crash or hang. If one is likely, verification is first.
+        is_fault_likely = self._failed_barrier_count > 0 or not all(
+            report.has_free_space for report in reports.values()
+        )
+        self._failed_barrier_count = 0
+        if (attempt_count + is_fault_likely) % 2:
+            reports = await self._verify_members(reports)
+        rotation_count, attempt_id = attempt_count // 2, secrets.token_hex(16)
+        first_name, members = await self._start_first_member(reports, rotation_count, attempt_id)
+        reach_failpoint("gate.after_first_start")
+        voters = list(self._client.voters.values())
+        voting_names = recovery_plan.list_voting_names(members, voters)
+        second_name, keeps_data = recovery_plan.choose_second_member(
+            first_name, reports, members, voting_names, self._diverged_pairs, rotation_count
+        )
+        _logger.info(
+            "etcd cold start",
+            positions={name: item.wal.position for name, item in reports.items() if item.wal},
+            verified=[name for name, item in reports.items() if item.is_verified],
+            started=[first_name, second_name],
+        )
+        if second_name not in voting_names:
+            reports[first_name] = await self._client.stop_member(first_name)
+            new_voter = self._client.voters[second_name]
+            await log_transfer.add_voter(self._client, first_name, members, new_voter, reports)
+            members = await self._start_alone(first_name, reports[first_name], attempt_id)
+        initial_cluster = None if keeps_data else InitialCluster(map_peer_urls(members, voters))
+        command = StartCommand(reports[second_name].nonce, initial_cluster, attempt_id=attempt_id)
+        await self._client.start_member(second_name, command)
+        reach_failpoint("gate.after_second_start")
+        await self._wait_until_running([first_name, second_name])
+
+    async def _stop_members(self) -> dict[str, StopReport]:
+        names = list(self._client.voters)
+        results = await asyncio.gather(*map(self._client.stop_member, names))
+        reports = dict(zip(names, results, strict=True))
+        statuses = await self._client.read_statuses()
+        for name, report in reports.items():
+            if name not in statuses or statuses[name].nonce != report.nonce:
+                raise UnavailableError(f"node={name} did not stay stopped")
+        return reports
+
+    async def _bootstrap_cluster(self, reports: Mapping[str, StopReport]) -> None:
+        peer_urls = {name: str(get_peer_url(voter)) for name, voter in self._client.voters.items()}
+        initial_cluster = InitialCluster(peer_urls, token=secrets.token_hex(16))
+        for name, report in reports.items():
+            await self._client.start_member(name, StartCommand(report.nonce, initial_cluster))
+            reach_failpoint("gate.during_bootstrap")
+        await self._wait_until_running(list(reports))
+
+    async def _verify_members(self, reports: Mapping[str, StopReport]) -> dict[str, StopReport]:
+        """Return new reports with the results. Each supervisor limits the time of its check."""
+        for name, report in reports.items():
+            await self._client.start_verification(name, Command(report.nonce))
+        reach_failpoint("gate.during_verification")
+        for name in reports:
+            while (await self._client.read_status(name)).phase == "starting":
+                await asyncio.sleep(POLL_SECONDS)
+        verified_reports = await self._stop_members()
+        for name, report in verified_reports.items():
+            if report.is_verified is None:
+                raise UnavailableError(f"node={name} restarted during its verification")
+        return verified_reports
+
+    async def _start_first_member(
+        self, reports: dict[str, StopReport], rotation_count: int, attempt_id: str
+    ) -> tuple[str, list[EtcdMember]]:
+        """Start a voting member with every committed entry. Return its name and its member list."""
+        names = list(recovery_plan.rank_logs(reports, rotation_count))
+        evidence = "no voting member has a usable log"
+        for name in recovery_plan.rank_first_members(names, reports, self._diverged_pairs):
+            for source_name in reversed(names):
+                if recovery_plan.describe_missing_entries(name, reports):
+                    await log_transfer.copy_newer_entries(self._client, source_name, name, reports)
+            if missing_entries := recovery_plan.describe_missing_entries(name, reports):
+                evidence = missing_entries
+                continue
+            members = await self._start_alone(name, reports[name], attempt_id)
+            if recovery_plan.is_voting_member(reports[name].wal, members):
+                return name, members
+            # Before a learner's promotion, every commit needed both of the other members.
+            reports[name] = await self._client.stop_member(name)
+        raise recovery_plan.DataLossError(evidence)
+
+    async def _start_alone(
+        self, name: str, report: StopReport, attempt_id: str
+    ) -> list[EtcdMember]:
+        """Return the member list after the whole log."""
+        command = StartCommand(report.nonce, is_first=True, attempt_id=attempt_id)
+        await self._client.start_member(name, command)
+        while not (await self._read_started_status(name)).has_replayed_log:
+            await asyncio.sleep(POLL_SECONDS / 2)
+        return await list_members(self._gateway, self._client.voters[name])
+
+    async def _wait_until_running(self, names: list[str]) -> None:
+        while not all([(await self._read_started_status(name)).is_running for name in names]):
+            await asyncio.sleep(POLL_SECONDS)
+
+    async def _read_started_status(self, name: str) -> SupervisorStatus:
+        """Raise if the member has stopped. Its supervisor stops it if the start takes too long."""
+        status = await self._client.read_status(name)
+        if status.phase not in ("starting", "running"):
+            raise UnavailableError(f"etcd on node={name} did not start: {status.member_reason}")
+        return status

@@ -1,0 +1,157 @@
+"""Follows the log. A watch is the fast path; range reads supply whatever it does not deliver.
+
+The watch always starts at the current revision and is never trusted to be complete: etcd before
+3.4.31 and 3.5.13 can lose events, and a member that is cut off keeps the stream open but silent.
+"""
+
+import asyncio
+import contextlib
+from collections import deque
+from collections.abc import AsyncGenerator
+
+from fedpace.errors import CorruptionError, UnavailableError
+from fedpace.log.etcd import keyspace
+from fedpace.log.etcd.failover import Failover, start_task
+from fedpace.log.etcd.gateway import CompactedError, Gateway
+from fedpace.log.etcd.keyspace import Position
+from fedpace.log.ledger_log import TrimmedError
+
+# How long the watch may trail a known head before a range read replaces it.
+_WATCH_GRACE_SECONDS = 0.03
+# How long it may do so before it is reopened, on the member that currently answers requests.
+_WATCH_TIMEOUT_SECONDS = 0.3
+# After this long without an event, a barrier distinguishes an idle log from a silent member.
+_IDLE_SECONDS = 0.5
+_MAX_BUFFER_BYTES = 8 << 20
+RETRY_SECONDS = 0.1
+
+
+class Follower:
+    def __init__(self, gateway: Gateway, failover: Failover, head: Position) -> None:
+        self._gateway = gateway
+        self._failover = failover
+        self._head = head
+        self._changed = asyncio.Event()
+        # Records from the watch, in the order of their arrival.
+        self._buffer: deque[tuple[Position, bytes]] = deque()
+        self._buffer_bytes = 0
+        # The open watch will deliver nothing up to this revision that it has not delivered yet.
+        self._watch_revision = 0
+
+    def observe_head(self, head: Position) -> None:
+        if head > self._head:
+            self._head = head
+            self._changed.set()
+
+    async def follow_records(self, position: Position) -> AsyncGenerator[list[bytes], None]:
+        """Yield the records after `position`."""
+        watch_task = start_task(self._maintain_watch())
+        read_count = 4
+        try:
+            while True:
+                records, position = self._take_buffered_records(position)
+                if records:
+                    yield records
+                elif self._head <= position:
+                    if not await self._wait_for_change(_IDLE_SECONDS):
+                        with contextlib.suppress(UnavailableError):
+                            self.observe_head(await self._read_head())
+                elif not await self._wait_for_watch(position):
+                    try:
+                        records, position = await self._read_records(position, read_count)
+                    except CompactedError as error:
+                        raise TrimmedError(f"the records after {position} were trimmed") from error
+                    except UnavailableError:
+                        await asyncio.sleep(RETRY_SECONDS)
+                    else:
+                        read_count = keyspace.compute_read_count(records)
+                        yield records
+        finally:
+            watch_task.cancel()
+
+    def _take_buffered_records(self, position: Position) -> tuple[list[bytes], Position]:
+        """Return the records in the revisions directly after `position`, and the last position.
+
+        A skipped revision is either a manifest's or a record that a damaged member has lost. Only
+        a range read, which verifies the member's numbering, can tell which.
+        """
+        records = []
+        while self._buffer:
+            next_position, record = self._buffer[0]
+            if next_position == (position.version + 1, position.revision + 1):
+                records.append(record)
+                position = next_position
+            elif next_position.revision > position.revision:
+                break
+            self._buffer.popleft()
+            self._buffer_bytes -= len(record)
+        return records, position
+
+    async def _wait_for_change(self, timeout_seconds: float) -> bool:
+        self._changed.clear()
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(timeout_seconds):
+                return await self._changed.wait()
+        return False
+
+    async def _wait_for_watch(self, position: Position) -> bool:
+        """Return whether the watch advanced beyond `position` within its grace period."""
+        if not 0 < self._watch_revision <= position.revision:
+            return False
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(_WATCH_GRACE_SECONDS):
+                while self._watch_revision <= position.revision:
+                    self._changed.clear()
+                    await self._changed.wait()
+        return self._watch_revision > position.revision
+
+    async def _read_head(self) -> Position:
+        return await self._failover.run_request(
+            lambda voter: keyspace.read_head(self._gateway, voter)
+        )
+
+    async def _read_records(self, after: Position, count: int) -> tuple[list[bytes], Position]:
+        return await self._failover.run_request(
+            lambda voter: keyspace.read_records(self._gateway, voter, after, self._head, count)
+        )
+
+    async def _maintain_watch(self) -> None:
+        while True:
+            task = start_task(self._consume_watch())
+            try:
+                while not task.done():
+                    expected_revision, start_revision = self._head.revision, self._watch_revision
+                    await asyncio.wait([task], timeout=_WATCH_TIMEOUT_SECONDS)
+                    # Opening includes a TLS handshake, so it gets more time.
+                    if not start_revision and not self._watch_revision:
+                        await asyncio.wait([task], timeout=2 * _WATCH_TIMEOUT_SECONDS)
+                    if self._watch_revision < expected_revision:
+                        break
+            finally:
+                task.cancel()
+            self._watch_revision = 0
+            await asyncio.sleep(RETRY_SECONDS)
+
+    async def _consume_watch(self) -> None:
+        voter = self._failover.preferred
+        stream = self._gateway.watch_key(voter, keyspace.HEAD_KEY)
+        async with contextlib.aclosing(stream):
+            async for response in stream:
+                if response.canceled:
+                    return
+                if response.created:
+                    self._watch_revision = response.header.revision
+                for event in response.events:
+                    position = keyspace.get_position(event.kv)
+                    # A corrupt record leaves a gap, which is then read from another member.
+                    with contextlib.suppress(CorruptionError):
+                        self._buffer_record(keyspace.decode_record(event.kv, voter), position)
+                    self._watch_revision = position.revision
+                    self.observe_head(position)
+                self._changed.set()
+
+    def _buffer_record(self, record: bytes, position: Position) -> None:
+        if self._buffer_bytes > _MAX_BUFFER_BYTES:
+            self._buffer, self._buffer_bytes = deque(), 0
+        self._buffer.append((position, record))
+        self._buffer_bytes += len(record)

@@ -1,0 +1,98 @@
+"""Calls to the supervisors of the voters, including this node's own."""
+
+import asyncio
+from collections.abc import Mapping, Sequence
+from typing import TypeVar
+
+import msgspec
+
+from fedpace.errors import UnavailableError
+from fedpace.ledger.records import Member
+from fedpace.log.etcd.gate_messages import (
+    EXTEND_LOG_CALL,
+    READ_LOG_CALL,
+    START_CALL,
+    STATUS_CALL,
+    STOP_CALL,
+    VERIFY_CALL,
+    Command,
+    ExtendLogCommand,
+    ReadLogCommand,
+    StartCommand,
+    StopReport,
+    SupervisorStatus,
+)
+from fedpace.log.etcd.raft_log import LogTail
+from fedpace.transport.peers import PeerClient, PeerHandler
+
+_Message = TypeVar("_Message")
+
+_STATUS_TIMEOUT_SECONDS = 1.0
+# Stopping and starting read up to two WAL files of 64 MB, possibly from a slow disk.
+_COMMAND_TIMEOUT_SECONDS = 30.0
+
+
+class GateClient:
+    def __init__(
+        self,
+        node_name: str,
+        voters: Sequence[Member],
+        peer_client: PeerClient,
+        own_handlers: Mapping[str, PeerHandler],
+    ) -> None:
+        self.node_name = node_name
+        self.voters = {voter.name: voter for voter in voters}
+        self._peer_client = peer_client
+        self._own_handlers = own_handlers
+
+    def get_other_voters(self) -> list[Member]:
+        return [voter for name, voter in self.voters.items() if name != self.node_name]
+
+    async def read_status(self, name: str) -> SupervisorStatus:
+        return await self._call_voter(
+            name, STATUS_CALL, None, SupervisorStatus, _STATUS_TIMEOUT_SECONDS
+        )
+
+    async def read_statuses(self) -> dict[str, SupervisorStatus]:
+        """Return the status of each voter that answers."""
+
+        async def read_optional_status(name: str) -> SupervisorStatus | None:
+            try:
+                return await self.read_status(name)
+            except UnavailableError:
+                return None
+
+        names = list(self.voters)
+        statuses = await asyncio.gather(*map(read_optional_status, names))
+        return {name: status for name, status in zip(names, statuses, strict=True) if status}
+
+    async def stop_member(self, name: str) -> StopReport:
+        return await self._call_voter(name, STOP_CALL, None, StopReport)
+
+    async def start_member(self, name: str, command: StartCommand) -> None:
+        await self._call_voter(name, START_CALL, command, SupervisorStatus)
+
+    async def start_verification(self, name: str, command: Command) -> None:
+        await self._call_voter(name, VERIFY_CALL, command, SupervisorStatus)
+
+    async def read_log(self, name: str, command: ReadLogCommand) -> LogTail:
+        return await self._call_voter(name, READ_LOG_CALL, command, LogTail)
+
+    async def extend_log(self, name: str, command: ExtendLogCommand) -> StopReport:
+        return await self._call_voter(name, EXTEND_LOG_CALL, command, StopReport)
+
+    async def _call_voter(
+        self,
+        name: str,
+        call: str,
+        request: object,
+        response_type: type[_Message],
+        timeout_seconds: float = _COMMAND_TIMEOUT_SECONDS,
+    ) -> _Message:
+        body = msgspec.msgpack.encode(request)
+        if name == self.node_name:
+            data = await self._own_handlers[call](body)
+        else:
+            voter = self.voters[name]
+            data = await self._peer_client.call(voter, call, body, timeout_seconds=timeout_seconds)
+        return msgspec.msgpack.decode(data, type=response_type)

@@ -1,0 +1,87 @@
+"""The messages between the three supervisors."""
+
+from typing import Literal
+
+import msgspec
+
+from fedpace.log.etcd.process import InitialCluster
+from fedpace.log.etcd.raft_log import LogTail
+from fedpace.log.etcd.verification import Fingerprint
+from fedpace.log.etcd.wal import WalState
+
+# waiting: etcd is stopped. joining: it catches up without clients. starting: a cold start has
+# started it or verifies it, and it has not yet seen a quorum. running: it has passed the gate.
+Phase = Literal["waiting", "joining", "starting", "running"]
+
+STATUS_CALL = "gate.status"
+STOP_CALL = "gate.stop"
+START_CALL = "gate.start"
+VERIFY_CALL = "gate.verify"
+READ_LOG_CALL = "gate.read_log"
+EXTEND_LOG_CALL = "gate.extend_log"
+
+
+class SupervisorStatus(msgspec.Struct):
+    phase: Phase
+    # Why the member is not running, for operators.
+    reason: str
+    # Changes with every start and stop of the member, and with every restart of its node.
+    nonce: str
+    # The two sources of `reason`: this member's last event, and the coordinator's last attempt.
+    member_reason: str = ""
+    cold_start_failure: str = ""
+    # While starting: whether the member has applied the entries that it knows to be committed.
+    has_replayed_log: bool = False
+    # Whether it runs, or has only left its clients to receive a snapshot.
+    is_voting: bool = False
+    # Whether the member runs without its client port.
+    is_private: bool = False
+    # Of the member's data in the last cold start. The next cold start clears it.
+    fingerprint: Fingerprint | None = None
+    # Of that cold start. Fingerprints of different attempts are not comparable.
+    attempt_id: str = ""
+    process_id: int | None = None
+    database_bytes: int = 0
+
+    @property
+    def is_running(self) -> bool:
+        return self.phase == "running"
+
+
+class StopReport(msgspec.Struct):
+    """The disk of a stopped member. It is valid while the member's nonce stays `nonce`."""
+
+    nonce: str
+    wal: WalState | None
+    has_marker: bool = False
+    # etcd cannot start from this data, or it holds a record that fails its checksum.
+    is_corrupt: bool = False
+    # The Raft index of the newest snapshot. After a start, etcd has only the entries behind it.
+    snapshot_index: int = 0
+    has_free_space: bool = True
+    # Whether the data passed a verification since the previous report. None: there was none.
+    is_verified: bool | None = None
+    # The database may be a copy of another member's, so their agreement shows nothing.
+    is_unchecked: bool = False
+
+
+class Command(msgspec.Struct):
+    # Of the member's last report.
+    nonce: str
+
+
+class ReadLogCommand(Command):
+    after_index: int
+
+
+class ExtendLogCommand(Command):
+    tail: LogTail
+
+
+class StartCommand(Command):
+    # None: start from the existing data. Otherwise move it aside and start empty.
+    initial_cluster: InitialCluster | None = None
+    # No log is newer, so every entry of this one will be committed.
+    is_first: bool = False
+    # Shared by the two members that compare their data.
+    attempt_id: str = ""

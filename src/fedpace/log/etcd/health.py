@@ -1,0 +1,86 @@
+"""Watches a running member for hangs, corruption and a full database."""
+
+import asyncio
+import contextlib
+from collections.abc import Callable
+
+import structlog
+
+from fedpace.errors import UnavailableError
+from fedpace.ledger.records import Member
+from fedpace.log.etcd import anchors, keyspace, membership
+from fedpace.log.etcd.gateway import Gateway, get_peer_url
+from fedpace.log.etcd.member import LocalMember
+from fedpace.log.etcd.threads import run_to_completion
+
+_logger = structlog.get_logger()
+
+CHECK_INTERVAL_SECONDS = 2.0
+CHECKS_PER_VERIFICATION = 30
+_MAX_FAILED_CHECK_COUNT = 5
+
+
+class HealthMonitor:
+    def __init__(
+        self, member: LocalMember, gateway: Gateway, get_others: Callable[[], list[Member]]
+    ) -> None:
+        self._member = member
+        self._voter = member.voter
+        self._gateway = gateway
+        self._get_others = get_others
+        self.database_bytes = 0
+
+    async def monitor_member(self) -> None:
+        """Raise when the member is hung or corrupt.
+
+        It counts checks and not time, so that a pause of the whole node is not a failure.
+        """
+        check_count = failed_count = 0
+        while failed_count < _MAX_FAILED_CHECK_COUNT:
+            check_count += 1
+            try:
+                # Listing the alarms goes through Raft, so it checks the member too.
+                alarms = await membership.list_alarms(self._gateway, self._voter)
+            except UnavailableError:
+                failed_count = failed_count + 1 if await self._is_hung() else 0
+            else:
+                failed_count = 0
+                with contextlib.suppress(UnavailableError):
+                    await self._reclaim_space([item for item in alarms if item.alarm == "NOSPACE"])
+                    # This verifies the numbering, which a snapshot from the leader can change.
+                    await keyspace.read_local_root(self._gateway, self._voter)
+                    await self._member.verify_new_database()
+                    if check_count % CHECKS_PER_VERIFICATION == 0:
+                        await self._member.verify_running_data(self._get_others())
+                        await run_to_completion(self._member.directory.allocate_reserve)
+                    await anchors.commit_anchor(self._gateway, self._voter)
+            await asyncio.sleep(CHECK_INTERVAL_SECONDS)
+        raise UnavailableError(f"etcd failed {failed_count} health checks in a row")
+
+    async def _reclaim_space(self, alarms: list[membership.Alarm]) -> None:
+        """Compact, defragment and disarm. A member that is still too large raises a new alarm."""
+        status = await membership.read_member_status(self._gateway, self._voter)
+        self.database_bytes = status.db_size
+        if not alarms:
+            return
+        _logger.warning("etcd has reached its quota", database_bytes=status.db_size)
+        if root := await keyspace.read_local_root(self._gateway, self._voter):
+            await keyspace.compact_records(self._gateway, self._voter, root)
+        for alarm in alarms:
+            if alarm.member_id == status.header.member_id:
+                await self._member.defragment_database()
+            elif await self._is_member_up(alarm.member_id):
+                continue
+            await membership.disarm_alarm(self._gateway, self._voter, alarm)
+
+    async def _is_member_up(self, member_id: int) -> bool:
+        members = await membership.list_members(self._gateway, self._voter)
+        urls = [url for member in members if member.id == member_id for url in member.peer_urls]
+        return bool(urls) and await membership.is_peer_url_responsive(self._gateway, urls[0])
+
+    async def _is_hung(self) -> bool:
+        """Return whether a failed check is this member's fault, and not a lost quorum."""
+        own_url = str(get_peer_url(self._voter))
+        if not await membership.is_peer_url_responsive(self._gateway, own_url):
+            return True
+        return bool(await keyspace.select_committing_voters(self._gateway, self._get_others()[:1]))

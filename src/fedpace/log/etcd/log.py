@@ -1,0 +1,125 @@
+"""The ledger log of a cluster. Every node uses it, whether or not it runs an etcd member."""
+
+import asyncio
+import contextlib
+from collections.abc import AsyncGenerator, Awaitable, Callable, Sequence
+from typing import TypeVar
+
+from fedpace.errors import InvariantError, UnavailableError
+from fedpace.ledger.records import Member
+from fedpace.log.etcd import keyspace
+from fedpace.log.etcd.failover import Failover
+from fedpace.log.etcd.follower import RETRY_SECONDS, Follower
+from fedpace.log.etcd.gateway import CompactedError, Gateway
+from fedpace.log.etcd.keyspace import Position, Root
+from fedpace.log.ledger_log import LedgerLog, Manifest, TrimmedError
+from fedpace.log.log_encoding import validate_record_size
+from fedpace.transport.tls import TlsFiles
+
+_Result = TypeVar("_Result")
+
+
+class EtcdLog(LedgerLog):
+    def __init__(
+        self,
+        voters: Sequence[Member],
+        node_name: str,
+        tls: TlsFiles,
+        *,
+        verifies_numbering: bool = True,
+    ) -> None:
+        self._gateway = Gateway(tls, verifies_numbering=verifies_numbering)
+        self._failover = Failover(self._gateway, voters, node_name)
+        self._followers: set[Follower] = set()
+        self._sequence_offset: int | None = None
+
+    def set_voters(self, voters: Sequence[Member]) -> None:
+        """Use new addresses for the voters."""
+        self._failover.voters = list(voters)
+
+    async def initialize_log(self, manifest: Manifest) -> None:
+        await self._run_operation(keyspace.create_root, manifest)
+
+    async def append_record(self, record: bytes) -> int:
+        validate_record_size(record)
+        sequence_offset = await self._get_sequence_offset()
+        head = await self._run_operation(keyspace.append_value, record)
+        return self._observe_head(head) + sequence_offset
+
+    async def read_head(self) -> int:
+        sequence_offset = await self._get_sequence_offset()
+        head = await self._run_operation(keyspace.read_head)
+        return self._observe_head(head) + sequence_offset
+
+    async def follow_records(self, after_sequence: int) -> AsyncGenerator[list[bytes], None]:
+        position, head = await self._find_start(after_sequence)
+        follower = Follower(self._gateway, self._failover, head)
+        self._followers.add(follower)
+        try:
+            async with contextlib.aclosing(follower.follow_records(position)) as batches:
+                async for records in batches:
+                    yield records
+        finally:
+            self._followers.remove(follower)
+
+    async def read_manifest(self) -> Manifest | None:
+        root = await self._run_operation(keyspace.read_root)
+        return None if root is None else root.manifest
+
+    async def trim_records(self, manifest: Manifest) -> None:
+        """Store `manifest`, then compact. The next call repeats a compaction that failed."""
+        while (root := await self._read_root()).manifest.sequence < manifest.sequence:
+            head_sequence = root.head.version + root.sequence_offset
+            if manifest.sequence > head_sequence:
+                raise InvariantError(
+                    f"cannot trim to sequence={manifest.sequence}: head={head_sequence}"
+                )
+            await self._run_operation(keyspace.replace_manifest, root, manifest)
+        await self._run_operation(keyspace.compact_records, root)
+
+    async def close(self) -> None:
+        self._failover.close()
+        await self._gateway.close()
+
+    async def _run_operation(
+        self, operation: Callable[..., Awaitable[_Result]], *arguments: object
+    ) -> _Result:
+        return await self._failover.run_request(
+            lambda voter: operation(self._gateway, voter, *arguments)
+        )
+
+    async def _read_root(self) -> Root:
+        root = await self._run_operation(keyspace.read_root)
+        if root is None:
+            raise UnavailableError("the ledger is not initialized")
+        self._sequence_offset = root.sequence_offset
+        return root
+
+    async def _get_sequence_offset(self) -> int:
+        if self._sequence_offset is None:
+            return (await self._read_root()).sequence_offset
+        return self._sequence_offset
+
+    def _observe_head(self, head: Position) -> int:
+        for follower in self._followers:
+            follower.observe_head(head)
+        return head.version
+
+    async def _find_start(self, after_sequence: int) -> tuple[Position, Position]:
+        """Wait until record `after_sequence` exists. Return its position and the head's."""
+        while True:
+            try:
+                root = await self._read_root()
+                if after_sequence < root.manifest.sequence:
+                    raise TrimmedError(
+                        f"record {after_sequence + 1} was trimmed (up to {root.manifest.sequence})"
+                    )
+                version = after_sequence - root.sequence_offset
+                if version <= root.head.version:
+                    position = await self._run_operation(keyspace.find_position, version, root.head)
+                    return position, root.head
+            except CompactedError:
+                continue  # The manifest has changed.
+            except UnavailableError:
+                pass
+            await asyncio.sleep(RETRY_SECONDS)

@@ -1,0 +1,202 @@
+"""This node's etcd member: its process, and what is known about its data."""
+
+import asyncio
+import contextlib
+from collections.abc import Awaitable, Callable, Iterator
+
+from fedpace.errors import CorruptionError, InvariantError, UnavailableError
+from fedpace.ledger.records import Member
+from fedpace.log.etcd import anchors, keyspace, membership, verification
+from fedpace.log.etcd.directory import MemberDirectory
+from fedpace.log.etcd.gateway import Gateway, NoSpaceError, get_client_url, get_peer_url
+from fedpace.log.etcd.private_copy import verify_stopped_member
+from fedpace.log.etcd.process import (
+    EtcdProcess,
+    InitialCluster,
+    build_command,
+    create_private_voter,
+)
+from fedpace.log.etcd.snapshot_guard import SnapshotGuard
+from fedpace.log.etcd.threads import run_to_completion
+from fedpace.runtime.failpoints import reach_failpoint
+from fedpace.runtime.retries import retry_until_available
+from fedpace.transport.tls import TlsFiles
+
+# One crash may have any cause. The second from the same files marks them as corrupt.
+_MAX_CRASH_COUNT = 2
+
+
+class LocalMember:
+    def __init__(
+        self, directory: MemberDirectory, voter: Member, tls: TlsFiles, gateway: Gateway
+    ) -> None:
+        self.directory = directory
+        self.voter = voter
+        # Where etcd serves clients: `voter`, or loopback until its data has been compared.
+        self.client_voter = voter
+        self.listen_address = ""
+        self.process: EtcdProcess | None = None
+        self.has_replayed_log = False
+        # Whether the stopped member passed `verify_stopped_data`. The next report clears it.
+        self.is_verified: bool | None = None
+        # The data is that of a learner which has not passed its check, and not worth keeping.
+        self.is_unchecked_learner = False
+        # The last database file that was verified. A snapshot from the leader replaces the file.
+        self._verified_inode: int | None = None
+        self._guard = SnapshotGuard(directory.snapshot_directory)
+        self._tls = tls
+        self._gateway = gateway
+        self._crash_count = 0
+
+    @property
+    def is_corrupt(self) -> bool:
+        return self._crash_count >= _MAX_CRASH_COUNT
+
+    @property
+    def is_private(self) -> bool:
+        return self.client_voter != self.voter
+
+    def make_private(self) -> None:
+        """Keep clients from the next process."""
+        self.client_voter = create_private_voter(self.voter)
+
+    def start_process(self, initial_cluster: InitialCluster | None = None) -> None:
+        self.is_verified = self._verified_inode = None
+        flags = {"listen-client-urls": get_client_url(self.client_voter)} if self.is_private else {}
+        initial_cluster = initial_cluster or InitialCluster({})
+        command = build_command(
+            self.directory, self.voter, self.listen_address, self._tls, initial_cluster, **flags
+        )
+        has_data = self.directory.snapshot_directory.exists()
+        self.process = EtcdProcess(command, self.directory.log_path)
+        if has_data:
+            self._enable_guard_if_public()
+
+    async def start_empty(self, initial_cluster: InitialCluster) -> None:
+        await run_to_completion(self.directory.require_free_space)
+        if self.is_unchecked_learner:
+            await run_to_completion(self.directory.delete_data)
+        await run_to_completion(self.directory.move_data_aside)
+        self._crash_count, self.is_unchecked_learner = 0, False
+        reach_failpoint("gate.after_move_aside")
+        self.start_process(initial_cluster)
+
+    async def stop(self) -> None:
+        self.has_replayed_log = False
+        if self.process is not None:
+            self.process.kill()
+            await self.process.wait_for_exit()
+            self._crash_count += self.process.has_data_failure()
+            self.process = None
+        self._guard.disable()
+        self.client_voter = self.voter
+
+    async def delete_refused_snapshots(self) -> bool:
+        """Return whether there were any, which means that the guard has stopped the member."""
+        return self._get_process().has_exited() and await run_to_completion(
+            self._guard.delete_refused_snapshots
+        )
+
+    async def run_until_exit(self, step: Awaitable[object]) -> None:
+        await self._get_process().run_until_exit(step)
+
+    async def retry_until_exit(self, operation: Callable[[], Awaitable[object]]) -> None:
+        """Repeat `operation` until it raises no UnavailableError. Raise if etcd exits first."""
+        await self.run_until_exit(retry_until_available(operation))
+
+    async def wait_for_index(self, raft_index: int) -> None:
+        process = self._get_process()
+        ports = (self.client_voter.etcd_client_port, self.voter.etcd_peer_port)
+
+        async def check_index() -> None:
+            url = await asyncio.to_thread(process.find_metrics_url, ports)
+            if url is None or await membership.read_applied_index(self._gateway, url) < raft_index:
+                raise UnavailableError(f"etcd has not applied raft_index={raft_index}")
+
+        await self.retry_until_exit(check_index)
+
+    async def wait_for_quorum(self) -> None:
+        async def commit_entry() -> None:
+            await keyspace.commit_barrier(self._gateway, self.voter)
+            with contextlib.suppress(NoSpaceError):
+                await anchors.commit_anchor(self._gateway, self.voter)
+
+        await self.retry_until_exit(commit_entry)
+        self._enable_guard_if_public()
+        reach_failpoint("gate.after_quorum")
+        await run_to_completion(self.directory.delete_markers)
+        await run_to_completion(self.directory.allocate_reserve)
+
+    async def verify_stopped_data(self) -> None:
+        self.is_verified = False
+        if not self.is_corrupt:
+            with self._record_corruption():
+                await verify_stopped_member(self.directory, self.voter, self._tls, self._gateway)
+            self.is_verified = True
+
+    async def verify_received_data(self, others: list[Member]) -> None:
+        self._guard.enable(self._get_process().pid)
+        voter, peer_url = self.client_voter, get_peer_url(self.voter)
+        with self._record_corruption():
+            await self.retry_until_exit(
+                lambda: verification.verify_received_data(self._gateway, voter, peer_url, others)
+            )
+
+    async def verify_running_data(self, others: list[Member]) -> None:
+        with self._record_corruption():
+            await verification.verify_running_member(self._gateway, self.voter, others)
+
+    async def verify_new_database(self) -> None:
+        """Read every record of a file that was not checked, since others may share its damage."""
+        inode = await run_to_completion(self.directory.read_database_inode)
+        if inode != self._verified_inode:
+            with self._record_corruption():
+                await verification.verify_records(self._gateway, self.voter)
+            self._verified_inode, self._crash_count = inode, 0
+
+    async def mark_database_verified(self) -> None:
+        self._verified_inode = await run_to_completion(self.directory.read_database_inode)
+
+    async def defragment_database(self) -> None:
+        """Rewrite the file. This also drops damage to its tree, which reads may not reveal."""
+        self._guard.disable()
+        try:
+            await membership.defragment_member(self._gateway, self.client_voter)
+        finally:
+            self._enable_guard_if_public()
+        await run_to_completion(self.directory.synchronize_entries)
+
+    async def defragment_after_catching_up(self) -> None:
+        """Even a member that got no snapshot now may hold one from an interrupted start."""
+        await self.retry_until_exit(
+            lambda: keyspace.commit_barrier(self._gateway, self.client_voter)
+        )
+        if await run_to_completion(self.directory.can_rewrite_database):
+            await self.retry_until_exit(self.defragment_database)
+
+    async def transfer_leadership(self) -> None:
+        """If this member is the leader, transfer that role to avoid an election timeout."""
+        status = await membership.read_member_status(self._gateway, self.voter)
+        if status.leader != status.header.member_id:
+            return
+        for member in await membership.list_members(self._gateway, self.voter):
+            if member.id != status.leader and not member.is_learner:
+                await membership.transfer_leadership(self._gateway, self.voter, member.id)
+                return
+
+    @contextlib.contextmanager
+    def _record_corruption(self) -> Iterator[None]:
+        try:
+            yield
+        except CorruptionError:
+            self._crash_count = _MAX_CRASH_COUNT
+            raise
+
+    def _enable_guard_if_public(self) -> None:
+        if not self.is_private:
+            self._guard.enable(self._get_process().pid)
+
+    def _get_process(self) -> EtcdProcess:
+        if self.process is None:
+            raise InvariantError(f"etcd on node={self.voter.name} was not started")
+        return self.process

@@ -1,0 +1,1 @@
+"""Replica scans, scrubbing, archiving, retention and garbage collection."""

@@ -1,0 +1,174 @@
+"""Copies the history to the archive, one seal at a time.
+
+A share is the extents of a seal with the same first recorded holder. That node archives it from
+its own disk, and its successors take over if it is late. Shares do not depend on the current
+members, so a change of members cannot leave an extent in nobody's share.
+
+A directory that the nodes do not share would leave one copy, on one node. So the node that
+completes a seal must see every share, and also another node's marker: it may have uploaded all
+the shares itself.
+"""
+
+import asyncio
+import time
+from collections import defaultdict
+
+from fedpace.errors import UnavailableError
+from fedpace.extents.archive import Archive
+from fedpace.extents.checksum import compute_checksum
+from fedpace.extents.runs import group_into_runs
+from fedpace.extents.store import ExtentStore
+from fedpace.history.reader import LedgerView, read_sealed_records
+from fedpace.history.retention import get_retention_start_sequence, iterate_history_extents
+from fedpace.history.seal_index import open_seal_index
+from fedpace.ledger.records import ALL_NODES, ArchiveRecord, Extent, Seal
+from fedpace.runtime.failpoints import reach_failpoint
+
+_IDLE_SECONDS = 0.5
+_POLL_SECONDS = 0.05
+# Bounds memory, apart from a single larger extent.
+_MAX_OBJECT_BYTES = 32 << 20
+_MAX_GAP_BYTES = 1 << 20
+
+
+class Archiver:
+    def __init__(self, store: ExtentStore, ledger: LedgerView) -> None:
+        self._store, self._ledger = store, ledger
+        # Nodes whose previous share this node took over. It does not wait for them again.
+        self._absent_nodes: set[str] = set()
+
+    async def archive_next_seal(self) -> float:
+        """Return once the oldest unarchived seal is complete, with the seconds until the next."""
+        metadata, status = self._ledger.state.metadata, self._store.status
+        url, retention_start_sequence = (
+            metadata.settings.retention.archive_url,
+            get_retention_start_sequence(metadata),
+        )
+        index = open_seal_index(metadata.seals, self._store.read)
+        status.archived_sequence = metadata.archived_sequences.get(ALL_NODES, 0)
+        archives = self._store.topology.archives
+        for unused_url in archives.keys() - {url, *metadata.archive_urls}:
+            del archives[unused_url]  # Such as a mistyped one, which would fail reads forever.
+        status.unarchived_seal_count = (
+            await index.count_seals_after(retention_start_sequence) if url else 0
+        )
+        if not url or not (
+            seal := await index.find_first_seal(
+                lambda entry: entry.sequence > retention_start_sequence
+            )
+        ):
+            return _IDLE_SECONDS
+        archive = self._store.topology.add_archive(url)
+        await self._write_marker(archive)
+        shares = await self._read_shares(seal)
+        await self._archive_shares(archive, seal, shares)
+        # Only one node needs to go on; the delay usually lets the others see its record.
+        await asyncio.sleep(2 * _POLL_SECONDS * self._get_rank(ALL_NODES))
+        if self._is_pending(ALL_NODES, archive, seal):
+            for node_name, extents in shares.items():
+                await self._check_readable(
+                    archive, node_name, min(extents, key=lambda item: item.length)
+                )
+            await self._check_markers(archive)
+            await self._ledger.commit_record(ArchiveRecord(ALL_NODES, seal.sequence, url))
+            reach_failpoint("archive.after_record")
+        return 0.0
+
+    async def _read_shares(self, seal: Seal) -> dict[str, set[Extent]]:
+        extents = seal.get_extents()
+        records = await read_sealed_records(self._store.read, seal)
+        async for batch in iterate_history_extents(records):
+            extents += batch
+        shares: defaultdict[str, set[Extent]] = defaultdict(set)
+        for extent in extents:
+            if extent.length:
+                shares[extent.holders[0]].add(extent)
+        return shares
+
+    async def _archive_shares(
+        self, archive: Archive, seal: Seal, shares: dict[str, set[Extent]]
+    ) -> None:
+        start_time, taken_over = time.monotonic(), set()
+        while pending := [name for name in shares if self._is_pending(name, archive, seal)]:
+            node_name = min(pending, key=self._get_delay_seconds)
+            if time.monotonic() < start_time + self._get_delay_seconds(node_name):
+                await asyncio.sleep(_POLL_SECONDS)
+                continue
+            for run in group_into_runs(
+                shares[node_name], max_run_bytes=_MAX_OBJECT_BYTES, max_gap_bytes=_MAX_GAP_BYTES
+            ):
+                if not self._is_pending(node_name, archive, seal):
+                    break
+                await self._archive_run(archive, run)
+            else:
+                reach_failpoint("archive.before_record")
+                await self._ledger.commit_record(
+                    ArchiveRecord(node_name, seal.sequence, archive.url)
+                )
+                taken_over.add(node_name)
+        self._absent_nodes = taken_over - {self._store.topology.node_name}
+
+    async def _archive_run(self, archive: Archive, run: list[Extent]) -> None:
+        start = run[0].offset
+        if len(run) == 1:
+            data = await self._store.read(run[0])
+        else:
+            data = memoryview(bytearray(run[-1].offset + run[-1].length - start))
+            for extent in run:
+                position = extent.offset - start
+                data[position : position + extent.length] = await self._store.read(extent)
+        await archive.write_range(run[0].file_name, start, data)
+        self._store.status.archived_bytes += len(data)
+
+    async def _check_readable(self, archive: Archive, node_name: str, extent: Extent) -> None:
+        # A share may have gone to an earlier archive, if the URL changed during this seal.
+        for candidate in dict.fromkeys([archive, *self._store.topology.archives.values()]):
+            if await candidate.read_extent(extent) is not None:
+                return
+        raise UnavailableError(
+            f"this node cannot see what was archived for node={node_name}; "
+            f"archive_url={archive.url} must be the same storage on every node"
+        )
+
+    async def _write_marker(self, archive: Archive) -> None:
+        if len(self._store.topology.placement.members) > 1:
+            marker = _build_marker(archive, self._store.topology.node_name)
+            await archive.write_range(marker.file_name, 0, memoryview(archive.url.encode()))
+
+    async def _check_markers(self, archive: Archive) -> None:
+        topology = self._store.topology
+        other_names = [name for name in topology.placement.members if name != topology.node_name]
+        for name in other_names:
+            if await archive.read_extent(_build_marker(archive, name)) is not None:
+                return
+        if other_names:
+            raise UnavailableError(
+                "this node cannot see any other node's marker yet; "
+                f"archive_url={archive.url} must be the same storage on every node"
+            )
+
+    def _is_pending(self, node_name: str, archive: Archive, seal: Seal) -> bool:
+        """A change of `archive_url` ends the work too; records with the old one are invalid."""
+        metadata = self._ledger.state.metadata
+        archived = metadata.archived_sequences.get(node_name, 0)
+        return (
+            metadata.settings.retention.archive_url == archive.url
+            and max(archived, get_retention_start_sequence(metadata)) < seal.sequence
+        )
+
+    def _get_delay_seconds(self, node_name: str) -> float:
+        if node_name in self._absent_nodes:
+            return _POLL_SECONDS  # After this node's own share.
+        return self._get_rank(node_name) * self._store.config.archive_takeover_seconds
+
+    def _get_rank(self, node_name: str) -> int:
+        topology = self._store.topology
+        return [*topology.placement.list_successors(node_name), topology.node_name].index(
+            topology.node_name
+        )
+
+
+def _build_marker(archive: Archive, node_name: str) -> Extent:
+    """A marker holds the URL, so that one copied from an earlier archive does not count."""
+    content = archive.url.encode()
+    return Extent(f"marker-{node_name}", 0, len(content), compute_checksum(content), ())

@@ -1,0 +1,201 @@
+"""Deletes files that no retained extent lies in and no future record can refer to.
+
+One rule covers data that was never committed, pruned data and archived data. A node decides from
+its own applied state, which is a prefix of the ledger, so a lagging node only deletes later.
+
+No future record can refer to a file once one of these is applied:
+
+- any kind: the fence of the writer's incarnation;
+- payload: a CloseRecord with a higher file number;
+- model, state, snapshot: a record that refers to a later file of the same kind and incarnation.
+  A node publishes and seals one at a time, so its earlier record has lost its parent by then.
+  A rollback has no parent, so its weights have their own kind, which only a fence closes.
+"""
+
+from collections.abc import Iterable
+
+from fedpace.extents.names import FileName, has_kind, parse_file_name
+from fedpace.extents.store import ExtentStore
+from fedpace.history.reader import LedgerView, read_sealed_records
+from fedpace.history.retention import RetainedSet, Retention, iterate_extents
+from fedpace.history.seal_spans import read_spans
+from fedpace.ledger.records import Record, Seal
+from fedpace.ledger.seal_pages import list_kept_extents
+from fedpace.maintenance.references import FileReferences
+
+# A pass lists the directory, so passes are further apart on a node with many files.
+_MINIMUM_INTERVAL_SECONDS = 0.5
+_INTERVAL_SECONDS_PER_FILE = 1e-4
+
+
+class _HighestNumbers:
+    """The highest file number that a valid record refers to, per kind and writer.
+
+    Only the writer's latest incarnation is kept, since its StartRecord fenced the earlier ones.
+    """
+
+    def __init__(self) -> None:
+        self._numbers: dict[tuple[str, str], tuple[int, int]] = {}  # Incarnation and file number.
+
+    def __len__(self) -> int:
+        return len(self._numbers)
+
+    def add_file(self, file_name: str) -> None:
+        if name := parse_file_name(file_name):
+            highest = self._numbers.get(name[:2], (-1, -1))
+            self._numbers[name[:2]] = max(highest, (name.incarnation, name.number))
+
+    def is_closed(self, name: FileName) -> bool:
+        incarnation, highest_number = self._numbers.get(name[:2], (-1, -1))
+        if name.incarnation != incarnation:
+            return False
+        if name.kind in ("state", "snapshot"):  # These files hold one extent each.
+            return name.number <= highest_number
+        return name.kind == "model" and name.number < highest_number
+
+
+def _is_fenced(name: FileName, sequence: int, incarnations: dict[str, int]) -> bool:
+    # An incarnation above `sequence` has a StartRecord that this node has yet to apply.
+    return name.incarnation <= sequence and incarnations.get(name.writer) != name.incarnation
+
+
+class GarbageCollector:
+    """It reads each seal and unsealed record once, and keeps their references in bounded memory."""
+
+    def __init__(self, store: ExtentStore, retention: Retention) -> None:
+        self._store, self._retention = store, retention
+        # Separate, so that many files of one kind do not delay the deletion of another.
+        self._record_references = FileReferences()
+        self._snapshot_references = FileReferences()
+        self._ledger_references = FileReferences()
+        self._highest_numbers = _HighestNumbers()
+        self._indexed_sequence = self._retention_start_sequence = 0
+        self._indexed_seal_sequence = -1
+        # As of the last pass, which had indexed every record through `RetainedSet.sequence`.
+        self._last_pass: tuple[RetainedSet, set[str]] | None = None
+
+    def is_garbage(self, file_name: str) -> bool:
+        """Return False while a pass is in progress or has failed."""
+        if self._last_pass is None:
+            return False
+        retained, retained_names = self._last_pass
+        name = parse_file_name(file_name)
+        return (
+            name is not None
+            and name.kind != "state"
+            and file_name not in retained_names
+            and not self._record_references.has_reference(name)
+            and not self._snapshot_references.has_reference(name)
+            and not self._ledger_references.has_reference(name)
+            and self._is_closed(name, retained)
+        )
+
+    async def collect_garbage(self) -> float:
+        """Run one pass, and return the seconds until the next. Any failure deletes nothing."""
+        disk, self._last_pass = self._store.topology.disk, None
+        retained = self._retention.capture_retained_set()
+        replay_extents = await self._retention.read_replay_extents(retained)
+        if retained.retention_start_sequence < self._retention_start_sequence:
+            self._indexed_sequence, self._indexed_seal_sequence = 0, -1
+        self._retention_start_sequence = retained.retention_start_sequence
+        await self._index_seals(retained)
+        await self._index_references(retained)
+        for extent in retained.live_extents:
+            self._highest_numbers.add_file(extent.file_name)
+        retained_names = {extent.file_name for extent in [*retained.live_extents, *replay_extents]}
+        self._last_pass, file_count = (retained, retained_names), 0
+        async for file_names in disk.iterate_file_names():
+            file_count += len(file_names)
+            for file_name in filter(self.is_garbage, file_names):
+                await disk.delete_file(file_name)
+        return _compute_interval_seconds(file_count)
+
+    async def _index_seals(self, retained: RetainedSet) -> None:
+        async for entry in retained.seals.iterate_entries(
+            lambda entry: entry.sequence > self._indexed_seal_sequence
+        ):
+            for extent in list_kept_extents(entry, retained.first_snapshot_sequence):
+                is_permanent = extent in entry.get_ledger_extents()
+                references = self._ledger_references if is_permanent else self._snapshot_references
+                references.add_reference(extent.file_name, entry.sequence)
+            if isinstance(entry, Seal):
+                self._highest_numbers.add_file(entry.snapshot.file_name)
+                self._indexed_seal_sequence = entry.sequence
+        self._snapshot_references.discard_through(retained.first_snapshot_sequence - 1)
+
+    async def _index_references(self, retained: RetainedSet) -> None:
+        self._record_references.discard_through(retained.retention_start_sequence)
+        self._indexed_sequence = max(self._indexed_sequence, retained.retention_start_sequence)
+        async for seal in retained.seals.iterate_seals_after(self._indexed_sequence):
+            if (spans := await read_spans(self._store.read, seal)) is None:
+                await self._index_records(await read_sealed_records(self._store.read, seal))
+            else:
+                # The floor is always a seal's sequence, so no finer number is needed.
+                self._add_references({span.file_name: seal.sequence for span in spans})
+            self._indexed_sequence = seal.sequence
+        await self._index_records(retained.decode_unsealed_records(self._indexed_sequence))
+        self._indexed_sequence = retained.sequence
+
+    async def _index_records(self, records: Iterable[tuple[int, Record]]) -> None:
+        async for batch in iterate_extents(records):
+            last_sequences: dict[str, int] = {}
+            for sequence, extent in batch:
+                file_name = extent.file_name
+                last_sequences[file_name] = max(last_sequences.get(file_name, 0), sequence)
+            self._add_references(last_sequences)
+
+    def _add_references(self, last_sequences: dict[str, int]) -> None:
+        for file_name, sequence in last_sequences.items():
+            if not has_kind(file_name, "state"):
+                self._highest_numbers.add_file(file_name)
+                self._record_references.add_reference(file_name, sequence)
+
+    def _is_closed(self, name: FileName, retained: RetainedSet) -> bool:
+        if _is_fenced(name, retained.sequence, retained.incarnations):
+            return True
+        if name.kind == "payload":
+            is_current = name.incarnation == retained.incarnations.get(name.writer)
+            return is_current and name.number < retained.closed_file_numbers.get(name.writer, 0)
+        return self._highest_numbers.is_closed(name)
+
+
+class PolicyStateCollector:
+    """Deletes superseded policy states. It reads no history, so it never waits for any."""
+
+    def __init__(self, store: ExtentStore, ledger: LedgerView) -> None:
+        self._disk, self._ledger = store.topology.disk, ledger
+        self._highest_numbers = _HighestNumbers()
+        self._seen_version = -1
+        self._superseded_names: list[str] = []
+
+    async def collect_garbage(self) -> float:
+        """Delete what the previous pass found, which gives reads in progress time to finish."""
+        for file_name in self._superseded_names:
+            await self._disk.delete_file(file_name)
+        state_names, file_count = [], 0
+        async for file_names in self._disk.iterate_file_names():
+            state_names += [name for name in file_names if has_kind(name, "state")]
+            file_count += len(file_names)
+        metadata = self._ledger.state.metadata
+        for entry in reversed(metadata.versions.values()):
+            if entry.version <= self._seen_version:
+                break
+            if entry.policy_state is not None:
+                self._highest_numbers.add_file(entry.policy_state.file_name)
+        self._seen_version = metadata.version
+        current_state = self._ledger.state.get_current_entry().policy_state
+        self._superseded_names = [
+            file_name
+            for file_name in state_names
+            if (current_state is None or file_name != current_state.file_name)
+            and (name := parse_file_name(file_name))
+            and (
+                _is_fenced(name, metadata.sequence, metadata.incarnations)
+                or self._highest_numbers.is_closed(name)
+            )
+        ]
+        return _compute_interval_seconds(file_count)
+
+
+def _compute_interval_seconds(file_count: int) -> float:
+    return max(_MINIMUM_INTERVAL_SECONDS, file_count * _INTERVAL_SECONDS_PER_FILE)

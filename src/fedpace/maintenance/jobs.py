@@ -1,0 +1,103 @@
+"""Runs a node's background storage jobs. A job that fails reports its cause and retries."""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+
+import structlog
+
+from fedpace.errors import FedpaceError
+from fedpace.extents.store import ExtentStore
+from fedpace.history.reader import LedgerView
+from fedpace.history.retention import Retention
+from fedpace.history.seal_index import open_seal_index
+from fedpace.ledger.machine import is_prunable
+from fedpace.ledger.records import CloseRecord, PruneRecord
+from fedpace.maintenance.archiver import Archiver
+from fedpace.maintenance.garbage import GarbageCollector, PolicyStateCollector
+from fedpace.maintenance.replica_checker import ReplicaChecker
+
+_logger = structlog.get_logger()
+
+_RETENTION_INTERVAL_SECONDS = 0.5
+_MINIMUM_RETRY_SECONDS = 0.5
+# Pruning must resume soon after a failover, while a failing archive should not be flooded.
+_MAX_RETRY_SECONDS = {"archive": 30.0}
+_DEFAULT_MAX_RETRY_SECONDS = 2.0
+
+
+async def run_maintenance(store: ExtentStore, ledger: LedgerView) -> None:
+    """Repair, scrub, collect garbage, archive and prune until cancelled."""
+    retention = Retention(store, ledger)
+    collector = GarbageCollector(store, retention)
+    auditor = ReplicaChecker(store, ledger, retention, collector)
+
+    async def update_retention() -> float:
+        await advance_retention(store, ledger)
+        await retention.refresh_manifest()
+        return _RETENTION_INTERVAL_SECONDS
+
+    jobs = {
+        "repair": auditor.repair_queued_extents,
+        "walk": auditor.walk_if_needed,
+        "scrub": auditor.scrub_history,
+        "garbage": collector.collect_garbage,
+        "policy_state": PolicyStateCollector(store, ledger).collect_garbage,
+        "archive": Archiver(store, ledger).archive_next_seal,
+        "retention": update_retention,
+    }
+    async with asyncio.TaskGroup() as group:
+        for name, run_step in jobs.items():
+            group.create_task(_repeat_job(name, run_step, store.status.errors))
+
+
+async def advance_retention(store: ExtentStore, ledger: LedgerView) -> None:
+    """Commit the records that let garbage collection go further."""
+    await _close_payload_files(store, ledger)
+    await _prune_history(store, ledger)
+
+
+async def _repeat_job(
+    name: str, run_step: Callable[[], Awaitable[float]], errors: dict[str, str]
+) -> None:
+    """`run_step` returns the seconds until it should run again."""
+    retry_seconds = _MINIMUM_RETRY_SECONDS
+    while True:
+        try:
+            delay_seconds = await run_step()
+        except FedpaceError as error:
+            if name not in errors:
+                _logger.warning("storage maintenance failed", job=name, cause=str(error))
+            errors[name], delay_seconds = str(error), retry_seconds
+            max_retry_seconds = _MAX_RETRY_SECONDS.get(name, _DEFAULT_MAX_RETRY_SECONDS)
+            retry_seconds = min(2 * retry_seconds, max_retry_seconds)
+        else:
+            errors.pop(name, None)
+            retry_seconds = _MINIMUM_RETRY_SECONDS
+        await asyncio.sleep(delay_seconds)
+
+
+async def _close_payload_files(store: ExtentStore, ledger: LedgerView) -> None:
+    metadata, allocator = ledger.state.metadata, store.writer.allocator
+    retention, node_name = metadata.settings.retention, store.topology.node_name
+    if (
+        allocator is None
+        or allocator.incarnation != metadata.incarnations.get(node_name)
+        or not (retention.archive_url or retention.prune_after_versions)
+    ):
+        return
+    file_number = allocator.close_payload_files()
+    if file_number > metadata.closed_file_numbers.get(node_name, 0):
+        await ledger.commit_record(CloseRecord(node_name, allocator.incarnation, file_number))
+
+
+async def _prune_history(store: ExtentStore, ledger: LedgerView) -> None:
+    """Any node may prune. Leaving it to the publisher only avoids duplicate records."""
+    metadata = ledger.state.metadata
+    is_publisher = metadata.publisher in (None, store.topology.node_name)
+    if not (is_publisher and metadata.settings.retention.prune_after_versions):
+        return
+    seal = await open_seal_index(metadata.seals, store.read).find_seal_before(
+        lambda entry: not is_prunable(metadata, entry.sequence, entry.version)
+    )
+    if seal is not None and seal.sequence > metadata.pruned_sequence:
+        await ledger.commit_record(PruneRecord(seal.sequence, seal.version))

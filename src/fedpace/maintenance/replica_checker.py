@@ -1,0 +1,165 @@
+"""Keeps this node's copies complete: the repair queue, the walk over the ledger, and the scrubber.
+
+A walk checks that every retained extent that this node should hold exists. It runs at each start,
+since the disk may be old or empty, after falling behind a trim, after each change of members, and
+after any failed repair. The scrubber is a slow walk that reads the data.
+"""
+
+import math
+import time
+
+import structlog
+
+from fedpace.errors import CorruptionError, FedpaceError
+from fedpace.extents.bandwidth import BandwidthLimiter
+from fedpace.extents.local import MAX_CHECK_BYTES, describe_extent
+from fedpace.extents.names import has_kind
+from fedpace.extents.runs import build_span, split_into_reads
+from fedpace.extents.store import ExtentStore
+from fedpace.history.reader import LedgerView
+from fedpace.history.retention import Retention
+from fedpace.ledger.records import Extent
+from fedpace.maintenance.garbage import GarbageCollector
+from fedpace.maintenance.replica_scan import ReplicaScan
+
+_logger = structlog.get_logger()
+
+_POLL_SECONDS = 0.2
+_QUEUE_BATCH_SIZE = 128
+_MAX_RETRY_SECONDS = 60.0
+_MAX_TRACKED_FAILURE_COUNT = 10_000
+# A smaller read costs about as much as one of this size.
+_MINIMUM_READ_BYTES = 64 << 10
+_MINIMUM_SCRUB_INTERVAL_SECONDS = 15.0
+_SCRUB_INTERVAL_FACTOR = 20
+
+
+class ReplicaChecker:
+    def __init__(
+        self,
+        store: ExtentStore,
+        ledger: LedgerView,
+        retention: Retention,
+        collector: GarbageCollector,
+    ) -> None:
+        self._store, self._ledger = store, ledger
+        self._retention, self._collector = retention, collector
+        self._scrub_limiter = BandwidthLimiter(store.config.scrub_bytes_per_second)
+        # The next walk reads these files' extents instead of only checking that they exist.
+        self._suspect_files: set[str] = set()
+        # Of the last walk: whether every source answered that it has no good copy.
+        self._failures: dict[Extent, bool] = {}
+        self._retry_seconds, self._retry_time = 0.0, math.inf
+        self._had_free_space = True
+        # The first walk covers the records that were applied while catching up.
+        store.repair_queue.clear()
+        self._observed_state = ledger.state
+
+    async def repair_queued_extents(self) -> float:
+        store = self._store
+        if self._ledger.state is not self._observed_state:
+            # Behind a trim, a snapshot replaced the records that would have queued repairs.
+            self._observed_state, store.repair_queue.needs_scan = self._ledger.state, True
+        extents = store.repair_queue.take_due_extents(_QUEUE_BATCH_SIZE)
+        if unconfirmed := [extent for extent in extents if not self._is_obsolete(extent)]:
+            try:
+                damaged = await store.repairer.find_damaged(unconfirmed, reads_data=True)
+                await store.repairer.sync_copies(list(set(unconfirmed).difference(damaged)))
+            except FedpaceError:
+                store.repair_queue.needs_scan = True
+                raise
+            await self._repair_or_request_walk(damaged)
+        return 0.0 if extents else _POLL_SECONDS
+
+    async def walk_if_needed(self) -> float:
+        queue, status = self._store.repair_queue, self._store.status
+        start_time, has_free_space = time.monotonic(), self._store.has_free_space()
+        if has_free_space and not self._had_free_space and status.missing_count:
+            queue.needs_scan = True  # The repairs that the full disk refused need no backoff.
+        self._had_free_space = has_free_space
+        if not queue.needs_scan and start_time < self._retry_time:
+            return _POLL_SECONDS
+        if not self._retention.is_manifest_known:
+            await self._retention.refresh_manifest()
+        queue.needs_scan, status.is_repairing, self._retry_time = False, True, start_time
+        failure_count = await self._walk_history()
+        duration_seconds = time.monotonic() - start_time
+        status.missing_count = failure_count - status.lost_count
+        status.is_repairing = status.missing_count > 0
+        if failure_count:
+            self._retry_seconds = min(2 * self._retry_seconds or 1.0, _MAX_RETRY_SECONDS)
+            self._retry_time = time.monotonic() + max(self._retry_seconds, duration_seconds)
+        else:
+            self._retry_seconds, self._retry_time = 0.0, math.inf
+        return max(1.0, min(duration_seconds, _MAX_RETRY_SECONDS))
+
+    async def scrub_history(self) -> float:
+        status, start_time = self._store.status, time.monotonic()
+        if status.is_repairing and not status.missing_count:
+            return 1.0
+        walk = ReplicaScan(self._store, self._ledger, self._retention)
+        async for extents in walk.iterate_all_extents():
+            status.scrub_progress = walk.progress
+            await self._scrub_limiter.consume_bytes(_compute_read_cost(extents))
+            extents = [extent for extent in extents if not self._is_obsolete(extent)]
+            damaged = await self._store.repairer.find_damaged(extents, reads_data=True)
+            await self._repair_or_request_walk(damaged)
+        status.scrub_count, status.scrub_progress = status.scrub_count + 1, 1.0
+        interval_seconds = _SCRUB_INTERVAL_FACTOR * (time.monotonic() - start_time)
+        return min(
+            max(interval_seconds, _MINIMUM_SCRUB_INTERVAL_SECONDS),
+            self._store.config.max_scrub_interval_seconds,
+        )
+
+    async def _walk_history(self) -> int:
+        """Return the number of extents that are still missing."""
+        repairer, walk = (
+            self._store.repairer,
+            ReplicaScan(self._store, self._ledger, self._retention),
+        )
+        suspect_files = self._suspect_files | {
+            item.file_name for item in walk.retained.live_extents
+        }
+        self._suspect_files, untracked_count = set(), 0
+        failures: dict[Extent, bool] = {}
+        async for extents in walk.iterate_unconfirmed_extents(suspect_files):
+            suspects = [extent for extent in extents if extent.file_name in suspect_files]
+            others = [extent for extent in extents if extent.file_name not in suspect_files]
+            damaged = await repairer.find_damaged(suspects, reads_data=True)
+            damaged += await repairer.find_damaged(others, reads_data=False)
+            for extent, error in (await self._repair_extents(damaged)).items():
+                if len(failures) < _MAX_TRACKED_FAILURE_COUNT:
+                    failures[extent] = isinstance(error, CorruptionError)
+                else:
+                    untracked_count += 1
+        # Pruning may overtake one walk, but the next walk then leaves those extents out.
+        lost_extents = [key for key in failures if failures[key] and self._failures.get(key)]
+        if len(lost_extents) > self._store.status.lost_count:
+            example = describe_extent(lost_extents[0])
+            _logger.error("extents have no good copy", count=len(lost_extents), example=example)
+        self._failures, self._store.status.lost_count = failures, len(lost_extents)
+        # What could not be read is usually among the failures, unless this node is not its holder.
+        return max(untracked_count + len(failures), int(walk.has_skipped_history))
+
+    async def _repair_or_request_walk(self, extents: list[Extent]) -> None:
+        # Known failures are retried with a backoff. Otherwise two nodes that lack the same extent
+        # would trigger each other's walks forever, each by asking the other for it.
+        if set(await self._repair_extents(extents)).difference(self._failures):
+            self._store.repair_queue.needs_scan = True
+
+    async def _repair_extents(self, extents: list[Extent]) -> dict[Extent, FedpaceError]:
+        needed = [extent for extent in extents if not self._is_obsolete(extent)]
+        failures = await self._store.repairer.repair_extents(needed)
+        failures = {key: error for key, error in failures.items() if not self._is_obsolete(key)}
+        self._suspect_files.update(extent.file_name for extent in failures)
+        return failures
+
+    def _is_obsolete(self, extent: Extent) -> bool:
+        if has_kind(extent.file_name, "state"):
+            return extent != self._ledger.state.get_current_entry().policy_state
+        return self._collector.is_garbage(extent.file_name)
+
+
+def _compute_read_cost(extents: list[Extent]) -> int:
+    runs = split_into_reads(extents, MAX_CHECK_BYTES)
+    return sum(max(build_span(run).length, _MINIMUM_READ_BYTES) for run in runs)

@@ -1,0 +1,159 @@
+"""Lists the retained extents that this node should hold, the most urgent first.
+
+It holds the records of one large seal or a few small ones at a time, and skips what is unreadable.
+"""
+
+import asyncio
+import random
+from collections.abc import AsyncIterator, Iterable, Set
+
+from fedpace.errors import FedpaceError
+from fedpace.extents.store import ExtentStore
+from fedpace.history.reader import LedgerView, read_sealed_records
+from fedpace.history.retention import (
+    Retention,
+    get_retention_start_sequence,
+    iterate_history_extents,
+)
+from fedpace.history.seal_index import SealIndex, read_page
+from fedpace.history.seal_spans import read_spans
+from fedpace.ledger.records import Extent, Record, Seal, SealEntry
+from fedpace.ledger.seal_pages import list_kept_extents
+from fedpace.transport.buffers import CHUNK_BYTES, round_up_to_block
+
+_MAX_GROUP_SEAL_COUNT = 16
+_GROUP_RECORD_BYTES = 2 << 20
+# Several reads, so that a repair does not wait for each round trip through busy event loops.
+_REPAIR_BATCH_BYTES = 4 * CHUNK_BYTES
+
+
+class ReplicaScan:
+    """One pass over the history as of its creation."""
+
+    def __init__(self, store: ExtentStore, ledger: LedgerView, retention: Retention) -> None:
+        self._store, self._ledger, self._retention = store, ledger, retention
+        self.retained = retention.capture_retained_set()
+        self._index = SealIndex(self.retained.history.seals, self._read_page_if_possible)
+        self.has_skipped_history = False
+        self.progress = 0.0  # Of `iterate_all_extents`, from 0 to 1.
+
+    def iterate_all_extents(self) -> AsyncIterator[list[Extent]]:
+        """Yield batches of every extent."""
+        return self._iterate_batches(self._iterate_seals_from_random_start(), CHUNK_BYTES)
+
+    def iterate_unconfirmed_extents(self, suspect_files: Set[str]) -> AsyncIterator[list[Extent]]:
+        """Omit the records of seals whose spans have no holes and are not in `suspect_files`."""
+        return self._iterate_batches(
+            self._iterate_unconfirmed_seals(suspect_files), _REPAIR_BATCH_BYTES
+        )
+
+    async def _iterate_batches(
+        self, seals: AsyncIterator[Seal], target_bytes: int
+    ) -> AsyncIterator[list[Extent]]:
+        """A batch spans several seals if they are small, so that it needs few reads and fsyncs."""
+        is_holder = self._store.topology.is_holder
+        for extent_lists in (
+            self._iterate_live_extents(),
+            self._iterate_seal_extents(),
+            iterate_history_extents(self.retained.decode_unsealed_records()),
+            self._iterate_record_extents(seals),
+        ):
+            batch: list[Extent] = []
+            batch_bytes = 0
+            async for extents in extent_lists:
+                for extent in filter(is_holder, extents):
+                    batch.append(extent)
+                    batch_bytes += round_up_to_block(extent.length)
+                    if batch_bytes >= target_bytes:
+                        yield list(dict.fromkeys(batch))
+                        batch, batch_bytes = [], 0
+            if batch:
+                yield list(dict.fromkeys(batch))
+
+    async def _iterate_live_extents(self) -> AsyncIterator[list[Extent]]:
+        yield self.retained.live_extents
+
+    async def _iterate_seal_extents(self) -> AsyncIterator[list[Extent]]:
+        async for entry in self._index.iterate_entries(lambda _: True, is_newest_first=True):
+            yield list_kept_extents(entry, self.retained.first_snapshot_sequence)
+
+    async def _iterate_record_extents(
+        self, seals: AsyncIterator[Seal]
+    ) -> AsyncIterator[list[Extent]]:
+        try:
+            # Pruning may have moved on since the start.
+            yield await self._retention.read_replay_extents(self._retention.capture_retained_set())
+        except FedpaceError:
+            self.has_skipped_history = True
+        async for group in _group_seals(seals):
+            for records in await asyncio.gather(*map(self._read_records_if_possible, group)):
+                async for extents in iterate_history_extents(records):
+                    yield extents
+
+    async def _iterate_seals_from_random_start(self) -> AsyncIterator[Seal]:
+        """This gives every seal a turn even if the node restarts during each pass."""
+        retention_start_sequence, finished_count = self.retained.retention_start_sequence, 0
+        total_count = await self._index.count_seals_after(retention_start_sequence)
+        pivot = random.randint(
+            retention_start_sequence, max(retention_start_sequence, self.retained.sequence)
+        )
+        for after_sequence, last_sequence in (
+            (pivot, self.retained.sequence),
+            (retention_start_sequence, pivot),
+        ):
+            async for seal in self._index.iterate_seals_after(after_sequence):
+                if seal.sequence > last_sequence:
+                    break
+                yield seal
+                finished_count += 1
+                self.progress = finished_count / (max(total_count, finished_count) + 1)
+
+    async def _iterate_unconfirmed_seals(self, suspect_files: Set[str]) -> AsyncIterator[Seal]:
+        seals = self._index.iterate_seals(
+            lambda entry: entry.sequence > self.retained.retention_start_sequence,
+            is_newest_first=True,
+        )
+        async for group in _group_seals(seals):
+            checks = (self._has_all_spans(seal, suspect_files) for seal in group)
+            for seal, is_confirmed in zip(group, await asyncio.gather(*checks), strict=True):
+                if not is_confirmed:
+                    yield seal
+
+    async def _has_all_spans(self, seal: Seal, suspect_files: Set[str]) -> bool:
+        if (spans := await read_spans(self._store.read, seal)) is None:
+            return False
+        topology = self._store.topology
+        spans = list(filter(topology.is_holder, spans))
+        if any(span.file_name in suspect_files for span in spans):
+            return False
+        disk = topology.disk
+        return await disk.run_read(lambda: not disk.files.find_incomplete_ranges(spans))
+
+    async def _read_records_if_possible(self, seal: Seal) -> Iterable[tuple[int, Record]]:
+        if seal.sequence <= get_retention_start_sequence(self._ledger.state.metadata):
+            return ()
+        try:
+            return await read_sealed_records(self._store.read, seal)
+        except FedpaceError:
+            self.has_skipped_history = True
+            return ()
+
+    async def _read_page_if_possible(self, extent: Extent) -> list[SealEntry]:
+        try:
+            return await read_page(self._store.read, extent)
+        except FedpaceError:
+            self.has_skipped_history = True
+            return []
+
+
+async def _group_seals(seals: AsyncIterator[Seal]) -> AsyncIterator[list[Seal]]:
+    """Yield groups to read concurrently, since a busy event loop delays every read."""
+    group: list[Seal] = []
+    async for seal in seals:
+        group.append(seal)
+        record_bytes = sum(item.records.length for item in group)
+        if len(group) == _MAX_GROUP_SEAL_COUNT or record_bytes >= _GROUP_RECORD_BYTES:
+            yield group
+            group = []
+    if group:
+        yield group

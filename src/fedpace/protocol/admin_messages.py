@@ -1,0 +1,110 @@
+"""JSON bodies of the administration API."""
+
+import msgspec
+
+from fedpace.protocol.messages import Receipt
+from fedpace.protocol.reasons import Reason
+from fedpace.protocol.storage_status import StorageStatus
+
+# Upper bounds of the delay from a base version's publication to the upload: a device's speed.
+DELAY_BUCKETS = {
+    "under 1 s": 1.0,
+    "under 10 s": 10.0,
+    "under 1 min": 60.0,
+    "under 10 min": 600.0,
+    "under 1 h": 3600.0,
+    "under 6 h": 21_600.0,
+    "6 h and more": float("inf"),
+}
+
+
+class Problem(msgspec.Struct, frozen=True):
+    """`code` names the section of the runbooks."""
+
+    code: str
+    message: str
+
+
+class NodeStatus(msgspec.Struct, kw_only=True):
+    """One node's own view. Counts run from its start."""
+
+    version: int
+    sequence: int
+    has_quorum: bool
+    problems: list[Problem]
+    refusal_counts: dict[Reason, int]
+    delay_refusal_counts: list[int]  # Permanently refused uploads, per entry of DELAY_BUCKETS.
+    spool_bytes: int
+    etcd_database_bytes: int | None
+    storage: StorageStatus
+
+
+class StalenessSummary(msgspec.Struct, frozen=True):
+    """Over recently applied updates."""
+
+    median: int
+    percentile_99: int
+    maximum: int
+
+
+class ClusterStatus(msgspec.Struct, kw_only=True):
+    """Without `has_quorum`, the ledger's fields are those that `node` last applied."""
+
+    node: str
+    model_name: str
+    has_quorum: bool
+    problems: list[Problem]
+    publisher: str | None
+    is_paused: bool
+    version: int
+    version_age_seconds: float
+    inference_version: int
+    policy: str
+    device_count: int
+    pending_count: int
+    buffer_size: int
+    max_staleness: int
+    staleness: StalenessSummary | None
+    outcome_counts: dict[str, int]
+    refusal_counts: dict[Reason, int]  # Summed over the nodes that answered.
+    nodes: dict[str, NodeStatus | None]  # None: the node did not answer.
+
+
+class RecentRefusal(msgspec.Struct, frozen=True, gc=False):
+    time_seconds: float
+    node: str
+    device_id: str
+    base_version: int
+    reason: Reason
+
+
+class DeviceReport(msgspec.Struct, frozen=True):
+    """Newest first. `refusals` is best effort: each node keeps its last 20,000 in memory."""
+
+    device_id: str
+    receipts: list[Receipt]
+    refusals: list[RecentRefusal]
+
+
+class VersionReport(msgspec.Struct, frozen=True):
+    version: int
+    time_seconds: float
+    digest: str
+    inference_digest: str
+    applied_count: int
+    rejected_count: int
+    restored_version: int | None
+    scores: dict[str, float] | None  # None: not evaluated, or too long ago.
+    is_accepted: bool | None
+
+
+class RollbackRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """`control_epoch` and `current_version` are what the caller saw; they make a retry harmless."""
+
+    version: int
+    control_epoch: int
+    current_version: int
+
+
+class RollbackResult(msgspec.Struct, frozen=True):
+    version: int | None  # The new version. None: another control change came first.

@@ -1,0 +1,1 @@
+"""Clock, random source, executors, child processes and failpoints."""

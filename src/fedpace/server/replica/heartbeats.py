@@ -1,0 +1,72 @@
+"""Which members answer, as a hint for assigning work. Safety never depends on it."""
+
+import asyncio
+from collections.abc import Callable
+from typing import NoReturn
+
+import msgspec
+
+from fedpace.errors import UnavailableError
+from fedpace.ledger.records import Member, decode_value, encode_value
+from fedpace.server.replica.replica import Replica
+from fedpace.transport.peers import PeerClient, PeerServer, PeerStoppedError
+
+INTERVAL_SECONDS = 0.25
+_TIMEOUT_SECONDS = 1.5
+_HANDLER_NAME = "heartbeat"
+
+
+class Heartbeat(msgspec.Struct, frozen=True):
+    can_publish: bool
+
+
+class HeartbeatMonitor:
+    """Every node answers heartbeats. Voters also send them, since only voters publish."""
+
+    def __init__(self, replica: Replica, peer_client: PeerClient | None) -> None:
+        self._replica, self._peer_client = replica, peer_client
+        self._heartbeats: dict[str, Heartbeat | None] = {}
+        self._stopped_names: set[str] = set()
+
+    def register_handler(self, peer_server: PeerServer, can_publish: Callable[[], bool]) -> None:
+        async def answer_heartbeat(_: bytes) -> bytes:
+            return encode_value(Heartbeat(can_publish()))
+
+        peer_server.add_handler(_HANDLER_NAME, answer_heartbeat)
+
+    def is_reachable(self, name: str) -> bool:
+        """A member counts as reachable until a heartbeat fails."""
+        return name not in self._heartbeats or self._heartbeats[name] is not None
+
+    def is_stopped(self, name: str) -> bool:
+        """Return whether the member's host refused the last heartbeat's connection."""
+        return name in self._stopped_names
+
+    def can_publish(self, name: str) -> bool:
+        heartbeat = self._heartbeats.get(name, Heartbeat(can_publish=True))
+        return heartbeat is not None and heartbeat.can_publish
+
+    async def run(self) -> NoReturn:
+        probes: dict[str, asyncio.Task[None]] = {}
+        async with asyncio.TaskGroup() as group:
+            while True:
+                for name, member in self._replica.state.metadata.members.items():
+                    is_idle = name not in probes or probes[name].done()
+                    if name != self._replica.node_name and self._peer_client and is_idle:
+                        probes[name] = group.create_task(
+                            self._probe_member(self._peer_client, member)
+                        )
+                await asyncio.sleep(INTERVAL_SECONDS)
+
+    async def _probe_member(self, peer_client: PeerClient, member: Member) -> None:
+        try:
+            reply = await peer_client.call(
+                member, _HANDLER_NAME, b"", timeout_seconds=_TIMEOUT_SECONDS
+            )
+            self._heartbeats[member.name] = decode_value(reply, Heartbeat)
+        except UnavailableError as error:
+            self._heartbeats[member.name] = None
+            if isinstance(error, PeerStoppedError):
+                self._stopped_names.add(member.name)
+                return
+        self._stopped_names.discard(member.name)

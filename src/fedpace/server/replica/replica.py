@@ -1,0 +1,211 @@
+"""This node's copy of the ledger state: it follows the log, appends, and runs read barriers."""
+
+import asyncio
+import sys
+from contextlib import aclosing, suppress
+from typing import NoReturn
+
+import structlog
+
+from fedpace.errors import CorruptionError, FedpaceError, UnavailableError
+from fedpace.extents.store import ExtentStore
+from fedpace.history.reader import EncodedRecords, read_sealed_state
+from fedpace.history.sealing import Root
+from fedpace.ledger import records
+from fedpace.ledger.machine import apply_record, decode_resolutions
+from fedpace.ledger.records import Record, decode_record, decode_value, encode_value
+from fedpace.ledger.state import LedgerState
+from fedpace.log.ledger_log import LedgerLog, Manifest, TrimmedError
+from fedpace.runtime.retries import retry_until_available
+from fedpace.server.activity import Activity
+from fedpace.server.replica.batching import Batcher, compute_batch_interval
+from fedpace.server.replica.clock import LedgerClock
+
+RETRY_SECONDS = 0.2
+_APPLY_TIMEOUT_SECONDS = 5.0
+
+_logger = structlog.get_logger()
+
+
+class Replica:
+    """Implements `LedgerView`. Call `load_state`, then keep `run` running."""
+
+    state: LedgerState
+
+    def __init__(
+        self,
+        node_name: str,
+        log: LedgerLog,
+        store: ExtentStore,
+        activity: Activity,
+        *,
+        is_embedded: bool,
+    ) -> None:
+        self.node_name, self.log, self.is_embedded = node_name, log, is_embedded
+        self.clock = LedgerClock()
+        self.incarnation = 0
+        # Whether the last append or barrier succeeded.
+        self.has_quorum = False
+        self.unsealed_bytes = 0
+        # From the start of the last version's step until this node applied its record.
+        self.last_step_seconds = 0.0
+        self._store, self._activity = store, activity
+        self._unsealed_records: EncodedRecords = []
+        # For each record being committed, the validity of every copy applied so far.
+        self._commit_results: dict[bytes, list[bool]] = {}
+        self._changed = asyncio.Event()
+        self._barriers: Batcher[None] = Batcher(
+            self._run_barrier,
+            max_batch_size=sys.maxsize,
+            # A busy node then shares each barrier among more requests.
+            max_concurrent_batches=1,
+            get_interval_seconds=lambda: compute_batch_interval(len(self.state.metadata.members)),
+        )
+
+    def get_unsealed_records(self) -> EncodedRecords:
+        return list(self._unsealed_records)
+
+    async def load_state(self) -> None:
+        """Replace the state with the manifest's snapshot, waiting for a quorum and a copy."""
+        while True:
+            try:
+                manifest = await self._read_manifest()
+                root = decode_value(manifest.data, Root)
+                self._store.set_members(root.members)
+                self._store.set_archive(root.archive_url)
+                try:
+                    self.state = await read_sealed_state(self._store.read, root.seal)
+                    break
+                except CorruptionError:
+                    # A snapshot may be deleted once the manifest names a newer one.
+                    if await self._read_manifest() == manifest:
+                        raise
+            except UnavailableError as error:
+                _logger.warning("waiting for the ledger", cause=str(error))
+                await asyncio.sleep(RETRY_SECONDS)
+        self._unsealed_records, self.unsealed_bytes = [], 0
+        self._configure_store()
+        self._notify_change()
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as group:
+            group.create_task(self._barriers.run())
+            group.create_task(self._follow_log())
+
+    async def start_incarnation(self) -> None:
+        """Catch up, fence this node's earlier writes, and allow new ones."""
+        is_valid = await retry_until_available(
+            lambda: self.commit_record(records.StartRecord(self.node_name)),
+            RETRY_SECONDS,
+            lambda error: _logger.warning("catching up with the ledger", cause=str(error)),
+        )
+        incarnation = self.state.metadata.incarnations.get(self.node_name)
+        if not is_valid or incarnation is None:
+            raise FedpaceError(
+                f"node {self.node_name!r} is not a member of this cluster; "
+                f"the members are {sorted(self.state.metadata.members)}"
+            )
+        self.incarnation = incarnation
+        self._store.start_writing(incarnation)
+
+    def is_fenced(self) -> bool:
+        return self.state.metadata.incarnations.get(self.node_name) != self.incarnation
+
+    async def commit_record(self, record: Record) -> bool:
+        data = encode_value(record)
+        results = self._commit_results.setdefault(data, [])
+        try:
+            await self._wait_until_applied(await self.log.append_record(data))
+        except UnavailableError:
+            self.has_quorum = False
+            raise
+        finally:
+            self._commit_results.pop(data, None)
+        if not results:
+            raise UnavailableError("the record was sealed before this node applied it")
+        return any(results)
+
+    async def run_read_barrier(self) -> None:
+        # An embedded node gave every earlier answer itself, from this state.
+        if not self.is_embedded:
+            await self._barriers.submit(None)
+
+    async def read_manifest_sequence(self) -> int:
+        return (await self._read_manifest()).sequence
+
+    async def wait_for_change(self, timeout_seconds: float) -> None:
+        with suppress(TimeoutError):
+            async with asyncio.timeout(timeout_seconds):
+                await self._changed.wait()
+
+    async def _read_manifest(self) -> Manifest:
+        if (manifest := await self.log.read_manifest()) is None:
+            raise UnavailableError("the ledger log has no manifest yet")
+        return manifest
+
+    async def _run_barrier(self, _: list[None]) -> None:
+        try:
+            await self._wait_until_applied(await self.log.read_head())
+        except UnavailableError:
+            self.has_quorum = False
+            raise
+
+    async def _wait_until_applied(self, sequence: int) -> None:
+        try:
+            async with asyncio.timeout(_APPLY_TIMEOUT_SECONDS):
+                while self.state.metadata.sequence < sequence:
+                    await self._changed.wait()
+        except TimeoutError:
+            raise UnavailableError(
+                f"this node has applied sequence={self.state.metadata.sequence} of {sequence}"
+            ) from None
+        self.has_quorum = True
+
+    async def _follow_log(self) -> NoReturn:
+        while True:
+            batches = self.log.follow_records(self.state.metadata.sequence)
+            try:
+                async with aclosing(batches):
+                    async for batch in batches:
+                        for data in batch:
+                            self._apply_record(data)
+                        self._notify_change()
+            except TrimmedError:
+                _logger.warning("behind a trim", sequence=self.state.metadata.sequence)
+                await self.load_state()
+
+    def _apply_record(self, data: bytes) -> None:
+        sequence, record = self.state.metadata.sequence + 1, decode_record(data)
+        is_valid = apply_record(self.state, sequence, record)
+        if (results := self._commit_results.get(data)) is not None:
+            results.append(is_valid)
+        if not is_valid:
+            return
+        self._unsealed_records.append((sequence, data))
+        self.unsealed_bytes += len(data)
+        match record:
+            case records.PublicationRecord(entry=entry):
+                if self.incarnation:  # Before that, this node replays old records.
+                    self.last_step_seconds = max(self.clock.get_time() - entry.time_seconds, 0.0)
+                rows = self.state.updates.copy_rows(decode_resolutions(record)[0])
+                self._activity.record_publication(entry, rows)
+            case records.SealRecord(seal=seal):
+                self._unsealed_records = [
+                    item for item in self._unsealed_records if item[0] > seal.sequence
+                ]
+                # Without this record, which alone can exceed a small `seal_bytes`.
+                self.unsealed_bytes = sum(len(item[1]) for item in self._unsealed_records[:-1])
+            case records.MemberRecord() | records.SettingsRecord() | records.ArchiveRecord():
+                self._configure_store()
+        self._store.observe_extents(record.get_extents())
+
+    def _configure_store(self) -> None:
+        metadata = self.state.metadata
+        self._store.set_members(dict(metadata.members))
+        for url in [*metadata.archive_urls, metadata.settings.retention.archive_url]:
+            self._store.set_archive(url)
+
+    def _notify_change(self) -> None:
+        self.clock.advance_to(self.state.metadata.time_seconds)
+        self._changed.set()
+        self._changed = asyncio.Event()

@@ -1,1 +1,0 @@
-"""Ledger logs, replicated extents, sealed history and the archive."""

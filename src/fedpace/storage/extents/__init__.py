@@ -1,1 +1,0 @@
-"""Replicated append-only files: writes, reads, repair, garbage collection and the archive."""

@@ -1,0 +1,42 @@
+"""Listens for the device and administration APIs."""
+
+import asyncio
+import ssl
+
+from fedpace.transport.http.connection import HttpConnection
+from fedpace.transport.http.messages import Handler
+from fedpace.transport.stream_server import StreamServer, create_listener
+from fedpace.transport.tls import TlsFiles
+
+_SHUTDOWN_SECONDS = 1.0
+
+
+def check_port_is_free(host: str, port: int) -> None:
+    """Report a port in use now, and not only after the wait for a quorum."""
+    create_listener(host, port).close()
+
+
+async def serve_http(
+    handler: Handler, *, host: str, port: int, tls: TlsFiles | None, max_discard_bytes: int
+) -> None:
+    """Serve until cancelled, then give the responses that are being sent a moment to finish."""
+    context = None if tls is None else _create_tls_context(tls)
+    server = StreamServer(
+        create_listener(host, port),
+        context,
+        lambda stream: HttpConnection(stream, handler, max_discard_bytes).serve_requests(),
+    )
+    try:
+        await asyncio.Event().wait()
+    finally:
+        await server.close(_SHUTDOWN_SECONDS)
+
+
+def _create_tls_context(tls: TlsFiles) -> ssl.SSLContext:
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(tls.certificate_path, tls.key_path)
+    # Many embedded TLS stacks have no TLS 1.3.
+    context.minimum_version = ssl.TLSVersion.TLSv1_2
+    context.options |= ssl.OP_NO_RENEGOTIATION
+    context.num_tickets = 1
+    return context

@@ -1,0 +1,144 @@
+"""Named calls between nodes, over mutual TLS. Bodies are opaque bytes.
+
+A connection carries one call at a time, so a large or slow call delays no other. Nothing is
+retried. A handler runs to its end even if the caller has given up.
+"""
+
+import asyncio
+import ssl
+import time
+from collections import defaultdict, deque
+from collections.abc import Awaitable, Callable, Sequence
+
+import structlog
+
+from fedpace.errors import FedpaceError, InvariantError, UnavailableError
+from fedpace.ledger.records import Member
+from fedpace.model.encoding import ByteBuffer
+from fedpace.transport.peer_connection import MAX_NAME_BYTES, Message, receive_message, send_message
+from fedpace.transport.socket_stream import SocketStream
+from fedpace.transport.stream_server import StreamServer, create_listener, open_tls_stream
+from fedpace.transport.tls import TlsFiles
+
+PeerHandler = Callable[[bytes], Awaitable[bytes]]
+# Takes the body in aligned memory, which it may keep.
+BufferHandler = Callable[[memoryview], Awaitable[ByteBuffer]]
+
+_logger = structlog.get_logger()
+
+_RESULT_NAME, _ERROR_NAME = "result", "error"
+_MAX_IDLE_SECONDS = 60.0
+
+
+class PeerStoppedError(UnavailableError):
+    """The peer's host refused the connection, so the peer's process has probably stopped."""
+
+
+class PeerServer:
+    def __init__(self, host: str, port: int, tls: TlsFiles) -> None:
+        self._host, self._port, self._tls = host, port, tls
+        self._handlers: dict[str, BufferHandler] = {}
+        self._server: StreamServer | None = None
+
+    def add_handler(self, name: str, handler: PeerHandler) -> None:
+        """Serve calls of `name`. A FedpaceError from `handler` is reported to the caller."""
+        self.add_buffer_handler(name, lambda body: handler(bytes(body)))
+
+    def add_buffer_handler(self, name: str, handler: BufferHandler) -> None:
+        """As `add_handler`, without a copy of the body."""
+        if len(name.encode()) > MAX_NAME_BYTES:
+            raise InvariantError(f"name={name!r} is longer than {MAX_NAME_BYTES} bytes")
+        self._handlers[name] = handler
+
+    async def start(self) -> None:
+        context = self._tls.create_context(ssl.Purpose.CLIENT_AUTH)
+        context.num_tickets = 0  # No client resumes sessions.
+        listener = create_listener(self._host, self._port, "peer_port")
+        self._server = StreamServer(listener, context, self._serve_connection)
+
+    async def close(self) -> None:
+        if (server := self._server) is not None:
+            self._server = None
+            await server.close()
+
+    async def _serve_connection(self, connection: SocketStream) -> None:
+        while True:
+            await self._answer_call(connection, await receive_message(connection))
+
+    async def _answer_call(self, connection: SocketStream, request: Message) -> None:
+        try:
+            if request.name not in self._handlers:
+                raise UnavailableError("no such handler")
+            name, body = _RESULT_NAME, await self._handlers[request.name](request.body)
+        except Exception as error:
+            if not isinstance(error, FedpaceError):
+                _logger.exception("peer handler failed", name=request.name)
+            name, body = _ERROR_NAME, str(error).encode()
+        await send_message(connection, name, [body])
+
+
+class PeerClient:
+    def __init__(self, tls: TlsFiles) -> None:
+        self._context = tls.create_context(ssl.Purpose.SERVER_AUTH)
+        # By host and port: each idle connection and the end of its last call, oldest first.
+        self._pools: defaultdict[tuple[str, int], deque[tuple[SocketStream, float]]] = defaultdict(
+            deque
+        )
+
+    async def call(
+        self, member: Member, name: str, body: bytes, *, timeout_seconds: float
+    ) -> bytes:
+        """Return the handler's result. After UnavailableError it may or may not have run."""
+        return bytes(await self.call_with_buffers(member, name, [body], timeout_seconds))
+
+    async def call_with_buffers(
+        self, member: Member, name: str, parts: Sequence[ByteBuffer], timeout_seconds: float
+    ) -> memoryview:
+        """As `call`, without copies of the body's `parts` or of the result."""
+        address = member.host, member.peer_port
+        try:
+            async with asyncio.timeout(timeout_seconds):
+                reply = await self._exchange_messages(address, name, parts)
+        except OSError as error:
+            if isinstance(error, ConnectionError | ssl.SSLEOFError):
+                # If the peer's machine restarted, each of these would fail one more call.
+                self._close_idle_connections(address, 0.0)
+            cause = str(error) or f"no answer within timeout_seconds={timeout_seconds}"
+            is_stopped = isinstance(error, ConnectionRefusedError)
+            error_type = PeerStoppedError if is_stopped else UnavailableError
+            raise error_type(f"{name} on node={member.name} failed: {cause}") from error
+        if reply.name != _RESULT_NAME:
+            cause = str(reply.body, "utf-8", "replace")
+            raise UnavailableError(f"{name} on node={member.name} failed: {cause}")
+        return reply.body
+
+    async def close(self) -> None:
+        for address in self._pools:
+            self._close_idle_connections(address, 0.0)
+
+    async def _exchange_messages(
+        self, address: tuple[str, int], name: str, parts: Sequence[ByteBuffer]
+    ) -> Message:
+        connection = await self._take_connection(address)
+        try:
+            await send_message(connection, name, parts)
+            reply = await receive_message(connection)
+        except BaseException:
+            connection.close()  # Its next message would be this call's late reply.
+            raise
+        self._pools[address].append((connection, time.monotonic()))
+        return reply
+
+    async def _take_connection(self, address: tuple[str, int]) -> SocketStream:
+        self._close_idle_connections(address, _MAX_IDLE_SECONDS)
+        while self._pools[address]:
+            connection, _ = self._pools[address].pop()
+            if connection.is_idle():
+                return connection
+            connection.close()
+        return await open_tls_stream(*address, self._context)
+
+    def _close_idle_connections(self, address: tuple[str, int], idle_seconds: float) -> None:
+        pool = self._pools[address]
+        while pool and time.monotonic() - pool[0][1] >= idle_seconds:
+            pool.popleft()[0].close()

@@ -1,0 +1,145 @@
+"""Both ends of establishing a SocketStream: a server that accepts them, and a connect call."""
+
+import asyncio
+import resource
+import socket
+import ssl
+from collections.abc import Awaitable, Callable
+from contextlib import ExitStack, closing, suppress
+from typing import NoReturn
+
+import structlog
+
+from fedpace.errors import InputError
+from fedpace.runtime.slots import NewestFirstSlots
+from fedpace.transport.socket_stream import SocketStream
+
+# A reconnect burst opens 15,000 connections at once. The kernel caps this at net.core.somaxconn.
+_BACKLOG = 32_768
+# About 16 KB each. Further connections wait in the backlog.
+_MAX_CONNECTION_COUNT = 32_768
+# Left to files, peers and etcd, however many devices connect.
+_RESERVED_DESCRIPTOR_COUNT = 1024
+_ACCEPT_BATCH_SIZE = 128
+_POLL_SECONDS = 0.02
+_HANDSHAKE_TIMEOUT_SECONDS = 60.0
+# Per server. It bounds the work ahead of a replication write or a peer's handshake in the threads.
+_MAX_HANDSHAKE_COUNT = 8
+
+_logger = structlog.get_logger()
+
+
+def create_listener(host: str, port: int, port_name: str = "port") -> socket.socket:
+    try:
+        family = socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)[0][0]
+        is_dual_stack = family == socket.AF_INET6 and socket.has_dualstack_ipv6()
+        listener = socket.create_server(
+            (host, port), family=family, backlog=_BACKLOG, dualstack_ipv6=is_dual_stack
+        )
+    except OSError as error:
+        raise InputError(
+            f"cannot listen on host={host} {port_name}={port}: {error.strerror}"
+        ) from error
+    _set_options(listener)  # Accepted connections inherit them.
+    return listener
+
+
+async def open_tls_stream(host: str, port: int, context: ssl.SSLContext) -> SocketStream:
+    """Connect to the first address of `host` that accepts, or raise the last OSError."""
+    loop = asyncio.get_running_loop()
+    addresses = await loop.getaddrinfo(host, port, type=socket.SOCK_STREAM)
+    for index, (family, _, _, _, address) in enumerate(addresses, 1):
+        try:
+            with ExitStack() as stack:
+                stream_socket = socket.socket(family)
+                stream = stack.enter_context(closing(SocketStream(stream_socket)))
+                _set_options(stream_socket)
+                await loop.sock_connect(stream_socket, address)
+                await stream.start_tls(context, host)
+                await stream.finish_handshake(loop.time() + _HANDSHAKE_TIMEOUT_SECONDS)
+                stack.pop_all()
+                return stream
+        except OSError:
+            if index == len(addresses):
+                raise
+    raise ConnectionError(f"host={host} has no address")
+
+
+def _set_options(stream_socket: socket.socket) -> None:
+    stream_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    # Otherwise a server would keep the connections of a peer that lost power.
+    stream_socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+
+
+def _compute_connection_limit() -> int:
+    descriptor_count = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
+    if descriptor_count == resource.RLIM_INFINITY:
+        return _MAX_CONNECTION_COUNT
+    reserved_count = min(_RESERVED_DESCRIPTOR_COUNT, descriptor_count // 2)
+    return min(descriptor_count - reserved_count, _MAX_CONNECTION_COUNT)
+
+
+class StreamServer:
+    """Runs `serve_stream` for each connection, and closes it on return or after an OSError."""
+
+    def __init__(
+        self,
+        listener: socket.socket,
+        context: ssl.SSLContext | None,
+        serve_stream: Callable[[SocketStream], Awaitable[None]],
+    ) -> None:
+        self._context, self._serve_stream = context, serve_stream
+        self._listener = SocketStream(listener)
+        self._handshake_slots = NewestFirstSlots(_MAX_HANDSHAKE_COUNT)
+        self._streams: dict[asyncio.Task[None], SocketStream] = {}
+        self._accept_task = asyncio.create_task(self._accept_connections())
+
+    async def close(self, grace_seconds: float = 0.0) -> None:
+        """Stop accepting, let sends in progress continue for `grace_seconds`, and cancel all."""
+        self._accept_task.cancel()
+        await asyncio.wait([self._accept_task])
+        self._listener.close()
+        for _ in range(round(grace_seconds / _POLL_SECONDS)):
+            if any(stream.is_sending for stream in self._streams.values()):
+                await asyncio.sleep(_POLL_SECONDS)
+        for task in self._streams:
+            task.cancel()
+        await asyncio.gather(*self._streams, return_exceptions=True)
+
+    async def _accept_connections(self) -> NoReturn:
+        max_count = _compute_connection_limit()
+        while True:
+            for _ in range(_ACCEPT_BATCH_SIZE):
+                while len(self._streams) >= max_count:
+                    await asyncio.sleep(_POLL_SECONDS)
+                try:
+                    stream = SocketStream(await self._listener.accept_socket())
+                except OSError as error:
+                    _logger.warning("cannot accept a connection", cause=str(error))
+                    await asyncio.sleep(_POLL_SECONDS)
+                    continue
+                task = asyncio.create_task(self._serve_connection(stream))
+                self._streams[task] = stream
+                task.add_done_callback(self._close_stream)
+            await asyncio.sleep(0)
+
+    async def _serve_connection(self, stream: SocketStream) -> None:
+        try:
+            with suppress(OSError):
+                if self._context is not None:
+                    await self._perform_handshake(stream, self._context)
+                await self._serve_stream(stream)
+        except Exception:
+            _logger.exception("connection failed")
+
+    async def _perform_handshake(self, stream: SocketStream, context: ssl.SSLContext) -> None:
+        deadline = asyncio.get_running_loop().time() + _HANDSHAKE_TIMEOUT_SECONDS
+        await stream.wait_for_input(deadline)
+        async with self._handshake_slots.hold_slot(deadline):
+            if stream.is_closed_by_peer():
+                raise ConnectionResetError("the client left before its handshake")
+            await stream.start_tls(context)
+        await stream.finish_handshake(deadline)
+
+    def _close_stream(self, task: asyncio.Task[None]) -> None:
+        self._streams.pop(task).close()

@@ -1,0 +1,226 @@
+import os
+from pathlib import Path
+
+import pytest
+
+from fedpace.errors import CorruptionError, InputError, UnavailableError
+from fedpace.extents.archive import Archive, validate_archive_url
+from fedpace.ledger.records import ALL_NODES, ArchiveRecord
+from fedpace.ledger.settings import RetentionSettings
+from tests.support.extent_cluster import VOTERS
+from tests.support.maintained_cluster import StartMaintained
+from tests.support.waiting import wait_until_async
+
+
+@pytest.fixture
+def archive_directory(tmp_path: Path) -> Path:
+    (tmp_path / "archive").mkdir()
+    return tmp_path / "archive"
+
+
+async def test_archived_data_leaves_the_disks_and_stays_readable(
+    start_maintained: StartMaintained, archive_directory: Path
+) -> None:
+    cluster = await start_maintained(max_file_bytes=20_000)
+    await cluster.check_archive_round_trip(str(archive_directory))
+
+
+async def test_pending_and_current_data_stays_local(
+    start_maintained: StartMaintained, archive_directory: Path
+) -> None:
+    cluster = await start_maintained()
+    applied = await cluster.upload_update("node2")
+    current = await cluster.publish_version()
+    pending = await cluster.upload_update("node2")
+    seal = await cluster.seal_history()
+    await cluster.set_retention(RetentionSettings(str(archive_directory)))
+    await cluster.wait_for_copies([applied], [])
+    await cluster.collect_garbage()
+    for extent in [pending, *current.get_extents(), *seal.get_extents()]:
+        assert cluster.stores.list_copies(extent) == VOTERS
+
+
+async def test_share_of_a_dead_node_is_taken_over(
+    start_maintained: StartMaintained, archive_directory: Path
+) -> None:
+    cluster = await start_maintained(archive_takeover_seconds=0.2)
+    extent = await cluster.upload_update("node3")
+    await cluster.stop_node("node3")
+    await cluster.publish_version()
+    await cluster.wait_for_archive(await cluster.seal_history(), str(archive_directory))
+    assert await Archive(str(archive_directory)).read_extent(extent) is not None
+
+
+async def test_nothing_is_deleted_or_pruned_until_the_archive_works(
+    start_maintained: StartMaintained, tmp_path: Path
+) -> None:
+    cluster = await start_maintained(1)
+    store, extent = cluster.stores["node1"], await cluster.upload_update()
+    await cluster.publish_version()
+    seal = await cluster.seal_history()
+    await cluster.publish_version()
+    await cluster.set_retention(RetentionSettings(str(tmp_path / "mount"), prune_after_versions=1))
+    await wait_until_async(lambda: "mount" in store.get_status().errors.get("archive", ""))
+    await cluster.collect_garbage()
+    assert cluster.stores.list_copies(extent) == ["node1"]
+    assert (cluster.metadata.pruned_sequence, store.get_status().unarchived_seal_count) == (0, 1)
+    (tmp_path / "mount").mkdir()
+    await wait_until_async(lambda: cluster.metadata.pruned_sequence == seal.sequence)
+
+
+@pytest.mark.parametrize("writers", [VOTERS, 3 * ["node1"]])
+async def test_directory_that_the_nodes_do_not_share_is_not_trusted(
+    start_maintained: StartMaintained, tmp_path: Path, writers: list[str]
+) -> None:
+    cluster, url = await start_maintained(), str(tmp_path / "archive")
+    for name, writer in zip(VOTERS, writers, strict=True):
+        (tmp_path / f"archive-{name}").mkdir()
+        archive = cluster.stores[name].topology.archives[url] = Archive(f"{url}-{name}")
+        await archive.read_extent(
+            await cluster.upload_update(writer)
+        )  # Opens the node's own directory.
+        archive.url = url
+    await cluster.publish_version()
+    await cluster.seal_history()
+    await cluster.set_retention(RetentionSettings(url))
+    await wait_until_async(
+        lambda: (
+            ALL_NODES in cluster.metadata.archived_sequences
+            or all(
+                "same storage" in cluster.stores[name].get_status().errors.get("archive", "")
+                for name in VOTERS
+            )
+        )
+    )
+    assert ALL_NODES not in cluster.metadata.archived_sequences
+
+
+async def test_earlier_archive_is_still_read_after_a_change_of_url(
+    start_maintained: StartMaintained, archive_directory: Path, tmp_path: Path
+) -> None:
+    cluster = await start_maintained(1)
+    extent = await cluster.upload_update()
+    await cluster.publish_version()
+    await cluster.wait_for_archive(await cluster.seal_history(), str(archive_directory))
+    await cluster.wait_for_copies([extent], [])
+    (tmp_path / "second").mkdir()
+    await cluster.wait_for_archive(await cluster.seal_history(), str(tmp_path / "second"))
+    assert not await cluster.commit_record(ArchiveRecord(ALL_NODES, 10**6, str(archive_directory)))
+    await cluster.stop_node("node1")
+    await cluster.start_node("node1")
+    assert len(await cluster.stores["node1"].read(extent)) == extent.length
+
+    for path in (archive_directory / extent.file_name).iterdir():
+        path.write_bytes(bytes(path.stat().st_size))
+    with pytest.raises(CorruptionError):
+        await cluster.stores["node1"].read(extent)
+
+
+async def test_archive_can_be_moved(
+    start_maintained: StartMaintained, archive_directory: Path, tmp_path: Path
+) -> None:
+    cluster = await start_maintained(1)
+    extent = await cluster.upload_update()
+    await cluster.publish_version()
+    await cluster.wait_for_archive(await cluster.seal_history(), str(archive_directory))
+    await cluster.wait_for_copies([extent], [])
+    archive_directory.rename(tmp_path / "moved")
+    await cluster.wait_for_archive(await cluster.seal_history(), str(tmp_path / "moved"))
+    assert len(await cluster.stores["node1"].read(extent)) == extent.length
+
+
+async def test_archive_outage_does_not_hide_a_lost_policy_state(
+    start_maintained: StartMaintained, tmp_path: Path
+) -> None:
+    """The publisher continues without a lost state, but waits for an unavailable one."""
+    cluster = await start_maintained(1)
+    await cluster.set_retention(RetentionSettings(str(tmp_path / "missing")))
+    extent = (await cluster.publish_version()).policy_state
+    assert extent is not None
+    cluster.stores.corrupt_copy("node1", extent)
+    with pytest.raises(CorruptionError):
+        await cluster.stores["node1"].read(extent)
+
+
+async def test_upload_that_reads_back_differently_fails(
+    archive_directory: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def corrupt_objects(descriptor: int) -> None:
+        for path in archive_directory.glob("*/*"):
+            path.write_bytes(b"dama")
+
+    monkeypatch.setattr(os, "fsync", corrupt_objects)
+    with pytest.raises(UnavailableError, match="returned other bytes"):
+        await Archive(str(archive_directory)).write_range("file", 0, memoryview(b"data"))
+
+
+async def test_s3_without_credentials_fails_before_any_request(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    monkeypatch.delenv("AWS_ACCESS_KEY_ID", raising=False)
+    # With no client class, a regression cannot reach the instance metadata address either.
+    monkeypatch.setattr("fedpace.extents.archive.S3Store", None)
+    with pytest.raises(UnavailableError, match="AWS_ACCESS_KEY_ID"):
+        await Archive("s3://bucket").write_range("file", 0, memoryview(b"data"))
+
+
+async def test_port_that_makes_the_client_panic_is_an_outage(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    monkeypatch.setenv("AWS_ACCESS_KEY_ID", "key")
+    monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "secret")
+    archive = Archive("s3://bucket?endpoint=http://127.0.0.1:99999")
+    with pytest.raises(UnavailableError, match="99999"):
+        await archive.write_range("file", 0, memoryview(b"data"))
+
+
+async def test_environment_cannot_replace_the_endpoint(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("AWS_ACCESS_KEY_ID", "key")
+    monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "secret")
+    monkeypatch.setenv("AWS_ENDPOINT_URL_S3", "http://127.0.0.1:2")
+    monkeypatch.setattr("fedpace.extents.archive.S3Store", None)
+    archive = Archive("s3://bucket?endpoint=http://127.0.0.1:1")
+    with pytest.raises(UnavailableError, match="AWS_ENDPOINT_URL_S3"):
+        await archive.write_range("file", 0, memoryview(b"data"))
+
+
+async def test_repeated_upload_replaces_an_object_only_with_durable_bytes(
+    archive_directory: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def fail_sync(path: Path) -> None:
+        raise OSError("the power failed")
+
+    archive = Archive(str(archive_directory))
+    await archive.write_range("file", 0, memoryview(b"data"))
+    (path,) = archive_directory.glob("file/*")
+    durable_inode = path.stat().st_ino
+    monkeypatch.setattr("fedpace.extents.archive.sync_path", fail_sync)
+    with pytest.raises(UnavailableError, match="the power failed"):
+        await archive.write_range("file", 0, memoryview(b"data"))
+    assert [item.stat().st_ino for item in archive_directory.glob("file/*")] == [durable_inode]
+
+
+async def test_directory_that_disappears_is_not_created_again(archive_directory: Path) -> None:
+    archive = Archive(str(archive_directory))
+    await archive.write_range("file", 0, memoryview(b"data"))
+    archive_directory.rename(archive_directory.with_name("unmounted"))
+    with pytest.raises(UnavailableError, match="No such file"):
+        await archive.write_range("file", 4096, memoryview(b"data"))
+    assert not archive_directory.exists()
+
+
+@pytest.mark.parametrize(
+    "url",
+    [
+        "relative/path",
+        "gs://bucket",
+        "s3://",
+        "s3://bucket?secret=1",
+        "s3://key:x@bucket",
+        "s3://bucket/../x",
+        "s3://bucket?endpoint=no scheme",
+    ],
+)
+def test_invalid_url_is_refused(url: str) -> None:
+    with pytest.raises(InputError, match="archive_url"):
+        validate_archive_url(url)

@@ -1,0 +1,204 @@
+"""The cost of a walk and of a repair, as counts of reads and system calls."""
+
+import asyncio
+import os
+from collections import Counter
+from collections.abc import Callable
+from typing import Any
+
+import msgspec
+import pytest
+
+from fedpace.extents.checksum import compute_checksum
+from fedpace.extents.local import LocalFiles
+from fedpace.history.sealing import capture_seal_contents, write_seal
+from fedpace.ledger import records
+from fedpace.ledger.records import Extent
+from fedpace.maintenance import replica_checker
+from fedpace.transport.buffers import BLOCK_BYTES
+from tests.support.extent_cluster import VOTERS, StartStores
+from tests.support.maintained_cluster import MaintainedCluster, StartMaintained
+from tests.support.waiting import wait_until_async
+
+_EXTENT_COUNT = 200
+
+
+@pytest.fixture(autouse=True)
+def _disable_scrubber(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(
+        replica_checker.ReplicaChecker, "scrub_history", lambda _: asyncio.Event().wait()
+    )
+
+
+def _count_calls(monkeypatch: pytest.MonkeyPatch, *names: str) -> Counter[str]:
+    counts: Counter[str] = Counter()
+
+    def wrap_function(name: str, function: Callable[..., Any]) -> Callable[..., Any]:
+        def call_function(*arguments: Any) -> Any:
+            counts[name] += 1
+            return function(*arguments)
+
+        return call_function
+
+    for name in names:
+        monkeypatch.setattr(os, name, wrap_function(name, getattr(os, name)))
+    return counts
+
+
+async def _upload_updates(cluster: MaintainedCluster, count: int) -> list[Extent]:
+    """The extents share a file, and none of them is pending afterwards."""
+    extents = await asyncio.gather(*(cluster.upload_update("node2") for _ in range(count)))
+    await cluster.publish_version()
+    await cluster.wait_for_copies(extents, VOTERS)
+    return sorted(extents, key=lambda extent: extent.offset)
+
+
+async def _start_and_wait_for_walk(cluster: MaintainedCluster) -> None:
+    await cluster.start_node("node3")
+    await wait_until_async(lambda: not cluster.stores["node3"].get_status().is_repairing)
+
+
+async def test_start_with_a_complete_disk_reads_no_sealed_records(
+    start_maintained: StartMaintained, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    cluster = await start_maintained(max_file_bytes=8 << 20)
+    await _upload_updates(cluster, _EXTENT_COUNT)
+    seal = await cluster.seal_history()
+    await cluster.stop_node("node3")
+    # A new model file, since the walk reads every extent in the current version's file.
+    await cluster.get_replica().start_incarnation()
+    await cluster.publish_version()
+    read_extents: list[Extent] = []
+    read_extent = LocalFiles.read_extent
+    monkeypatch.setattr(
+        LocalFiles,
+        "read_extent",
+        lambda files, extent: read_extents.append(extent) or read_extent(files, extent),  # type: ignore[func-returns-value]
+    )
+    counts = _count_calls(monkeypatch, "lseek")
+    await _start_and_wait_for_walk(cluster)
+    await cluster.collect_garbage()
+    assert seal.records not in read_extents
+    assert counts["lseek"] < _EXTENT_COUNT / 4
+
+
+async def test_empty_disk_is_refilled_with_few_system_calls(
+    start_maintained: StartMaintained, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    cluster, extents = await start_maintained(max_file_bytes=8 << 20), []
+    for _ in range(2):
+        extents += await _upload_updates(cluster, _EXTENT_COUNT)
+        await cluster.seal_history()
+    await cluster.stop_node("node3")
+    cluster.stores.erase_disk("node3")
+    counts = _count_calls(monkeypatch, "pwrite", "preadv", "open")
+    await _start_and_wait_for_walk(cluster)
+    assert counts.total() < len(extents) / 2
+    assert all(cluster.stores.list_copies(extent) == VOTERS for extent in extents)
+
+
+@pytest.mark.parametrize("spans", ["intact", "corrupt"])
+async def test_holes_and_a_missing_end_of_a_sealed_file_are_repaired(
+    start_maintained: StartMaintained, spans: str
+) -> None:
+    cluster = await start_maintained(max_file_bytes=8 << 20)
+    extents, replica = await _upload_updates(cluster, 12), cluster.get_replica()
+    contents = capture_seal_contents(replica.state, replica.get_unsealed_records())
+    seal = await write_seal(contents, None, cluster.stores["node1"])
+    await cluster.wait_for_copies([seal.spans], VOTERS)
+    assert await cluster.commit_record(records.SealRecord("node1", replica.incarnation, seal))
+    await cluster.stop_node("node3")
+    await replica.start_incarnation()
+    await cluster.publish_version()
+    for name in VOTERS if spans == "corrupt" else ():
+        cluster.stores.corrupt_copy(name, seal.spans)
+    path = cluster.stores.root / "node3" / extents[0].file_name
+    content = path.read_bytes()
+    with path.open("wb") as file:
+        for extent in [*extents[1:4], *extents[5:10]]:
+            file.seek(extent.offset)
+            file.write(content[extent.offset :][: extent.length])
+    await cluster.start_node("node3")
+    await cluster.wait_for_copies(extents, VOTERS)
+    assert cluster.stores["node3"].get_status().repaired_count < len(extents)
+
+
+async def test_small_files_are_repaired_concurrently(start_stores: StartStores) -> None:
+    cluster = await start_stores()
+    extents = [await cluster.append_to_all_holders("node1", "snapshot", [b"x"]) for _ in range(8)]
+    cluster.pause_node("node1")
+    cluster.pause_node("node2")
+    repair = asyncio.create_task(cluster["node3"].repairer.repair_extents(extents))
+    await wait_until_async(lambda: cluster.nodes["node1"].server.waiting_count == len(extents))
+    cluster.resume_node("node1")
+    assert await repair == {}
+
+
+async def test_file_that_is_deleted_during_a_check_is_not_corrupt(
+    start_stores: StartStores, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    store = (await start_stores(1))["node1"]
+    extent, files = await store.append("payload", [b"x"]), store.topology.disk.files
+    find_incorrect_extents = files.find_incorrect_extents
+
+    def delete_and_find(extents: list[Extent]) -> list[Extent]:
+        files.delete_file(extent.file_name)
+        return find_incorrect_extents(extents)
+
+    monkeypatch.setattr(files, "find_incorrect_extents", delete_and_find)
+    assert await store.repairer.find_damaged([extent], reads_data=True) == [extent]
+    assert store.get_status().corrupt_count == 0
+
+
+async def test_file_that_is_deleted_and_written_again_during_a_check_is_not_corrupt(
+    start_stores: StartStores, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    cluster = await start_stores()
+    extent = await cluster.append_to_all_holders("node1", "state", [b"x"])
+    store, files = cluster["node3"], cluster["node3"].topology.disk.files
+    find_incorrect_extents = files.find_incorrect_extents
+
+    def find_between_deletion_and_write(extents: list[Extent]) -> list[Extent]:
+        files.delete_file(extent.file_name)
+        incorrect = find_incorrect_extents(extents)
+        files.write_extents({extent: b"x"})
+        return incorrect
+
+    monkeypatch.setattr(files, "find_incorrect_extents", find_between_deletion_and_write)
+    assert await store.repairer.find_damaged([extent], reads_data=True) == [extent]
+    assert store.get_status().corrupt_count == 0
+
+
+async def test_unnecessary_repair_keeps_the_only_good_copy(start_stores: StartStores) -> None:
+    cluster = await start_stores()
+    extent = await cluster.append_to_all_holders("node1", "state", [b"x"])
+    for name in ("node1", "node2"):
+        cluster.corrupt_copy(name, extent)
+    assert list(await cluster["node3"].repairer.repair_extents([extent])) == [extent]
+    assert cluster.list_copies(extent) == ["node3"]
+
+
+async def test_hole_within_an_extent_is_found(start_stores: StartStores) -> None:
+    cluster = await start_stores(1)
+    store = cluster["node1"]
+    extents = [await store.append("payload", [os.urandom(3 * BLOCK_BYTES)]) for _ in range(3)]
+    path = cluster.root / "node1" / extents[0].file_name
+    content = path.read_bytes()
+    with path.open("wb") as file:
+        file.write(content[: 4 * BLOCK_BYTES])
+        file.seek(5 * BLOCK_BYTES)
+        file.write(content[5 * BLOCK_BYTES :])
+    assert await store.repairer.find_damaged(extents, reads_data=False) == [extents[1]]
+
+
+async def test_repair_of_two_parts_keeps_the_bytes_between_them(start_stores: StartStores) -> None:
+    cluster, data = await start_stores(), os.urandom(2 * BLOCK_BYTES)
+    extent = await cluster.append_to_all_holders("node1", "ledger", [data])
+    parts = [
+        msgspec.structs.replace(
+            extent, offset=offset, length=100, checksum=compute_checksum(data[offset:][:100])
+        )
+        for offset in (0, BLOCK_BYTES)
+    ]
+    assert await cluster["node1"].repairer.repair_extents(parts) == {}
+    assert cluster.list_copies(extent) == VOTERS

@@ -1,0 +1,38 @@
+from collections.abc import Callable
+from pathlib import Path
+from types import SimpleNamespace
+
+import pytest
+
+from fedpace.extents import space
+
+_FREE_BYTES, _RESERVED_BYTES = 1_541_000, 101_000
+
+
+def _forecast_days(
+    monkeypatch: pytest.MonkeyPatch, get_deleted_bytes: Callable[[int], int]
+) -> float | None:
+    """Write 1,000 bytes a minute for two hours."""
+    minute = 0
+    monkeypatch.setattr(space, "time", SimpleNamespace(monotonic=lambda: 60.0 * minute))
+    monkeypatch.setattr(space, "shutil", SimpleNamespace(disk_usage=lambda _: (0, 0, _FREE_BYTES)))
+    disk_space = space.DiskSpace(Path(), _RESERVED_BYTES)
+    for minute in range(1, 121):
+        disk_space.written_bytes += 1000
+        disk_space.deleted_bytes = get_deleted_bytes(minute)
+        disk_space.has_free_space()
+    assert disk_space.compute_write_rate() == pytest.approx(1000 / 60)
+    return disk_space.compute_days_until_full()
+
+
+def test_steady_growth_is_extrapolated_to_the_watermark(monkeypatch: pytest.MonkeyPatch) -> None:
+    # 1,440,000 bytes above the watermark last 1,440 minutes.
+    assert _forecast_days(monkeypatch, lambda _: 0) == pytest.approx(1.0)
+
+
+def test_periodic_pruning_is_no_growth(monkeypatch: pytest.MonkeyPatch) -> None:
+    assert _forecast_days(monkeypatch, lambda minute: max(0, minute // 7 - 2) * 7000) is None
+
+
+def test_missing_directory_has_no_free_space(tmp_path: Path) -> None:
+    assert not space.DiskSpace(tmp_path / "missing", 0).has_free_space()
