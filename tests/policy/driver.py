@@ -53,6 +53,7 @@ class PolicyDriver:
             "training_loss": np.nan,
             "delay_seconds": (np.asarray(staleness) + 0.5) * elapsed_seconds,
             "gap_seconds": np.nan,
+            "work_fraction": 1.0,
         }
         batch = UpdateBatch(
             **{

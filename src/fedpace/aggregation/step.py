@@ -121,6 +121,7 @@ def plan_step(selection: Selection, parent: Checkpoint) -> StepPlan:
         training_loss=rows["training_loss"].copy(),
         delay_seconds=rows["delay_seconds"].copy(),
         gap_seconds=rows["gap_seconds"].copy(),
+        work_fraction=np.ones(len(rows)),
     )
     with _report_policy_failure():
         saved = parent.policy

@@ -39,6 +39,8 @@ class Pace(msgspec.Struct, frozen=True):
     max_delay_seconds: float = 0.0  # A longer job would exceed the staleness bound. 0: unknown.
     # The model is left unchanged because local training diverges. The status reports it.
     is_model_held: bool = False
+    job_rate_per_second: float = 0.0  # The jobs that the whole fleet should start. 0: unlimited.
+    deadline_seconds: float = 0.0  # How long a device should train. 0: its whole job.
 
 
 @dataclass(frozen=True)
@@ -52,6 +54,19 @@ class UpdateBatch:
     training_loss: Float64Array  # Of the base model; NaN where the device reported none.
     delay_seconds: Float64Array  # From the publication of the base version to the arrival.
     gap_seconds: Float64Array  # Since the device's previous base version; NaN for its first.
+    work_fraction: Float64Array  # The part of the device's usual job that it did, in (0, 1].
+
+
+class TrialResult(msgspec.Struct, frozen=True):
+    """A decided comparison of two versions' inference weights on the devices' validation data."""
+
+    candidate_version: int
+    baseline_version: int  # The version that was served during the trial.
+    report_count: int
+    candidate_loss: float
+    baseline_loss: float
+    standard_error: float  # Of `candidate_loss - baseline_loss`.
+    is_accepted: bool
 
 
 @dataclass(frozen=True)
@@ -63,6 +78,7 @@ class StepContext:
     max_staleness: int
     shapes: tuple[Shape, ...]  # Of the parameter tensors, in the order of `parameters`.
     parameters: Vector
+    trials: tuple[TrialResult, ...] = ()  # The latest validation trials, oldest first.
 
 
 @dataclass(frozen=True)
@@ -101,3 +117,11 @@ class Policy(Protocol):
         sums: Vector,
     ) -> StepResult:
         """Return the next model, given `sums[k]` = the sum of `weights[k, i] * update[i]`."""
+
+
+@runtime_checkable
+class ResumablePolicy(Policy, Protocol):
+    """A policy whose state outlasts a change of its options, and a rollback."""
+
+    def resume_state(self, state: PolicyState, context: StepContext) -> PolicyState:
+        """Return the state after a rollback has replaced the model with `context.parameters`."""
