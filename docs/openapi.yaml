@@ -111,7 +111,7 @@ paths:
           schema: {type: number}
         - name: Fedpace-Encoding
           in: header
-          schema: {enum: [float32, float16, int8], default: float32}
+          schema: {$ref: "#/components/schemas/Encoding"}
         - name: Content-Range
           in: header
           description: One part of the payload. With * and no body, asks for the offset.
@@ -169,6 +169,7 @@ components:
   schemas:
     Version: {type: integer, format: int64, minimum: 0}
     Digest: {type: string, pattern: "^[0-9a-f]{64}$", description: SHA-256.}
+    Encoding: {enum: [float32, float16, int8, mixed_float16, mixed_int8]}
     NextAction: {enum: [check_in, retry, fix_request]}
     Reason:
       enum: [payload_unavailable, step_failed, rolled_back, too_stale, superseded, conflict,
@@ -202,6 +203,16 @@ components:
         length: {type: integer, minimum: 4}
         inference_version: {$ref: "#/components/schemas/Version"}
         inference_digest: {$ref: "#/components/schemas/Digest"}
+        deadline_seconds: {type: number, exclusiveMinimum: 0}
+        minimum_sample_count: {type: integer, minimum: 1}
+        upload_encoding: {$ref: "#/components/schemas/Encoding"}
+        compact_encoding: {$ref: "#/components/schemas/Encoding"}
+        compact_digest: {$ref: "#/components/schemas/Digest"}
+        compact_length: {type: integer, minimum: 2}
+        inference_compact_encoding: {$ref: "#/components/schemas/Encoding"}
+        inference_compact_digest: {$ref: "#/components/schemas/Digest"}
+        inference_compact_length: {type: integer, minimum: 2}
+        inference_interval_seconds: {type: number, minimum: 0}
     Receipt:
       type: object
       required: [status, base_version, digest, current_version, next_action]

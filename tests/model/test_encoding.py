@@ -32,6 +32,22 @@ def test_encoding_has_the_documented_bytes(encoding, expected):
     assert decode_vector(SCHEMA, expected, encoding).tolist() == VECTOR.tolist()
 
 
+@pytest.mark.parametrize(
+    ("encoding", "expected"),
+    [
+        (Encoding.MIXED_FLOAT16, struct.pack("<2e2fe", 63.5, -1, 2**-40, 2**40, 0)),
+        (Encoding.MIXED_INT8, struct.pack("<fbb2ffb", 0.5, 127, -2, 2**-40, 2**40, 0, 0)),
+    ],
+)
+def test_mixed_encoding_keeps_running_statistics_in_float32(encoding, expected):
+    kernel, bias = SCHEMA.tensors
+    schema = ModelSchema((kernel, TensorSpec("variance", (2,), "variance"), bias))
+    vector = np.float32([63.5, -1, 2**-40, 2**40, 0])
+    assert encode_vector(schema, vector, encoding) == expected
+    assert get_payload_length(schema, encoding) == len(expected)
+    assert decode_vector(schema, expected, encoding).tolist() == vector.tolist()
+
+
 @pytest.mark.parametrize("value", [1e-25, 1e18, 3e38])
 def test_norm_of_extreme_finite_values_is_finite_and_positive(value):
     assert compute_payload_norm(np.full(4, value, np.float32)) == pytest.approx(

@@ -6,7 +6,7 @@ import math
 
 import numpy as np
 
-from fedpace.model.schema import ModelSchema, Vector
+from fedpace.model.schema import ModelSchema, TensorSpec, Vector
 
 ByteBuffer = bytes | bytearray | memoryview
 
@@ -19,11 +19,31 @@ _MINIMUM_FLOAT32_SQUARE = 1e-24
 
 
 class Encoding(enum.IntEnum):
-    """INT8 holds, for each tensor in order, a float32 scale and then one signed byte per value."""
+    """INT8 holds, for each tensor in order, a float32 scale and then one signed byte per value.
+
+    A MIXED encoding applies to the parameters only, and leaves every other tensor in FLOAT32:
+    running statistics span more orders of magnitude than one scale can cover.
+    """
 
     FLOAT32 = 0
     FLOAT16 = 1
     INT8 = 2
+    MIXED_FLOAT16 = 3
+    MIXED_INT8 = 4
+
+
+_PARAMETER_ENCODINGS: dict[int, int] = {
+    Encoding.MIXED_FLOAT16: Encoding.FLOAT16,
+    Encoding.MIXED_INT8: Encoding.INT8,
+}
+_DTYPES: dict[int, str] = {Encoding.FLOAT32: "<f4", Encoding.FLOAT16: "<f2"}
+
+
+def get_tensor_encoding(tensor: TensorSpec, encoding: int) -> int:
+    """Return FLOAT32, FLOAT16 or INT8: the layout of `tensor` in a payload with `encoding`."""
+    if encoding not in _PARAMETER_ENCODINGS:
+        return encoding
+    return _PARAMETER_ENCODINGS[encoding] if tensor.role == "parameter" else Encoding.FLOAT32
 
 
 def compute_digest(payload: ByteBuffer) -> bytes:
@@ -33,7 +53,11 @@ def compute_digest(payload: ByteBuffer) -> bytes:
 def get_payload_length(schema: ModelSchema, encoding: int) -> int:
     if encoding == Encoding.INT8:
         return schema.size + _SCALE_BYTES * len(schema.tensors)
-    return schema.size * (4 if encoding == Encoding.FLOAT32 else 2)
+    if encoding in _DTYPES:
+        return _get_length(schema.size, encoding)
+    return sum(
+        _get_length(item.size, get_tensor_encoding(item, encoding)) for item in schema.tensors
+    )
 
 
 def get_max_payload_length(schema: ModelSchema) -> int:
@@ -41,32 +65,48 @@ def get_max_payload_length(schema: ModelSchema) -> int:
 
 
 def encode_vector(schema: ModelSchema, vector: Vector, encoding: int = Encoding.FLOAT32) -> bytes:
-    if encoding != Encoding.INT8:
-        return vector.astype("<f4" if encoding == Encoding.FLOAT32 else "<f2", copy=False).tobytes()
-    parts = []
-    for tensor in schema.split_vector(vector).values():
-        scale = np.float32(np.abs(tensor).max() / _INT8_LIMIT)
-        values = np.rint(tensor / scale).clip(-_INT8_LIMIT, _INT8_LIMIT) if scale else tensor * 0
-        parts += [scale.astype("<f4").tobytes(), values.astype(np.int8).tobytes()]
-    return b"".join(parts)
+    if encoding in _DTYPES:
+        return _encode_values(vector, encoding)
+    return b"".join(
+        _encode_values(values, get_tensor_encoding(tensor, encoding))
+        for tensor, values in zip(schema.tensors, schema.split_vector(vector).values(), strict=True)
+    )
 
 
 def decode_vector(
     schema: ModelSchema, payload: ByteBuffer, encoding: int = Encoding.FLOAT32
 ) -> Vector:
     """Return the float32 values of a payload of the right length. FLOAT32 is not copied."""
-    if encoding != Encoding.INT8:
-        dtype = "<f4" if encoding == Encoding.FLOAT32 else "<f2"
-        return np.frombuffer(payload, dtype).astype(np.float32, copy=False)
-    vector, offset = np.empty(schema.size, np.float32), 0
-    for tensor in schema.split_vector(vector).values():
-        scale = np.frombuffer(payload, "<f4", 1, offset)[0]
-        values = np.frombuffer(payload, np.int8, tensor.size, offset + _SCALE_BYTES)
-        # A non-finite product is reported by the caller's norm check.
-        with np.errstate(over="ignore", invalid="ignore"):
-            np.multiply(values.reshape(tensor.shape), scale, out=tensor)
-        offset += _SCALE_BYTES + tensor.size
+    if encoding in _DTYPES:
+        return np.frombuffer(payload, _DTYPES[encoding]).astype(np.float32, copy=False)
+    vector, start, offset = np.empty(schema.size, np.float32), 0, 0
+    # A non-finite product is reported by the caller's norm check.
+    with np.errstate(over="ignore", invalid="ignore"):
+        for tensor in schema.tensors:
+            size, tensor_encoding = tensor.size, get_tensor_encoding(tensor, encoding)
+            output = vector[start : start + size]
+            if tensor_encoding == Encoding.INT8:
+                scale = np.frombuffer(payload, "<f4", 1, offset)[0]
+                output[:] = np.frombuffer(payload, np.int8, size, offset + _SCALE_BYTES)
+                output *= scale
+            else:
+                output[:] = np.frombuffer(payload, _DTYPES[tensor_encoding], size, offset)
+            start, offset = start + size, offset + _get_length(size, tensor_encoding)
     return vector
+
+
+def _get_length(value_count: int, encoding: int) -> int:
+    if encoding == Encoding.INT8:
+        return _SCALE_BYTES + value_count
+    return value_count * (4 if encoding == Encoding.FLOAT32 else 2)
+
+
+def _encode_values(values: Vector, encoding: int) -> bytes:
+    if encoding != Encoding.INT8:
+        return values.astype(_DTYPES[encoding], copy=False).tobytes()
+    scale = np.float32(np.abs(values).max() / _INT8_LIMIT)
+    integers = np.rint(values / scale).clip(-_INT8_LIMIT, _INT8_LIMIT) if scale else values * 0
+    return b"".join([scale.astype("<f4").tobytes(), integers.astype(np.int8).tobytes()])
 
 
 def compute_payload_norm(vector: Vector) -> float:

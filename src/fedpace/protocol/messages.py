@@ -6,12 +6,15 @@ All paths start with /v1/models/{model_name}, and device_id is percent-encoded:
     GET /check-in/{device_id}                 CheckIn
     GET /versions/{version}/training          float32 weights; supports Range
     GET /versions/{version}/inference         float32 weights; supports Range
+    GET /weights/{version}/{digest}           the version's weights with that digest; supports Range
+    GET /authorization                        204 if the token may download weights
     PUT /updates/{base_version}/{device_id}   200 Receipt, or 202 UploadProgress
     GET /updates/{base_version}/{device_id}   Receipt
 
 Every response with a status of 400 or above is a Refusal.
 """
 
+import enum
 from typing import Literal
 
 import msgspec
@@ -20,22 +23,40 @@ from fedpace.protocol.reasons import Reason, RefusedError
 
 DEFAULT_PORT = 8700
 
+# Check-in header. Optional: the comma-separated names of the device's features.
+FEATURES_HEADER = "fedpace-features"
+
 # Upload headers. Digests are SHA-256 in hexadecimal.
 DIGEST_HEADER = "fedpace-digest"
 BASE_DIGEST_HEADER = "fedpace-base-digest"
 SAMPLE_COUNT_HEADER = "fedpace-sample-count"
 TRAINING_LOSS_HEADER = "fedpace-training-loss"  # Optional: of the base weights, before training.
-ENCODING_HEADER = "fedpace-encoding"  # Optional: float32 (default), float16 or int8.
+ENCODING_HEADER = "fedpace-encoding"  # Optional: an EncodingName; float32 by default.
+WORK_FRACTION_HEADER = "fedpace-work-fraction"  # Optional: the part of the usual job, in (0, 1].
+# Optional: the bytes of weights that the device received since its last acknowledged upload.
+DOWNLOADED_BYTES_HEADER = "fedpace-downloaded-bytes"
 
 MAX_DEVICE_ID_BYTES = 128
 MAX_HEADER_BYTES = 8192
 MAX_SAMPLE_COUNT = 2**32 - 1
 
 NextAction = Literal["check_in", "retry", "fix_request"]
+EncodingName = Literal["float32", "float16", "int8", "mixed_float16", "mixed_int8"]
 
 
-class CheckIn(msgspec.Struct, frozen=True):
-    """The current version. `retry_after_seconds` is 0 when `action` is "train"."""
+class Feature(enum.StrEnum):
+    """What a device supports. A check-in has a feature's fields only if the request names it."""
+
+    VALIDATION = "validation"
+    DEADLINE = "deadline"
+    COMPACT = "compact"
+
+
+class CheckIn(msgspec.Struct, frozen=True, omit_defaults=True):
+    """The current version. `retry_after_seconds` is 0 when `action` is "train".
+
+    Every field with a default may be absent, even for a device that has announced its feature.
+    """
 
     action: Literal["train", "wait"]
     retry_after_seconds: float
@@ -44,6 +65,22 @@ class CheckIn(msgspec.Struct, frozen=True):
     length: int
     inference_version: int
     inference_digest: str
+    # Feature.DEADLINE, with "train". The device stops training after `deadline_seconds`, but not
+    # before it has used `minimum_sample_count` samples or has finished its usual job.
+    deadline_seconds: float | None = None
+    minimum_sample_count: int | None = None
+    # Feature.COMPACT, with "train": the recommended encoding of the update, and a shorter form of
+    # the training weights. The update is then the trained minus the decoded weights.
+    upload_encoding: EncodingName | None = None
+    compact_encoding: EncodingName | None = None
+    compact_digest: str | None = None
+    compact_length: int | None = None
+    # Feature.COMPACT: a shorter form of the inference weights, and the least time that should
+    # pass between two downloads of inference weights.
+    inference_compact_encoding: EncodingName | None = None
+    inference_compact_digest: str | None = None
+    inference_compact_length: int | None = None
+    inference_interval_seconds: float | None = None
 
 
 class Receipt(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -80,6 +117,12 @@ class Refusal(msgspec.Struct, frozen=True, omit_defaults=True):
     next_action: NextAction
     current_version: int | None = None
     retry_after_seconds: float | None = None
+
+
+def parse_features(header: str | None) -> frozenset[Feature]:
+    """Return the features in a FEATURES_HEADER. Those of later releases are ignored."""
+    names = {name.strip() for name in (header or "").lower().split(",")}
+    return frozenset(feature for feature in Feature if feature in names)
 
 
 def validate_device_id(device_id: str) -> None:
