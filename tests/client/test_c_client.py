@@ -162,6 +162,12 @@ def test_long_retry_after_is_left_to_the_firmware(run_call):
     assert result["retry_after_seconds"] == 3600
 
 
+@pytest.mark.parametrize(("installed_version", "expected_values"), [(0, []), (5, [b"5"])])
+def test_check_in_sends_the_highest_version(run_call, installed_version, expected_values):
+    result = run_call("check-in", format_vector("train"), installed_version=installed_version)
+    assert re.findall(rb"fedpace-highest-version: (\S+)", result["requests"]) == expected_values
+
+
 def test_older_version_is_neither_offered_nor_downloaded(run_call):
     script = format_vector("train") + DISCONNECT + format_vector("train", version=8)
     assert run_call("check-in", script, installed_version=8, attempt_count=2)["version"] == 8

@@ -1,18 +1,15 @@
 """The Python clients against scripted responses."""
 
 import asyncio
-import contextlib
-import re
 import time
 from email.utils import formatdate
-from types import SimpleNamespace
 
 import msgspec
 import numpy as np
 import pytest
 
 from fedpace.client import admin
-from fedpace.client.device import AsyncDeviceClient, DeviceClient, OutdatedVersionError
+from fedpace.client.device import DeviceClient, OutdatedVersionError
 from fedpace.client.retry import RetryPolicy
 from fedpace.client.transport import ProtocolError
 from fedpace.errors import InputError, UnavailableError
@@ -32,61 +29,8 @@ from tests.support.protocol_vectors import (
 )
 from tests.support.waiting import wait_until_async
 
-QUICK_RETRIES = RetryPolicy(deadline_seconds=30, initial_backoff_seconds=0.001)
 OFFER = CheckIn("train", 0, BASE_VERSION, DIGEST, len(PAYLOAD), BASE_VERSION, DIGEST)
 DISCONNECT = b""
-
-
-class ScriptedNodes:
-    """Two nodes that answer from one list, one response per connection. A future delays one."""
-
-    def __init__(self):
-        self.responses, self.requests, self.urls = [], [], []
-        self.readiness_response, self.probe_count = format_response(200, "{}"), 0
-        self.expect_response = b"HTTP/1.1 100 Continue\r\n\r\n"
-
-    async def handle_connection(self, reader, writer):
-        with contextlib.closing(writer), contextlib.suppress(OSError, EOFError):
-            head = (await reader.readuntil(b"\r\n\r\n")).decode()
-            if head.startswith("GET /ready"):
-                self.probe_count += 1
-                response = self.readiness_response
-            else:
-                headers = dict(re.findall(r"\n(.*?): (.*)\r", head.lower()))
-                if "expect" in headers:
-                    writer.write(self.expect_response)
-                body = await reader.readexactly(int(headers.get("content-length", 0)))
-                self.requests.append(SimpleNamespace(head=head, headers=headers, body=body))
-                response = self.responses.pop(0)
-            response = response if isinstance(response, bytes) else await response
-            writer.write(response.replace(b"\r\n", b"\r\nConnection: close\r\n", 1))
-
-    def get_headers(self, name):
-        return [request.headers.get(name) for request in self.requests]
-
-
-@pytest.fixture
-async def nodes():
-    nodes = ScriptedNodes()
-    servers = [await asyncio.start_server(nodes.handle_connection, "127.0.0.1") for _ in range(2)]
-    nodes.urls = [f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}" for server in servers]
-    yield nodes
-    for server in servers:
-        server.close()
-
-
-@pytest.fixture
-async def create_client(nodes):
-    async with contextlib.AsyncExitStack() as stack:
-
-        def create(*responses, device_id="meter", **options):
-            nodes.responses.extend(responses)
-            options.setdefault("retry_policy", QUICK_RETRIES)
-            client = AsyncDeviceClient(nodes.urls, "model", device_id, "secret", **options)
-            stack.push_async_exit(client)
-            return client
-
-        yield create
 
 
 @pytest.mark.parametrize("name", RESPONSES)
@@ -111,7 +55,8 @@ async def test_device_id_vector(nodes, create_client, vector):
 
 
 @pytest.mark.parametrize("vector", VECTORS["payloads"])
-async def test_payload_vector(nodes, create_client, vector):
+@pytest.mark.parametrize("is_named", [False, True], ids=["enumeration", "string"])
+async def test_payload_vector(nodes, create_client, vector, is_named):
     encoding, tensors = Encoding[vector["encoding"].upper()], VECTORS["tensors"]
     if encoding == Encoding.INT8:
         specifications = [{"name": tensor["name"], "shape": tensor["shape"]} for tensor in tensors]
@@ -120,7 +65,9 @@ async def test_payload_vector(nodes, create_client, vector):
         )
     client = create_client(format_vector("pending", digest=vector["digest"]))
     delta = np.concatenate([tensor["values"] for tensor in tensors], dtype=np.float32)
-    await client.upload_update(OFFER, delta, sample_count=1, encoding=encoding)
+    argument = vector["encoding"] if is_named else encoding
+    await client.upload_update(OFFER, delta, sample_count=1, encoding=argument)
+    assert nodes.get_headers("fedpace-encoding")[-1] == vector["encoding"]
     assert nodes.requests[-1].body.hex() == vector["hex"]
     assert nodes.get_headers("fedpace-digest")[-1] == vector["digest"]
 
@@ -134,6 +81,40 @@ async def test_failures_are_retried_on_alternating_nodes(nodes, create_client):
     first, second, third = nodes.get_headers("host")
     assert first == third != second
     assert [error.reason for error in errors] == ["unavailable", None]
+
+
+@pytest.mark.parametrize("status", [200, 302, 400, 401, 403, 404, 413, 499])
+async def test_answer_without_a_reason_code_moves_the_client_to_another_node(
+    nodes, create_client, status
+):
+    client = create_client(format_response(status, "proxy text"), *[format_vector("train")] * 2)
+    assert [(await client.check_in()).version for _ in range(2)] == [7, 7]
+    first, second, third = nodes.get_headers("host")
+    assert first != second == third
+
+
+@pytest.mark.parametrize("status", [404, 499])
+async def test_upload_outlasts_proxy_errors_from_every_node(nodes, create_client, status):
+    failures = [format_response(status, "Client Closed Request")] * 3
+    client = create_client(*failures, format_progress(10), format_vector("pending"))
+    assert (await client.upload_payload(OFFER, PAYLOAD, sample_count=1)).status == "pending"
+    assert nodes.requests[-1].body == PAYLOAD[10:]
+
+
+async def test_check_in_sends_the_highest_version(nodes, create_client):
+    await create_client(format_vector("train")).check_in()
+    client = create_client(*[format_vector("train")] * 2, training_version=3, inference_version=5)
+    await client.check_in()
+    await client.check_in()
+    assert nodes.get_headers("fedpace-highest-version") == [None, "5", "7"]
+
+
+@pytest.mark.parametrize("method", ["upload_update", "upload_payload"])
+async def test_unknown_encoding_is_refused(nodes, create_client, method):
+    upload = getattr(create_client(), method)
+    with pytest.raises(InputError, match="float32, float16, int8, got 'int4'"):
+        await upload(OFFER, np.ones(7, np.float32), sample_count=1, encoding="int4")
+    assert not nodes.requests
 
 
 async def test_retry_after_beyond_the_deadline_ends_the_call(nodes, create_client):
@@ -326,7 +307,7 @@ async def test_digest_mismatch_restarts_the_upload_once(nodes, create_client):
 )
 async def test_unexpected_response_is_not_an_acknowledgement(create_client, response):
     with pytest.raises(ProtocolError):
-        await create_client(response).upload_payload(OFFER, PAYLOAD, sample_count=1)
+        await create_client(response, response).upload_payload(OFFER, PAYLOAD, sample_count=1)
 
 
 async def test_blocking_client_runs_inside_an_event_loop(nodes):

@@ -21,7 +21,10 @@ FAST_SETTINGS = [
 
 def open_device(connection, device_id, urls=None):
     token = connection.get_device_token(device_id)
-    return DeviceClient(urls or connection.urls, connection.model_name, device_id, token)
+    urls = urls or connection.urls
+    return DeviceClient(
+        urls, connection.model_name, device_id, token, ssl_context=connection.ssl_context
+    )
 
 
 def upload_constant(connection, device_id, value=0.01, base=None):

@@ -1,12 +1,25 @@
 /* Check-in. */
 #include "internal.h"
 
+/* Shows a node that was restored from an old copy of its directory what it has lost. */
+static void write_highest_version(fedpace_client *client) {
+    uint64_t version = 0;
+    for (int kind = FEDPACE_TRAINING; kind <= FEDPACE_INFERENCE; kind++) {
+        if (client->offered_versions[kind] > version) version = client->offered_versions[kind];
+        if (client->installed_versions[kind] > version) version = client->installed_versions[kind];
+    }
+    if (version == 0) return;
+    fedpace_write_text(client, "\r\nfedpace-highest-version: ");
+    fedpace_write_integer(client, version);
+}
+
 static fedpace_status attempt_check_in(fedpace_client *client, fedpace_offer *offer) {
     fedpace_message message;
     fedpace_start_request(client, "GET");
     fedpace_write_text(client, "check-in/");
     fedpace_write_path_segment(client, client->config->device_id);
     fedpace_start_headers(client);
+    write_highest_version(client);
     fedpace_finish_headers(client);
     const fedpace_status status = fedpace_read_json_response(client, &message);
     if (status != FEDPACE_OK) return status;

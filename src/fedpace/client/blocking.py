@@ -1,23 +1,36 @@
 """Calls to asynchronous clients from synchronous code."""
 
 import asyncio
+import os
+import selectors
 import threading
 from collections.abc import Callable, Coroutine
 from typing import Any, Concatenate, ParamSpec, Protocol, TypeVar
 
 _Result = TypeVar("_Result")
 _Parameters = ParamSpec("_Parameters")
+# Not epoll, whose registrations a forked child shares with its parent and removes when it exits.
+_Selector = getattr(selectors, "PollSelector", selectors.SelectSelector)
 
 
 class LoopThread:
-    """An event loop on its own thread, so that it also works where a loop runs (notebooks)."""
+    """An event loop on its own thread, so that it also works where a loop runs (notebooks).
+
+    A forked child has no such thread, so its first call starts another loop.
+    """
 
     def __init__(self) -> None:
-        self._loop = asyncio.new_event_loop()
+        self._start_loop()
+
+    def _start_loop(self) -> None:
+        self._process_id = os.getpid()
+        self._loop = asyncio.SelectorEventLoop(_Selector())
         self._thread = threading.Thread(target=self._loop.run_forever, daemon=True)
         self._thread.start()
 
     def run_coroutine(self, coroutine: Coroutine[Any, Any, _Result]) -> _Result:
+        if self._process_id != os.getpid() and not self.is_closed():
+            self._start_loop()
         future = asyncio.run_coroutine_threadsafe(coroutine, self._loop)
         try:
             return future.result()

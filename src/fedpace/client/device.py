@@ -53,6 +53,9 @@ class Model:
 class DeviceOptions(TypedDict, total=False):
     # Trusts the installation's certificate authority. Default: the system's authorities.
     ssl_context: ssl.SSLContext | None
+    # A forward proxy's URL, or False for none. True (default) follows `http_proxy`, `https_proxy`
+    # and `no_proxy`.
+    proxy: str | bool
     retry_policy: RetryPolicy
     # Called before each retry, for logs and counters.
     on_retry: Callable[[TransientError], None]
@@ -89,6 +92,7 @@ class AsyncDeviceClient:
             ssl_context=options.get("ssl_context"),
             retry_policy=options.get("retry_policy"),
             on_retry=options.get("on_retry"),
+            proxy=options.get("proxy", True),
         )
         self._model_path = f"/v1/models/{quote(model_name, safe='')}"
         self._quoted_id = quote(device_id, safe="")
@@ -124,7 +128,13 @@ class AsyncDeviceClient:
         return await self._transport.run_with_retries(self._attempt_check_in)
 
     async def _attempt_check_in(self, url: str) -> CheckIn:
-        exchange = Exchange("GET", f"{self._model_path}/check-in/{self._quoted_id}")
+        headers = {}
+        # It shows a node that was restored from an old copy of its directory what it has lost.
+        if highest_version := max(
+            *self._offered_versions.values(), *self._installed_versions.values()
+        ):
+            headers["fedpace-highest-version"] = str(highest_version)
+        exchange = Exchange("GET", f"{self._model_path}/check-in/{self._quoted_id}", headers)
         await self._transport.send_request(url, exchange)
         check_in = exchange.decode_response(CheckIn)
         versions: dict[WeightsKind, int] = {
@@ -205,7 +215,7 @@ class AsyncDeviceClient:
         *,
         sample_count: int,
         training_loss: float | None = None,
-        encoding: Encoding = Encoding.FLOAT32,
+        encoding: Encoding | str = Encoding.FLOAT32,
         resume: bool = False,
     ) -> Receipt:
         """Upload `delta`, the trained minus the base weights, and return its durable receipt.
@@ -215,6 +225,7 @@ class AsyncDeviceClient:
         After UnavailableError the update may have been accepted: call again with the same
         `delta`, and with `resume=True` to skip the bytes that the coordinator already holds.
         """
+        encoding = _parse_encoding(encoding)
         if encoding == Encoding.INT8:
             schema = await self.get_schema()
             if delta.size != schema.size:
@@ -237,7 +248,7 @@ class AsyncDeviceClient:
         *,
         sample_count: int,
         training_loss: float | None = None,
-        encoding: Encoding = Encoding.FLOAT32,
+        encoding: Encoding | str = Encoding.FLOAT32,
         resume: bool = False,
     ) -> Receipt:
         """Like `upload_update`, for a delta that is already in `encoding`."""
@@ -246,7 +257,7 @@ class AsyncDeviceClient:
             messages.DIGEST_HEADER: digest,
             messages.BASE_DIGEST_HEADER: base.digest,
             messages.SAMPLE_COUNT_HEADER: str(sample_count),
-            messages.ENCODING_HEADER: Encoding(encoding).name.lower(),
+            messages.ENCODING_HEADER: _parse_encoding(encoding).name.lower(),
         }
         if training_loss is not None:
             headers[messages.TRAINING_LOSS_HEADER] = repr(float(training_loss))
@@ -279,6 +290,14 @@ class AsyncDeviceClient:
 
     def _get_update_path(self, base_version: int) -> str:
         return f"{self._model_path}/updates/{base_version}/{self._quoted_id}"
+
+
+def _parse_encoding(encoding: Encoding | str) -> Encoding:
+    try:
+        return Encoding[encoding.upper()] if isinstance(encoding, str) else Encoding(encoding)
+    except (KeyError, ValueError):
+        names = ", ".join(member.name.lower() for member in Encoding)
+        raise InputError(f"encoding must be one of {names}, got {encoding!r}") from None
 
 
 class DeviceClient:

@@ -82,18 +82,16 @@ class Upload:
             exchange = self._build_exchange()
             try:
                 await self._transport.send_request(url, exchange)
-            except TransientError:
+            except (TransientError, ProtocolError):
+                if exchange.status == 417 and exchange.expect_continue:
+                    self._expect_continue = False
+                    continue
                 if exchange.sent_byte_count:
                     self._offset = None
                 elif exchange.expect_continue and not exchange.status:
                     # aiohttp waits for `100 Continue` forever, and some proxies never relay it.
                     self._expect_continue = False
                 raise
-            except ProtocolError:
-                if exchange.status != 417 or not exchange.expect_continue:
-                    raise
-                self._expect_continue = False
-                continue
             except RefusedError as error:
                 if error.reason != Reason.DIGEST_MISMATCH or self._has_restarted:
                     raise

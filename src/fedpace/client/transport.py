@@ -1,12 +1,13 @@
 """Authenticated HTTP requests to any node of a cluster, with retries and failover."""
 
 import asyncio
+import os
 import random
 import ssl
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
 from dataclasses import dataclass, field
-from datetime import UTC
+from datetime import UTC, datetime
 from email.utils import parsedate_to_datetime
 from typing import Any, TypeVar
 
@@ -14,6 +15,7 @@ import aiohttp
 import msgspec
 from yarl import URL
 
+from fedpace.client.connections import get_system_ssl_context, normalize_url, select_proxy
 from fedpace.client.retry import RetryPolicy, RetrySchedule, TransientError
 from fedpace.errors import FedpaceError, InputError, UnavailableError
 from fedpace.model.encoding import ByteBuffer
@@ -25,7 +27,11 @@ _Result = TypeVar("_Result")
 # A body is written in pieces of this size; each one that the socket takes counts as progress.
 _WRITE_BYTES = 64 << 10
 _NO_TIMEOUT = aiohttp.ClientTimeout()
+# OpenSSL's X509_V_ERR_CERT_NOT_YET_VALID and X509_V_ERR_CERT_HAS_EXPIRED.
+_CERTIFICATE_TIME_CODES = (9, 10)
 
+# Sessions from before a fork. Finalizing one would close the parent's TLS connections.
+_inherited_sessions: list[aiohttp.ClientSession] = []
 # Readiness probes in progress, by session and node URL.
 _probes: dict[tuple[aiohttp.ClientSession, str], asyncio.Task[bool]] = {}
 
@@ -34,7 +40,7 @@ class ProtocolError(FedpaceError):
     """The server's answer is not one that a coordinator gives."""
 
 
-class _CertificateError(TransientError):
+class _CertificateError(InputError):
     pass
 
 
@@ -83,21 +89,26 @@ class Transport:
         ssl_context: ssl.SSLContext | None = None,
         retry_policy: RetryPolicy | None = None,
         on_retry: Callable[[TransientError], None] | None = None,
+        proxy: str | bool = False,
     ) -> None:
-        self._urls = [_normalize_url(url) for url in ([urls] if isinstance(urls, str) else urls)]
+        self._urls = [normalize_url(url) for url in ([urls] if isinstance(urls, str) else urls)]
         if not self._urls:
             raise InputError("urls must name at least one node")
         if not (token.isascii() and token.isprintable()):
             raise InputError("token must be printable ASCII without a line break")
         self._authorization = f"Bearer {token}"
         self._session, self._owns_session = session, session is None
-        self._ssl: ssl.SSLContext | bool = ssl_context or True
+        self._process_id = os.getpid()
+        self._proxies = {url: select_proxy(url, proxy) for url in self._urls}
+        uses_tls = any(url.startswith("https:") for url in self._urls)
+        self._ssl = ssl_context or (get_system_ssl_context() if uses_tls else True)
         self._policy = retry_policy or RetryPolicy()
         self._on_retry = on_retry
         self._node_index = random.randrange(len(self._urls))
 
     async def close(self) -> None:
         """Close the connections, unless the session belongs to the caller."""
+        self._discard_inherited_session()
         if self._owns_session and self._session is not None:
             # A probe can outlast the request that started it.
             probes = [probe for url in self._urls if (probe := _probes.get((self._session, url)))]
@@ -130,18 +141,22 @@ class Transport:
 
         Raises UnavailableError at the deadline; an attempt may have taken effect even then. The
         deadline and the backoff start again whenever `get_offset` returns a new maximum.
+        ProtocolError and an untrusted certificate are raised once every node has given one.
         """
         start_seconds, node_index = time.monotonic(), self._node_index
-        schedule, highest_offset, untrusted_urls = None, 0, set()
+        schedule, highest_offset, unusable_urls = None, 0, set()
         while True:
             url = self._urls[node_index]
             try:
                 return await attempt(url)
-            except TransientError as error:
-                if isinstance(error, _CertificateError):
-                    untrusted_urls.add(url)
-                    if untrusted_urls == set(self._urls):
-                        raise InputError(f"{url}: {error}; check ssl_context") from None
+            except (TransientError, ProtocolError, _CertificateError) as failure:
+                if isinstance(failure, TransientError):
+                    error = failure
+                else:
+                    unusable_urls.add(url)
+                    if unusable_urls == set(self._urls):
+                        raise
+                    error = TransientError(str(failure))
                 if (offset := get_offset()) > highest_offset:
                     schedule, highest_offset, start_seconds = None, offset, time.monotonic()
                 schedule = schedule or RetrySchedule(self._policy, len(self._urls), random.Random())
@@ -153,7 +168,8 @@ class Transport:
                 if elapsed_seconds + delay_seconds >= self._policy.deadline_seconds:
                     raise UnavailableError(
                         f"no node answered within deadline_seconds={self._policy.deadline_seconds}"
-                        f"; attempt {schedule.failure_count}, to {url}, failed with: {error}"
+                        f"; attempt {schedule.failure_count}, to {self._describe_route(url)}, "
+                        f"failed with: {error}"
                     ) from error
                 if self._on_retry is not None:
                     self._on_retry(error)
@@ -175,7 +191,10 @@ class Transport:
             idle_seconds = time.monotonic() - exchange.progress_seconds
             raise TransientError(f"no data for {idle_seconds:.1f} s") from None
         except aiohttp.ClientConnectorCertificateError as error:
-            raise _CertificateError(str(error.certificate_error)) from None
+            raise _convert_certificate_error(url, error.certificate_error) from None
+        except aiohttp.ClientHttpProxyError as error:
+            # Not str(error), which can include the proxy's password.
+            raise TransientError(f"the proxy answered CONNECT with status {error.status}") from None
         except aiohttp.ClientConnectorError as error:
             raise TransientError(f"cannot connect: {error.os_error}") from None
         except (aiohttp.ClientError, OSError) as error:
@@ -184,7 +203,19 @@ class Transport:
         if exchange.status >= 300:
             raise _convert_failure(exchange)
 
+    def _describe_route(self, url: str) -> str:
+        proxy = self._proxies[url]
+        return url if proxy is None else f"{url} through the proxy {proxy.origin()}"
+
+    def _discard_inherited_session(self) -> None:
+        if self._process_id != os.getpid():
+            self._process_id = os.getpid()
+            if self._owns_session and self._session is not None:
+                _inherited_sessions.append(self._session)
+                self._session = None
+
     def _get_session(self) -> aiohttp.ClientSession:
+        self._discard_inherited_session()
         if self._session is None:
             self._session = create_session()
         return self._session
@@ -202,6 +233,7 @@ class Transport:
             expect100=exchange.expect_continue and body_length > 0,
             allow_redirects=False,
             skip_auto_headers=("accept", "accept-encoding", "user-agent"),
+            proxy=self._proxies[url],
             ssl=self._ssl,
             timeout=_NO_TIMEOUT,
         ) as response:
@@ -244,7 +276,11 @@ class Transport:
         timeout = aiohttp.ClientTimeout(total=self._policy.failover_seconds)
         try:
             async with session.get(
-                url + "/ready", ssl=self._ssl, timeout=timeout, allow_redirects=False
+                url + "/ready",
+                proxy=self._proxies[url],
+                ssl=self._ssl,
+                timeout=timeout,
+                allow_redirects=False,
             ) as response:
                 return response.status < 500
         except (aiohttp.ClientError, OSError):
@@ -282,16 +318,15 @@ def _parse_http_date(value: str) -> float | None:
 
 
 def _convert_failure(exchange: Exchange) -> Exception:
-    is_transient = exchange.status in RETRYABLE_STATUSES or exchange.status >= 500
     retry_after_seconds = _parse_retry_after(exchange.response_headers)
     try:
         refusal = exchange.decode_response(Refusal)
     except ProtocolError as error:
-        # A proxy reports an unreachable node in its own format.
-        if is_transient:
-            return TransientError(str(error), retry_after_seconds=retry_after_seconds)
-        return error
-    if not is_transient:
+        if exchange.status < 400:
+            return error
+        # A proxy reports a missing route, a timeout or an unreachable node with any status.
+        return TransientError(str(error), retry_after_seconds=retry_after_seconds)
+    if exchange.status not in RETRYABLE_STATUSES and exchange.status < 500:
         return RefusedError(refusal.reason, refusal.message, refusal.current_version)
     return TransientError(
         f"{refusal.reason}: {refusal.message}",
@@ -300,11 +335,8 @@ def _convert_failure(exchange: Exchange) -> Exception:
     )
 
 
-def _normalize_url(url: str) -> str:
-    try:
-        parsed = URL(url)
-    except ValueError as error:
-        raise InputError(f"url={url!r} is invalid: {error}") from None
-    if parsed.scheme not in ("http", "https") or not parsed.host:
-        raise InputError(f"url must start with http:// or https:// and name a host, got {url!r}")
-    return str(parsed).rstrip("/")
+def _convert_certificate_error(url: str, error: Exception) -> InputError:
+    if getattr(error, "verify_code", None) in _CERTIFICATE_TIME_CODES:
+        clock = datetime.now(UTC).isoformat(timespec="minutes")
+        return _CertificateError(f"{url}: {error}; check this device's clock, which shows {clock}")
+    return _CertificateError(f"{url}: {error}; check ssl_context")

@@ -23,8 +23,8 @@ from fedpace.transport.tls import TlsFiles
 # Firmware pins the authority for a meter's service life.
 AUTHORITY_LIFETIME = datetime.timedelta(days=30 * 365)
 NODE_LIFETIME = datetime.timedelta(days=10 * 365)
-# A node whose clock is wrong must still reach its peers.
-_BACKDATING = datetime.timedelta(days=365)
+# A device without a real-time clock starts at the Unix epoch, and must still verify its node.
+_VALIDITY_START = datetime.datetime(1970, 1, 1, tzinfo=datetime.UTC)
 _LOOPBACK_HOSTS = ("localhost", "127.0.0.1", "::1")
 _AUTHORITY_KEY_NAME = "ca.key"
 
@@ -121,7 +121,7 @@ def _create_builder(
         .subject_name(subject)
         .public_key(key.public_key())
         .serial_number(x509.random_serial_number())
-        .not_valid_before(now - _BACKDATING)
+        .not_valid_before(_VALIDITY_START)
         .not_valid_after(now + (AUTHORITY_LIFETIME if is_authority else NODE_LIFETIME))
         .add_extension(x509.BasicConstraints(is_authority, None), critical=True)
         .add_extension(key_usage, critical=True)

@@ -14,6 +14,7 @@ from typing import Annotated
 import msgspec
 import tomli_w
 
+from fedpace.client.connections import create_ssl_context
 from fedpace.deployment.credentials import TOKEN_FILE_NAMES, TokenIssuer
 from fedpace.deployment.private_files import write_private_file
 from fedpace.errors import InputError
@@ -56,7 +57,7 @@ class Connection:
     @cached_property
     def ssl_context(self) -> ssl.SSLContext:
         """Trusts the certificates in `ca.pem` only. Append a proxy's authority to that file."""
-        return ssl.create_default_context(cafile=self.authority_path)
+        return create_ssl_context(self.authority_path)
 
     @cached_property
     def issuer(self) -> TokenIssuer:
@@ -78,7 +79,7 @@ class Connection:
         return self.issuer.issue_token(Role.DEVICE, device_id)
 
     def create_url_opener(self) -> urllib.request.OpenerDirector:
-        """Return an opener that connects directly, as the device and admin clients do."""
+        """Return an opener that connects directly, as every command does."""
         return urllib.request.build_opener(
             urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=self.ssl_context)
         )

@@ -34,6 +34,7 @@ def create_gateway_client(
         device_id,
         connection.gateway_token,
         ssl_context=connection.ssl_context,
+        proxy=False,
         retry_policy=RetryPolicy(deadline_seconds=deadline_seconds),
     )
 

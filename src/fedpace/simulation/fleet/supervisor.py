@@ -107,6 +107,7 @@ class _Monitor:
             _MONITOR_DEVICE_ID,
             connection.gateway_token,
             ssl_context=connection.ssl_context,
+            proxy=False,
             retry_policy=RETRY_POLICY,
         )
         self._total, self._recent = Activity(), Activity()

@@ -91,6 +91,7 @@ async def _run_devices(config: WorkerConfig, pipe: Pipe) -> WorkerResult:
                 connection.get_device_token(model.device_id),
                 session=session,
                 ssl_context=connection.ssl_context if uses_tls else None,
+                proxy=False,
                 retry_policy=RETRY_POLICY,
                 on_retry=count_retry,
             )

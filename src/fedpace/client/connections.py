@@ -1,0 +1,57 @@
+"""How a client reaches a node: its URL, a forward proxy, and the TLS context."""
+
+import functools
+import os
+import ssl
+import urllib.request
+
+from yarl import URL
+
+from fedpace.errors import InputError
+
+
+def create_ssl_context(cafile: str | os.PathLike[str] | None = None) -> ssl.SSLContext:
+    """Return a context that trusts `cafile`, or the system's authorities, and offers P-256.
+
+    Some systems offer P-384 first, which costs a node eight times the CPU per handshake. Every
+    TLS 1.3 server supports P-256 (RFC 8446, 9.1).
+    """
+    context = ssl.create_default_context(cafile=cafile)
+    context.set_ecdh_curve("prime256v1")
+    return context
+
+
+@functools.cache
+def get_system_ssl_context() -> ssl.SSLContext:
+    """Clients share it, because loading the system's authorities takes milliseconds."""
+    return create_ssl_context()
+
+
+def normalize_url(url: str) -> str:
+    try:
+        parsed = URL(url)
+    except ValueError as error:
+        raise InputError(f"url={url!r} is invalid: {error}") from None
+    if parsed.scheme not in ("http", "https") or not parsed.host:
+        raise InputError(f"url must start with http:// or https:// and name a host, got {url!r}")
+    return str(parsed).rstrip("/")
+
+
+def select_proxy(url: str, proxy: str | bool) -> URL | None:
+    """Return the forward proxy for the node at `url`.
+
+    `proxy` is a URL, False for none, or True for `http_proxy`, `https_proxy` and `no_proxy`.
+    """
+    if proxy is True:
+        node = URL(url)
+        proxy = urllib.request.getproxies().get(node.scheme, False)
+        if proxy and urllib.request.proxy_bypass(node.authority):
+            return None
+    if not isinstance(proxy, str) or not proxy:
+        return None
+    try:  # As in curl, the scheme is optional.
+        return URL(normalize_url(proxy if "://" in proxy else f"http://{proxy}"))
+    except InputError:  # Its message would include the proxy's password.
+        raise InputError(
+            f"the proxy for url={url!r} must have the form http://[USER:PASSWORD@]HOST[:PORT]"
+        ) from None

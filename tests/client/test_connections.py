@@ -1,0 +1,116 @@
+"""Forward proxies, TLS and forked processes."""
+
+import asyncio
+import base64
+import datetime
+import multiprocessing
+import ssl
+
+import pytest
+from cryptography import x509
+
+from fedpace.client.connections import create_ssl_context, select_proxy
+from fedpace.client.device import AsyncDeviceClient, DeviceClient
+from fedpace.client.retry import RetryPolicy
+from fedpace.deployment import certificates
+from fedpace.errors import InputError, UnavailableError
+from tests.support.protocol_vectors import format_response, format_vector
+from tests.support.traffic import open_device
+
+ONE_ATTEMPT = RetryPolicy(deadline_seconds=0)
+
+
+@pytest.fixture(autouse=True)
+def clear_proxy_variables(monkeypatch):
+    for name in ("http_proxy", "https_proxy", "no_proxy"):
+        monkeypatch.delenv(name, raising=False)
+        monkeypatch.delenv(name.upper(), raising=False)
+
+
+@pytest.mark.parametrize(
+    ("variables", "options", "is_proxied"),
+    [
+        ({"http_proxy": "{}"}, {}, True),
+        ({"https_proxy": "{}"}, {}, False),
+        ({"http_proxy": "{}", "no_proxy": "127.0.0.1"}, {}, False),
+        ({"http_proxy": "{}"}, {"proxy": False}, False),
+        ({"no_proxy": "*"}, {"proxy": "{}"}, True),
+    ],
+)
+async def test_forward_proxy(nodes, monkeypatch, variables, options, is_proxied):
+    node_url, proxy_url = nodes.urls
+    for name, value in variables.items():
+        monkeypatch.setenv(name, value.format(proxy_url))
+    options = {name: value and proxy_url for name, value in options.items()}
+    nodes.responses.append(format_vector("train"))
+    async with AsyncDeviceClient(node_url, "model", "meter", "secret", **options) as client:
+        await client.check_in()
+    assert nodes.requests[0].head.split()[1].startswith(node_url) == is_proxied
+
+
+async def test_refused_tunnel_names_the_proxy_without_its_password(nodes):
+    node_url, proxy_url = nodes.urls[0].replace("http", "https"), nodes.urls[1]
+    proxy = proxy_url.replace("http://", "meter:hunter2@")
+    nodes.responses.append(format_response(407, ""))
+    client = AsyncDeviceClient(node_url, "model", "m", "t", proxy=proxy, retry_policy=ONE_ATTEMPT)
+    async with client:
+        with pytest.raises(UnavailableError, match=f"proxy {proxy_url}.*status 407") as error:
+            await client.check_in()
+    assert "hunter2" not in str(error.value)
+    assert nodes.requests[0].head.startswith("CONNECT")
+    assert base64.b64encode(b"meter:hunter2").decode() in nodes.requests[0].head
+
+
+def test_unsupported_proxy_is_refused_without_its_password():
+    with pytest.raises(InputError, match="must have the form") as error:
+        select_proxy("http://127.0.0.1", "socks5://meter:hunter2@127.0.0.1")
+    assert "hunter2" not in str(error.value)
+
+
+def test_client_offers_a_p256_key_share():
+    outgoing = ssl.MemoryBIO()
+    endpoint = create_ssl_context().wrap_bio(ssl.MemoryBIO(), outgoing, server_hostname="node")
+    with pytest.raises(ssl.SSLWantReadError):
+        endpoint.do_handshake()
+    # The key_share extension (0x33) with one share: group 0x17, and a point of 0x41 bytes.
+    assert bytes.fromhex("0033 0047 0045 0017 0041") in outgoing.read()
+
+
+def test_certificates_are_valid_for_a_device_whose_clock_shows_1970(tmp_path):
+    files = certificates.create_authority().issue_node_files(tmp_path, "node1", [])
+    for path in (files.authority_path, files.certificate_path):
+        certificate = x509.load_pem_x509_certificate(path.read_bytes())
+        assert certificate.not_valid_before_utc.timestamp() == 0
+
+
+@pytest.mark.parametrize(("is_early", "expected"), [(True, "clock"), (False, "ssl_context")])
+async def test_certificate_error_names_its_cause(tmp_path, monkeypatch, is_early, expected):
+    if is_early:
+        tomorrow = datetime.datetime.now(datetime.UTC) + datetime.timedelta(days=1)
+        monkeypatch.setattr(certificates, "_VALIDITY_START", tomorrow)
+    files = certificates.create_authority().issue_node_files(tmp_path, "node1", [])
+    context = files.create_context(ssl.Purpose.CLIENT_AUTH)
+    async with await asyncio.start_server(print, "127.0.0.1", ssl=context) as server:
+        url = f"https://127.0.0.1:{server.sockets[0].getsockname()[1]}"
+        ssl_context = create_ssl_context(files.authority_path) if is_early else None
+        async with AsyncDeviceClient(url, "model", "m", "t", ssl_context=ssl_context) as client:
+            with pytest.raises(InputError, match=f"check .*{expected}"):
+                await client.check_in()
+
+
+def check_in_and_close(client: DeviceClient) -> None:
+    with client:
+        assert client.check_in().version == 0
+
+
+def test_parent_and_forked_child_both_use_one_client(start_cluster):
+    with open_device(start_cluster(tls="on").connection, "meter") as client:
+        client.check_in()
+        child = multiprocessing.get_context("fork").Process(
+            target=check_in_and_close, args=[client]
+        )
+        child.start()
+        child.join(120)
+        child.kill()
+        assert child.exitcode == 0
+        assert client.check_in().version == 0
