@@ -54,13 +54,14 @@ MEAN_POLICY = PolicySpec("tests.support.core:MeanPolicy")
 class MemoryCoordinator:
     """`prepare_*` methods return a record without applying it, as a delayed writer would."""
 
-    def __init__(self, settings=None, schema=SCHEMA, weights=None):
+    def __init__(self, settings=None, schema=SCHEMA, weights=None, format_version=2):
         self.schema, self.contents, self.log = schema, {}, []
         weights = np.zeros(schema.size, np.float32) if weights is None else weights
         stored = self.store_weights(weights)
         self._initial = {
             "installation_id": "test",
             "model_name": "test",
+            "format_version": format_version,
             "schema": schema,
             "settings": settings or Settings(policy=MEAN_POLICY, max_staleness=3),
             "members": [records.Member(name, "localhost", 1, 2) for name in NODE_NAMES],
@@ -74,7 +75,9 @@ class MemoryCoordinator:
         return create_state(**self._initial)
 
     def apply_record(self, record):
-        record = records.decode_record(records.encode_value(record))
+        record = records.decode_record(
+            records.encode_record(record, self.state.metadata.format_version)
+        )
         self.log.append(record)
         return apply_record(self.state, len(self.log), record)
 

@@ -25,27 +25,27 @@ class Checkpoint:
     policy: SavedPolicy | None = None
 
 
-class _StoredArray(msgspec.Struct, array_like=True):
+class StoredArray(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
     dtype: str
     shape: tuple[int, ...]
     data: memoryview
 
 
-class _StoredPolicy(msgspec.Struct):
+class StoredPolicy(msgspec.Struct, forbid_unknown_fields=True):
     spec: PolicySpec
-    arrays: dict[str, _StoredArray]
+    arrays: dict[str, StoredArray]
 
 
 def encode_policy(policy: SavedPolicy) -> bytes:
     arrays = {
-        name: _StoredArray(array.dtype.str, array.shape, array.ravel().view(np.uint8).data)
+        name: StoredArray(array.dtype.str, array.shape, array.ravel().view(np.uint8).data)
         for name, array in policy.state.items()
     }
-    return encode_value(_StoredPolicy(policy.spec, arrays))
+    return encode_value(StoredPolicy(policy.spec, arrays))
 
 
 def decode_policy(data: bytes | memoryview) -> SavedPolicy:
-    stored = decode_value(data, _StoredPolicy)
+    stored = decode_value(data, StoredPolicy)
     # The copy aligns each array.
     state = {
         name: np.frombuffer(array.data, array.dtype).reshape(array.shape).copy()

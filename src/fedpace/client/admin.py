@@ -21,6 +21,7 @@ from fedpace.ledger.records import (
     PauseRecord,
     Record,
     SettingsRecord,
+    convert_to_oldest_format,
     decode_value,
     encode_value,
 )
@@ -91,7 +92,8 @@ class AdminClient:
 
     async def commit_record(self, record: Record) -> bool:
         """Return whether the record was valid. After a retry, False may hide an earlier success."""
-        return (await self.request_json("POST", "records", _CommitResult, record)).is_valid
+        body = convert_to_oldest_format(record)[1]  # The node may be of an earlier release.
+        return (await self.request_json("POST", "records", _CommitResult, body)).is_valid
 
     async def change_metadata(self, build_record: Callable[[Metadata], Record | None]) -> Metadata:
         """Commit what `build_record` returns for the newest metadata, until it returns None."""

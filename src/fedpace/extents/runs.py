@@ -14,7 +14,7 @@ MAX_READ_BYTES = 2 << 20
 _MAX_READ_GAP_BYTES = 64 << 10
 
 
-class Span(msgspec.Struct, frozen=True, array_like=True, gc=False):
+class Span(msgspec.Struct, frozen=True, array_like=True, gc=False, forbid_unknown_fields=True):
     """A byte range that covers extents. It has no checksum, so its reader verifies each extent."""
 
     file_name: str

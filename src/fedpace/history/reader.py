@@ -53,7 +53,7 @@ class LedgerView(Protocol):
     def get_unsealed_records(self) -> EncodedRecords: ...
 
 
-class History(msgspec.Struct, frozen=True):
+class History(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """Leads to everything that an installation has recorded up to one sequence number."""
 
     seals: list[SealEntry]

@@ -30,7 +30,7 @@ _RECEIPTS_PER_BUCKET = 1024
 BucketIndex = list[tuple[int, int, int]]
 
 
-class Root(msgspec.Struct, frozen=True):
+class Root(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """The manifest's data: what a node without any state needs to fetch the snapshot."""
 
     seal: Seal

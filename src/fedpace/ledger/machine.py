@@ -183,6 +183,8 @@ def _apply_control_record(
                     state.get_current_entry(), pace=record.initial_pace
                 )
             metadata.settings = record.settings
+            if isinstance(record, records.UpgradeRecord):
+                metadata.format_version = max(metadata.format_version, record.format_version)
             _raise_minimum_base_version(metadata)
         case records.PauseRecord():
             metadata.is_paused = record.is_paused

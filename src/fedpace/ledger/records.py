@@ -2,25 +2,29 @@
 
 Appends are unconditional and may be repeated after a timeout. Each record therefore carries what
 the state machine needs to decide whether it is still valid; an invalid record changes nothing.
+
+A field or record type that `fedpace.ledger.format_1` does not list may be used only once
+`Metadata.format_version` is 2. Every stored structure refuses unknown fields.
 """
 
 from typing import NamedTuple, TypeVar
 
 import msgspec
 
-from fedpace.errors import CorruptionError
+from fedpace.errors import CorruptionError, InputError
+from fedpace.ledger import format_1
 from fedpace.ledger.settings import Settings
 from fedpace.policy.interface import Pace
 
-# Covers records, snapshots, seals and checkpoints. It is the first byte of each.
-FORMAT_VERSION = 1
+# The latest format. The first byte of each stored value is the format that its reader needs.
+FORMAT_VERSION = 2
 ALL_NODES = "*"
 VOTER_COUNT = 3
 
 _Value = TypeVar("_Value")
 
 
-class Extent(msgspec.Struct, frozen=True, array_like=True, gc=False):
+class Extent(msgspec.Struct, frozen=True, array_like=True, gc=False, forbid_unknown_fields=True):
     """An immutable byte range of an append-only file, with its XXH3-64 checksum.
 
     `holders` are the nodes to which the writer sent it, the writer first.
@@ -54,7 +58,9 @@ class Member(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         return self.etcd_peer_port is not None
 
 
-class UpdateHeader(msgspec.Struct, frozen=True, array_like=True, gc=False):
+class UpdateHeader(
+    msgspec.Struct, frozen=True, array_like=True, gc=False, forbid_unknown_fields=True
+):
     """A validated upload. `offset` locates its payload within the segment."""
 
     device_id: str
@@ -67,14 +73,14 @@ class UpdateHeader(msgspec.Struct, frozen=True, array_like=True, gc=False):
     offset: int = 0
 
 
-class StoredWeights(msgspec.Struct, frozen=True):
+class StoredWeights(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """A flat float32 model and its SHA-256."""
 
     digest: bytes
     extent: Extent
 
 
-class VersionEntry(msgspec.Struct, frozen=True):
+class VersionEntry(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """A published version. `policy_state` is None where the policy starts afresh from it."""
 
     version: int
@@ -109,7 +115,7 @@ class SealPage(NamedTuple):
         return [self.extent]
 
 
-class Seal(msgspec.Struct, frozen=True):
+class Seal(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """Everything that replaces the records in (previous_sequence, sequence] once they are trimmed.
 
     `snapshot` and `policy_state` are the state after `sequence`. `receipts` holds the updates
@@ -150,7 +156,7 @@ class Seal(msgspec.Struct, frozen=True):
 SealEntry = Seal | SealPage
 
 
-class _Record(msgspec.Struct, frozen=True, tag_field="type"):
+class _Record(msgspec.Struct, frozen=True, tag_field="type", forbid_unknown_fields=True):
     def get_extents(self) -> list[Extent]:
         """Return the extents that this record makes part of the history."""
         return []
@@ -237,6 +243,15 @@ class SettingsRecord(_Record, frozen=True, tag="settings"):
     initial_pace: Pace | None = None
 
 
+class UpgradeRecord(SettingsRecord, frozen=True, kw_only=True, tag="upgrade"):
+    """Raises the format version, and with it may replace the policy. Format 1 cannot represent it.
+
+    A node of release 0.1.0 therefore stops at this record, or at any snapshot after it.
+    """
+
+    format_version: int
+
+
 class PauseRecord(_Record, frozen=True, tag="pause"):
     control_epoch: int
     is_paused: bool
@@ -320,6 +335,7 @@ Record = (
     | PublicationRecord
     | RollbackRecord
     | SettingsRecord
+    | UpgradeRecord
     | PauseRecord
     | MemberRecord
     | CredentialsRecord
@@ -330,14 +346,42 @@ Record = (
     | RestoreRecord
 )
 
-_FORMAT_PREFIX = bytes([FORMAT_VERSION])
+_FORMAT_PREFIXES = {version: bytes([version]) for version in range(1, FORMAT_VERSION + 1)}
 _ENCODER = msgspec.msgpack.Encoder()
 _RECORD_DECODER: msgspec.msgpack.Decoder[Record] = msgspec.msgpack.Decoder(Record)
 
 
-def encode_value(value: object) -> bytes:
-    """Return the stored form of a record or other structure: FORMAT_VERSION, then MessagePack."""
-    return _FORMAT_PREFIX + _ENCODER.encode(value)
+def convert_to_oldest_format(value: object) -> tuple[int, object]:
+    """Return the oldest format that represents `value`, and its form for MessagePack or JSON."""
+    try:
+        return 1, format_1.convert_value(value)
+    except format_1.NotRepresentableError:
+        return FORMAT_VERSION, value
+
+
+def encode_value(value: object, format_version: int | None = None) -> bytes:
+    """Return the stored form of a record or other structure: its format, then MessagePack.
+
+    `format_version` is by default the oldest that represents `value`. If it is given and cannot
+    represent `value`, InputError is raised.
+    """
+    if format_version is None:
+        format_version, value = convert_to_oldest_format(value)
+    elif format_version == 1:
+        try:
+            value = format_1.convert_value(value)
+        except format_1.NotRepresentableError as error:
+            raise InputError(
+                f"{error} needs format_version={FORMAT_VERSION}, but the installation has "
+                "format_version=1 until every member runs this release"
+            ) from None
+    return _FORMAT_PREFIXES[format_version] + _ENCODER.encode(value)
+
+
+def encode_record(record: Record, format_version: int) -> bytes:
+    """Return the form in which a log of `format_version` holds `record`, or raise InputError."""
+    is_upgrade = isinstance(record, UpgradeRecord)
+    return encode_value(record, FORMAT_VERSION if is_upgrade else format_version)
 
 
 def decode_value(data: bytes | memoryview, value_type: type[_Value]) -> _Value:
@@ -351,10 +395,10 @@ def decode_record(data: bytes | memoryview) -> Record:
 def _decode_stored_form(
     data: bytes | memoryview, decoder: "msgspec.msgpack.Decoder[_Value]"
 ) -> _Value:
-    if data[:1] != _FORMAT_PREFIX:
+    if data[:1] not in _FORMAT_PREFIXES.values():
         raise CorruptionError(
             f"stored data has format_version={list(data[:1])}, "
-            f"but this release reads only {FORMAT_VERSION}"
+            f"but this release reads only 1 to {FORMAT_VERSION}"
         )
     try:
         return decoder.decode(memoryview(data)[1:])

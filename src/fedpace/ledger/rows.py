@@ -8,6 +8,8 @@ from numpy.typing import NDArray
 Rows = NDArray[np.void]
 
 _MINIMUM_GROWTH = 1024
+# The value of a column in rows that were stored without it, where that value is not 0.
+_COLUMN_DEFAULTS = {"work_fraction": 1}
 
 
 class RowBuffer:
@@ -25,6 +27,21 @@ class RowBuffer:
             self.array = _copy_rows(self.array, self.count)
         self.array[self.count] = row
         self.count += 1
+
+
+def get_column_default(name: str) -> int:
+    return _COLUMN_DEFAULTS.get(name, 0)
+
+
+def convert_rows(rows: Rows, dtype: np.dtype[np.void]) -> Rows:
+    """Return `rows` as `dtype`. Columns are matched by name, and absent ones get their default."""
+    if rows.dtype == dtype:
+        return rows
+    converted = np.empty(len(rows), dtype)
+    for name in dtype.names or ():
+        is_present = name in (rows.dtype.names or ())
+        converted[name] = rows[name] if is_present else get_column_default(name)
+    return converted
 
 
 def _copy_rows(rows: Rows, count: int) -> Rows:

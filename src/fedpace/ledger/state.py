@@ -12,6 +12,7 @@ import numpy as np
 
 from fedpace.ledger.devices import DEVICE_DTYPE, Device, DeviceTable, compute_device_key
 from fedpace.ledger.records import (
+    FORMAT_VERSION,
     EvaluationRecord,
     Extent,
     Member,
@@ -30,7 +31,7 @@ from fedpace.policy.trigger import compute_publication_interval
 from fedpace.protocol.reasons import Reason
 
 
-class Metadata(msgspec.Struct, kw_only=True):
+class Metadata(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     """The state apart from the device and update tables."""
 
     installation_id: str
@@ -65,6 +66,8 @@ class Metadata(msgspec.Struct, kw_only=True):
     pruned_sequence: int = 0
     # Older models may be deleted, except the inference weights on offer.
     pruned_version: int = 0
+    # At 1, release 0.1.0 may be a member, so every field below must keep its default.
+    format_version: int = 1
 
     def get_last_seal(self) -> Seal:
         return get_last_seal(self.seals)
@@ -146,6 +149,7 @@ def create_state(
     settings: Settings,
     members: list[Member],
     entry: VersionEntry,
+    format_version: int = FORMAT_VERSION,
 ) -> LedgerState:
     """Return the state of a new installation, whose only version is `entry`."""
     metadata = Metadata(
@@ -158,6 +162,7 @@ def create_state(
         inference_version=entry.version,
         inference=entry.inference,
         time_seconds=entry.time_seconds,
+        format_version=format_version,
     )
     return LedgerState(
         metadata, DeviceTable(np.empty(0, DEVICE_DTYPE)), UpdateTable(np.empty(0, UPDATE_DTYPE), 0)

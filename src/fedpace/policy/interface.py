@@ -27,7 +27,7 @@ class PolicySpec(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     options: dict[str, bool | int | float | str] = {}
 
 
-class Pace(msgspec.Struct, frozen=True):
+class Pace(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """When to publish next, and how often devices may train. Logged with each version."""
 
     buffer_size: int
@@ -57,7 +57,7 @@ class UpdateBatch:
     work_fraction: Float64Array  # The part of the device's usual job that it did, in (0, 1].
 
 
-class TrialResult(msgspec.Struct, frozen=True):
+class TrialResult(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """A decided comparison of two versions' inference weights on the devices' validation data."""
 
     candidate_version: int

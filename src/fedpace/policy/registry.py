@@ -39,6 +39,11 @@ def create_policy(spec: PolicySpec) -> Policy:
     )
 
 
+def upgrade_policy_spec(spec: PolicySpec) -> PolicySpec:
+    """Return the policy that replaces `spec` when its installation is raised to format 2."""
+    return spec
+
+
 def resolve_options(spec: PolicySpec) -> PolicySpec:
     """Return `spec` with a built-in policy's defaults, which later releases may then change."""
     if spec.name not in BUILT_IN_POLICIES:

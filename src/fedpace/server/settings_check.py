@@ -6,7 +6,7 @@ from fedpace.aggregation.step import normalize_pace
 from fedpace.errors import InputError
 from fedpace.extents.archive import validate_archive_url
 from fedpace.ledger.settings import Settings
-from fedpace.policy.interface import Pace
+from fedpace.policy.interface import Pace, PolicySpec
 from fedpace.policy.registry import create_policy
 
 
@@ -23,11 +23,14 @@ def validate_settings(settings: Settings) -> Pace:
             )
     if settings.retention.archive_url:
         validate_archive_url(settings.retention.archive_url)
-    policy = create_policy(settings.policy)
+    return validate_policy(settings.policy)
+
+
+def validate_policy(spec: PolicySpec) -> Pace:
+    """Return the initial pace, or raise InputError."""
+    policy = create_policy(spec)
     try:
         # A record with a field of another type could be logged, but no node could decode it.
         return normalize_pace(policy.get_initial_pace())
     except Exception as error:
-        raise InputError(
-            f"policy {settings.policy.name!r} gives no valid initial pace: {error!r}"
-        ) from error
+        raise InputError(f"policy {spec.name!r} gives no valid initial pace: {error!r}") from error

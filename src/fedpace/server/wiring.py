@@ -30,6 +30,7 @@ from fedpace.server.publication.publisher import Publisher
 from fedpace.server.publication.sealer import Sealer
 from fedpace.server.publication.sum_process import SumProcess
 from fedpace.server.publication.summation import Summation
+from fedpace.server.publication.upgrader import Upgrader
 from fedpace.server.replica.broadcast import Broadcast
 from fedpace.server.replica.heartbeats import HeartbeatMonitor
 from fedpace.server.replica.replica import Replica
@@ -128,6 +129,7 @@ def start_services(
     stack.callback(sum_process.close)
     summation = Summation(replica, store, monitor, missing, sum_process, storage.peer_client)
     leadership = Leadership(replica, monitor, Publisher(replica, store, summation, missing))
+    upgrader = Upgrader(replica, broadcast)
     if storage.peer_server is not None:
         summation.register_handler(storage.peer_server)
         monitor.register_handler(storage.peer_server, leadership.can_publish)
@@ -145,6 +147,7 @@ def start_services(
             sealer.trim_if_due,
             evaluator.evaluate_if_due,
             missing.search_segments,
+            upgrader.upgrade_if_due,
         ):
             group.create_task(leadership.repeat_job(job, retry_seconds=_JOB_RETRY_SECONDS))
     return Services(

@@ -55,11 +55,10 @@ class AdminApi:
         await authorize_administrator(self._services, request, read_only=True)
         state = self._replica.state
         versions = {state.metadata.version: state.get_current_entry()}
-        return build_json_response(
-            msgspec.structs.replace(
-                state.metadata, versions=versions, segments={}, seals=[], evaluations=[]
-            )
+        metadata = msgspec.structs.replace(
+            state.metadata, versions=versions, segments={}, seals=[], evaluations=[]
         )
+        return build_json_response(records.convert_to_oldest_format(metadata)[1])
 
     async def _commit_record(self, request: Request) -> Response:
         await authorize_administrator(self._services, request)

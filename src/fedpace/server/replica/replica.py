@@ -13,7 +13,7 @@ from fedpace.history.reader import EncodedRecords, read_sealed_state
 from fedpace.history.sealing import Root
 from fedpace.ledger import records
 from fedpace.ledger.machine import apply_record, decode_resolutions
-from fedpace.ledger.records import Record, decode_record, decode_value, encode_value
+from fedpace.ledger.records import Record, decode_record, decode_value, encode_record
 from fedpace.ledger.state import LedgerState
 from fedpace.log.ledger_log import LedgerLog, Manifest, TrimmedError
 from fedpace.runtime.retries import retry_until_available
@@ -112,7 +112,7 @@ class Replica:
         return self.state.metadata.incarnations.get(self.node_name) != self.incarnation
 
     async def commit_record(self, record: Record) -> bool:
-        data = encode_value(record)
+        data = encode_record(record, self.state.metadata.format_version)
         results = self._commit_results.setdefault(data, [])
         try:
             await self._wait_until_applied(await self.log.append_record(data))

@@ -1,0 +1,73 @@
+"""Raises the cluster's format version once every member has announced that it supports it.
+
+A member of release 0.1.0 has no handler for the query, so it counts as one that does not answer.
+"""
+
+import asyncio
+import os
+
+import msgspec
+import structlog
+
+from fedpace.errors import InputError
+from fedpace.ledger.records import FORMAT_VERSION, UpgradeRecord
+from fedpace.ledger.state import Metadata
+from fedpace.policy.registry import upgrade_policy_spec
+from fedpace.server.replica.broadcast import Broadcast
+from fedpace.server.replica.replica import Replica
+from fedpace.server.settings_check import validate_policy
+
+# A node with this variable announces at most that format, so that a downgrade stays possible.
+MAX_FORMAT_VARIABLE = "FEDPACE_MAX_FORMAT_VERSION"
+_RETRY_SECONDS = 1.0
+
+_logger = structlog.get_logger()
+
+
+def build_upgrade_record(metadata: Metadata) -> UpgradeRecord:
+    """Return the record that raises the format, and replaces a superseded default policy."""
+    settings, initial_pace = metadata.settings, None
+    if (policy := upgrade_policy_spec(settings.policy)) != settings.policy:
+        settings = msgspec.structs.replace(settings, policy=policy).resolve_defaults()
+        initial_pace = validate_policy(settings.policy)
+    return UpgradeRecord(
+        metadata.control_epoch, settings, initial_pace, format_version=FORMAT_VERSION
+    )
+
+
+class Upgrader:
+    """Every member constructs one, which answers the query. The publisher runs the job."""
+
+    def __init__(self, replica: Replica, broadcast: Broadcast) -> None:
+        self._replica = replica
+        self._supported_format_version = _read_max_format_version()
+        self._waiting_names: list[str] = []
+        self._query_formats = broadcast.register_query("format", self._announce_format, int, int)
+
+    async def upgrade_if_due(self) -> None:
+        metadata = self._replica.state.metadata
+        if metadata.format_version >= FORMAT_VERSION:
+            return
+        # A change of the members after this line raises `control_epoch`, which voids the record.
+        record = build_upgrade_record(metadata)
+        answers = await self._query_formats(FORMAT_VERSION)
+        names = sorted(name for name, answer in answers.items() if (answer or 1) < FORMAT_VERSION)
+        if names:
+            if names != self._waiting_names:
+                _logger.info("format upgrade waits for members", names=names)
+            self._waiting_names = names
+            await asyncio.sleep(_RETRY_SECONDS)
+        elif await self._replica.commit_record(record):
+            _logger.info(
+                "upgraded", format_version=FORMAT_VERSION, policy=record.settings.policy.name
+            )
+
+    async def _announce_format(self, _: int) -> int:
+        return self._supported_format_version
+
+
+def _read_max_format_version() -> int:
+    text = os.environ.get(MAX_FORMAT_VARIABLE) or str(FORMAT_VERSION)
+    if not text.isdecimal() or int(text) < 1:
+        raise InputError(f"{MAX_FORMAT_VARIABLE} must be a positive integer, got {text!r}")
+    return min(int(text), FORMAT_VERSION)
