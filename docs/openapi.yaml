@@ -213,6 +213,12 @@ components:
         inference_compact_digest: {$ref: "#/components/schemas/Digest"}
         inference_compact_length: {type: integer, minimum: 2}
         inference_interval_seconds: {type: number, minimum: 0}
+        validation_trial: {type: integer, format: int64, minimum: 0}
+        candidate_version: {$ref: "#/components/schemas/Version"}
+        candidate_digest: {$ref: "#/components/schemas/Digest"}
+        candidate_compact_encoding: {$ref: "#/components/schemas/Encoding"}
+        candidate_compact_digest: {$ref: "#/components/schemas/Digest"}
+        candidate_compact_length: {type: integer, minimum: 2}
     Receipt:
       type: object
       required: [status, base_version, digest, current_version, next_action]

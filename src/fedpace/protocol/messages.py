@@ -10,6 +10,7 @@ All paths start with /v1/models/{model_name}, and device_id is percent-encoded:
     GET /authorization                        204 if the token may download weights
     PUT /updates/{base_version}/{device_id}   200 Receipt, or 202 UploadProgress
     GET /updates/{base_version}/{device_id}   Receipt
+    PUT /validations/{trial}/{device_id}      ValidationReceipt
 
 Every response with a status of 400 or above is a Refusal.
 """
@@ -81,6 +82,14 @@ class CheckIn(msgspec.Struct, frozen=True, omit_defaults=True):
     inference_compact_digest: str | None = None
     inference_compact_length: int | None = None
     inference_interval_seconds: float | None = None
+    # Feature.VALIDATION, with either action; see `fedpace.protocol.validation`.
+    validation_trial: int | None = None
+    candidate_version: int | None = None
+    candidate_digest: str | None = None
+    # Both features: a shorter form of the candidate's inference weights.
+    candidate_compact_encoding: EncodingName | None = None
+    candidate_compact_digest: str | None = None
+    candidate_compact_length: int | None = None
 
 
 class Receipt(msgspec.Struct, frozen=True, omit_defaults=True):
