@@ -16,7 +16,7 @@ from hypothesis import strategies as st
 from fedpace.errors import InputError
 from fedpace.model import containers
 from fedpace.model.encoding import compute_digest
-from fedpace.model.files import infer_role, load_model, parse_roles, save_model
+from fedpace.model.files import infer_role, load_model, parse_roles, read_model_file, save_model
 from fedpace.model.schema import ModelSchema, TensorSpec
 
 ARRAYS = {
@@ -118,11 +118,12 @@ def test_bfloat16_is_imported_exactly_and_rounded_to_even_on_export(tmp_path):
     ("arrays", "message"),
     [
         ({"w": np.array([np.nan])}, "'w' has a value that is not finite"),
+        ({"w": np.ones(1), "mask": np.array([0, -np.inf])}, "'mask' .* omit it from the file"),
         ({"w": np.array([1e300])}, "'w' has a value that is not finite"),
         ({"w": np.ones(1), "count": np.array(2**24 + 1)}, "'count' has an integer"),
         ({"w": np.ones(1), "running_var": -np.ones(1)}, "negative value"),
         ({"w": np.ones(1, np.complex64)}, "dtype=complex64"),
-        ({"w": np.array([{}], object)}, "Object arrays cannot be loaded"),
+        ({"w": np.array([{}], object)}, r"pickled objects.* np\.savez"),
         ({"w": np.ones((0, 3))}, "'w' is empty"),
         ({"count": np.array(1)}, "at least one tensor with role='parameter'"),
         ({}, "at least one tensor"),
@@ -193,3 +194,49 @@ def test_compiled_c_header_has_the_exact_weights_and_names(tmp_path):
     subprocess.run([compiler, *flags, "main.c", "-o", "main"], cwd=tmp_path, check=True)
     text = f"{name} {compute_digest(weights.tobytes()).hex()} 6 {2**40}"
     assert subprocess.check_output(tmp_path / "main") == weights.tobytes() + text.encode()
+
+
+MATRIX, SIGNED, ONES = np.ones((2, 2)), np.array([0.5, -0.5]), np.ones(2)
+
+
+@pytest.mark.parametrize(("suffix", "prefix"), [(".npz", "arr_"), (".safetensors", "")])
+def test_positional_pytorch_statistics_get_their_roles(tmp_path, suffix, prefix):
+    affine_layer = [MATRIX, SIGNED, ONES, SIGNED, SIGNED, ONES, np.array(3)]
+    arrays = [*affine_layer, MATRIX, SIGNED, ONES, np.array(3), MATRIX, SIGNED]
+    named_arrays = {f"{prefix}{index}": array for index, array in enumerate(arrays)}
+    schema, _ = load_model(write_arrays(tmp_path / f"model{suffix}", named_arrays))
+    roles = {tensor.name: tensor.role for tensor in schema.tensors}
+    statistics = ["statistic", "variance", "constant"]
+    expected = [*4 * ["parameter"], *statistics, "parameter", *statistics, *2 * ["parameter"]]
+    assert [roles[name] for name in named_arrays] == expected
+
+
+def test_positional_keras_statistics_need_explicit_roles(tmp_path):
+    np.savez(path := tmp_path / "model.npz", MATRIX, SIGNED, ONES, SIGNED, ONES, ONES, MATRIX)
+    with pytest.raises(InputError, match="--role arr_4=statistic --role arr_5=variance"):
+        load_model(path)
+    schema, _ = load_model(path, {"arr_4": "statistic", "arr_5": "variance"})
+    assert [tensor.role for tensor in schema.tensors[4:6]] == ["statistic", "variance"]
+    assert len(load_model(path, {"arr_5": "parameter"})[0].parameter_shapes) == 7
+
+
+def test_positional_layer_normalization_stays_trainable(tmp_path):
+    np.savez(path := tmp_path / "model.npz", MATRIX, SIGNED, ONES, 0 * ONES, MATRIX, SIGNED)
+    assert len(load_model(path)[0].parameter_shapes) == 6
+
+
+@pytest.mark.parametrize(
+    ("suffix", "advice"),
+    [(".tflite", "LiteRT"), (".H5", "Keras"), (".onnx", "ONNX"), (".x", "savez")],
+)
+def test_other_format_is_refused_with_advice_for_it(tmp_path, suffix, advice):
+    with pytest.raises(InputError, match=advice):
+        load_model(tmp_path / f"model{suffix}")
+
+
+@pytest.mark.parametrize("metadata", [None, {"format": "flax", "license": "mit"}])
+def test_export_keeps_metadata_and_always_has_a_format(tmp_path, metadata):
+    safetensors.numpy.save_file(ARRAYS, path := tmp_path / "model.safetensors", metadata)
+    model = read_model_file(path)
+    save_model(path, model.schema, model.weights, metadata=model.metadata)
+    assert read_model_file(path).metadata == (metadata or {"format": "pt"})

@@ -90,6 +90,12 @@ def read_npz(path: Path) -> dict[str, StoredTensor]:
         # On damaged input, zipfile, its decompressors and NumPy's header parser raise more than
         # ten unrelated exception types.
         except Exception as error:
+            if "allow_pickle" in str(error):
+                raise InputError(
+                    "it holds pickled objects, which can run code when they are loaded; save "
+                    "plain arrays with np.savez(path, *arrays), where Flower's "
+                    "parameters_to_ndarrays(parameters) returns the arrays"
+                ) from None
             raise InputError(f"not a valid .npz file of numeric arrays: {error}") from None
     for name, values in arrays.items():
         _validate_dtype(name, values.dtype.name)

@@ -2,9 +2,9 @@
 
 import fnmatch
 import re
-from collections.abc import Iterable, Mapping
+from collections.abc import Container, Iterable, Mapping
 from pathlib import Path
-from typing import Any, cast, get_args
+from typing import Any, NamedTuple, cast, get_args
 
 import msgspec
 import numpy as np
@@ -14,6 +14,7 @@ from fedpace.errors import InputError
 from fedpace.model import containers
 from fedpace.model.c_header import format_c_header
 from fedpace.model.containers import StoredTensor
+from fedpace.model.positional_roles import infer_positional_roles
 from fedpace.model.schema import ModelSchema, TensorRole, TensorSpec, Vector, join_tensors
 
 EXPORT_SUFFIXES = (".safetensors", ".npz", ".h")
@@ -25,6 +26,35 @@ _STATISTIC_NAME = re.compile(
     r"(?:(?:^|[./])(?:running|moving)_|batch_stats(?:[./].*)?[./])(mean|var|variance)(?::\d+)?$",
     re.IGNORECASE,
 )
+_ADVICE_BY_SUFFIXES = {
+    (".pt", ".pth", ".bin", ".ckpt"): (
+        "save a PyTorch model with "
+        "safetensors.torch.save_file(model.state_dict(), 'model.safetensors')"
+    ),
+    (".keras", ".h5", ".hdf5", ".pb"): (
+        "save a Keras model with np.savez('model.npz', **{w.path: w.numpy() for w in "
+        "model.weights}), or with w.name before Keras 3"
+    ),
+    (".tflite",): (
+        "a TensorFlow Lite (LiteRT) file may hold fused or quantized weights, so save the Keras "
+        "model that it was converted from, with np.savez('model.npz', *model.get_weights())"
+    ),
+    (".onnx",): (
+        "save an ONNX model with np.savez('model.npz', **{t.name: onnx.numpy_helper.to_array(t) "
+        "for t in model.graph.initializer})"
+    ),
+    (".msgpack",): (
+        "save Flax variables with "
+        "np.savez('model.npz', **flax.traverse_util.flatten_dict(variables, sep='/'))"
+    ),
+}
+_GENERAL_ADVICE = "save the model's arrays with np.savez('model.npz', name=array, ...)"
+
+
+class ModelFile(NamedTuple):
+    schema: ModelSchema
+    weights: Vector
+    metadata: dict[str, str]  # Of a safetensors file, without the keys that an export writes.
 
 
 def parse_roles(assignments: Iterable[str]) -> dict[str, TensorRole]:
@@ -59,56 +89,70 @@ def load_model(
     `roles` maps tensor names or glob patterns to roles that replace the inferred ones. The last
     match applies.
     """
-    path = Path(path)
+    return read_model_file(Path(path), roles)[:2]
+
+
+def read_model_file(path: Path, roles: Mapping[str, TensorRole] | None = None) -> ModelFile:
+    """Return what `load_model` does, and the file's metadata."""
     try:
-        tensors, assigned_roles = _read_tensors(path)
+        tensors, metadata = _read_tensors(path)
+        recorded_roles = _read_recorded_roles(metadata, tensors)
+        assigned_roles = dict(recorded_roles)
         for pattern, role in (roles or {}).items():
             names = [pattern] if pattern in tensors else fnmatch.filter(tensors, pattern)
             if not names:
                 raise InputError(f"pattern {pattern!r} matches none of {list(tensors)}")
             assigned_roles |= dict.fromkeys(names, role)
+        inferred_roles = {name: infer_role(name, item.dtype) for name, item in tensors.items()}
+        inferred_roles |= infer_positional_roles(tensors, assigned_roles)
+        # The union has the recorded order, and the last operand's values.
+        all_roles = recorded_roles | inferred_roles | assigned_roles
         schema = ModelSchema(
             tuple(
                 TensorSpec(name, tensors[name].values.shape, role, tensors[name].dtype)
-                for name, role in assigned_roles.items()
+                for name, role in all_roles.items()
             )
         )
-        return schema, join_tensors(
+        weights = join_tensors(
             [_import_values(tensor, tensors[tensor.name].values) for tensor in schema.tensors]
         )
+        kept_keys = [key for key in metadata if not key.startswith("fedpace.")]
+        return ModelFile(schema, weights, {key: metadata[key] for key in kept_keys})
     except OSError as error:
         raise InputError(f"cannot read model file {path}: {error.strerror or error}") from None
     except InputError as error:
         raise InputError(f"model file {path}: {error}") from None
 
 
-def _read_tensors(path: Path) -> tuple[dict[str, StoredTensor], dict[str, TensorRole]]:
-    if path.suffix.lower() == ".safetensors":
-        tensors, metadata = containers.read_safetensors(path)
-    elif path.suffix.lower() == ".npz":
-        tensors, metadata = containers.read_npz(path), {}
-    else:
-        raise InputError(
-            "the name must end in .safetensors or .npz; save a PyTorch model with "
-            "safetensors.torch.save_file(model.state_dict(), 'model.safetensors')"
-        )
+def _read_tensors(path: Path) -> tuple[dict[str, StoredTensor], dict[str, str]]:
+    suffix = path.suffix.lower()
+    if suffix == ".safetensors":
+        return containers.read_safetensors(path)
+    if suffix == ".npz":
+        return containers.read_npz(path), {}
+    advice = (text for suffixes, text in _ADVICE_BY_SUFFIXES.items() if suffix in suffixes)
+    raise InputError(f"the name must end in .safetensors or .npz; {next(advice, _GENERAL_ADVICE)}")
+
+
+def _read_recorded_roles(metadata: dict[str, str], names: Container[str]) -> dict[str, TensorRole]:
     try:
         recorded = msgspec.json.decode(
             metadata.get(_ROLES_METADATA_KEY, "{}"), type=dict[str, TensorRole]
         )
     except msgspec.DecodeError as error:
         raise InputError(f"metadata {_ROLES_METADATA_KEY!r} is invalid: {error}") from None
-    roles = {name: role for name, role in recorded.items() if name in tensors}
-    for name, tensor in tensors.items():
-        roles.setdefault(name, infer_role(name, tensor.dtype))
-    return tensors, roles
+    return {name: role for name, role in recorded.items() if name in names}
 
 
 def _import_values(tensor: TensorSpec, values: NDArray[Any]) -> Vector:
     with np.errstate(over="ignore", invalid="ignore"):
         converted = values.astype(np.float32)
         if not np.isfinite(converted).all():
-            raise InputError(f"tensor {tensor.name!r} has a value that is not finite in float32")
+            raise InputError(
+                f"tensor {tensor.name!r} has a value that is not finite in float32. If it is a "
+                "fixed buffer, such as an attention mask, omit it from the file, as PyTorch does "
+                "with register_buffer(..., persistent=False), and let the devices create it"
+            )
         if values.dtype.kind in "iu" and (converted.astype(values.dtype) != values).any():
             raise InputError(
                 f"tensor {tensor.name!r} has an integer that float32 cannot represent; "
@@ -124,8 +168,18 @@ def validate_export_path(path: Path) -> None:
         raise InputError(f"the output name must end in {', '.join(EXPORT_SUFFIXES)}, got {path}")
 
 
-def save_model(path: Path | str, schema: ModelSchema, weights: Vector, *, version: int = 0) -> None:
-    """Write a .safetensors or .npz file in the original dtypes, or a float32 C header (.h)."""
+def save_model(
+    path: Path | str,
+    schema: ModelSchema,
+    weights: Vector,
+    *,
+    version: int = 0,
+    metadata: Mapping[str, str] | None = None,
+) -> None:
+    """Write a .safetensors or .npz file in the original dtypes, or a float32 C header (.h).
+
+    Only a safetensors file has `metadata`.
+    """
     path = Path(path)
     validate_export_path(path)
     if weights.shape != (schema.size,):
@@ -142,8 +196,11 @@ def save_model(path: Path | str, schema: ModelSchema, weights: Vector, *, versio
             content = containers.encode_npz(tensors)
         else:
             roles = msgspec.json.encode({tensor.name: tensor.role for tensor in schema.tensors})
-            metadata = {_ROLES_METADATA_KEY: roles.decode(), "fedpace.version": str(version)}
-            content = containers.encode_safetensors(tensors, metadata)
+            own_metadata = {_ROLES_METADATA_KEY: roles.decode(), "fedpace.version": str(version)}
+            # transformers takes a file without metadata as "pt", but refuses one without `format`.
+            content = containers.encode_safetensors(
+                tensors, {"format": "pt", **(metadata or {}), **own_metadata}
+            )
     try:
         path.write_bytes(content)
     except OSError as error:

@@ -1,0 +1,61 @@
+"""Finds normalization statistics in a file whose tensors have numbers instead of names.
+
+Flower passes `state_dict().values()` or Keras's `get_weights()` as a list. Both keep a layer's
+mean directly before its variance, and PyTorch follows them with an integer batch counter.
+"""
+
+import re
+from collections.abc import Container, Mapping
+from itertools import groupby, pairwise
+
+from fedpace.errors import InputError
+from fedpace.model.containers import StoredTensor
+from fedpace.model.schema import Shape, TensorRole
+
+_POSITIONAL_NAME = re.compile(r"(\D*)(\d{1,9})")
+
+
+def infer_positional_roles(
+    tensors: Mapping[str, StoredTensor], assigned_names: Container[str]
+) -> dict[str, TensorRole]:
+    """Return the certain roles. Raise InputError for a likely variance without an assigned role."""
+    matches = [match for name in tensors if (match := _POSITIONAL_NAME.fullmatch(name))]
+    if len(matches) < len(tensors) or len({match[1] for match in matches}) != 1:
+        return {}
+    names = [match[0] for match in sorted(matches, key=lambda match: int(match[2]))]
+    successors = dict(pairwise(names))
+    roles: dict[str, TensorRole] = {}
+    uncertain_pairs = []
+    for shape, group in groupby(names, lambda name: _get_vector_shape(tensors[name])):
+        run = list(group)
+        if shape is None or len(run) < 2:
+            continue
+        if run[-1] in successors and _is_counter(tensors[successors[run[-1]]]):
+            roles |= {run[-2]: "statistic", run[-1]: "variance"}
+            continue
+        # Layer normalization has a positive scale too, but after one bias and before its shift.
+        for index in range(len(run) - 1, min(2, len(run) - 1) - 1, -1):
+            values = tensors[run[index]].values
+            if (values >= 0).all() and values.any():
+                if run[index] not in assigned_names:
+                    uncertain_pairs.append((run[index - 1], run[index]))
+                break
+    if uncertain_pairs:
+        options = " ".join(
+            f"--role {mean}=statistic --role {variance}=variance"
+            for mean, variance in uncertain_pairs
+        )
+        raise InputError(
+            "the tensors have no names, and some may be batch-normalization statistics, which "
+            f"must not be trained as parameters. If they are, pass {options}; if not, pass "
+            + " ".join(f"--role {variance}=parameter" for _, variance in uncertain_pairs)
+        )
+    return {name: role for name, role in roles.items() if name not in assigned_names}
+
+
+def _get_vector_shape(tensor: StoredTensor) -> Shape | None:
+    return tensor.values.shape if "float" in tensor.dtype and tensor.values.ndim == 1 else None
+
+
+def _is_counter(tensor: StoredTensor) -> bool:
+    return "int" in tensor.dtype and tensor.values.size == 1
