@@ -7,9 +7,9 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from fedpace.errors import InputError
+from fedpace.files import toml_files
 from fedpace.files.csv_files import open_csv
 from fedpace.files.toml_files import apply_assignments, read_toml
-from fedpace.model import toml_files
 
 
 class Section(msgspec.Struct, forbid_unknown_fields=True):
@@ -116,3 +116,40 @@ def test_arbitrary_text_raises_only_input_errors(
             read_file(path)
         except InputError as error:
             assert str(path) in str(error)
+
+
+@pytest.mark.parametrize(
+    ("text", "line_number"),
+    [
+        ('id,site\na,x\nb,"Rose Cottage\nc,x\nd,x\n', 3),
+        ('id,site\na,x\nb,"\nc,"\nd,x\n', 3),
+        ('site,id\nx,a\n",b\n",c\nx,d\n', 3),
+        ('id,site,note\na,"\nb,"\nc,x,y\n', 2),
+        ('id,site,note\na,"x,y\nb,x,5"\nc,x,y\n', 2),
+        ('id,site\na,"Rose\nb,"Mill" Road\n', 2),
+        ('id,site\na,"Rose\nb\nc\n', 2),
+        ('title\nid\n"a\nb"\n', 3),
+        ('id,"site\na,x\nb,x\n', 1),
+        ('id,site\na,"x\n' + "b,x\n" * 50_000, 2),
+    ],
+    ids=range(10),
+)
+def test_quote_that_hides_rows_is_refused_with_its_line(tmp_path, text, line_number):
+    (tmp_path / "a.csv").write_text(text)
+    with pytest.raises(InputError, match=f"line {line_number}: a quote opens a cell"):
+        read_rows(tmp_path / "a.csv")
+
+
+@pytest.mark.parametrize(
+    ("text", "expected"),
+    [
+        ('id,site\na,"1 High St\nLeeds"\nb,x', [["a", "1 High St\nLeeds"], ["b", "x"]]),
+        ('id,site\na,5" pipe\nb,"x" \n', [["a", '5" pipe'], ["b", "x"]]),
+        ("device_id;Name, first name;City\na;Li, Bo;x\n", [["a", "Li, Bo", "x"]]),
+        ("a, b, c\tid\nx, y\t1\n", [["x, y", "1"]]),
+        ('"a;b|c",id\nx,1\n', [["x", "1"]]),
+    ],
+)
+def test_quotes_and_other_delimiters_inside_cells_stay_text(tmp_path, text, expected):
+    (tmp_path / "a.csv").write_text(text)
+    assert read_rows(tmp_path / "a.csv")[1:] == expected

@@ -28,6 +28,13 @@ LAYOUTS: dict[str, list[list[Any]]] = {
     + [[meter, "w9", *values] for meter, values in SERIES.items()],
     "reversed_columns_with_total": [["id", *(f"V{hour + 1}" for hour in reversed(HOURS))]]
     + [[meter, *reversed(values)] for meter, values in (SERIES | {"Total": HOURS}).items()],
+    "unnamed_time": [["", *SERIES], *map(list, zip(TIMES, *SERIES.values(), strict=True))],
+    "intervals": [["Meter", "Date", *(f"{hour:02d}:00 - {hour + 1:02d}:00" for hour in range(24))]]
+    + [[meter, day, *SERIES[meter][24 * day :][:24]] for day in (0, 1) for meter in SERIES],
+    "start_time": [["Meter", "Date", "Start Time", "End Time", "Energy (kWh)", "Cost"]]
+    + [[meter, time.date(), f"{time.hour}:00", "-", value, 1] for meter, time, value in POINTS],
+    "date_beside_timestamp": [["id", "date", "time", "kwh"]]
+    + [[meter, time.date(), time, value] for meter, time, value in POINTS],
     "meter_per_column": [["time", *SERIES], *map(list, zip(TIMES, *SERIES.values(), strict=True))],
 }
 
@@ -129,6 +136,9 @@ def test_file_whose_meters_are_mostly_coarser_is_refused(tmp_path: Path) -> None
         ("serial,start,kwh\n", "no header row .*; set meter_column or time_column"),
         ("id,time,kwh\na,2026-03-01 01:00,1\na,2026-03-01 02:00,1\n", "their fullest day has 2"),
         ("id,time\na,2026-03-01\n", "no column besides the meter and the time"),
+        ("time,Energy (kWh),End\n2026-03-01,1,2026-03-02\n", "no meter column.* 6 meters"),
+        ("100,NEM12,202603010100,A,B\n200,M1,E1,1,E1,N1,S1,KWH,30,\n", "NEM12 .* not supported"),
+        ("200,M1,E1,1,E1,N1,S1,KWH,30,\n300,20260301,1,2\n", "NEM12 .* not supported"),
         ("serial,time,kwh\n17,2026-03-01,1\n", "set meter_column"),
     ],
 )
@@ -165,3 +175,53 @@ def test_autoencoder_learns_real_readings() -> None:
     scenario = load_scenario("correlated", ["device_count=200", "duration_seconds=14400"])
     losses = run_simulation(scenario, task=create_task(task)).get_losses()
     assert losses[-1] < losses[0] / 2
+
+
+def format_numbers(texts: list[str], delimiter: str) -> str:
+    rows = [[TIMES[hour], f'"{texts[hour % 2]}"'] for hour in range(24)]
+    return format_rows([["time", "a"], *rows], delimiter)
+
+
+@pytest.mark.parametrize(
+    ("texts", "delimiter", "decimal_separator", "expected"),
+    [
+        (["950", "1,250"], "\t", ".", [950, 1250]),
+        (["950", "1,250"], ",", ".", [950, 1250]),
+        (["950", "1,250"], ";", ",", [950, 1.25]),
+        (["950", "1.250"], ";", ",", [950, 1250]),
+        (["0,5", "1.250"], ";", ",", [0.5, 1250]),
+        (["0.5", "1,250"], "|", ".", [0.5, 1250]),
+        (["0.5", "1,001,250.5"], "\t", ".", [0.5, 1001250.5]),
+    ],
+)
+def test_thousands_separators_need_the_option(
+    tmp_path, texts, delimiter, decimal_separator, expected
+):
+    text = format_numbers(texts, delimiter)
+    with pytest.raises(InputError, match=f"line 3: '{texts[1]}' .* set decimal_separator"):
+        read_text(tmp_path, text)
+    assert read_text(tmp_path, text, decimal_separator=decimal_separator) == {"a": 12 * expected}
+
+
+@pytest.mark.parametrize("delimiter", ",;\t")
+@pytest.mark.parametrize("texts", [["1,250", "0,250"], ["1.250", "0.25"]])
+def test_one_unambiguous_number_decides_the_decimal_separator(tmp_path, texts, delimiter):
+    assert read_text(tmp_path, format_numbers(texts, delimiter)) == {"a": 12 * [1.25, 0.25]}
+
+
+def test_decimal_comma_is_not_read_as_a_thousands_separator(tmp_path):
+    with pytest.raises(InputError, match=r"line 2: expected a number .* got '0,25'"):
+        read_text(tmp_path, format_numbers(["0,25", "1"], ";"), decimal_separator=".")
+
+
+@pytest.mark.parametrize("columns", [("date", "kind"), ("week", "Channel")])
+def test_day_rows_of_a_second_channel_are_refused(tmp_path, columns):
+    header = ["id", *columns, *(f"{hour}:00" for hour in range(24))]
+    rows = [["a", "1/3/2026", "load", *range(24)], ["a", "1/3/2026", "solar", *[0] * 24]]
+    with pytest.raises(InputError, match=r"line 3: meter 'a' has .* one channel"):
+        read_text(tmp_path, format_rows([header, *rows]))
+
+
+def test_repeated_day_rows_count_once(tmp_path):
+    rows = LAYOUTS["day_per_row"]
+    assert read_text(tmp_path, format_rows([*rows, *rows[1:]])) == SERIES

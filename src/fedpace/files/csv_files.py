@@ -3,9 +3,9 @@
 import csv
 import re
 from collections.abc import Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
-from itertools import chain
+from itertools import chain, islice
 from pathlib import Path
 from typing import TextIO
 
@@ -13,9 +13,16 @@ from fedpace.errors import InputError
 from fedpace.files.text_files import open_text, report_read_failure
 
 MAX_LINE_CHARACTERS = 1 << 24
+MAX_TITLE_LINE_COUNT = 1000
 TOTAL_NAMES = frozenset({"total", "sum"})  # Of a spreadsheet's summary row or column.
 _DELIMITERS = ",;\t|"
 _FENCE_PATTERN = re.compile(r"`{3,}\w*")  # Left over from a Markdown code block.
+
+
+class MissingHeaderError(InputError):
+    """No line is a header. `first_lines` lets the caller name a format that has none."""
+
+    first_lines: Sequence[str] = ()
 
 
 @dataclass(frozen=True)
@@ -34,69 +41,129 @@ def normalize_column_name(name: str) -> str:
 
 
 @contextmanager
-def open_csv(path: Path, key_columns: Sequence[str], column_option: str = "") -> Iterator[CsvTable]:
+def open_csv(
+    path: Path,
+    key_columns: Sequence[str],
+    column_option: str = "",
+    *,
+    allows_unnamed_key: bool = False,
+) -> Iterator[CsvTable]:
     """Stream a CSV file, which may be compressed as .gz or .xz.
 
     The header is the first line with a column named as one of `key_columns`, which are in order
-    of preference. Lines above it and blank rows are skipped. If there is no header, the error
-    names `column_option`, with which the user selects another column.
+    of preference, or else with `allows_unnamed_key` the first whose only unnamed column is the
+    first. Lines above it and blank rows are skipped. If there is no header, the error names
+    `column_option`, with which the user selects another column.
     """
     key_names = [normalize_column_name(name) for name in key_columns]
     with open_text(path) as file:
-        with report_read_failure(path):
-            table = _find_table(path, _read_lines(file, path), key_names)
-        if table is None:
-            raise InputError(
+        lines = _read_lines(file, path)
+        first_lines = list(islice(lines, MAX_TITLE_LINE_COUNT + 1))
+        header = _find_header(first_lines, key_names)
+        if header is None and allows_unnamed_key:
+            header = _find_header(first_lines, [""])
+        if header is None:
+            error = MissingHeaderError(
                 f"{path}: no header row has a column named {' or '.join(key_names)}"
+                + (f" by line {len(first_lines)}" if first_lines[MAX_TITLE_LINE_COUNT:] else "")
                 + (f"; set {column_option} to the column's name" if column_option else "")
             )
-        yield table
+            error.first_lines = first_lines
+            raise error
+        index, delimiter, key_name = header
+        records = _read_records(path, chain(first_lines[index:], lines), index + 1, delimiter)
+        yield _create_table(path, records, delimiter, key_name)
 
 
-def _find_table(path: Path, lines: Iterator[str], key_names: Sequence[str]) -> CsvTable | None:
-    for line_number, line in enumerate(lines, 1):
-        cells = [
-            normalize_column_name(cell.strip().strip('"'))
-            for cell in re.split(f"[{_DELIMITERS}]", line)
-        ]
-        if key_name := next((name for name in key_names if name in cells), None):
-            return _create_table(path, line, lines, line_number, key_name)
+def _find_header(lines: Sequence[str], key_names: Sequence[str]) -> tuple[int, str, str] | None:
+    """Return the header's index in `lines`, its delimiter and its key column's name.
+
+    The delimiter is the one that makes the key a column. Counting delimiters instead would fail
+    on commas in other columns' names, and on decimal commas.
+    """
+    for index, line in enumerate(lines):
+        candidates = {}
+        for delimiter in _DELIMITERS:
+            with suppress(csv.Error):  # With a wrong delimiter, a wide line is one oversized cell.
+                cells = next(csv.reader([line], delimiter=delimiter, skipinitialspace=True))
+                candidates[delimiter] = _normalize_columns(cells)
+        for name in key_names:
+            for delimiter, columns in candidates.items():
+                if name in columns and (name or (not columns[0] and all(columns[1:]))):
+                    return index, delimiter, name
     return None
 
 
-def _create_table(
-    path: Path, header: str, lines: Iterator[str], line_number: int, key_name: str
-) -> CsvTable:
-    # The header decides the delimiter, because data rows may hold decimal commas.
-    has_delimiter = any(delimiter in header for delimiter in _DELIMITERS)
-    delimiter = csv.Sniffer().sniff(header, _DELIMITERS).delimiter if has_delimiter else ","
-    reader = csv.reader(chain([header], lines), delimiter=delimiter, skipinitialspace=True)
-    columns = [normalize_column_name(cell) for cell in next(reader)]
+def _normalize_columns(cells: Sequence[str]) -> list[str]:
+    columns = [normalize_column_name(cell) for cell in cells]
     while columns and not columns[-1]:
         columns.pop()
-    if columns.count(key_name) != 1:
-        raise InputError(f"{path}, line {line_number}: expected one column named {key_name}")
+    return columns
 
-    def read_cells() -> Iterator[list[str]]:
-        with report_read_failure(path):
-            yield from reader
+
+def _create_table(
+    path: Path, records: Iterator[tuple[int, list[str]]], delimiter: str, key_name: str
+) -> CsvTable:
+    header_line_number, header = next(records)
+    columns = _normalize_columns(header)
+    if columns.count(key_name) != 1:
+        raise InputError(f"{path}, line {header_line_number}: expected one column named {key_name}")
 
     def read_rows() -> Iterator[tuple[int, list[str]]]:
-        for row in read_cells():
-            cells, row_number = [cell.strip() for cell in row], line_number + reader.line_num - 1
+        for line_number, record in records:
+            cells = [cell.strip() for cell in record]
             if any(cells[len(columns) :]):
                 raise InputError(
-                    f"{path}, line {row_number}: found {len(cells)} cells separated by "
+                    f"{path}, line {line_number}: found {len(cells)} cells separated by "
                     f"{delimiter!r}, but the header has {len(columns)}"
                 )
             if any(cells) and not _FENCE_PATTERN.fullmatch("".join(cells)):
-                yield row_number, cells[: len(columns)] + [""] * (len(columns) - len(cells))
+                yield line_number, cells[: len(columns)] + [""] * (len(columns) - len(cells))
 
     return CsvTable(columns, columns.index(key_name), delimiter, read_rows())
 
 
+def _read_records(
+    path: Path, lines: Iterator[str], line_number: int, delimiter: str
+) -> Iterator[tuple[int, list[str]]]:
+    """Yield each record with its first line's number, and refuse a quote that may hide rows.
+
+    Two stray quotes, such as ditto marks, form a valid quoted cell. It then holds the end of one
+    row and the start of another, and so at least as many delimiters as the rest of its record.
+    """
+    first_line_number, is_at_end = line_number, False
+
+    def iterate_lines() -> Iterator[str]:
+        nonlocal is_at_end
+        yield from lines
+        is_at_end = True
+
+    def create_error(cause: str) -> InputError:
+        return InputError(
+            f"{path}, line {line_number}: a quote opens a cell {cause}; remove or close the quote"
+        )
+
+    reader = csv.reader(iterate_lines(), delimiter=delimiter, skipinitialspace=True)
+    try:
+        for record in reader:
+            last_line_number = first_line_number + reader.line_num - 1
+            if is_at_end:
+                raise create_error("that never ends")
+            if last_line_number > line_number and any(
+                cell.count(delimiter) >= len(record) - 1 and ("\n" in cell) for cell in record
+            ):
+                raise create_error(f"that includes what may be rows, up to line {last_line_number}")
+            yield line_number, record
+            line_number = last_line_number + 1
+    except csv.Error as error:
+        if first_line_number + reader.line_num - 1 > line_number:
+            raise create_error(f"of over {csv.field_size_limit()} characters") from error
+        raise InputError(f"{path}, line {line_number}: {error}") from error
+
+
 def _read_lines(file: TextIO, path: Path) -> Iterator[str]:
-    while line := file.readline(MAX_LINE_CHARACTERS):
-        if len(line) == MAX_LINE_CHARACTERS:
-            raise InputError(f"{path}: a line must have under {MAX_LINE_CHARACTERS} characters")
-        yield line
+    with report_read_failure(path):
+        while line := file.readline(MAX_LINE_CHARACTERS):
+            if len(line) == MAX_LINE_CHARACTERS:
+                raise InputError(f"{path}: a line must have under {MAX_LINE_CHARACTERS} characters")
+            yield line

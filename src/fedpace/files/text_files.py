@@ -1,6 +1,5 @@
 """Opens the text files that users write. Every failure is an InputError with the path."""
 
-import csv
 import gzip
 import lzma
 import zlib
@@ -26,5 +25,5 @@ def report_read_failure(path: Path) -> Iterator[None]:
         yield
     except UnicodeError as error:
         raise InputError(f"{path}: not UTF-8 text ({error}); save the file as UTF-8") from error
-    except (OSError, EOFError, lzma.LZMAError, zlib.error, csv.Error) as error:
+    except (OSError, EOFError, lzma.LZMAError, zlib.error) as error:
         raise InputError(f"cannot read {path}: {error}") from error

@@ -1,7 +1,7 @@
 """Reads meter readings from CSV as one array of days per meter. Three layouts are accepted.
 
 Long: a meter column, a time column and a value column.
-Wide by meter: a meter column, then columns such as `V001` or `00:15` that hold whole days.
+Wide by meter: a meter column, and columns such as `V001`, `00:15` or `00:00-00:15` for whole days.
 Wide by time: a time column, then one column per meter.
 """
 
@@ -20,14 +20,30 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedpace.errors import InputError
-from fedpace.files.csv_files import TOTAL_NAMES, CsvTable, normalize_column_name, open_csv
+from fedpace.files.csv_files import (
+    TOTAL_NAMES,
+    CsvTable,
+    MissingHeaderError,
+    normalize_column_name,
+    open_csv,
+)
+from fedpace.files.numbers import AmbiguousNumberError, DecimalSeparator, NumberParser
 from fedpace.model.arithmetic import Float64Array
+from fedpace.simulation.tasks.measured_profiles import MINIMUM_METER_COUNT
 from fedpace.simulation.tasks.networks import Array
 
 _METER_COLUMNS = ("meter_id", "device_id", "meter", "device", "household", "vid", "lclid", "id")
-_TIME_COLUMNS = ("timestamp", "datetime", "date_time", "time", "date")
+_TIME_COLUMNS = ("timestamp", "datetime", "date_time", "time", "start_time", "date")
+_END_COLUMNS = ("end", "end_time", "end_date")
+_CHANNEL_COLUMNS = ("channel", "consumption_category", "direction", "register", "obis", "obis_code")
 _VALUE_COLUMNS = ("value", "kwh", "reading", "consumption", "energy", "load", "power")
-_READING_COLUMN = re.compile(r"[a-z_]*(?P<number>\d{1,9})|\d{1,2}:\d{2}(:\d{2})?(_[ap]m)?")
+_CLOCK_TIME = r"\d{1,2}:\d{2}(?::\d{2})?(?:_?[ap]m)?"
+_READING_COLUMN = re.compile(
+    rf"[a-z_]*(?P<number>\d{{1,9}})|{_CLOCK_TIME}(?:(?:_|_to_|_?\u2013_?){_CLOCK_TIME})?"
+)
+_TIME_WITHOUT_DATE = re.compile(r"\d{1,2}:\d{2}(?:[:.\d]*)(?: ?[ap]m|z|[+-][\d:]+)?", re.IGNORECASE)
+# Its header record, or the records of a meter and of a day.
+_NEM12_RECORDS = re.compile(r"^\W?100\W+NEM1[23]\b|^\W?200\W.*\n\W?300\W+\d{8}\W", re.MULTILINE)
 _DAY_SECONDS = 86400
 _MISSING_VALUES = frozenset({"", "na", "n/a", "#n/a", "nan", "null", "none", "-"})
 MAX_MISSING_SHARE = 0.1
@@ -44,6 +60,8 @@ class ReadingsOptions(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     time_column: str = ""
     value_column: str = ""
     time_format: str = ""
+    # Empty: the file's numbers must show it, and have no thousands separators.
+    decimal_separator: DecimalSeparator = ""
     # Whether values are register totals. None: they are not, and a file that looks so is refused.
     cumulative: bool | None = None
 
@@ -57,18 +75,21 @@ def read_readings(options: ReadingsOptions) -> dict[str, Array]:
     meter_names = [options.meter_column] if options.meter_column else _METER_COLUMNS
     time_names = [options.time_column] if options.time_column else _TIME_COLUMNS
     key_names = meter_names if options.meter_column else [*meter_names, *time_names]
-    with open_csv(path, key_names, "meter_column or time_column") as table:
-        reader = _ReadingsReader(table, options)
-        meter_index, time_index = reader.find_column(meter_names), reader.find_column(time_names)
-        if meter_index is not None and reader.has_reading_columns():
-            days = reader.read_day_rows(meter_index, time_index)
-        elif time_index is not None:
-            days = reader.read_time_rows(meter_index, time_index)
-        else:
+    is_named = bool(options.meter_column or options.time_column)
+    try:
+        with open_csv(
+            path, key_names, "meter_column or time_column", allows_unnamed_key=not is_named
+        ) as table:
+            days = _ReadingsReader(table, options).read_days(meter_names, time_names)
+    except AmbiguousNumberError as error:
+        raise InputError(f"{path}, {error}") from error
+    except MissingHeaderError as error:
+        if _NEM12_RECORDS.search("".join(error.first_lines)):
             raise InputError(
-                f"{path}: expected a column of readings per time of day, or a time column named "
-                f"{' or '.join(time_names)}; set time_column for another name"
-            )
+                f"{path}: the NEM12 and NEM13 formats are not supported; convert one channel to "
+                "CSV with the columns meter_id, timestamp and kwh"
+            ) from error
+        raise
     days = {meter: days[meter] for meter in sorted(days) if meter.casefold() not in TOTAL_NAMES}
     meters = _select_complete_days(days, options)
     if options.cumulative is None and 2 * sum(map(_is_cumulative, meters.values())) > len(meters):
@@ -92,17 +113,50 @@ class _ReadingsReader:
         self._reading_indexes = sorted(numbers, key=numbers.__getitem__)
         if len(set(numbers.values())) < len(numbers):
             self._reading_indexes = list(numbers)
+        self._numbers = NumberParser(options.decimal_separator, table.delimiter)
         # A long file repeats each time for every meter.
         self._parse_time = lru_cache(maxsize=1 << 17)(self._compute_seconds)
 
-    def find_column(self, names: Sequence[str]) -> int | None:
-        columns, candidates = self._table.columns, map(normalize_column_name, names)
-        return next((columns.index(name) for name in candidates if name in columns), None)
+    def read_days(
+        self, meter_names: Sequence[str], time_names: Sequence[str]
+    ) -> dict[str, Float64Array]:
+        meter_index, time_index = self._find_column(meter_names), self._find_column(time_names)
+        if not self._table.columns[self._table.key_index]:
+            time_index = self._table.key_index
+        has_time = time_index is not None or not self._options.time_column
+        if meter_index is not None and has_time and self._has_reading_columns():
+            days = self._read_day_rows(meter_index, self._find_time_indexes(time_index))
+        elif time_index is not None:
+            days = self._read_time_rows(meter_index, self._find_time_indexes(time_index))
+        else:
+            raise InputError(
+                f"{self._options.path}: expected a column of readings per time of day, or a time "
+                f"column named {' or '.join(time_names)}; set time_column for another name"
+            )
+        self._numbers.validate_marks()
+        return days
 
-    def has_reading_columns(self) -> bool:
+    def _find_column(self, names: Sequence[str]) -> int | None:
+        """A unit after the name, as in `Energy (kWh)`, is optional in `names`."""
+        candidates, columns = list(map(normalize_column_name, names)), self._table.columns
+        for known in (columns, [re.sub(r"_?[(\[].*", "", column) for column in columns]):
+            if name := next((name for name in candidates if name in known), None):
+                return known.index(name)
+        return None
+
+    def _find_time_indexes(self, time_index: int | None) -> list[int]:
+        """Return the index of any separate date column, then `time_index`."""
+        if time_index is None:
+            return []
+        name = self._table.columns[time_index]
+        names = [name.replace("time", "date")] if "time" in name else []
+        date_index = self._find_column([*names, "date"])
+        return [time_index] if date_index in (None, time_index) else [date_index or 0, time_index]
+
+    def _has_reading_columns(self) -> bool:
         return 2 * len(self._reading_indexes) > len(self._table.columns)
 
-    def read_day_rows(self, meter_index: int, time_index: int | None) -> dict[str, Float64Array]:
+    def _read_day_rows(self, meter_index: int, time_indexes: list[int]) -> dict[str, Float64Array]:
         width, indexes = self._options.readings_per_day, self._reading_indexes
         if len(indexes) % width:
             raise InputError(
@@ -118,11 +172,10 @@ class _ReadingsReader:
         values: dict[str, array[float]] = defaultdict(lambda: array("d"))
         start_days: dict[str, list[int]] = defaultdict(list)
         day_count = len(indexes) // width
-        for line_number, cells in self._table.rows:
-            meter = self._get_meter(cells[meter_index], line_number)
+        for line_number, meter, cells in self._iterate_distinct_rows(meter_index, time_indexes):
             values[meter].extend(self._parse_value(cells, index, line_number) for index in indexes)
-            if day_count > 1 and time_index is not None and meter.casefold() not in TOTAL_NAMES:
-                seconds = self._parse_row_time(cells[time_index], line_number)
+            if day_count > 1 and time_indexes and meter.casefold() not in TOTAL_NAMES:
+                seconds = self._parse_row_time(_join_time(cells, time_indexes), line_number)
                 start_days[meter].append(seconds // _DAY_SECONDS)
         for meter, days in start_days.items():
             if (gap_days := np.diff(sorted(days)).min(initial=day_count)) < day_count:
@@ -133,10 +186,41 @@ class _ReadingsReader:
                 )
         return {meter: np.array(row).reshape(-1, width) for meter, row in values.items()}
 
-    def read_time_rows(self, meter_index: int | None, time_index: int) -> dict[str, Float64Array]:
+    def _iterate_distinct_rows(
+        self, meter_index: int, time_indexes: list[int]
+    ) -> Iterator[tuple[int, str, list[str]]]:
+        """Skip a repeated row, and refuse a meter's second channel, such as solar generation."""
+        channel_index = self._find_column(_CHANNEL_COLUMNS)
+        channels: dict[str, str] = {}
+        first_rows: dict[tuple[str, str], tuple[int, int]] = {}
+        for line_number, cells in self._table.rows:
+            meter = self._get_meter(cells[meter_index], line_number)
+            channel = "" if channel_index is None else cells[channel_index].casefold()
+            if channels.setdefault(meter, channel) != channel:
+                raise self._create_error(
+                    line_number,
+                    f"meter {meter!r} has the channels {channels[meter]!r} and {channel!r}; "
+                    "keep the rows of one channel",
+                )
+            if (date := _join_time(cells, time_indexes)) and meter.casefold() not in TOTAL_NAMES:
+                row = line_number, hash(tuple(cells[index] for index in self._reading_indexes))
+                first_line_number, first_hash = first_rows.setdefault((meter, date), row)
+                if first_hash != row[1]:
+                    raise self._create_error(
+                        line_number,
+                        f"meter {meter!r} has other readings for {date!r} in line "
+                        f"{first_line_number}; keep the rows of one channel",
+                    )
+                if first_line_number != line_number:
+                    continue
+            yield line_number, meter, cells
+
+    def _read_time_rows(
+        self, meter_index: int | None, time_indexes: list[int]
+    ) -> dict[str, Float64Array]:
         """Readings that share a slot, as in the hour that daylight saving repeats, are averaged."""
         series: dict[str, array[float]] = defaultdict(lambda: array("d"))
-        for meter, seconds, value in self._read_points(meter_index, time_index):
+        for meter, seconds, value in self._read_points(meter_index, time_indexes):
             if not math.isnan(value):
                 series[meter].extend((seconds, value))
         width, days = self._options.readings_per_day, {}
@@ -165,23 +249,27 @@ class _ReadingsReader:
             )
 
     def _read_points(
-        self, meter_index: int | None, time_index: int
+        self, meter_index: int | None, time_indexes: list[int]
     ) -> Iterator[tuple[str, int, float]]:
-        columns, time_indexes = self._table.columns, [time_index]
-        if columns[time_index] == "time" and "date" in columns:
-            time_indexes.insert(0, columns.index("date"))
-        value_indexes = [index for index in range(len(columns)) if index not in time_indexes]
+        columns = self._table.columns
+        value_indexes = [
+            index
+            for index, name in enumerate(columns)
+            if index not in (meter_index, *time_indexes) and name not in _END_COLUMNS
+        ]
         if meter_index is not None:
-            value_indexes.remove(meter_index)
             value_indexes = [self._choose_value_column(value_indexes)]
-        elif len(value_indexes) > 1 and self.find_column(_VALUE_COLUMNS) is not None:
+        elif self._options.value_column or self._find_column(_VALUE_COLUMNS) in value_indexes:
             # A long file, whose meter column would otherwise be read as one meter's values.
-            raise InputError(f"{self._options.path}: set meter_column to one of {columns}")
+            raise InputError(
+                f"{self._options.path}: the file has a value column but no meter column; set "
+                f"meter_column to one of {columns}. If it holds one meter, join the files of "
+                f"at least {MINIMUM_METER_COUNT} meters, with a meter_id column"
+            )
         for line_number, cells in self._table.rows:
             if cells[0].casefold() in TOTAL_NAMES:
                 continue
-            text = " ".join(cells[index] for index in time_indexes)
-            seconds = self._parse_row_time(text, line_number)
+            seconds = self._parse_row_time(_join_time(cells, time_indexes), line_number)
             for index in value_indexes:
                 meter = columns[index] if meter_index is None else cells[meter_index]
                 value = self._parse_value(cells, index, line_number)
@@ -193,7 +281,7 @@ class _ReadingsReader:
             raise InputError(f"{self._options.path}: no column besides the meter and the time")
         if not name and len(indexes) == 1:
             return indexes[0]
-        index = self.find_column([name] if name else _VALUE_COLUMNS)
+        index = self._find_column([name] if name else _VALUE_COLUMNS)
         if index is None:
             names = [self._table.columns[index] for index in indexes]
             raise InputError(f"{self._options.path}: set value_column to one of {names}")
@@ -225,7 +313,9 @@ class _ReadingsReader:
     def _parse_value(self, cells: list[str], index: int, line_number: int) -> float:
         text = cells[index]
         try:
-            value = float(text if self._table.delimiter == "," else text.replace(",", "."))
+            value = self._numbers.parse_number(text, line_number)
+        except AmbiguousNumberError:
+            raise
         except ValueError:
             value = math.nan if text.casefold() in _MISSING_VALUES else math.inf
         if abs(value) > 1e30:
@@ -237,6 +327,15 @@ class _ReadingsReader:
 
     def _create_error(self, line_number: int, message: str) -> InputError:
         return InputError(f"{self._options.path}, line {line_number}: {message}")
+
+
+def _join_time(cells: list[str], time_indexes: list[int]) -> str:
+    """Return the time column's text, after the date column's if the time has no date."""
+    text = cells[time_indexes[-1]] if time_indexes else ""
+    if len(time_indexes) > 1 and (text.isdigit() or _TIME_WITHOUT_DATE.fullmatch(text)):
+        # ISO 8601 needs two digits for the hour, which spreadsheets omit.
+        return f"{cells[time_indexes[0]]} {'0' if text[1:2] == ':' else ''}{text}"
+    return text
 
 
 def _select_complete_days(
