@@ -8,7 +8,7 @@ INSTALL := $(BIN)/python -m pip install --quiet --disable-pip-version-check -c r
 PYTEST := $(BIN)/python -m pytest --numprocesses auto --maxprocesses 8 --dist worksteal
 export PATH := $(CURDIR)/.tools/bin:$(PATH)
 
-.PHONY: help demo demo-cluster test test-external test-all lint format fault-test \
+.PHONY: help demo demo-cluster test test-external test-all lint format fault-test fuzz-etcd \
 	benchmark-throughput benchmark-burst benchmark-policy lock etcd
 
 help: ## List the targets
@@ -41,10 +41,13 @@ format: .venv/dev.stamp ## Format the code
 	$(BIN)/ruff check --fix-only .
 	$(BIN)/ruff format .
 
-fault-test: .venv/dev.stamp etcd ## Inject faults under load for at most 15 minutes
+fault-test: .venv/dev.stamp etcd ## Inject faults under load; about 15 minutes on 24 cores
 	@# The partition, power-loss and full-disk scenarios run only as root.
 	@[ "$$(id -u)" != 0 ] || scripts/install_debian_packages.sh iproute2 util-linux e2fsprogs
 	@$(BIN)/python -m tests.faults $(ARGS)
+
+fuzz-etcd: .venv/dev.stamp etcd ## Damage etcd's files at random, with 20 seeds
+	@$(BIN)/python -m tests.faults.etcd_fuzzer $(ARGS)
 
 benchmark-throughput: .venv/dev.stamp .tools/flower/stamp ## Measure cycles/s beside Flower
 	@$(BIN)/python -m benchmarks throughput --peer-python .tools/flower/bin/python $(ARGS)

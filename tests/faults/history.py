@@ -24,6 +24,7 @@ _Row = TypeVar("_Row")
 INDETERMINATE = 0
 # The node index of a call of the shipped Python client, which chooses its nodes itself.
 LIBRARY_NODE_INDEX = -1
+MAX_FAILURE_FRACTION = 0.01
 REVOCABLE_DEVICE_IDS = [f"revocable-{index}" for index in range(64)]
 
 
@@ -96,6 +97,8 @@ class Event(msgspec.Struct, omit_defaults=True):
     value: int | str | None = None
     # False for a command that failed or timed out, and may or may not have taken effect.
     is_confirmed: bool = True
+    # The node index and name of each file that the fault changed, or in which it may tear a write.
+    damaged_files: list[tuple[int, str]] = []
 
 
 class LedgerUpdate(msgspec.Struct, gc=False):
@@ -187,6 +190,10 @@ class Run(msgspec.Struct, kw_only=True):
     resolution_deadline_seconds: float
     # The guarantees for which this run must produce evidence.
     guarantees: list[int]
+    # The ledger names of the policies for which guarantee 9 needs evidence, besides the first.
+    required_policies: list[str] = []
+    # The share of each kind of request that may be refused or unanswered outside the faults.
+    max_failure_fraction: float = MAX_FAILURE_FRACTION
     prune_after_versions: int = 0
     parameter_count: int = 0
     load_start: float = 0.0

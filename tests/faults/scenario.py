@@ -11,7 +11,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from tests.faults.collection import collect_evidence, record_load, run_operator
-from tests.faults.history import Run, write_run
+from tests.faults.history import MAX_FAILURE_FRACTION, Run, write_run
 from tests.faults.injection import archive_faults
 from tests.faults.injection.cluster import Cluster
 from tests.faults.injection.faults import Fault, crash_at_failpoint, ensure_partition
@@ -61,12 +61,13 @@ class Scenario:
     has_operator: bool = True
     policies: tuple[str, ...] = ()
     guarantees: tuple[int, ...] = COMMON_GUARANTEES
-    deadline_margin_seconds: float = DEADLINE_MARGIN_SECONDS
+    max_failure_fraction: float = MAX_FAILURE_FRACTION
     status_timeout_seconds: float = STATUS_TIMEOUT_SECONDS
     replay_count: int = 1
-    # With less than this, `make fault-test` skips the scenario and says so.
-    minimum_seconds: float = 15.0
-    minimum_cpu_count: int = 1
+    # No fault starts after this time, unless `--seconds` overrides it.
+    seconds: float = 75.0
+    # If above 0, the scenario needs this many cores that no other scenario uses.
+    exclusive_core_count: int = 0
     # Returns further violations, such as a missed failover time.
     check_report: Callable[[Report], list[str]] = lambda report: []
 
@@ -88,7 +89,7 @@ def run_scenario(
             stack.enter_context(record_load(directory, installation, run, workloads, seed))
             try:
                 if scenario.has_operator:
-                    _start_operator(stack, cluster.operator, scenario)
+                    _start_operator(stack, cluster, scenario)
                 sequence = (
                     archive_faults.read_sequence(cluster) if scenario.waits_for_archive else 0
                 )
@@ -139,8 +140,8 @@ def create_cluster(scenario: Scenario, directory: Path, seed: int) -> Cluster:
     run = Run(
         node_count=scenario.node_count,
         initial_max_staleness=INITIAL_MAX_STALENESS,
-        resolution_deadline_seconds=scenario.maximum_interval_seconds
-        + scenario.deadline_margin_seconds,
+        resolution_deadline_seconds=scenario.maximum_interval_seconds + DEADLINE_MARGIN_SECONDS,
+        max_failure_fraction=scenario.max_failure_fraction,
         guarantees=list(scenario.guarantees),
         prune_after_versions=scenario.prune_after_versions,
     )
@@ -158,11 +159,12 @@ def create_cluster(scenario: Scenario, directory: Path, seed: int) -> Cluster:
     return cluster
 
 
-def _start_operator(stack: contextlib.ExitStack, operator: Operator, scenario: Scenario) -> None:
-    # The operator's random commands may never select FedBuff, and a fixed fleet may have no two
-    # comparable updates. Guarantee 9 would then have no evidence.
+def _start_operator(stack: contextlib.ExitStack, cluster: Cluster, scenario: Scenario) -> None:
+    operator = cluster.operator
+    # The operator's random commands may never select FedBuff, whose steps guarantee 8 recomputes.
     if _FORMULA_POLICY in scenario.policies:
         operator.publish_under_policy(_FORMULA_POLICY, version_count=3)
+        cluster.run.required_policies.append(_FORMULA_POLICY)
     changes = Changes(
         policies=scenario.policies, retires_keys=RETIREMENT_GUARANTEE in scenario.guarantees
     )

@@ -136,8 +136,6 @@ _EVALUATED = replace(
     settings=(*FAST_SETTINGS, *HOOK_SETTINGS),
     workloads=(Workload(sessions_per_second=300, follows_credentials=True),),
     guarantees=(*_WITH_ARCHIVE, RETIREMENT_GUARANTEE, EVALUATION_GUARANTEE),
-    # The first keys are retired after about 25 s.
-    minimum_seconds=60,
 )
 _FAILOVER = Scenario(
     faults=[
@@ -160,7 +158,7 @@ _FAILOVER = Scenario(
     )
     * 6,
     guarantees=(*COMMON_GUARANTEES, PARTITION_GUARANTEE),
-    minimum_cpu_count=8,
+    exclusive_core_count=8,
     check_report=check_failover_times,
 )
 _MEMORY = Scenario(
@@ -172,18 +170,30 @@ _MEMORY = Scenario(
     # Memory may grow with the number of devices, so this fleet is fixed.
     workloads=(Workload(sessions_per_second=150, device_count=500, new_device_fraction=0),),
     guarantees=(*COMMON_GUARANTEES, 17),
-    minimum_seconds=150,
+    seconds=150,
     check_report=check_restart_times,
 )
 
 DEFAULT_SCENARIOS = {
+    # With the default settings, a damaged record is not trimmed before a node needs it.
+    **{
+        f"unusable_voters.{name}": replace(
+            _UNARCHIVED,
+            settings=(),
+            node_settings=(),
+            is_isolated=True,
+            faults=group,
+            round_count=1,
+            seconds=1200,
+        )
+        for name, group in unusable_voters.SEQUENCE_GROUPS.items()
+    },
     "memory": _MEMORY,
     "archive": replace(
         _BASE,
         faults=[archive_faults.interrupt_archive, archive_faults.replace_archive],
         round_count=1,
         guarantees=(*_WITH_ARCHIVE, ARCHIVE_OUTAGE_GUARANTEE),
-        minimum_seconds=60,
     ),
     "embedded": replace(_BASE, node_count=1, faults=faults.PROCESS_FAULTS + _CRASHES),
     "embedded_disk": replace(
@@ -230,7 +240,6 @@ DEFAULT_SCENARIOS = {
         faults=disk_faults.DISK_DELAYS,
         has_operator=False,
         guarantees=COMMON_GUARANTEES,
-        minimum_seconds=75,
     ),
     "full_size": replace(
         _BASE,
@@ -295,43 +304,57 @@ DEFAULT_SCENARIOS = {
             disk_faults.fill_disk,
         ],
         guarantees=(*COMMON_GUARANTEES, PARTITION_GUARANTEE, LIBRARY_GUARANTEE),
-        minimum_seconds=60,
     ),
     "failover": _FAILOVER,
-}
-SCENARIOS = DEFAULT_SCENARIOS | {
-    "old_disk_hard_case": replace(
-        _UNARCHIVED, faults=[sequences.run_old_disk_hard_case], round_count=20
-    ),
-    "full_disk_cold_start": replace(
-        _UNARCHIVED, is_isolated=True, faults=[sequences.fill_disk_at_cold_start], round_count=3
-    ),
-    # With the default settings, a damaged record is not trimmed before a node needs it.
-    "unusable_voters": replace(
-        _UNARCHIVED,
-        settings=(),
-        node_settings=(),
-        is_isolated=True,
-        faults=unusable_voters.SEQUENCES,
-        round_count=1,
-    ),
     "overload": Scenario(
         faults=[kill_overloaded_publisher],
         round_count=2,
+        seconds=120,
         model_arguments=_FULL_SIZE_MODEL,
         maximum_interval_seconds=_INTERVAL_SECONDS,
         node_core_count=1,
         workloads=_OVERLOAD_WORKLOADS,
         has_operator=False,
-        minimum_cpu_count=8,
+        exclusive_core_count=8,
         # That of one attempt of `fedpace status`. Nothing faster is promised under overload.
         status_timeout_seconds=10,
+        # The load is the fault. `check_overload` requires a minimum rate instead.
+        max_failure_fraction=1,
         check_report=check_overload,
     ),
-    # The cheapest policy and a lighter load, to publish 100,000 versions in under an hour.
+}
+SCENARIOS = DEFAULT_SCENARIOS | {
+    "old_disk_hard_case": replace(
+        _UNARCHIVED, faults=[sequences.run_old_disk_hard_case], round_count=20, seconds=3600
+    ),
+    "full_disk_cold_start": replace(
+        _UNARCHIVED,
+        is_isolated=True,
+        faults=[sequences.fill_disk_at_cold_start],
+        round_count=3,
+        seconds=300,
+    ),
+    # A lighter load than that of `memory`, to publish 100,000 versions sooner.
     "long_history": replace(
         _MEMORY,
-        settings=("minimum_interval_seconds=0", "policy.name=fedbuff"),
+        settings=("minimum_interval_seconds=0",),
+        seconds=7200,
         workloads=(Workload(sessions_per_second=90, device_count=500, new_device_fraction=0),),
     ),
 }
+# CI runs one of these for each commit. They need no root, and fit on two cores.
+ROTATING_SCENARIOS = (
+    "embedded",
+    "processes",
+    "failpoints",
+    "start_gate",
+    "lost_disks",
+    "membership",
+    "slow_disks",
+    "small_fleet",
+    "pruning",
+    "evaluation",
+    "import",
+    "archive",
+    "moved_voters",
+)

@@ -7,14 +7,24 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from tests.faults.__main__ import select_by_commit
 from tests.faults.checks import CHECKS, check_guarantees
 from tests.faults.checks.evidence import Evidence, subtract_intervals
 from tests.faults.checks.model_steps import compute_step_error
 from tests.faults.example_history import HISTORY_VARIANTS, create_history, create_request
-from tests.faults.history import Event, History, LedgerUpdate, Request, Response, Update
+from tests.faults.history import (
+    Event,
+    History,
+    LedgerPolicy,
+    LedgerUpdate,
+    Request,
+    Response,
+    Update,
+)
 from tests.faults.node_logs import find_log_errors
 from tests.faults.recording.payloads import generate_signs
 from tests.faults.report import create_report, measure_stalls
+from tests.faults.suite import ROTATING_SCENARIOS, SCENARIOS
 
 Change = Callable[[History], object]
 
@@ -151,6 +161,8 @@ DOCTORED_HISTORIES: list[tuple[int, str, Change]] = [
     (8, "wrong model", change_run(step_errors={1: 2.0})),
     (9, "wrong formula", change_row("d", weight=0.25)),
     (9, "weight rises with staleness", use_policy_without_formula),
+    (9, "default policy not examined", change_version(0, policy=LedgerPolicy("default"))),
+    (9, "required policy not examined", change_run(required_policies=["other"])),
     (10, "older check-in", change_response("check_in", 25, version=1)),
     (10, "older inference weights", change_response("check_in", 25, inference_version=1)),
     (10, "older receipt", change_response("upload", 45, "a", current_version=3)),
@@ -171,6 +183,7 @@ DOCTORED_HISTORIES: list[tuple[int, str, Change]] = [
     (12, "token not revoked", change_event("revoke", value="other")),
     (12, "key not retired", change_response("key_probe", 30, "k", 401, reason="unauthenticated")),
     (12, "internal error", add_refusal(22, 2, 500, None)),
+    (12, "always a fault", change_event("partition_node", start=0, end=47)),
     (13, "acknowledged", change_response("upload", 23, "g", 200)),
     (13, "applied", add_row("a", device_id="g", base_version=2, digest="nan")),
     (13, "non-finite model", change_response("download", 15, is_finite=False)),
@@ -276,6 +289,59 @@ def test_only_a_lost_quorum_extends_the_deadline(
     assert (not CHECKS[5](Evidence(history)).violations) == is_excused
 
 
+@pytest.mark.parametrize("number", [5, 16, 24])
+def test_short_outages_do_not_restart_the_deadline(number: int) -> None:
+    history = HISTORY_VARIANTS.get(number, create_history)()
+    if number == 24:
+        stop_scoring(history)
+    history.run.resolution_deadline_seconds = 5
+    violation_count = len(CHECKS[number](Evidence(history)).violations)
+    # Each outage ends at the next check-in, 1 ms after its start.
+    history.run.events += [
+        Event("kill_two_nodes", time - 0.001, time - 0.0005, [0, 1]) for time in range(4, 45, 4)
+    ]
+    assert len(CHECKS[number](Evidence(history)).violations) == violation_count > 0
+
+
+@pytest.mark.parametrize(
+    ("time", "http_status", "reason", "count", "is_accepted"),
+    [
+        (22, 503, "unavailable", 1, True),
+        (22, 503, "unavailable", 2, False),
+        (22, 503, "overloaded", 2, False),
+        (22, 0, None, 2, False),
+        # The partition lasts from 10.5 to 14, and its node serves again at once.
+        (12, 503, "unavailable", 50, True),
+        (15.5, 503, "unavailable", 50, True),
+        (16.5, 503, "unavailable", 2, False),
+    ],
+)
+def test_failures_are_bounded_outside_faults(
+    time: float, http_status: int, reason: str | None, count: int, is_accepted: bool
+) -> None:
+    history = create_history()
+    for _ in range(count):
+        add_refusal(time, 1, http_status, reason)(history)
+    assert (not CHECKS[12](Evidence(history)).violations) == is_accepted
+
+
+@pytest.mark.parametrize(("staleness", "is_examined"), [(1, True), (0, False)])
+def test_policy_without_formula_needs_updates_of_different_staleness(
+    staleness: int, is_examined: bool
+) -> None:
+    history = create_history()
+    for version in (0, 2):
+        history.versions[version].policy = LedgerPolicy("default")
+    get_row(history, "d").staleness = staleness
+    assert (not CHECKS[9](Evidence(history)).violations) == is_examined
+
+
+def test_commits_select_every_rotating_scenario() -> None:
+    names = {name for number in range(100) for name in select_by_commit(f"{number:06x}")[0]}
+    assert names == set(ROTATING_SCENARIOS)
+    assert not any(SCENARIOS[name].is_isolated for name in names)
+
+
 def test_subtract_intervals_handles_nested_exclusions() -> None:
     assert list(subtract_intervals((0, 10), [(1, 5), (2, 3), (7, 12)])) == [(0, 1), (5, 7)]
 
@@ -308,12 +374,13 @@ def test_log_must_have_no_token_or_traceback(line: str, error_count: int, tmp_pa
 
 
 @pytest.mark.parametrize(
-    ("kind", "node_index", "error_count"),
-    [("corrupt_file", 0, 0), ("corrupt_file", 1, 1), ("empty_disk", 0, 1)],
+    ("damaged_files", "error_count"),
+    [([(0, "model-12")], 0), ([(1, "model-12")], 1), ([(0, "model-1")], 1), ([], 1)],
 )
-def test_only_a_damaged_node_may_report_a_corrupt_copy(
-    kind: str, node_index: int, error_count: int, tmp_path: Path
+def test_only_a_damaged_file_may_be_reported_as_corrupt(
+    damaged_files: list[tuple[int, str]], error_count: int, tmp_path: Path
 ) -> None:
-    (tmp_path / "node.log").write_text('{"event": "local copy is corrupt"}\n')
-    events = [Event(kind, 1, 2, [node_index])]
+    line = '{"extent": "file=model-12 offset=0 length=8", "event": "local copy is corrupt"}'
+    (tmp_path / "node.log").write_text(f"{line}\n")
+    events = [Event("power_loss", 1, 2, [0, 1], damaged_files=damaged_files)]
     assert len(find_log_errors([tmp_path / "node.log"], events)) == error_count

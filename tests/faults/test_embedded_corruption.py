@@ -41,6 +41,7 @@ def test_corrupt_file_is_reported_and_never_served(file_kind: str, tmp_path: Pat
         with cluster.record_fault("corrupt_file", node), path.open("r+b") as file:
             file.seek(offset + 100)
             file.write(b"corrupt!")
+            cluster.record_damage(node, [path.name])
         node.start()
 
         def get_problem_codes() -> list[str]:

@@ -12,14 +12,12 @@ from tests.faults.report import format_report
 from tests.faults.scenario import Scenario, run_scenario
 from tests.faults.suite import FAST_SETTINGS
 
-# A loaded test machine may stall any process, so the deadline only detects a permanent stall.
 _SHORT = Scenario(
     faults=[],
     round_count=1,
     settings=FAST_SETTINGS,
     has_archive=True,
     workloads=(Workload(sessions_per_second=40, device_count=100, timeout_seconds=10),),
-    deadline_margin_seconds=120,
 )
 _SCENARIOS = {
     "embedded": replace(

@@ -3,6 +3,7 @@
 import asyncio
 import mmap
 import re
+import shlex
 import signal
 import struct
 from pathlib import Path
@@ -10,6 +11,7 @@ from pathlib import Path
 import psutil
 
 from fedpace.log.etcd import keyspace
+from fedpace.log.etcd.process import find_etcd
 from tests.support.etcd_cluster import NAMES, EtcdCluster, replace_bytes
 from tests.support.waiting import poll_until, wait_until_async
 
@@ -99,6 +101,18 @@ def _write_bytes(path: Path, offset: int, data: bytes) -> None:
     with path.open("r+b") as file:
         file.seek(offset)
         file.write(data)
+
+
+def start_on_full_disk(cluster: EtcdCluster, name: str) -> None:
+    """Start the node without its reserve. Its etcd then fails as it does without free space."""
+    program = cluster.directory / "full-disk-etcd"
+    program.write_text(
+        f'#!/bin/sh\n[ "$1" = --version ] && exec {shlex.quote(str(find_etcd()))} --version\n'
+        "echo 'panic: no space left on device'; exit 2\n"
+    )
+    program.chmod(0o700)
+    cluster.get_directory(name).reserve_path.unlink(missing_ok=True)
+    cluster.start_nodes(name, TEST_FULL_DISK="1", FEDPACE_ETCD=str(program))
 
 
 async def commit_barrier(cluster: EtcdCluster, name: str) -> None:

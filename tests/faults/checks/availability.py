@@ -4,7 +4,7 @@ import bisect
 import itertools
 import statistics
 
-from tests.faults.checks.evidence import Evidence, Verdict, subtract_intervals
+from tests.faults.checks.evidence import Evidence, Verdict, measure_remainder
 from tests.faults.checks.outcomes import require_single_outcome
 from tests.faults.history import LIBRARY_NODE_INDEX
 
@@ -53,20 +53,19 @@ def check_continued_publication(evidence: Evidence) -> Verdict:
     excluded = evidence.list_outages_and_pauses()
     times = [time for time in evidence.publication_times if run.load_start < time < run.load_end]
     for interval in itertools.pairwise([run.load_start, *times, run.load_end]):
-        for start, end in subtract_intervals(interval, excluded):
-            verdict.require(
-                end - start <= run.resolution_deadline_seconds,
-                "no version was published between these times, although there was a quorum",
-                start,
-                end,
-            )
+        seconds = measure_remainder(interval, excluded)
+        verdict.require(
+            seconds <= run.resolution_deadline_seconds,
+            "no version was published between these times, for this many seconds with a quorum",
+            interval,
+            seconds,
+        )
     fault_intervals = sorted((fault.start, fault.end) for fault in evidence.faults)
     for fault in evidence.faults:
         for node_index in fault.node_indexes:
             recovery = fault.end, evidence.get_recovery_time(fault, node_index)
-            parts = subtract_intervals(recovery, fault_intervals)
             verdict.require(
-                sum(end - start for start, end in parts) <= RECOVERY_DEADLINE_SECONDS,
+                measure_remainder(recovery, fault_intervals) <= RECOVERY_DEADLINE_SECONDS,
                 "a node did not serve again within RECOVERY_DEADLINE_SECONDS",
                 node_index,
                 fault,

@@ -4,7 +4,7 @@ import bisect
 import itertools
 import math
 
-from tests.faults.checks.evidence import Evidence, Verdict, subtract_intervals
+from tests.faults.checks.evidence import Evidence, Verdict, measure_remainder
 from tests.faults.history import LedgerRecord
 from tests.faults.injection.evaluation_hook import MAX_REGRESSION_RATIO, compute_loss
 
@@ -86,11 +86,11 @@ def _check_progress(evidence: Evidence, verdict: Verdict, records: list[LedgerRe
     for first, last in itertools.pairwise([0, *scored_versions, last_version]):
         if first + 1 < last <= last_version:
             interval = evidence.get_publication_time(first + 1), evidence.get_publication_time(last)
-            for start, end in subtract_intervals(interval, excluded):
-                verdict.require(
-                    end - start <= evidence.run.resolution_deadline_seconds,
-                    "no version between these two was scored, although there was a quorum",
-                    first,
-                    last,
-                    end - start,
-                )
+            seconds = measure_remainder(interval, excluded)
+            verdict.require(
+                seconds <= evidence.run.resolution_deadline_seconds,
+                "no version between these two was scored, although there was a quorum",
+                first,
+                last,
+                seconds,
+            )

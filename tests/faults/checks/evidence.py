@@ -23,7 +23,7 @@ from tests.faults.history import (
 Interval = tuple[float, float]
 VOTER_COUNT = 3
 # These never excuse a node from serving.
-_HARMLESS_FAULTS = ("clock_jump", "archive_outage")
+HARMLESS_FAULTS = ("clock_jump", "archive_outage")
 # Messages abbreviate digests.
 _DIGEST_PATTERN = re.compile(r"([0-9a-f]{8})[0-9a-f]{56}")
 
@@ -59,6 +59,11 @@ def subtract_intervals(interval: Interval, excluded: Iterable[Interval]) -> Iter
             start = max(start, excluded_end)
     if start < end:
         yield start, end
+
+
+def measure_remainder(interval: Interval, excluded: Iterable[Interval]) -> float:
+    """Return the total length of `interval` outside `excluded`, which is sorted by start."""
+    return sum(end - start for start, end in subtract_intervals(interval, excluded))
 
 
 class Evidence:
@@ -193,7 +198,7 @@ class Evidence:
             (index, fault.start, self.get_recovery_time(fault, index))
             for fault in self.faults
             for index in fault.node_indexes
-            if index < VOTER_COUNT and fault.kind not in _HARMLESS_FAULTS
+            if index < VOTER_COUNT and fault.kind not in HARMLESS_FAULTS
         ]
         if self.run.node_count == 1:
             return sorted((start, end) for _, start, end in impairments)

@@ -3,7 +3,7 @@
 import math
 from collections import Counter, defaultdict
 
-from tests.faults.checks.evidence import Evidence, Verdict, get_outcome, subtract_intervals
+from tests.faults.checks.evidence import Evidence, Verdict, get_outcome, measure_remainder
 from tests.faults.history import Identity, Request
 
 
@@ -127,8 +127,7 @@ def check_resolution_deadline(evidence: Evidence) -> Verdict:
         end = math.inf if version is None else evidence.get_publication_time(version)
         pending_seconds = end - acknowledgement.end
         if deadline_seconds < pending_seconds < math.inf:
-            parts = subtract_intervals((acknowledgement.end, end), evidence.outages)
-            pending_seconds = max((end - start for start, end in parts), default=0.0)
+            pending_seconds = measure_remainder((acknowledgement.end, end), evidence.outages)
         verdict.require(
             pending_seconds <= deadline_seconds,
             "an update was pending for longer than resolution_deadline_seconds",

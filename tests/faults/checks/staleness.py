@@ -7,11 +7,11 @@ from collections import defaultdict
 from functools import cached_property
 
 from tests.faults.checks.evidence import Evidence, Verdict
+from tests.faults.checks.refusals import UNCONDITIONAL_REASONS, check_failure_rates
 from tests.faults.history import LedgerUpdate, Request
 
 # A command that timed out may still commit, and a node's view of free space may lag, this long.
 _LAG_SECONDS = 15.0
-_UNCONDITIONAL_REASONS = {"unavailable": 503, "overloaded": 503}
 # The limit is 1,000 requests in 5 s. One download can be two requests, and a paused node handles
 # its backlog at once.
 _RATE_LIMIT_REQUEST_COUNT, _RATE_LIMIT_WINDOW_SECONDS = 500, 30.0
@@ -99,8 +99,8 @@ class _ReasonOracle:
 
     def is_true_refusal(self, request: Request) -> bool:
         evidence, reason, update = self._evidence, request.response.reason, request.update
-        if reason in _UNCONDITIONAL_REASONS:
-            return request.http_status == _UNCONDITIONAL_REASONS[reason]
+        if reason in UNCONDITIONAL_REASONS:  # `check_failure_rates` bounds their number.
+            return request.http_status == 503
         if reason == "rate_limited":
             starts = self._request_starts[request.device_id]
             first = bisect.bisect(starts, request.start - _RATE_LIMIT_WINDOW_SECONDS)
@@ -148,6 +148,8 @@ def check_reasons(evidence: Evidence) -> Verdict:
     for request in evidence.requests:
         if request.http_status >= 400:
             verdict.require(oracle.is_true_refusal(request), "a refusal's reason is false", request)
+    if verdict.evidence_count:
+        check_failure_rates(evidence, verdict)
     return verdict
 
 

@@ -27,8 +27,12 @@ _FORMULAS: dict[str, Callable[[LedgerPolicy, list[LedgerUpdate]], list[float]]] 
 
 
 def check_weights(evidence: Evidence) -> Verdict:
-    """9. Weights match the logged policy and, other inputs equal, never rise with staleness."""
-    verdict = Verdict()
+    """9. Weights match the logged policy and, other inputs equal, never rise with staleness.
+
+    The first policy, and each in `required_policies`, needs evidence of its own: a formula,
+    or two updates of one version that differ only in staleness.
+    """
+    verdict, examined_policies = Verdict(), set()
     first_base_versions: dict[str, int] = {}
     for device_id, base_version in sorted(evidence.rows):
         first_base_versions.setdefault(device_id, base_version)
@@ -42,6 +46,7 @@ def check_weights(evidence: Evidence) -> Verdict:
                     row,
                     expected,
                 )
+            examined_policies.add(policy.name)
         # A policy may also use a device's earlier updates, so only first updates are comparable.
         groups = defaultdict(list)
         for row in rows:
@@ -56,4 +61,13 @@ def check_weights(evidence: Evidence) -> Verdict:
                     fresher,
                     staler,
                 )
+                if policy and fresher.staleness != staler.staleness:
+                    examined_policies.add(policy.name)
+    first_policies = [row.policy.name for row in evidence.history.versions[:1]]
+    for name in {*first_policies, *evidence.run.required_policies}:
+        verdict.require(
+            name in examined_policies,
+            "no weight of this policy was examined",
+            name,
+        )
     return verdict

@@ -28,6 +28,7 @@ class Cluster:
         self._control_directory = directory / "control"
         self._control_directory.mkdir()
         self._log_paths: list[Path] = []
+        self._open_faults: list[Event] = []
         self.nodes = [self.create_node() for _ in range(run.node_count)]
         # No fault starts after this time.
         self.deadline = math.inf
@@ -70,13 +71,19 @@ class Cluster:
         event = Event(kind, time.monotonic(), 0.0, [node.index for node in nodes])
         for node in self.nodes:
             node.write_log(f"{kind} starts on {event.node_indexes}")
+        self._open_faults.append(event)
         try:
             yield event
         finally:
+            self._open_faults.remove(event)
             event.end = time.monotonic()
             self.run.events.append(event)
             for node in self.nodes:
                 node.write_log(f"{kind} ends")
+
+    def record_damage(self, node: Node, file_names: list[str]) -> None:
+        """Allow the node to report these files as corrupt, because of the innermost fault."""
+        self._open_faults[-1].damaged_files += [(node.index, name) for name in file_names]
 
     def cut_links(self, links: list[tuple[Node, Node]]) -> contextlib.AbstractContextManager[None]:
         if self._network is None:

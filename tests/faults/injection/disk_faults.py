@@ -5,13 +5,16 @@ import functools
 import math
 import os
 import signal
+import time
 from collections.abc import Iterator
-from pathlib import Path
 
 from tests.faults.injection.cluster import Cluster
 from tests.faults.injection.faults import Fault, restart_nodes
 from tests.faults.injection.isolation import Disk
 from tests.faults.injection.node import Node
+
+# A power loss or a full disk can tear a write that began up to this long before it.
+_UNSYNCHRONIZED_SECONDS = 2.0
 
 
 def erase_disk(cluster: Cluster) -> None:
@@ -35,9 +38,9 @@ def restore_old_disk(cluster: Cluster) -> None:
     restart_nodes(cluster, "old_disk", [node], Node.restore_old_disk)
 
 
-def damage_file(cluster: Cluster, directory: Path, pattern: str) -> str | None:
-    """Overwrite, truncate or delete a part of one file, and return what was done."""
-    generator = cluster.generator
+def damage_file(cluster: Cluster, node: Node, pattern: str) -> None:
+    """Overwrite, truncate or delete a part of one file, and add that to the current fault."""
+    generator, directory = cluster.generator, node.data_directory
     with contextlib.suppress(FileNotFoundError):  # The node may delete a file meanwhile.
         paths = [
             path
@@ -45,7 +48,7 @@ def damage_file(cluster: Cluster, directory: Path, pattern: str) -> str | None:
             if path.is_file() and path.stat().st_size
         ]
         if not paths:
-            return None
+            return
         path = generator.choice(paths)
         # A preallocated file has data only up to its first hole.
         with path.open("r+b") as file:
@@ -59,22 +62,20 @@ def damage_file(cluster: Cluster, directory: Path, pattern: str) -> str | None:
                 file.truncate(generator.randrange(length))
             else:
                 path.unlink()
-        return f"{action} {path.relative_to(directory)}"
-    return None
+        node.write_log(f"{action} {path.relative_to(directory)}")
+        cluster.record_damage(node, [path.name])
 
 
 # Corruption always hits the first node. Undetected damage to the same bytes on several nodes would
 # be more than the one corrupted copy that the guarantees cover.
 def corrupt_live_file(cluster: Cluster) -> None:
     node = cluster.nodes[0]
-    with cluster.record_fault("corrupt_file", node) as event:
-        event.value = damage_file(cluster, node.data_directory, "files/*")
+    with cluster.record_fault("corrupt_file", node):
+        damage_file(cluster, node, "files/*")
 
 
 def corrupt_stopped_node(cluster: Cluster, kind: str, pattern: str) -> None:
-    def damage_node(node: Node) -> None:
-        node.write_log(f"{damage_file(cluster, node.data_directory, pattern)}")
-
+    damage_node = functools.partial(damage_file, cluster, pattern=pattern)
     restart_nodes(cluster, kind, cluster.nodes[:1], damage_node)
 
 
@@ -86,9 +87,11 @@ def _get_disk(node: Node) -> Disk:
 
 def cut_power(cluster: Cluster, *, is_total: bool) -> None:
     nodes = cluster.shuffle_voters() + cluster.nodes[3:] if is_total else [cluster.choose_node()]
+    start_time = time.time() - _UNSYNCHRONIZED_SECONDS
 
     def remount_disks(_: Node) -> None:
         for node in nodes:
+            cluster.record_damage(node, node.list_written_files(start_time))
             _get_disk(node).cut_power()
             _get_disk(node).unmount()
             _get_disk(node).mount()
@@ -112,12 +115,14 @@ def reach_disk_watermark(cluster: Cluster) -> None:
 
 @contextlib.contextmanager
 def keep_disk_full(cluster: Cluster, node: Node) -> Iterator[None]:
+    start_time = time.time() - _UNSYNCHRONIZED_SECONDS
     with (
         _tolerate_exits(cluster, node),
         cluster.record_fault("disk_full", node),
         _get_disk(node).limit_free_space(0),
     ):
         yield
+        cluster.record_damage(node, node.list_written_files(start_time))
 
 
 def fill_disk(cluster: Cluster) -> None:

@@ -102,6 +102,15 @@ class Node:
     def set_disk_delay(self, delay_seconds: float) -> None:
         _write_float(self._disk_delay_path, delay_seconds)
 
+    def list_written_files(self, start_time: float) -> list[str]:
+        """Return the names of the extent files that were modified after the Unix time."""
+        names = []
+        for path in self.data_directory.glob("files/*"):
+            with contextlib.suppress(FileNotFoundError):
+                if path.stat().st_mtime >= start_time:
+                    names.append(path.name)
+        return names
+
     def erase_disk(self) -> None:
         for path in self.data_directory.iterdir():
             if path.is_dir():

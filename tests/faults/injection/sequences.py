@@ -95,8 +95,8 @@ def lose_sealed_copies(cluster: Cluster) -> None:
     corrupted, emptied = cluster.voters[0], cluster.generator.choice(cluster.voters[1:])
     if node := cluster.wait_for_failpoint("seal.after_trim", signal.SIGSTOP):
         node.send_signal(signal.SIGCONT)
-        with cluster.record_fault("corrupt_file", corrupted) as event:
-            event.value = damage_file(cluster, corrupted.data_directory, "files/ledger-*")
+        with cluster.record_fault("corrupt_file", corrupted):
+            damage_file(cluster, corrupted, "files/ledger-*")
         restart_nodes(cluster, "empty_disk", [emptied], Node.erase_disk)
 
 
@@ -105,7 +105,7 @@ def corrupt_etcd_at_cold_start(cluster: Cluster) -> None:
 
     def damage_node(node: Node) -> None:
         pattern = f"etcd/current/member/{cluster.generator.choice(['snap/db', 'wal/*.wal'])}"
-        node.write_log(f"{damage_file(cluster, node.data_directory, pattern)}")
+        damage_file(cluster, node, pattern)
 
     restart_nodes(cluster, "corrupt_etcd_at_cold_start", cluster.voters, damage_node)
 

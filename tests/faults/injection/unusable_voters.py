@@ -274,19 +274,28 @@ def _get_database_path(node: Node) -> Path:
     return node.etcd_directory.wal_directory.parent / "snap" / "db"
 
 
-SEQUENCES: list[Fault] = [
-    functools.partial(damage_applied_index, entry_count=-_REPEATED_ENTRY_COUNT),
-    functools.partial(damage_applied_index, entry_count=1 << 40),
-    functools.partial(catch_up_from_one_voter, is_partitioned=False),
-    functools.partial(catch_up_from_one_voter, is_partitioned=True),
-    functools.partial(spread_damage_by_snapshot, is_cold_start=False),
-    functools.partial(spread_damage_by_snapshot, is_cold_start=True),
-    start_without_reserve,
-    functools.partial(start_without_reserve, rejoin_failpoint="gate.after_remove"),
-    functools.partial(start_without_reserve, rejoin_failpoint="gate.before_promote"),
-    *get_failpoint_faults(
-        functools.partial(start_without_reserve, rejoin_failpoint="gate.after_add"),
-        "gate.during_verification",
-        "gate.during_extension",
-    ),
-]
+# Most sequences wait a minute for a voter to lag, so the groups run in parallel.
+SEQUENCE_GROUPS: dict[str, list[Fault]] = {
+    "applied_index": [
+        functools.partial(damage_applied_index, entry_count=entry_count)
+        for entry_count in (-_REPEATED_ENTRY_COUNT, 1 << 40)
+    ],
+    "catch_up": [
+        functools.partial(catch_up_from_one_voter, is_partitioned=is_partitioned)
+        for is_partitioned in (False, True)
+    ],
+    "damaged_snapshot": [
+        functools.partial(spread_damage_by_snapshot, is_cold_start=is_cold_start)
+        for is_cold_start in (False, True)
+    ],
+    "full_disk": [
+        start_without_reserve,
+        functools.partial(start_without_reserve, rejoin_failpoint="gate.after_remove"),
+        functools.partial(start_without_reserve, rejoin_failpoint="gate.before_promote"),
+        *get_failpoint_faults(
+            functools.partial(start_without_reserve, rejoin_failpoint="gate.after_add"),
+            "gate.during_verification",
+            "gate.during_extension",
+        ),
+    ],
+}

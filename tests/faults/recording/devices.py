@@ -7,7 +7,7 @@ import random
 
 import msgspec
 
-from tests.faults.history import INDETERMINATE, Identity, Request, Update
+from tests.faults.history import INDETERMINATE, Identity, Request, RequestKind, Response, Update
 from tests.faults.recording.client import RecordingClient
 from tests.faults.recording.library import LibrarySession
 from tests.faults.recording.payloads import DEFAULT_MAGNITUDE, encode_payload
@@ -49,6 +49,15 @@ class Workload(msgspec.Struct, frozen=True, kw_only=True):
     library_fraction: float = 0.0
 
 
+async def query_outcome(client: RecordingClient, identity: Identity, kind: RequestKind) -> Response:
+    """Repeat a receipt request until the update is resolved or not found."""
+    while True:
+        request = await client.get_receipt(*identity, kind)
+        if request.http_status not in TEMPORARY_STATUSES and request.response.status != "pending":
+            return request.response
+        await asyncio.sleep(0.2)
+
+
 class Fleet:
     def __init__(
         self, client: RecordingClient, workload: Workload, name: str, generator: random.Random
@@ -73,7 +82,7 @@ class Fleet:
         }
 
     async def run_required_sessions(self) -> None:
-        """Before the load, run once each behaviour that guarantees 4, 13 and 20 need as evidence.
+        """Before the load, run each behaviour that guarantees 4, 9, 13 and 20 need as evidence.
 
         A short run of a small fleet has too few uploads to select each of them at random.
         """
@@ -90,6 +99,29 @@ class Fleet:
                     await asyncio.sleep(0.2)
                 self._last_base_versions[device_id] = version
                 await behaviour(self._create_update(device_id, version))
+            await self.upload_comparable_updates()
+
+    async def upload_comparable_updates(self) -> None:
+        """Have one version apply two first updates that differ only in staleness: guarantee 9."""
+        known_versions: list[int] = []
+        while True:
+            if (version := await self._check_in(f"{self._name}-0")) is None:
+                await asyncio.sleep(0.2)
+                continue
+            known_versions = sorted({*known_versions, version})[-2:]
+            updates = [
+                self._create_update(self._create_device_id(), base_version, is_plain=True)
+                for base_version in known_versions * 2
+            ]
+            await self._send_concurrently(updates)
+            outcomes = set()
+            for update in updates:
+                identity = update.device_id, update.base_version
+                receipt = await query_outcome(self._client, identity, "receipt")
+                if receipt.status == "applied":
+                    outcomes.add((receipt.version, receipt.staleness))
+            if len(outcomes) > len({version for version, _ in outcomes}):
+                return
 
     async def run_session(self) -> None:
         """Check in as one device, and upload one update with a random behaviour."""
@@ -101,7 +133,7 @@ class Fleet:
         if self._earlier_updates and generator.random() < 0.04:
             await self.upload_until_final(generator.choice(self._earlier_updates))
         if generator.random() < workload.new_device_fraction:
-            device_id = f"{self._name}/new é {generator.getrandbits(48):x}"
+            device_id = self._create_device_id()
         else:
             device_id = f"{self._name}-{generator.randrange(workload.device_count)}"
         if (base_version := await self._check_in(device_id)) is None:
@@ -144,15 +176,22 @@ class Fleet:
         request = await self._client.check_in(device_id, self._client.choose_node())
         return request.response.version if request.http_status == 200 else None
 
-    def _create_update(self, device_id: str, base_version: int, defect: str = "") -> Update:
+    def _create_device_id(self) -> str:
+        return f"{self._name}/new é {self._generator.getrandbits(48):x}"
+
+    def _create_update(
+        self, device_id: str, base_version: int, defect: str = "", *, is_plain: bool = False
+    ) -> Update:
+        """All updates with `is_plain` have the same norm and sample count."""
         generator = self._generator
         magnitude = DEFAULT_MAGNITUDE
         [encoding] = generator.choices(["float32", "float16", "int8"], [8, 1, 1])
         if defect:
             magnitude, encoding = 1e18 if defect == "norm_too_large" else magnitude, "float32"
-        elif generator.random() < 0.001:
+        elif generator.random() < 0.001 and not is_plain:
             magnitude, encoding = generator.choice(_EXTREME_MAGNITUDES), "float32"
-        sample_count = 0 if defect == "zero_samples" else generator.choice([96, 96, 672])
+        sample_counts = [96] if is_plain else [96, 96, 672]
+        sample_count = 0 if defect == "zero_samples" else generator.choice(sample_counts)
         seed = generator.getrandbits(63)
         update = Update(
             device_id, base_version, "", sample_count, seed, magnitude, encoding, defect

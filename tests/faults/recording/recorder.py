@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import gc
 import logging
 import random
@@ -15,9 +16,8 @@ import msgspec
 import uvloop
 
 from fedpace.errors import InputError
-from tests.faults.history import Identity
 from tests.faults.recording.client import RecordingClient
-from tests.faults.recording.devices import TEMPORARY_STATUSES, Fleet, Workload
+from tests.faults.recording.devices import Fleet, Workload, query_outcome
 from tests.faults.recording.probes import Probes
 
 # After the last fault has healed, devices get this long for a final response or receipt.
@@ -64,7 +64,8 @@ async def record_history(config: RecorderConfig) -> None:
             await _run_concurrently(probes.download_until_final, probes.sample_versions(50))
             late_retries = fleet.get_earlier_updates()[:500]
             await _run_concurrently(fleet.upload_until_final, late_retries)
-            await _query_final_receipts(client, fleet.identities)
+            query_receipt = functools.partial(query_outcome, client, kind="final_receipt")
+            await _run_concurrently(query_receipt, fleet.identities)
             await asyncio.sleep(0.5)  # The observers see the last version.
             for observer in observers:
                 observer.cancel()
@@ -106,20 +107,8 @@ async def _apply_load(fleet: Fleet, workload: Workload, group: asyncio.TaskGroup
         session.cancel()
 
 
-async def _query_final_receipts(client: RecordingClient, identities: set[Identity]) -> None:
-    async def query_receipt(identity: Identity) -> None:
-        while True:
-            request = await client.get_receipt(*identity, "final_receipt")
-            is_answered = request.http_status not in TEMPORARY_STATUSES
-            if is_answered and request.response.status != "pending":
-                return
-            await asyncio.sleep(0.2)
-
-    await _run_concurrently(query_receipt, identities)
-
-
 async def _run_concurrently(
-    function: Callable[[_Item], Awaitable[None]], items: Iterable[_Item]
+    function: Callable[[_Item], Awaitable[object]], items: Iterable[_Item]
 ) -> None:
     """Stop at the first call that times out. The checks report what is then missing."""
     iterator = iter(items)

@@ -1,28 +1,15 @@
 """A cold start recovers by itself although one of the two current members cannot be used."""
 
 import os
-import shlex
 import signal
 
 import pytest
 
 from fedpace.log.etcd import keyspace, wal
-from fedpace.log.etcd.process import find_etcd
 from tests.support import etcd_damage
 from tests.support.etcd_cluster import NAMES, EtcdCluster, read_records, replace_bytes
+from tests.support.etcd_damage import start_on_full_disk
 from tests.support.waiting import poll_until, wait_until_async
-
-
-def start_on_full_disk(cluster: EtcdCluster, name: str) -> None:
-    """Start the node without its reserve. Its etcd then fails as it does without free space."""
-    program = cluster.directory / "full-disk-etcd"
-    program.write_text(
-        f'#!/bin/sh\n[ "$1" = --version ] && exec {shlex.quote(str(find_etcd()))} --version\n'
-        "echo 'panic: no space left on device'; exit 2\n"
-    )
-    program.chmod(0o700)
-    cluster.get_directory(name).reserve_path.unlink(missing_ok=True)
-    cluster.start_nodes(name, TEST_FULL_DISK="1", FEDPACE_ETCD=str(program))
 
 
 async def verify_recovery_around_full_disk(cluster: EtcdCluster, name: str) -> None:
