@@ -70,9 +70,10 @@ def test_update_with_lost_payload_is_rejected_at_the_deadline(tmp_path: Path) ->
     scenario = Scenario(faults=[], node_count=1, settings=settings, maximum_interval_seconds=3600)
     cluster = create_cluster(scenario, tmp_path, seed=1)
     [node], operator = cluster.nodes, cluster.operator
+    workloads = [Workload(expects_versions=False)]
     try:
         node.start()
-        with record_load(tmp_path, operator.directory, cluster.run, [Workload()], seed=1):
+        with record_load(tmp_path, operator.directory, cluster.run, workloads, seed=1):
             wait_until(lambda: operator.get_any_status().get("pending_count", 0) >= 20)
             node.stop()
             for path in (node.data_directory / "files").glob("payload-*"):

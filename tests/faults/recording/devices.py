@@ -43,6 +43,8 @@ class Workload(msgspec.Struct, frozen=True, kw_only=True):
     tls_curve: str = "prime256v1"
     # Besides the devices, the recorder downloads old versions and tries revocable tokens.
     has_probes: bool = True
+    # Before the load, the recorder waits for the versions that guarantee 9 needs as evidence.
+    expects_versions: bool = True
     # Devices get tokens of each new key, and the nodes' current URLs. A probe tries old keys.
     follows_credentials: bool = False
     # Sessions that the shipped Python client runs, each for a new device.
@@ -99,9 +101,10 @@ class Fleet:
                     await asyncio.sleep(0.2)
                 self._last_base_versions[device_id] = version
                 await behaviour(self._create_update(device_id, version))
-            await self.upload_comparable_updates()
+            if self._workload.expects_versions:
+                await self._upload_comparable_updates()
 
-    async def upload_comparable_updates(self) -> None:
+    async def _upload_comparable_updates(self) -> None:
         """Have one version apply two first updates that differ only in staleness: guarantee 9."""
         known_versions: list[int] = []
         while True:
