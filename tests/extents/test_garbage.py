@@ -1,11 +1,12 @@
 import pytest
 
 from fedpace.errors import CorruptionError
-from fedpace.extents import allocation, garbage
+from fedpace.extents import allocation
 from fedpace.extents.names import FileName
 from fedpace.ledger import records
 from fedpace.ledger.records import Seal
 from fedpace.ledger.settings import EvaluationSettings, RetentionSettings
+from fedpace.maintenance import garbage
 from tests.support.extent_cluster import VOTERS
 from tests.support.maintained_cluster import MaintainedCluster, StartMaintained
 from tests.support.waiting import wait_until_async

@@ -4,11 +4,12 @@ import asyncio
 from types import SimpleNamespace
 
 import pytest
-from fedpace.storage import checkpoints, slots
 
 from fedpace.errors import UnavailableError
+from fedpace.history import checkpoints
 from fedpace.history.seal_reader import SealReader
 from fedpace.ledger.records import Extent
+from fedpace.runtime import slots
 from fedpace.server.replica import versions
 from fedpace.server.replica.versions import VersionCatalog
 from tests.support.maintained_cluster import StartMaintained

@@ -5,10 +5,11 @@ from pathlib import Path
 
 import pytest
 
-from fedpace.extents import allocation, references
+from fedpace.extents import allocation
 from fedpace.ledger import records, seal_pages
 from fedpace.ledger.records import Extent
 from fedpace.ledger.settings import RetentionSettings
+from fedpace.maintenance import references
 from tests.support.maintained_cluster import MaintainedCluster, StartMaintained
 
 _ACTIONS = [*["upload", "publish"] * 3, "seal", "seal"]

@@ -2,8 +2,8 @@ import random
 
 import pytest
 
-from fedpace.extents import references
 from fedpace.extents.names import FileName
+from fedpace.maintenance import references
 from fedpace.maintenance.references import MAX_BUCKET_COUNT, FileReferences
 
 

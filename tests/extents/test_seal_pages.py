@@ -4,10 +4,8 @@ import asyncio
 from pathlib import Path
 
 import pytest
-from fedpace.storage import slots
 
 from fedpace.errors import CorruptionError, UnavailableError
-from fedpace.extents import references
 from fedpace.history.lineage import find_lineage
 from fedpace.history.reader import HistorySource, capture_history
 from fedpace.history.seal_index import open_seal_index
@@ -15,6 +13,8 @@ from fedpace.history.seal_reader import SealReader
 from fedpace.ledger import records, seal_pages
 from fedpace.ledger.records import Extent, Seal, SealPage
 from fedpace.ledger.settings import RetentionSettings
+from fedpace.maintenance import references
+from fedpace.runtime import slots
 from fedpace.server.replica.receipts import find_update
 from tests.support.extent_cluster import VOTERS
 from tests.support.maintained_cluster import MaintainedCluster, StartMaintained
