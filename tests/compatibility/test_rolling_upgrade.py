@@ -1,0 +1,215 @@
+"""A cluster of release 0.1.0 is upgraded one node at a time, while devices upload.
+
+The old nodes and commands run the source of that release, taken from the repository's history.
+"""
+
+import contextlib
+import io
+import json
+import subprocess
+import sys
+import tarfile
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from fedpace.deployment.launcher import LocalCluster
+from fedpace.policy.registry import upgrade_policy_spec
+from fedpace.protocol.reasons import Reason, RefusedError
+from fedpace.server.publication.upgrader import MAX_FORMAT_VARIABLE
+from tests.support.installations import run_fedpace, send_request
+from tests.support.traffic import call_admin, open_device, run_json, upload_and_resolve
+from tests.support.waiting import wait_until
+
+RELEASE_COMMIT = "101c4f5"
+DEVICE_COUNT = 4
+CREATE_INSTALLATION = """
+import pathlib, sys, numpy
+from tests.compatibility.create_fixture import SCHEMA
+from tests.support.installations import create_test_installation
+create_test_installation(
+    pathlib.Path(sys.argv[1]),
+    node_count=int(sys.argv[2]),
+    model=(SCHEMA, numpy.full(SCHEMA.size, 0.5, numpy.float32)),
+    settings=["minimum_interval_seconds=0.1", "maximum_interval_seconds=0.2", "seal_bytes=8192"],
+)
+"""
+
+
+class OldRelease:
+    def __init__(self, directory):
+        self.directory = directory
+        self.environment = {"PYTHONPATH": str(directory / "src")}
+
+    def run_python(self, *arguments):
+        command = [sys.executable, *map(str, arguments)]
+        result = subprocess.run(
+            command, cwd=self.directory, env=self.environment, capture_output=True, text=True
+        )
+        assert result.returncode == 0, result.stdout + result.stderr
+        return result.stdout
+
+    def run_fedpace(self, *arguments):
+        return self.run_python("-m", "fedpace", *arguments)
+
+    @contextlib.contextmanager
+    def start_cluster(self, directory, node_count):
+        self.run_python("-c", CREATE_INSTALLATION, directory, node_count)
+        cluster = LocalCluster(directory)
+        try:
+            for name in cluster.connection.node_urls:
+                cluster.start_node(name, self.environment)
+            cluster.wait_until_ready()
+            yield cluster
+        finally:
+            cluster.stop_nodes(timeout_seconds=0)
+
+
+@pytest.fixture(scope="module")
+def old_release(tmp_path_factory):
+    result = subprocess.run(
+        ["git", "archive", RELEASE_COMMIT, "src", "tests"],
+        cwd=Path(__file__).parents[2],
+        capture_output=True,
+    )
+    if result.returncode:
+        pytest.skip(f"release 0.1.0 (commit {RELEASE_COMMIT}) is not in this checkout's history")
+    directory = tmp_path_factory.mktemp("release")
+    with tarfile.open(fileobj=io.BytesIO(result.stdout)) as archive:
+        archive.extractall(directory, filter="data")
+    return OldRelease(directory)
+
+
+def restart_node(cluster, name, environment=None):
+    cluster.stop_nodes([name])
+    cluster.start_node(name, environment)
+    cluster.wait_until_ready()
+
+
+def get_metadata(cluster):
+    return call_admin(cluster.connection, lambda client: client.get_metadata())
+
+
+def wait_for_seals(cluster):
+    """Wait until the current publisher has published, sealed and trimmed."""
+
+    def get_seal_sequence():
+        history = call_admin(cluster.connection, lambda client: client.open_history()).history
+        return history.seals[-1].sequence
+
+    sequence = get_metadata(cluster).sequence
+    for _ in range(3):
+        wait_until(lambda sequence=sequence: get_seal_sequence() > sequence)
+        sequence = get_seal_sequence()
+
+
+def upload_until_stopped(connection, index, stop_event):
+    """Return the identities of the acknowledged updates."""
+    identities, generator = [], np.random.default_rng(index)
+    with open_device(connection, f"meter {index}") as device:
+        while not stop_event.wait(0.05):
+            if (check_in := device.check_in()).action != "train":
+                continue
+            model = device.download_model(check_in)
+            error = 1 + generator.standard_normal(model.weights.size, np.float32) - model.weights
+            try:
+                device.upload_update(
+                    model, 0.1 * error, sample_count=1, training_loss=float(error @ error)
+                )
+                identities.append((device.device_id, model.version))
+            except RefusedError as refusal:
+                assert refusal.reason == Reason.TOO_STALE  # After the rollback.
+    return identities
+
+
+@contextlib.contextmanager
+def run_traffic(connection):
+    """Yield a list that holds the acknowledged identities once the context has exited."""
+    identities, stop_event = [], threading.Event()
+    with ThreadPoolExecutor(DEVICE_COUNT) as executor:
+        futures = [
+            executor.submit(upload_until_stopped, connection, index, stop_event)
+            for index in range(DEVICE_COUNT)
+        ]
+        try:
+            yield identities
+        finally:
+            stop_event.set()
+            identities += [identity for future in futures for identity in future.result()]
+
+
+def have_equal_metadata(cluster):
+    connection = cluster.connection
+    answers = [
+        send_request(connection, "admin/metadata", token=connection.admin_token, node_name=name)
+        for name in connection.node_urls
+    ]
+    return all(answer.decode_json() == answers[0].decode_json() for answer in answers)
+
+
+def test_cluster_upgrades_one_node_at_a_time_under_load(old_release, tmp_path):
+    with old_release.start_cluster(tmp_path, 3) as cluster:
+        with run_traffic(cluster.connection) as identities:
+            old_name = wait_until(lambda: get_metadata(cluster).publisher)
+            new_names = sorted(cluster.connection.node_urls.keys() - {old_name})
+            for name in new_names:
+                restart_node(cluster, name)
+            run_fedpace("config", "set", tmp_path, "max_staleness=4000", "--yes")
+            wait_for_seals(cluster)
+
+            cluster.stop_nodes([old_name])
+            wait_until(lambda: get_metadata(cluster).publisher != old_name)
+            run_fedpace("rollback", tmp_path, 2, "--yes")
+            old_release.run_fedpace("config", "set", tmp_path, "max_staleness=3000", "--yes")
+            wait_for_seals(cluster)
+            cluster.start_node(old_name, old_release.environment)
+            cluster.wait_until_ready()
+            for name in ("fedbuff", "fedasync", "fedpace"):
+                run_fedpace("config", "set", tmp_path, f"policy.name={name}", "--yes")
+                upload_and_resolve(cluster.connection, name)
+            wait_for_seals(cluster)
+
+        wait_until(lambda: have_equal_metadata(cluster))
+        old_metadata = get_metadata(cluster)
+        assert old_metadata.format_version == 1
+        for status in run_json("status", tmp_path), get_old_status(old_release, tmp_path):
+            assert all(status["nodes"].values())
+        old_release.run_fedpace("verify", tmp_path)
+
+        with run_traffic(cluster.connection) as later_identities:
+            restart_node(cluster, old_name)
+            wait_until(lambda: get_metadata(cluster).format_version == 2)
+            wait_for_seals(cluster)
+        policy = get_metadata(cluster).settings.policy
+        assert policy.name == upgrade_policy_spec(old_metadata.settings.policy).name
+
+        cluster.stop_nodes([old_name])
+        cluster.start_node(old_name, old_release.environment)
+        assert wait_until(cluster.remove_exited_nodes) == {old_name: 1}
+        last_line = cluster.get_log_path(old_name).read_text().splitlines()[-1]
+        assert "format_version=[2], but this release reads only 1" in last_line
+
+        run_fedpace("pause", tmp_path, "--yes")
+        statuses = []
+        for device_id, base_version in identities + later_identities:
+            with open_device(cluster.connection, device_id) as device:
+                statuses.append(device.get_receipt(base_version).status)
+        assert "pending" not in statuses
+        assert run_json("verify", tmp_path)["update_count"] == statuses.count("applied") + 3
+
+
+def get_old_status(old_release, directory):
+    return json.loads(old_release.run_fedpace("status", directory, "--json"))
+
+
+def test_limited_node_keeps_format_1_and_can_be_downgraded(old_release, tmp_path):
+    with old_release.start_cluster(tmp_path, 1) as cluster:
+        restart_node(cluster, "node1", {MAX_FORMAT_VARIABLE: "1"})
+        with run_traffic(cluster.connection):
+            wait_for_seals(cluster)
+        restart_node(cluster, "node1", old_release.environment)
+        assert upload_and_resolve(cluster.connection, "after the downgrade").status == "applied"
+        old_release.run_fedpace("verify", tmp_path)
