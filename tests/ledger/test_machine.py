@@ -100,7 +100,8 @@ def test_rollback_publishes_a_new_number_and_rejects_the_buffer(coordinator):
     assert coordinator.apply_record(rollback)
     assert not coordinator.apply_record(rollback)
     entry = coordinator.state.get_current_entry()
-    assert (entry.version, entry.training, entry.policy_state) == (2, initial_entry.training, None)
+    assert (entry.version, entry.training) == (2, initial_entry.training)
+    assert entry.policy_state == coordinator.state.metadata.versions[1].policy_state
     assert coordinator.get_outcome("a", 1) is Outcome.ROLLED_BACK
     assert coordinator.state.check_admission(None, 1) is Reason.TOO_STALE
 

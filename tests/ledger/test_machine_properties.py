@@ -4,6 +4,7 @@ A record that stays in `in_flight` is a writer that crashed or timed out before 
 """
 
 import asyncio
+import dataclasses
 
 import msgspec
 from hypothesis import settings
@@ -134,7 +135,8 @@ class LedgerMachine(RuleBasedStateMachine):
                 selection = select_logged_updates(state, record)
                 checkpoint = await replay_publication(selection, record, checkpoint, compute_totals)
             elif is_valid and isinstance(record, records.RollbackRecord):
-                checkpoint = coordinator.read_checkpoint(checker.get_current_entry())
+                restored = coordinator.read_checkpoint(checker.get_current_entry())
+                checkpoint = dataclasses.replace(restored, policy=checkpoint.policy)
             apply_record(state, sequence, record)
         assert checkpoint.training.tobytes() == coordinator.read_checkpoint().training.tobytes()
 

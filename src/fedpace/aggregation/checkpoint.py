@@ -12,10 +12,11 @@ from fedpace.policy.interface import PolicySpec, PolicyState
 
 @dataclass(frozen=True)
 class SavedPolicy:
-    """`state` belongs to the policy `spec`; any other policy starts afresh."""
+    """`state` belongs to the policy `spec`; see `fedpace.aggregation.continuation`."""
 
     spec: PolicySpec
     state: PolicyState
+    is_rolled_back: bool = False  # A rollback has replaced the model since the state's last step.
 
 
 @dataclass(frozen=True)
@@ -34,6 +35,7 @@ class StoredArray(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
 class StoredPolicy(msgspec.Struct, forbid_unknown_fields=True):
     spec: PolicySpec
     arrays: dict[str, StoredArray]
+    is_rolled_back: bool = False
 
 
 def encode_policy(policy: SavedPolicy) -> bytes:
@@ -41,7 +43,7 @@ def encode_policy(policy: SavedPolicy) -> bytes:
         name: StoredArray(array.dtype.str, array.shape, array.ravel().view(np.uint8).data)
         for name, array in policy.state.items()
     }
-    return encode_value(StoredPolicy(policy.spec, arrays))
+    return encode_value(StoredPolicy(policy.spec, arrays, policy.is_rolled_back))
 
 
 def decode_policy(data: bytes | memoryview) -> SavedPolicy:
@@ -51,4 +53,4 @@ def decode_policy(data: bytes | memoryview) -> SavedPolicy:
         name: np.frombuffer(array.data, array.dtype).reshape(array.shape).copy()
         for name, array in stored.arrays.items()
     }
-    return SavedPolicy(stored.spec, state)
+    return SavedPolicy(stored.spec, state, stored.is_rolled_back)

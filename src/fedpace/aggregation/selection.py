@@ -28,6 +28,7 @@ class Selection:
     rows: Rows
     outcomes: NDArray[np.uint8]
     segments: dict[int, Extent]
+    format_version: int
 
     def get_applied_rows(self) -> Rows:
         return self.rows.compress(self.outcomes == Outcome.APPLIED)
@@ -52,6 +53,7 @@ def select_updates(
         rows=rows,
         outcomes=np.where(is_stale, Outcome.TOO_STALE, Outcome.APPLIED).astype(np.uint8),
         segments=dict(metadata.segments),
+        format_version=metadata.format_version,
     )
 
 

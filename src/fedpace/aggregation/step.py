@@ -18,6 +18,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedpace.aggregation.checkpoint import Checkpoint, SavedPolicy
+from fedpace.aggregation.continuation import load_policy_state, mark_rollback, select_start
 from fedpace.aggregation.selection import Selection
 from fedpace.aggregation.sums import FixedPointWeights, IntegerArray, quantize_weights
 from fedpace.errors import FedpaceError
@@ -106,6 +107,7 @@ def plan_step(selection: Selection, parent: Checkpoint) -> StepPlan:
     """
     schema, settings, rows = selection.schema, selection.settings, selection.get_applied_rows()
     policy = create_policy(settings.policy)
+    parent = select_start(selection, parent, policy)
     context = StepContext(
         version=selection.parent.version,
         elapsed_seconds=selection.time_seconds - selection.parent.time_seconds,
@@ -124,10 +126,8 @@ def plan_step(selection: Selection, parent: Checkpoint) -> StepPlan:
         work_fraction=np.ones(len(rows)),
     )
     with _report_policy_failure():
-        saved = parent.policy
-        if saved is None or saved.spec != settings.policy:
-            saved = SavedPolicy(settings.policy, policy.initialize_state(context))
-        weights = np.asarray(policy.compute_weights(saved.state, context, batch), np.float64)
+        state = load_policy_state(parent.policy, policy, context)
+        weights = np.asarray(policy.compute_weights(state, context, batch), np.float64)
         _check_array("weights", weights.astype(np.float32), (max(1, len(weights)), len(rows)))
     all_weights = weights
     if _has_statistics(schema):
@@ -136,9 +136,7 @@ def plan_step(selection: Selection, parent: Checkpoint) -> StepPlan:
         shares = _compute_clipping(batch.norm) / (len(rows) * (1 + batch.staleness))
         all_weights = np.vstack([weights, shares])
     fixed_point = quantize_weights(all_weights, batch.norm)
-    return StepPlan(
-        selection, parent, policy, saved.state, context, rows, batch, weights, fixed_point
-    )
+    return StepPlan(selection, parent, policy, state, context, rows, batch, weights, fixed_point)
 
 
 def finish_step(plan: StepPlan, totals: IntegerArray) -> Publication:
@@ -179,7 +177,9 @@ def skip_step(selection: Selection, parent: Checkpoint) -> Publication:
     """
     is_failed = selection.outcomes == Outcome.APPLIED
     outcomes = np.where(is_failed, Outcome.STEP_FAILED, selection.outcomes).astype(np.uint8)
-    checkpoint = replace(parent, policy=None) if is_failed.any() else parent
+    checkpoint = (
+        replace(parent, policy=None) if is_failed.any() else mark_rollback(selection, parent)
+    )
     return Publication(
         replace(selection, outcomes=outcomes), checkpoint, selection.parent.pace, np.empty(0)
     )

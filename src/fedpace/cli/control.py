@@ -50,12 +50,12 @@ def roll_back_model(
     version: Annotated[int, typer.Argument(min=0, help="The version whose weights to restore.")],
     is_confirmed: YesOption = False,
 ) -> None:
-    """Publish an earlier version's weights under a new, higher number."""
+    """Publish an earlier version's inference weights under a new, higher number."""
     from fedpace.deployment.sources import call_admin_api
 
     confirm_action(
-        f"Restore version {version}? Pending updates are rejected, training in progress is "
-        "refused as too stale, and the policy starts afresh.",
+        f"Restore version {version}? Pending updates are rejected, and training in progress is "
+        "refused as too stale.",
         is_confirmed,
     )
     new_version = call_admin_api(directory, lambda client: client.roll_back(version))
@@ -87,8 +87,9 @@ def set_settings(
     def apply_change(settings: "Settings") -> "Settings":
         return override_settings(settings, assignments)
 
-    current = call_admin_api(directory, lambda client: client.get_metadata()).settings
-    for consequence in current.list_irreversible_effects(apply_change(current)):
+    metadata = call_admin_api(directory, lambda client: client.get_metadata())
+    current, changed = metadata.settings, apply_change(metadata.settings)
+    for consequence in current.list_irreversible_effects(changed, metadata.format_version):
         confirm_action(f"{consequence} Continue?", is_confirmed)
     call_admin_api(directory, lambda client: client.change_settings(apply_change))
     typer.echo(f"In force: {' '.join(assignments)}")

@@ -11,10 +11,12 @@ from fedpace.deployment.installation import create_installation
 from fedpace.deployment.layout import Layout
 from fedpace.errors import InputError
 from fedpace.history.export import FILES_DIRECTORY_NAME, open_export
+from fedpace.history.reader import HistorySource
 from fedpace.ledger.machine import apply_record
-from fedpace.ledger.records import RestoreRecord, encode_value
+from fedpace.ledger.records import FORMAT_VERSION, Extent, Record, RestoreRecord, encode_value
 from fedpace.ledger.state import LedgerState, Metadata
 from fedpace.server.bootstrap import open_offline_store, write_bootstrap
+from fedpace.server.publication.upgrader import build_upgrade_record
 
 # A record names versions as 64-bit integers, and JSON readers keep only 53 bits.
 _MAX_VERSION = 2**53
@@ -51,11 +53,21 @@ def import_installation(
         credentials_from=credentials_from,
     ) as created:
         records = list(source.history.records)
-        for record in (
-            RestoreRecord(time.time(), created.members, next_version, credentials_from is None),
+        has_policy_state = asyncio.run(_is_readable(source, source.history.policy_state))
+        is_outdated = state.metadata.format_version < FORMAT_VERSION
+        new_records: list[Record] = [
+            *([build_upgrade_record(state.metadata)] if is_outdated else []),
+            RestoreRecord(
+                time.time(),
+                created.members,
+                next_version,
+                has_new_credentials=credentials_from is None,
+                keeps_policy_state=has_policy_state,
+            ),
             # Revocations and key rotations that came after the export.
             created.connection.issuer.state,
-        ):
+        ]
+        for record in new_records:
             apply_record(state, state.metadata.sequence + 1, record)
             records.append((state.metadata.sequence, encode_value(record)))
         first_directory = created.seed_directories[0]
@@ -67,6 +79,10 @@ def import_installation(
 
         asyncio.run(write_state())
     return created.connection
+
+
+async def _is_readable(source: HistorySource, extent: Extent | None) -> bool:
+    return extent is not None and (await source.read_extents([extent]))[0] is not None
 
 
 def _check_next_version(state: LedgerState, next_version: int | None, keep_version: bool) -> None:

@@ -8,6 +8,7 @@ import asyncio
 from collections import deque
 from collections.abc import Callable, Coroutine
 from contextlib import aclosing
+from dataclasses import replace
 from typing import Any, NamedTuple, TypeVar
 
 import msgspec
@@ -202,4 +203,6 @@ async def _replay_version(items: _ReadAhead, version: _Version, parent: Checkpoi
     for _ in group_indexes:  # Left over only if the step failed before it summed.
         await items.get_item()
     stored: Checkpoint = await items.get_item()
-    return stored if version.publication is None else parent
+    if version.publication is not None:
+        return parent
+    return replace(stored, policy=parent.policy if version.entry.policy_state else None)

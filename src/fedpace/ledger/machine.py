@@ -176,7 +176,7 @@ def _apply_control_record(
                 inference=record.inference,
                 restored_version=record.restored_version,
             )
-            _restart_from_version(state, entry)
+            _restart_from_version(state, entry, keeps_policy_state=metadata.format_version >= 2)
         case records.SettingsRecord():
             if record.initial_pace and record.settings.policy != metadata.settings.policy:
                 metadata.versions[metadata.version] = msgspec.structs.replace(
@@ -212,7 +212,11 @@ def _apply_restore(state: LedgerState, record: records.RestoreRecord) -> None:
             time_seconds=record.time_seconds,
             restored_version=metadata.version,
         )
-        _restart_from_version(state, entry)
+        if metadata.format_version >= 2:
+            entry = msgspec.structs.replace(
+                entry, inference=metadata.inference, restored_version=metadata.inference_version
+            )
+        _restart_from_version(state, entry, keeps_policy_state=record.keeps_policy_state)
 
 
 def _apply_metadata_record(metadata: Metadata, record: Record) -> bool:
@@ -254,15 +258,18 @@ def _apply_metadata_record(metadata: Metadata, record: Record) -> bool:
     return True
 
 
-def _restart_from_version(state: LedgerState, entry: VersionEntry) -> None:
-    """Publish `entry` with no policy state, and make every older base version unusable."""
+def _restart_from_version(
+    state: LedgerState, entry: VersionEntry, *, keeps_policy_state: bool
+) -> None:
+    """Publish and serve `entry`, and make every older base version unusable."""
     metadata, numbers = state.metadata, state.updates.get_pending_numbers()
     resolutions = np.zeros(len(numbers), RESOLUTION_DTYPE)
     resolutions["outcome"] = Outcome.ROLLED_BACK
     entry = msgspec.structs.replace(
         entry,
         time_seconds=max(entry.time_seconds, metadata.time_seconds),
-        policy_state=None,
+        training=entry.inference if metadata.format_version >= 2 else entry.training,
+        policy_state=entry.policy_state if keeps_policy_state else None,
         applied_count=0,
         rejected_count=len(numbers),
     )

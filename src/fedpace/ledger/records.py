@@ -81,7 +81,7 @@ class StoredWeights(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 
 class VersionEntry(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """A published version. `policy_state` is None where the policy starts afresh from it."""
+    """A published version. `policy_state` is None if the next step must initialize it."""
 
     version: int
     time_seconds: float
@@ -220,7 +220,10 @@ class PublicationRecord(WriterRecord, frozen=True, tag="publication"):
 
 
 class RollbackRecord(WriterRecord, frozen=True, tag="rollback"):
-    """Publishes an old model as the next version, and rejects every pending update."""
+    """Publishes an old model as the next version, and rejects every pending update.
+
+    From format 2 on, `inference` also becomes the training weights, and the policy state is kept.
+    """
 
     time_seconds: float
     restored_version: int
@@ -325,6 +328,7 @@ class RestoreRecord(_Record, frozen=True, tag="restore"):
     members: list[Member]
     version: int | None
     has_new_credentials: bool = False
+    keeps_policy_state: bool = False  # Whether the republished version inherits it.
 
 
 Record = (

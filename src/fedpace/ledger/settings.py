@@ -8,6 +8,7 @@ import msgspec
 
 from fedpace.policy.interface import Pace, PolicySpec
 from fedpace.policy.registry import resolve_options
+from fedpace.policy.resumption import is_resumable_change
 
 _Positive = Annotated[float, msgspec.Meta(gt=0, le=sys.float_info.max)]
 _NonNegative = Annotated[float, msgspec.Meta(ge=0, le=sys.float_info.max)]
@@ -60,7 +61,7 @@ class Settings(_Section, frozen=True):
         """Return the settings as the ledger logs them, with every policy option spelled out."""
         return msgspec.structs.replace(self, policy=resolve_options(self.policy))
 
-    def list_irreversible_effects(self, changed: "Settings") -> list[str]:
+    def list_irreversible_effects(self, changed: "Settings", format_version: int = 2) -> list[str]:
         """Describe what replacing these settings with `changed` destroys."""
         effects, prune_count = [], changed.retention.prune_after_versions
         # Pruning waits for an archive, so without it the same setting deletes the only copies.
@@ -76,8 +77,10 @@ class Settings(_Section, frozen=True):
                 f"Updates more than {changed.max_staleness} versions stale will be rejected, "
                 "including acknowledged ones."
             )
-        if changed.policy != self.policy:
-            effects.append("The policy's state will be discarded; the model is kept.")
+        if changed.policy != self.policy and not (
+            format_version >= 2 and is_resumable_change(self.policy, changed.policy)
+        ):
+            effects.append("The policy's state will be discarded; the served model is kept.")
         return effects
 
     def limit_pace(self, pace: Pace) -> Pace:

@@ -11,6 +11,8 @@ from fedpace.history.reader import MAX_GROUP_SIZE, capture_history
 from fedpace.ledger import records
 from fedpace.ledger.records import Extent, decode_value, encode_value
 from fedpace.log.ledger_log import MAX_RECORD_BYTES
+from fedpace.policy.interface import Pace
+from fedpace.policy.resumption import is_resumable_change
 from fedpace.server.config import validate_member
 from fedpace.server.http.routing import Route, get_model_prefix
 from fedpace.server.services import Services
@@ -64,7 +66,12 @@ class AdminApi:
         await authorize_administrator(self._services, request)
         record = await request.read_json(_CONTROL_RECORD_TYPE, MAX_RECORD_BYTES)
         if isinstance(record, records.SettingsRecord):
-            pace = validate_settings(record.settings)
+            pace: Pace | None = validate_settings(record.settings)
+            metadata = self._replica.state.metadata
+            if metadata.format_version >= 2 and is_resumable_change(
+                metadata.settings.policy, record.settings.policy
+            ):
+                pace = None  # The pace that the policy has learned stays in force.
             record = msgspec.structs.replace(
                 record, settings=record.settings.resolve_defaults(), initial_pace=pace
             )

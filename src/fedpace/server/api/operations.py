@@ -94,19 +94,18 @@ class OperationsApi:
         if entry.version < replica.state.metadata.pruned_version:
             raise RefusedError(Reason.PRUNED, f"version={entry.version} was pruned")
         # The next step reads these weights. Their old copies may be only in an archive.
-        incarnation, copies = replica.incarnation, {}
-        for weights in {entry.training, entry.inference}:
-            content = await self._services.versions.read_weights(entry.version, weights)
-            extent = await self._services.store.append("rollback", [content])
-            copies[weights] = StoredWeights(weights.digest, extent)
+        incarnation = replica.incarnation
+        content = await self._services.versions.read_weights(entry.version, entry.inference)
+        extent = await self._services.store.append("rollback", [content])
+        weights = StoredWeights(entry.inference.digest, extent)
         await replica.commit_record(
             RollbackRecord(
                 node=replica.node_name,
                 incarnation=incarnation,
                 time_seconds=replica.clock.get_time(),
                 restored_version=entry.version,
-                training=copies[entry.training],
-                inference=copies[entry.inference],
+                training=weights,
+                inference=weights,
                 control_epoch=rollback.control_epoch,
             )
         )

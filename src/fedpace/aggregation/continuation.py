@@ -1,0 +1,43 @@
+"""The weights and the policy state from which a step starts, after any interruption.
+
+A policy without a usable state starts from the inference weights. Its training weights would be
+served at once, and they are worse than their average. Format 1 keeps the training weights, so that
+its history replays.
+"""
+
+from dataclasses import replace
+
+from fedpace.aggregation.checkpoint import Checkpoint, SavedPolicy
+from fedpace.aggregation.selection import Selection
+from fedpace.policy.interface import Policy, PolicyState, ResumablePolicy, StepContext
+
+
+def mark_rollback(selection: Selection, parent: Checkpoint) -> Checkpoint:
+    """Note in the policy state that `parent` was restored. The note lasts until the next step."""
+    if parent.policy is None or selection.parent.restored_version is None:
+        return parent
+    return replace(parent, policy=replace(parent.policy, is_rolled_back=True))
+
+
+def select_start(selection: Selection, parent: Checkpoint, policy: Policy) -> Checkpoint:
+    """Return `parent` if `policy` can use its state, and otherwise a checkpoint without one."""
+    parent = mark_rollback(selection, parent)
+    saved, spec = parent.policy, selection.settings.policy
+    if saved is not None and saved.spec == spec and not saved.is_rolled_back:
+        return parent
+    if selection.format_version < 2:
+        return replace(parent, policy=None)
+    if saved is not None and saved.spec.name == spec.name and isinstance(policy, ResumablePolicy):
+        return parent
+    return Checkpoint(parent.inference, parent.inference)
+
+
+def load_policy_state(
+    saved: SavedPolicy | None, policy: Policy, context: StepContext
+) -> PolicyState:
+    """`saved` is from the result of `select_start`."""
+    if saved is None:
+        return policy.initialize_state(context)
+    if saved.is_rolled_back and isinstance(policy, ResumablePolicy):
+        return policy.resume_state(saved.state, context)
+    return saved.state
