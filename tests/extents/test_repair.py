@@ -198,3 +198,27 @@ async def test_repair_resumes_without_backoff_when_space_is_freed(
             )
         )
     await cluster.wait_for_copies([extent], VOTERS)
+
+
+async def test_old_disk_reports_missing_copies_during_its_walk(
+    start_maintained: StartMaintained, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    cluster = await start_maintained()
+    await cluster.wait_for_copies([await cluster.upload_update("node2")], VOTERS)
+    await cluster.stop_node("node3")
+    extents, missing_counts = await _write_history(cluster), []
+    repair_extents = repair.Repairer.repair_extents
+
+    async def record_missing_count(repairer: repair.Repairer, batch: list[Extent]) -> object:
+        failures = await repair_extents(repairer, batch)
+        if batch and repairer is cluster.stores["node3"].repairer:
+            missing_counts.append(cluster.stores["node3"].get_status().missing_count)
+        return failures
+
+    monkeypatch.setattr(repair.Repairer, "repair_extents", record_missing_count)
+    await cluster.start_node("node3")
+    await cluster.wait_for_copies(extents, VOTERS)
+    store = cluster.stores["node3"]
+    await wait_until_async(lambda: store.get_status().missing_count == 0)
+    assert min(missing_counts) > 0
+    assert store.topology.disk.space.restored_bytes > 0

@@ -36,3 +36,16 @@ def test_periodic_pruning_is_no_growth(monkeypatch: pytest.MonkeyPatch) -> None:
 
 def test_missing_directory_has_no_free_space(tmp_path: Path) -> None:
     assert not space.DiskSpace(tmp_path / "missing", 0).has_free_space()
+
+
+def test_refill_and_backlog_after_a_restart_are_no_trend(monkeypatch: pytest.MonkeyPatch) -> None:
+    minute = 0
+    monkeypatch.setattr(space, "time", SimpleNamespace(monotonic=lambda: 60.0 * minute))
+    monkeypatch.setattr(space, "shutil", SimpleNamespace(disk_usage=lambda _: (0, 0, _FREE_BYTES)))
+    disk_space, forecasts = space.DiskSpace(Path(), _RESERVED_BYTES), []
+    disk_space.written_bytes = 30_000
+    for minute in range(1, 9):  # noqa: B007
+        disk_space.restored_bytes += 9000
+        disk_space.written_bytes += 10_000
+        forecasts.append(disk_space.compute_days_until_full())
+    assert forecasts == [None] * 3 + [pytest.approx(1.0)] * 5

@@ -1,5 +1,6 @@
 import asyncio
 import errno
+import fcntl
 import os
 import stat
 from collections.abc import Callable
@@ -257,4 +258,20 @@ async def test_file_system_without_direct_io_works(
         return function(path, flags, *arguments, **options)
 
     monkeypatch.setattr(os, "open", open_without_direct_io)
+    assert store.read_local(await store.append("payload", [_DATA])) == _DATA
+
+
+@pytest.mark.parametrize("function_name", ["pwrite", "preadv"])
+async def test_file_system_with_sectors_above_the_block_size_works(
+    start_stores: StartStores, monkeypatch: pytest.MonkeyPatch, function_name: str
+) -> None:
+    """There, `open` accepts O_DIRECT, and then each read and write is misaligned."""
+    store, function = (await start_stores(1))["node1"], getattr(os, function_name)
+
+    def refuse_direct_io(descriptor: int, *arguments: object) -> int:
+        if fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_DIRECT:
+            raise OSError(errno.EINVAL, os.strerror(errno.EINVAL))
+        return function(descriptor, *arguments)
+
+    monkeypatch.setattr(os, function_name, refuse_direct_io)
     assert store.read_local(await store.append("payload", [_DATA])) == _DATA

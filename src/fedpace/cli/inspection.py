@@ -110,9 +110,10 @@ def show_lineage(
     count: _CountOption = 20,
     as_json: JsonOption = False,
 ) -> None:
-    """Show the updates that a version applied or rejected, heaviest first. JSON has all of them."""
+    """Show the updates that a version applied or rejected: outliers, then the heaviest."""
     from fedpace.deployment.sources import open_history
     from fedpace.history.lineage import find_lineage
+    from fedpace.history.outliers import OUTLIER_NORM_RATIO, rank_updates
 
     async def read_lineage() -> "LineageStep":
         async with open_history(directory) as source:
@@ -130,6 +131,12 @@ def show_lineage(
             f"Version {version} ({origin}), published {format_time(summary.time_seconds)} UTC: "
             f"{summary.applied_count:,} applied, {summary.rejected_count:,} rejected"
         )
+    ranked = rank_updates(step.updates)
+    if outlier_count := sum(item.is_outlier for item in ranked):
+        typer.echo(
+            f"Outliers, listed first: {outlier_count:,}, whose norm differs from the median by a "
+            f"factor of {OUTLIER_NORM_RATIO:g} or more"
+        )
     print_table(
         {
             "device": item.device_id,
@@ -137,11 +144,14 @@ def show_lineage(
             "staleness": item.staleness,
             "weight": item.weight,
             "norm": item.norm,
+            "norm / median": norm_ratio,
             "samples": item.sample_count,
             "reason": item.reason,
         }
-        for item in sorted(step.updates, key=lambda item: -(item.weight or 0))[:count]
+        for item, norm_ratio in ranked[:count]
     )
+    if len(ranked) > count:
+        typer.echo(f"Showing {count:,} of {len(ranked):,} updates; use --count or --json for more.")
 
 
 def _print_status(status: "ClusterStatus") -> None:

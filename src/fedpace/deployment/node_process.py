@@ -8,6 +8,7 @@ from pathlib import Path
 
 from threadpoolctl import threadpool_limits
 
+from fedpace.deployment.bind_address import resolve_bind_host
 from fedpace.deployment.limits import raise_open_file_limit
 from fedpace.deployment.logs import configure_logging
 from fedpace.deployment.node_files import find_node_directory, load_node_config, sync_node_files
@@ -26,7 +27,7 @@ def run_node_process(path: Path, *, log_level: str, stop_with_parent: bool) -> N
         _watch_parent()
     # Idle BLAS threads spin, and would take cores from ingest.
     with threadpool_limits(1):
-        run_node(directory, config)
+        run_node(directory, resolve_bind_host(config))
 
 
 def _watch_parent() -> None:

@@ -44,8 +44,9 @@ async def wait_for_redundancy(
 def _find_problem(node: NodeStatus | None) -> str | None:
     if node is None or not node.has_quorum:
         return "is not serving"
-    if any(problem.code == "etcd_waiting" for problem in node.problems):
-        return "does not vote yet"
+    for problem in node.problems:
+        if problem.code == "etcd_waiting":
+            return f"does not vote yet ({problem.message})"
     if node.storage.is_repairing or node.storage.missing_count:
         return "is restoring its copies"
     return None

@@ -169,8 +169,16 @@ class Archive:
         # obstore reports some bad settings as a Rust panic, whose class cannot be imported.
         # Letting it through would stop every node, since `archive_url` is a logged setting.
         except Exception as error:
-            cause = str(error).partition("\n")[0] or f"timeout_seconds={_TIMEOUT_SECONDS} passed"
+            cause = _describe_error(error) or f"timeout_seconds={_TIMEOUT_SECONDS} passed"
             raise UnavailableError(f"archive_url={self.url} failed: {cause}") from error
+
+
+def _describe_error(error: Exception) -> str:
+    """Return one line, with the code and message of an S3 response but not its signed request."""
+    text = str(error)
+    summary = re.split(r"\n|<\?xml|<Error>", text, maxsplit=1)[0]
+    details = (re.search(f"<{tag}>([^<]{{1,500}})", text) for tag in ("Code", "Message"))
+    return " ".join(" ".join([summary, ": ".join(match[1] for match in details if match)]).split())
 
 
 def _replace_file(root: Path, object_path: str, data: memoryview) -> None:
@@ -203,7 +211,8 @@ def _create_store(url: str) -> LocalStore | S3Store:
     return S3Store(
         bucket,
         prefix=prefix or None,
-        config=cast("S3Config", parameters),
+        # A bucket with Object Lock refuses a put that has no checksum header.
+        config=cast("S3Config", {**parameters, "checksum_algorithm": "SHA256"}),
         client_options={
             "allow_http": parameters.get("endpoint", "").startswith("http://"),
             "timeout": timedelta(seconds=120),

@@ -36,6 +36,7 @@ from fedpace.transport.buffers import (
 )
 
 _Range = TypeVar("_Range", bound=ByteRange)
+_Result = TypeVar("_Result")
 
 # Forgetting a name costs only one more fsync of the directory.
 _MAX_DURABLE_NAME_COUNT = 1024
@@ -65,15 +66,21 @@ class LocalFiles:
     def read_range(self, file_name: str, offset: int, length: int) -> memoryview | None:
         """Return unverified bytes, or None if they are unreadable or past the end of the file."""
         skipped_bytes = offset % BLOCK_BYTES
-        blocks, position = allocate_aligned(round_up_to_block(skipped_bytes + length)), 0
-        try:
-            with self._open_file(file_name, os.O_RDONLY | self._direct_flag) as descriptor:
+        blocks = allocate_aligned(round_up_to_block(skipped_bytes + length))
+
+        def read_blocks(direct_flag: int) -> int:
+            position = 0
+            with self._open_file(file_name, os.O_RDONLY | direct_flag) as descriptor:
                 while position < skipped_bytes + length:
                     block_offset = offset - skipped_bytes + position
                     read_bytes = os.preadv(descriptor, [blocks[position:]], block_offset)
                     position += read_bytes
                     if read_bytes == 0 or read_bytes % BLOCK_BYTES:
                         break
+            return position
+
+        try:
+            position = self._run_direct_io(read_blocks)
         except OSError as error:
             if error.errno in (errno.EMFILE, errno.ENFILE, errno.ENOMEM):
                 raise  # This says nothing about the copy.
@@ -161,7 +168,9 @@ class LocalFiles:
 
     def write_blocks(self, file_name: str, offset: int, blocks: memoryview) -> None:
         """Write whole blocks from aligned memory, bypassing the page cache where possible."""
-        self._write_ranges(file_name, [(offset, blocks)], os.O_WRONLY | self._direct_flag)
+        self._run_direct_io(
+            lambda flag: self._write_ranges(file_name, [(offset, blocks)], os.O_WRONLY | flag)
+        )
 
     def iterate_file_names(self) -> Iterator[str]:
         with os.scandir(self.directory) as entries:
@@ -182,6 +191,21 @@ class LocalFiles:
         for file_name in self.iterate_file_names():
             sync_path(self.directory / file_name)
         sync_path(self.directory)
+
+    def _run_direct_io(self, operation: Callable[[int], _Result]) -> _Result:
+        """Call `operation` with the flag O_DIRECT, or with 0 once the file system has refused it.
+
+        EINVAL comes from `open` where the flag is unsupported, and from a read or write where
+        sectors are larger than BLOCK_BYTES.
+        """
+        if direct_flag := self._direct_flag:
+            try:
+                return operation(direct_flag)
+            except OSError as error:
+                if error.errno != errno.EINVAL:
+                    raise
+                self._direct_flag = 0
+        return operation(0)
 
     def _find_holes(self, file_name: str, ranges: list[_Range]) -> list[_Range]:
         """`ranges` are in the order of their offsets."""
@@ -253,10 +277,6 @@ class LocalFiles:
         try:
             return os.open(f"{self.directory}/{file_name}", flags, 0o600)
         except OSError as error:
-            direct_flag = flags & getattr(os, "O_DIRECT", 0)
-            if error.errno == errno.EINVAL and direct_flag:
-                self._direct_flag = 0  # The file system does not support it.
-                return self._open_descriptor(file_name, flags & ~direct_flag)
             if error.errno == errno.ENOENT and flags & (os.O_WRONLY | os.O_CREAT) == os.O_WRONLY:
                 self._durable_names.discard(file_name)
                 return self._open_descriptor(file_name, flags | os.O_CREAT)

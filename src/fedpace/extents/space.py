@@ -13,6 +13,8 @@ _REFRESH_SECONDS = 0.05
 # The forecast looks back one day at most.
 _SAMPLE_SECONDS = 60.0
 _SAMPLE_COUNT = 1440
+# The backlog that devices send after a restart then falls into the earlier half of the samples.
+_MINIMUM_SAMPLE_COUNT = 5
 
 
 class DiskFullError(UnavailableError):
@@ -26,16 +28,21 @@ class _Sample(NamedTuple):
 
 
 class DiskSpace:
-    """Its owner adds to `written_bytes` and `deleted_bytes`."""
+    """Its owner adds to `written_bytes` and `deleted_bytes`.
+
+    `restored_bytes` is the part of `written_bytes` that refills the disk, and so is no trend.
+    """
 
     def __init__(self, directory: Path, reserved_bytes: int) -> None:
         self._directory, self._reserved_bytes = directory, reserved_bytes
         self.written_bytes = self.deleted_bytes = self.free_bytes = self.used_bytes = 0
+        self.restored_bytes = 0
         self._refresh_time, self._peak_bytes = -math.inf, 0
         self._samples = deque([_Sample(time.monotonic(), 0, 0)], _SAMPLE_COUNT)
 
     def has_free_space(self) -> bool:
-        now, net_bytes = time.monotonic(), self.written_bytes - self.deleted_bytes
+        now = time.monotonic()
+        net_bytes = self.written_bytes - self.restored_bytes - self.deleted_bytes
         self._peak_bytes = max(self._peak_bytes, net_bytes)
         if now - self._refresh_time >= _REFRESH_SECONDS:
             self._refresh_time = now
@@ -64,13 +71,15 @@ class DiskSpace:
         return (self.written_bytes - sample.written_bytes) / _get_age_seconds(sample)
 
     def compute_days_until_full(self) -> float | None:
-        """Return None if the files are not growing.
+        """Return None if the files are not growing, or were observed for too short a time.
 
         Pruning and archiving make the usage a sawtooth, so the growth is taken from the peak of
         the earlier half of the samples to the peak of the later half.
         """
         if not self.has_free_space():
             return 0.0
+        if len(self._samples) < _MINIMUM_SAMPLE_COUNT:
+            return None
         peaks = [*(sample.peak_bytes for sample in self._samples), self._peak_bytes]
         middle = len(peaks) // 2
         growth_bytes = max(peaks[middle:]) - max(peaks[:middle])

@@ -46,6 +46,8 @@ class ExtentStore:
     ) -> None:
         self.config, self.status = config, StorageStatus()
         disk = LocalDisk(directory, config, self.status)
+        # A lower bound on the missing extents, until a walk has finished and counted them.
+        self.uncounted_missing_count = int(not any(disk.files.iterate_file_names()))
         quorum_count = 1 if peer_client is None else 2
         self.topology = Topology(
             node_name, quorum_count, Placement(members), disk, RemoteDisks(peer_client)
@@ -157,7 +159,8 @@ class ExtentStore:
             write_bytes_per_second=space.compute_write_rate(),
             deleted_bytes=space.deleted_bytes,
             failing_nodes=self.writer.list_failing_nodes(),
-            missing_count=self.status.missing_count + self.repair_queue.count_overdue_extents(),
+            missing_count=max(self.status.missing_count, self.uncounted_missing_count)
+            + self.repair_queue.count_overdue_extents(),
             is_repairing=self.status.is_repairing or self.repair_queue.needs_scan,
             errors=dict(self.status.errors),
         )

@@ -86,6 +86,8 @@ class ReplicaChecker:
         duration_seconds = time.monotonic() - start_time
         status.missing_count = failure_count - status.lost_count
         status.is_repairing = status.missing_count > 0
+        if not queue.needs_scan:
+            self._store.uncounted_missing_count = 0
         if failure_count:
             self._retry_seconds = min(2 * self._retry_seconds or 1.0, _MAX_RETRY_SECONDS)
             self._retry_time = time.monotonic() + max(self._retry_seconds, duration_seconds)
@@ -127,7 +129,7 @@ class ReplicaChecker:
             others = [extent for extent in extents if extent.file_name not in suspect_files]
             damaged = await repairer.find_damaged(suspects, reads_data=True)
             damaged += await repairer.find_damaged(others, reads_data=False)
-            for extent, error in (await self._repair_extents(damaged)).items():
+            for extent, error in (await self._restore_extents(damaged)).items():
                 if len(failures) < _MAX_TRACKED_FAILURE_COUNT:
                     failures[extent] = isinstance(error, CorruptionError)
                 else:
@@ -144,8 +146,21 @@ class ReplicaChecker:
     async def _repair_or_request_walk(self, extents: list[Extent]) -> None:
         # Known failures are retried with a backoff. Otherwise two nodes that lack the same extent
         # would trigger each other's walks forever, each by asking the other for it.
-        if set(await self._repair_extents(extents)).difference(self._failures):
+        if failures := set(await self._repair_extents(extents)).difference(self._failures):
             self._store.repair_queue.needs_scan = True
+            self._store.uncounted_missing_count = len(failures)
+
+    async def _restore_extents(self, extents: list[Extent]) -> dict[Extent, FedpaceError]:
+        """Repair what a walk found. More may be missing until that walk has ended."""
+        needed = [extent for extent in extents if not self._is_obsolete(extent)]
+        if new_extents := set(needed).difference(self._failures):
+            self._store.uncounted_missing_count = len(new_extents)
+        # Added before the writes, so that the forecast sees no peak.
+        space = self._store.topology.disk.space
+        space.restored_bytes += sum(extent.length for extent in needed)
+        failures = await self._repair_extents(needed)
+        space.restored_bytes -= sum(extent.length for extent in failures)
+        return failures
 
     async def _repair_extents(self, extents: list[Extent]) -> dict[Extent, FedpaceError]:
         needed = [extent for extent in extents if not self._is_obsolete(extent)]

@@ -10,7 +10,7 @@ from fedpace.ledger.records import Member
 from fedpace.log.etcd import keyspace, membership, replacement, wal
 from fedpace.log.etcd.gateway import Gateway
 from fedpace.log.etcd.member import LocalMember
-from fedpace.log.etcd.process import InitialCluster
+from fedpace.log.etcd.process import InitialCluster, read_etcd_release
 from fedpace.log.etcd.threads import run_to_completion
 from fedpace.log.etcd.verification import verify_records
 from fedpace.runtime.failpoints import reach_failpoint
@@ -103,6 +103,7 @@ class CatchUp:
     async def _replace_membership(self, others: list[Member]) -> tuple[int, InitialCluster]:
         gateway, voter = self._gateway, self._member.voter
         await run_to_completion(self._member.directory.require_free_space)
+        await self._validate_release(others)
         own_members = await replacement.list_own_members(gateway, voter, others)
         if self._is_leader_suspect:
             self._is_leader_suspect = False
@@ -113,6 +114,18 @@ class CatchUp:
         await keyspace.commit_barrier(gateway, leader)
         await verify_records(gateway, leader)
         return await replacement.replace_members(gateway, voter, others, own_members)
+
+    async def _validate_release(self, others: list[Member]) -> None:
+        """A cluster takes its members' lowest release, and then refuses any earlier one."""
+        own_release = read_etcd_release()
+        release = min(
+            [await membership.read_server_release(self._gateway, item) for item in others]
+        )
+        if own_release < release:
+            raise UnavailableError(
+                f"etcd {own_release} cannot join two members that run {release}; "
+                f"install etcd {release} on this node"
+            )
 
     async def _wait_until_serving(self) -> None:
         member = self._member

@@ -1,6 +1,8 @@
 """Calls to the supervisors of the voters, including this node's own."""
 
 import asyncio
+import re
+import time
 from collections.abc import Mapping, Sequence
 from typing import TypeVar
 
@@ -43,6 +45,7 @@ class GateClient:
         self.node_name = node_name
         self.voters = {voter.name: voter for voter in voters}
         self._peer_client = peer_client
+        self._status_failures: dict[str, str] = {}  # The latest one, by voter name.
         self._own_handlers = own_handlers
 
     def get_other_voters(self) -> list[Member]:
@@ -59,12 +62,23 @@ class GateClient:
         async def read_optional_status(name: str) -> SupervisorStatus | None:
             try:
                 return await self.read_status(name)
-            except UnavailableError:
+            except UnavailableError as error:
+                self._status_failures[name] = str(error)
                 return None
 
         names = list(self.voters)
         statuses = await asyncio.gather(*map(read_optional_status, names))
         return {name: status for name, status in zip(names, statuses, strict=True) if status}
+
+    def describe_status_failures(self, names: Sequence[str]) -> str:
+        """Return why `read_statuses` omitted `names`."""
+        causes = "; ".join(self._status_failures[name] for name in names)
+        if re.search("certificate (is not yet valid|has expired|expired)|bad certificate", causes):
+            causes += (
+                "; check the nodes' clocks and certificates: this node's date is "
+                + time.strftime("%Y-%m-%d", time.gmtime())
+            )
+        return causes
 
     async def stop_member(self, name: str) -> StopReport:
         return await self._call_voter(name, STOP_CALL, None, StopReport)

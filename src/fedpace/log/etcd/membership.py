@@ -45,6 +45,10 @@ class _EmptyResponse(msgspec.Struct):
     pass
 
 
+class _VersionResponse(msgspec.Struct):
+    etcdserver: str
+
+
 class _AlarmResponse(msgspec.Struct):
     alarms: list[Alarm] = []
 
@@ -68,6 +72,12 @@ async def is_peer_url_responsive(gateway: Gateway, peer_url: str) -> bool:
     except UnavailableError:
         return False
     return True
+
+
+async def read_server_release(gateway: Gateway, voter: Member) -> str:
+    """Return the release of the etcd program that `voter` runs, such as "3.5"."""
+    data = await gateway.send_request("GET", get_peer_url(voter) / "version")
+    return ".".join(decode_response(data, _VersionResponse).etcdserver.split(".")[:2])
 
 
 async def add_learner(gateway: Gateway, voter: Member, new_voter: Member) -> None:

@@ -100,9 +100,18 @@ def find_etcd() -> Path:
     return Path(path).absolute()
 
 
+def read_etcd_release() -> str:
+    """Return the release of this node's etcd program, such as "3.5"."""
+    path = find_etcd()
+    return _check_version(str(path), path.stat().st_mtime_ns)
+
+
 @functools.cache
-def _check_version(path: str, modification_time: int) -> None:
-    """`modification_time` only keys the cache, so that a package upgrade is checked again."""
+def _check_version(path: str, modification_time: int) -> str:
+    """Return the release.
+
+    `modification_time` only keys the cache, so that a package upgrade is checked again.
+    """
     result = subprocess.run(
         [path, "--version"], env=_build_environment(), capture_output=True, errors="replace"
     )
@@ -116,6 +125,7 @@ def _check_version(path: str, modification_time: int) -> None:
             f"a cluster needs etcd {supported}, but {path} reports {reported!r}. "
             + _INSTALLATION_ADVICE
         )
+    return match[1]
 
 
 def kill_orphans(directory: MemberDirectory) -> None:

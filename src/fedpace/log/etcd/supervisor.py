@@ -203,6 +203,7 @@ class EtcdSupervisor:
                 return True
         if absent_names := sorted(other.name for other in others if other.name not in statuses):
             reason = f"etcd has no quorum, and a cold start needs {' and '.join(absent_names)}"
+            reason += f" ({self._client.describe_status_failures(absent_names)})"
             if reason != self._reason:
                 self._reason = reason
                 _logger.info("etcd is waiting", reason=reason)

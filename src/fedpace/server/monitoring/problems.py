@@ -52,7 +52,7 @@ def find_storage_problems(storage: StorageStatus, *, has_free_space: bool) -> It
     if storage.lost_count:
         yield Problem("data_lost", f"{storage.lost_count} extents have no intact copy")
     if storage.missing_count:
-        yield Problem("under_replicated", f"{storage.missing_count} extents await repair")
+        yield Problem("under_replicated", f"{storage.missing_count} or more extents await repair")
     if storage.corrupt_count or storage.write_error_count:
         yield Problem(
             "disk_errors",

@@ -1,0 +1,43 @@
+"""What the archive sends to, and reports from, a mock S3 server on loopback."""
+
+import base64
+import hashlib
+import os
+
+import pytest
+from aiohttp import web
+from aiohttp.test_utils import TestServer as MockServer
+
+from fedpace.errors import UnavailableError
+from fedpace.extents.archive import Archive
+
+_ERROR_BODY = """<?xml version="1.0" encoding="UTF-8"?>
+<Error>
+  <Code>InvalidAccessKeyId</Code><Message>The key does
+  not exist.</Message><CanonicalRequest>signed text</CanonicalRequest>
+</Error>"""
+
+
+@pytest.mark.parametrize("status", [400, 403, 404])
+async def test_put_has_a_checksum_and_its_error_keeps_the_code(monkeypatch, status):
+    checksums = []
+
+    async def refuse_request(request):
+        checksums.append(request.headers.get("x-amz-checksum-sha256"))
+        return web.Response(status=status, text=_ERROR_BODY)
+
+    application = web.Application()
+    application.router.add_put("/{path:.*}", refuse_request)
+    async with MockServer(application) as server:
+        endpoint = f"http://127.0.0.1:{server.port}"
+        for name in list(os.environ):
+            if name.startswith("AWS_") or name.lower().endswith("_proxy"):
+                monkeypatch.delenv(name)
+        monkeypatch.setenv("AWS_ACCESS_KEY_ID", "key")
+        monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "secret")
+        monkeypatch.setenv("AWS_METADATA_ENDPOINT", endpoint)
+        with pytest.raises(
+            UnavailableError, match=r"InvalidAccessKeyId: The key does not exist\.$"
+        ):
+            await Archive(f"s3://history?endpoint={endpoint}").write_range("a", 0, memoryview(b"x"))
+    assert checksums == [base64.b64encode(hashlib.sha256(b"x").digest()).decode()]
