@@ -111,6 +111,7 @@ class SuiteTask:
         self.model, self.schema, self.reports_loss = model, model.schema, reports_loss
         self._population, self._training, self._pretraining = population, training, pretraining
         self._seed, self._held_out_row_count = seed, held_out_row_count
+        self.job_sample_count = training.step_count * training.batch_size
         self._device_rows: dict[tuple[int, int, float], Rows] = {}
         self._held_out_rows: dict[float, Rows] = {}
 
@@ -171,7 +172,7 @@ class SuiteTask:
 
     def _train_batch(self, jobs: Sequence[TrainingJob]) -> list[LocalUpdate]:
         training = self._training
-        batch_size, usual_count = training.batch_size, training.step_count * training.batch_size
+        batch_size, usual_count = training.batch_size, self.job_sample_count
         job_inputs, job_targets, counts = [], [], []
         for job in jobs:
             inputs, targets = self.get_device_rows(job)
@@ -186,21 +187,19 @@ class SuiteTask:
         is_used = (np.arange(usual_count) < np.array(counts)[:, None]).astype(np.float32)
         base = np.array([job.weights for job in jobs])
         weights, optimizer = base.copy(), Optimizer(training.optimizer)
-        loss_sums, minimum_count = np.zeros(len(jobs)), min(counts)
+        base_losses, minimum_count = np.full(len(jobs), math.nan), min(counts)
         for start in range(0, max(counts), batch_size):
             rows = np.s_[:, start : start + batch_size]
-            used_counts = is_used[rows].sum(1, keepdims=True)
             previous = weights.copy() if start >= minimum_count else None
-            row_weights = is_used[rows] / np.maximum(used_counts, 1)
             losses, gradients = self.model.compute_gradients(
-                weights, inputs[rows], targets[rows], row_weights, "fleet"
+                weights, inputs[rows], targets[rows], is_used[rows] / batch_size, "fleet"
             )
             weights -= training.learning_rate * optimizer.compute_direction(gradients)
-            loss_sums += (losses * is_used[rows]).sum(1)
+            if start == 0 and self.reports_loss:  # The protocol asks for the base model's loss.
+                base_losses = (losses * is_used[rows]).sum(1) / is_used[rows].sum(1)
             if previous is not None:  # Finished jobs keep their weights and statistics.
-                np.copyto(weights, previous, where=used_counts == 0)
-        mean_losses = (loss_sums / counts).tolist() if self.reports_loss else [math.nan] * len(jobs)
-        return list(map(LocalUpdate, weights - base, counts, mean_losses))
+                np.copyto(weights, previous, where=is_used[:, start, None] == 0)
+        return list(map(LocalUpdate, weights - base, counts, base_losses.tolist()))
 
     @cached_property
     def _initial_weights(self) -> Vector:
