@@ -1,7 +1,9 @@
 """Calls to asynchronous clients from synchronous code."""
 
 import asyncio
+import concurrent.futures
 import os
+import queue
 import selectors
 import threading
 from collections.abc import Callable, Coroutine
@@ -11,6 +13,31 @@ _Result = TypeVar("_Result")
 _Parameters = ParamSpec("_Parameters")
 # Not epoll, whose registrations a forked child shares with its parent and removes when it exits.
 _Selector = getattr(selectors, "PollSelector", selectors.SelectSelector)
+
+
+class CallingThread:
+    """Lets a coroutine run functions on the thread that waits for it.
+
+    A training function then sees that thread's thread-local state, and Ctrl-C interrupts it.
+    """
+
+    def __init__(self) -> None:
+        self._calls: queue.SimpleQueue[
+            tuple[Callable[[], Any], concurrent.futures.Future[Any]] | None
+        ] = queue.SimpleQueue()
+
+    async def call_function(self, function: Callable[[], _Result]) -> _Result:
+        result: concurrent.futures.Future[_Result] = concurrent.futures.Future()
+        self._calls.put((function, result))
+        return await asyncio.wrap_future(result)
+
+    def serve_calls(self, coroutine_result: concurrent.futures.Future[Any]) -> None:
+        """Run functions until the coroutine ends. Their exceptions are raised here."""
+        coroutine_result.add_done_callback(lambda _: self._calls.put(None))
+        while (call := self._calls.get()) is not None:
+            function, result = call
+            if result.set_running_or_notify_cancel():
+                result.set_result(function())
 
 
 class LoopThread:
@@ -28,11 +55,15 @@ class LoopThread:
         self._thread = threading.Thread(target=self._loop.run_forever, daemon=True)
         self._thread.start()
 
-    def run_coroutine(self, coroutine: Coroutine[Any, Any, _Result]) -> _Result:
+    def run_coroutine(
+        self, coroutine: Coroutine[Any, Any, _Result], thread: CallingThread | None = None
+    ) -> _Result:
         if self._process_id != os.getpid() and not self.is_closed():
             self._start_loop()
         future = asyncio.run_coroutine_threadsafe(coroutine, self._loop)
         try:
+            if thread is not None:
+                thread.serve_calls(future)
             return future.result()
         finally:
             future.cancel()  # After KeyboardInterrupt the coroutine is still running.

@@ -5,26 +5,35 @@ UnavailableError at the deadline of its RetryPolicy.
 """
 
 import ssl
-from collections.abc import Callable, Sequence
-from dataclasses import dataclass
-from typing import Literal, Protocol, Self, TypedDict, Unpack
+from collections.abc import Callable, Iterable, Sequence
+from dataclasses import dataclass, replace
+from functools import partial
+from typing import Protocol, Self, TypedDict, Unpack
 from urllib.parse import quote
 
 import aiohttp
 import numpy as np
 
+from fedpace.client import payloads
 from fedpace.client.blocking import LoopThread, make_blocking
 from fedpace.client.device_transfers import Download, Upload
+from fedpace.client.payloads import WeightsKind as WeightsKind
+from fedpace.client.payloads import WeightsOffer
 from fedpace.client.retry import RetryPolicy, TransientError
 from fedpace.client.transport import Exchange, ProtocolError, Transport
 from fedpace.errors import FedpaceError, InputError
-from fedpace.model.encoding import ByteBuffer, Encoding, compute_digest, encode_vector
-from fedpace.model.schema import ModelSchema, TensorSpec, Vector
-from fedpace.protocol import messages
-from fedpace.protocol.messages import CheckIn, Receipt
+from fedpace.model.encoding import (
+    ByteBuffer,
+    Encoding,
+    compute_digest,
+    decode_vector,
+    encode_vector,
+    get_payload_length,
+)
+from fedpace.model.schema import ModelSchema, Vector
+from fedpace.protocol import messages, validation
+from fedpace.protocol.messages import CheckIn, EncodingName, Feature, Receipt
 from fedpace.protocol.reasons import Reason, RefusedError
-
-WeightsKind = Literal["training", "inference"]
 
 
 class OutdatedVersionError(FedpaceError):
@@ -43,11 +52,16 @@ class BaseVersion(Protocol):
 
 @dataclass(frozen=True)
 class Model:
-    """Verified weights. They are read-only, because an update is the difference from them."""
+    """Verified weights. They are read-only, because an update is the difference from them.
+
+    After a compact download `weights` are the decoded values, and `digest` still identifies the
+    float32 original.
+    """
 
     version: int
     digest: str
     weights: Vector
+    upload_encoding: EncodingName | None = None  # What the check-in recommended for the update.
 
 
 class DeviceOptions(TypedDict, total=False):
@@ -63,6 +77,10 @@ class DeviceOptions(TypedDict, total=False):
     chunk_bytes: int | None
     # True (default) costs a round trip, and saves the body of an upload that headers decide.
     expect_continue: bool
+    # A group, such as a firmware generation, for which validation must not find a worse model.
+    cohort: str | None
+    # Saves the request for it, and lets the clients of a gateway share one object.
+    schema: ModelSchema | None
     # The versions that the device had installed before it restarted.
     training_version: int
     inference_version: int
@@ -105,7 +123,11 @@ class AsyncDeviceClient:
             "inference": options.get("inference_version", 0),
         }
         self._offered_versions = dict(self._installed_versions)
-        self._schema: ModelSchema | None = None
+        self._schema = options.get("schema")
+        self._cohort = options.get("cohort")
+        if self._cohort is not None:
+            validation.validate_cohort(self._cohort)
+        self._downloaded_bytes = 0  # Since the last acknowledged upload.
 
     async def __aenter__(self) -> Self:
         return self
@@ -123,17 +145,22 @@ class AsyncDeviceClient:
             self._schema = await self._transport.request_json("GET", path, ModelSchema)
         return self._schema
 
-    async def check_in(self) -> CheckIn:
-        """Return the current version. A response that a newer one has overtaken is discarded."""
-        return await self._transport.run_with_retries(self._attempt_check_in)
+    async def check_in(self, features: Iterable[Feature | str] = ()) -> CheckIn:
+        """Return the current version. A response that a newer one has overtaken is discarded.
 
-    async def _attempt_check_in(self, url: str) -> CheckIn:
+        `features` names what the caller supports: "compact", "deadline" and "validation".
+        """
         headers = {}
+        if feature_names := sorted(parse_features(features)):
+            headers[messages.FEATURES_HEADER] = ",".join(feature_names)
+        if self._cohort is not None:
+            headers[validation.COHORT_HEADER] = self._cohort
+        return await self._transport.run_with_retries(partial(self._attempt_check_in, headers))
+
+    async def _attempt_check_in(self, headers: dict[str, str], url: str) -> CheckIn:
         # It shows a node that was restored from an old copy of its directory what it has lost.
-        if highest_version := max(
-            *self._offered_versions.values(), *self._installed_versions.values()
-        ):
-            headers["fedpace-highest-version"] = str(highest_version)
+        if version := max(*self._offered_versions.values(), *self._installed_versions.values()):
+            headers["fedpace-highest-version"] = str(version)
         exchange = Exchange("GET", f"{self._model_path}/check-in/{self._quoted_id}", headers)
         await self._transport.send_request(url, exchange)
         check_in = exchange.decode_response(CheckIn)
@@ -150,15 +177,16 @@ class AsyncDeviceClient:
 
     async def download_model(self, check_in: CheckIn) -> Model:
         """Return the training weights. Raises OutdatedVersionError instead of going back."""
-        return await self._install_model(
-            "training", check_in.version, check_in.digest, check_in.length
-        )
+        model = await self._install_model("training", check_in)
+        return replace(model, upload_encoding=check_in.upload_encoding)
 
     async def download_inference_model(self, check_in: CheckIn) -> Model:
         """Return the weights to predict with. Raises OutdatedVersionError instead of going back."""
-        return await self._install_model(
-            "inference", check_in.inference_version, check_in.inference_digest, check_in.length
-        )
+        return await self._install_model("inference", check_in)
+
+    async def download_candidate_model(self, check_in: CheckIn) -> Model:
+        """Return the weights that `check_in` asks to validate. Never predict with them."""
+        return await self._download_weights(payloads.select_offer(check_in, "candidate"))
 
     async def download_version(self, version: int, kind: WeightsKind = "inference") -> Model:
         """Return any published version, for tools. It does not count as installed."""
@@ -169,44 +197,73 @@ class AsyncDeviceClient:
             await self._transport.send_request(url, exchange)
             return exchange
 
-        path = self._get_version_path(kind, version)
+        path = f"{self._model_path}/versions/{version}/{kind}"
         headers = (await self._transport.run_with_retries(attempt_first_byte)).response_headers
         digest, length = headers.get("etag", "").strip('"'), 4 * (await self.get_schema()).size
-        return await self._download_weights(kind, version, digest, length)
+        offer = payloads.create_float32_offer(kind, version, digest, length)
+        return await self._download_weights(offer)
 
-    async def _install_model(
-        self, kind: WeightsKind, version: int, digest: str, length: int
-    ) -> Model:
-        self._validate_version(kind, version)
-        model = await self._download_weights(kind, version, digest, length)
+    async def _install_model(self, kind: WeightsKind, check_in: CheckIn) -> Model:
+        offer = payloads.select_offer(check_in, kind)
+        self._validate_version(kind, offer.version)
+        model = await self._download_weights(offer)
         # A concurrent download of a newer version may have finished first.
-        self._validate_version(kind, version)
-        self._installed_versions[kind] = version
+        self._validate_version(kind, offer.version)
+        self._installed_versions[kind] = offer.version
         return model
 
-    async def _download_weights(
-        self, kind: WeightsKind, version: int, digest: str, length: int
-    ) -> Model:
+    async def _download_weights(self, offer: WeightsOffer) -> Model:
         download = Download(
             self._transport,
-            self._get_version_path(kind, version),
-            digest=digest,
-            length=length,
+            f"{self._model_path}/{offer.path}",
+            digest=offer.payload_digest,
+            length=offer.payload_length,
             chunk_bytes=self._chunk_bytes,
         )
-        content = await self._transport.run_with_retries(
-            download.attempt_transfer, download.get_offset
-        )
-        return Model(version, digest, np.frombuffer(memoryview(content).toreadonly(), "<f4"))
-
-    def _get_version_path(self, kind: WeightsKind, version: int) -> str:
-        return f"{self._model_path}/versions/{version}/{kind}"
+        try:
+            content = await self._transport.run_with_retries(
+                download.attempt_transfer, download.get_offset
+            )
+        finally:
+            self._downloaded_bytes += download.received_byte_count
+        if offer.encoding == Encoding.FLOAT32:
+            weights = np.frombuffer(memoryview(content).toreadonly(), "<f4")
+            return Model(offer.version, offer.digest, weights)
+        schema = await self.get_schema()
+        if len(content) != (length := get_payload_length(schema, offer.encoding)):
+            raise ProtocolError(f"{offer.path} has {len(content)} bytes; the schema gives {length}")
+        weights = decode_vector(schema, content, offer.encoding)
+        weights.flags.writeable = False
+        return Model(offer.version, offer.digest, weights)
 
     def _validate_version(self, kind: WeightsKind, version: int) -> None:
         if version < (installed_version := self._installed_versions[kind]):
             raise OutdatedVersionError(
                 f"{kind} version {version} is older than installed version {installed_version}"
             )
+
+    async def report_validation(
+        self, check_in: CheckIn, served_loss: float, candidate_loss: float, *, sample_count: int
+    ) -> bool:
+        """Report the losses of the served and the candidate weights on the same held-out rows.
+
+        Return whether the report is durable. False: the trial has expired.
+        """
+        if check_in.validation_trial is None:
+            raise InputError("check_in requests no validation: validation_trial is None")
+        path = f"{self._model_path}/validations/{check_in.validation_trial}/{self._quoted_id}"
+        headers = {
+            validation.SERVED_LOSS_HEADER: repr(float(served_loss)),
+            validation.CANDIDATE_LOSS_HEADER: repr(float(candidate_loss)),
+            messages.SAMPLE_COUNT_HEADER: str(sample_count),
+        }
+
+        async def attempt_report(url: str) -> bool:
+            exchange = Exchange("PUT", path, headers)
+            await self._transport.send_request(url, exchange)
+            return exchange.decode_response(validation.ValidationReceipt).status == "recorded"
+
+        return await self._transport.run_with_retries(attempt_report)
 
     async def upload_update(
         self,
@@ -215,29 +272,42 @@ class AsyncDeviceClient:
         *,
         sample_count: int,
         training_loss: float | None = None,
-        encoding: Encoding | str = Encoding.FLOAT32,
+        work_fraction: float = 1.0,
+        encoding: Encoding | str | None = None,
         resume: bool = False,
     ) -> Receipt:
         """Upload `delta`, the trained minus the base weights, and return its durable receipt.
 
         `training_loss` is the loss of the base weights on the device's data, before training.
+        `work_fraction` is the part of the usual job that the device did before its deadline.
+        `encoding` defaults to the one that the check-in of `base` recommended, or float32.
 
         After UnavailableError the update may have been accepted: call again with the same
         `delta`, and with `resume=True` to skip the bytes that the coordinator already holds.
         """
-        encoding = _parse_encoding(encoding)
-        if encoding == Encoding.INT8:
+        recommended_encoding = getattr(base, "upload_encoding", None) or Encoding.FLOAT32
+        used_encoding = payloads.parse_encoding(
+            recommended_encoding if encoding is None else encoding
+        )
+        if payloads.needs_schema(used_encoding):
             schema = await self.get_schema()
             if delta.size != schema.size:
                 raise InputError(f"delta has {delta.size} values, expected {schema.size}")
-        else:  # The other encodings do not depend on tensor boundaries.
-            schema = ModelSchema((TensorSpec("delta", (delta.size,)),))
+        else:
+            schema = payloads.create_flat_schema(delta.size)
+        if encoding is None:
+            payload, used_encoding = payloads.encode_recommended(
+                schema, delta.ravel(), used_encoding
+            )
+        else:
+            payload = encode_vector(schema, delta.ravel(), used_encoding)
         return await self.upload_payload(
             base,
-            encode_vector(schema, delta.ravel(), encoding),
+            payload,
             sample_count=sample_count,
             training_loss=training_loss,
-            encoding=encoding,
+            work_fraction=work_fraction,
+            encoding=used_encoding,
             resume=resume,
         )
 
@@ -248,19 +318,27 @@ class AsyncDeviceClient:
         *,
         sample_count: int,
         training_loss: float | None = None,
+        work_fraction: float = 1.0,
         encoding: Encoding | str = Encoding.FLOAT32,
         resume: bool = False,
     ) -> Receipt:
         """Like `upload_update`, for a delta that is already in `encoding`."""
+        if not 0 < work_fraction <= 1:
+            raise InputError(f"work_fraction must be above 0 and at most 1, got {work_fraction}")
         digest = compute_digest(payload).hex()
         headers = {
             messages.DIGEST_HEADER: digest,
             messages.BASE_DIGEST_HEADER: base.digest,
             messages.SAMPLE_COUNT_HEADER: str(sample_count),
-            messages.ENCODING_HEADER: _parse_encoding(encoding).name.lower(),
+            messages.ENCODING_HEADER: payloads.parse_encoding(encoding).name.lower(),
         }
         if training_loss is not None:
             headers[messages.TRAINING_LOSS_HEADER] = repr(float(training_loss))
+        if work_fraction < 1:
+            headers[messages.WORK_FRACTION_HEADER] = repr(float(work_fraction))
+        # Without the header, as after a restart, the coordinator assumes one float32 download.
+        if downloaded_bytes := self._downloaded_bytes:
+            headers[messages.DOWNLOADED_BYTES_HEADER] = str(downloaded_bytes)
         upload = Upload(
             self._transport,
             self._get_update_path(base.version),
@@ -276,6 +354,7 @@ class AsyncDeviceClient:
                 f"expected a receipt for base_version={base.version} and digest={digest}, "
                 f"got {receipt}"
             )
+        self._downloaded_bytes = max(self._downloaded_bytes - downloaded_bytes, 0)
         return receipt
 
     async def get_receipt(self, base_version: int) -> Receipt | None:
@@ -292,12 +371,11 @@ class AsyncDeviceClient:
         return f"{self._model_path}/updates/{base_version}/{self._quoted_id}"
 
 
-def _parse_encoding(encoding: Encoding | str) -> Encoding:
+def parse_features(features: Iterable[Feature | str]) -> frozenset[Feature]:
     try:
-        return Encoding[encoding.upper()] if isinstance(encoding, str) else Encoding(encoding)
-    except (KeyError, ValueError):
-        names = ", ".join(member.name.lower() for member in Encoding)
-        raise InputError(f"encoding must be one of {names}, got {encoding!r}") from None
+        return frozenset(map(Feature, [features] if isinstance(features, str) else features))
+    except ValueError:
+        raise InputError(f"features must be among {', '.join(Feature)}, got {features!r}") from None
 
 
 class DeviceClient:
@@ -330,6 +408,8 @@ class DeviceClient:
     check_in = make_blocking(AsyncDeviceClient.check_in)
     download_model = make_blocking(AsyncDeviceClient.download_model)
     download_inference_model = make_blocking(AsyncDeviceClient.download_inference_model)
+    download_candidate_model = make_blocking(AsyncDeviceClient.download_candidate_model)
+    report_validation = make_blocking(AsyncDeviceClient.report_validation)
     download_version = make_blocking(AsyncDeviceClient.download_version)
     upload_update = make_blocking(AsyncDeviceClient.upload_update)
     upload_payload = make_blocking(AsyncDeviceClient.upload_payload)

@@ -18,6 +18,7 @@ class Download:
         self._transport, self._path = transport, path
         self._digest, self._length, self._chunk_bytes = digest, length, chunk_bytes or length
         self._content = bytearray()
+        self.received_byte_count = 0  # Including bytes that were discarded.
 
     def get_offset(self) -> int:
         return len(self._content)
@@ -39,6 +40,7 @@ class Download:
         try:
             await self._transport.send_request(url, exchange)
         finally:
+            self.received_byte_count += len(exchange.response_body)
             content_range = exchange.response_headers.get("content-range", "")
             if exchange.status == 206 and content_range.startswith(f"bytes {first}-"):
                 self._content += exchange.response_body

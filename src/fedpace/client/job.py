@@ -1,0 +1,84 @@
+"""What a device's training function receives and returns."""
+
+import math
+import time
+from collections.abc import Iterator, Mapping
+from dataclasses import dataclass, field
+
+import numpy as np
+from numpy.typing import ArrayLike
+
+from fedpace.errors import InputError
+from fedpace.model.schema import ModelSchema, Vector, join_tensors
+
+
+@dataclass
+class Job:
+    """One round of local training. `tensors` are writable copies of the base weights, by name."""
+
+    tensors: dict[str, Vector]
+    version: int
+    deadline_seconds: float = math.inf
+    minimum_sample_count: int = 1
+    # `iterate_batches` maintains these two. They are the defaults of a TrainingResult.
+    sample_count: int = field(default=0, init=False)
+    work_fraction: float = field(default=1.0, init=False)
+    _start_seconds: float = field(default_factory=time.monotonic, init=False)
+
+    def should_stop(self, sample_count: int) -> bool:
+        """Whether the deadline has passed, and `sample_count` samples are enough to upload."""
+        is_late = time.monotonic() - self._start_seconds >= self.deadline_seconds
+        return is_late and sample_count >= max(self.minimum_sample_count, 1)
+
+    def iterate_batches(
+        self, row_count: int, batch_size: int, epoch_count: int = 1
+    ) -> Iterator[list[int]]:
+        """Yield shuffled row indexes until the epochs end, or until `should_stop`."""
+        if min(row_count, batch_size, epoch_count) < 1:
+            raise InputError(
+                f"{row_count=}, {batch_size=} and {epoch_count=} must all be at least 1"
+            )
+        generator, used_count = np.random.default_rng(), 0
+        for _ in range(epoch_count):
+            # Equal batches, because BatchNorm cannot train on a remainder of one row.
+            batch_count = max(row_count // batch_size, 1)
+            for rows in np.array_split(generator.permutation(row_count), batch_count):
+                used_count += len(rows)
+                self.sample_count = min(used_count, row_count)
+                self.work_fraction = used_count / (row_count * epoch_count)
+                yield rows.tolist()
+                if self.should_stop(self.sample_count):
+                    return
+
+
+@dataclass(frozen=True)
+class TrainingResult:
+    """`tensors` are the trained weights by name, such as a PyTorch `state_dict()` on the CPU.
+
+    `training_loss` is the loss of the base weights; the first minibatch's is enough.
+    `work_fraction` is the part of its usual job that the device did before the deadline.
+    """
+
+    tensors: Mapping[str, ArrayLike]
+    training_loss: float | None = None
+    sample_count: int | None = None
+    work_fraction: float | None = None
+
+    def compute_delta(self, schema: ModelSchema, base_weights: Vector) -> Vector:
+        """Return the trained minus the base weights. Tensors outside the schema are ignored."""
+        arrays = []
+        for tensor in schema.tensors:
+            if tensor.name not in self.tensors:
+                raise InputError(
+                    f"the trained tensors lack {tensor.name!r}; got {list(self.tensors)[:10]}"
+                )
+            arrays.append(np.asarray(self.tensors[tensor.name]))
+            if arrays[-1].shape != tensor.shape:
+                raise InputError(
+                    f"trained tensor {tensor.name!r} has shape={arrays[-1].shape}, "
+                    f"expected {tensor.shape}"
+                )
+        delta = join_tensors(arrays) - base_weights
+        # The coordinator ignores these values, but a step counter would dominate the update's norm.
+        delta[schema.get_mask("constant")] = 0
+        return delta

@@ -1,0 +1,263 @@
+"""Compact transfers, deadlines, validation and `run_device`, against scripted responses."""
+
+import asyncio
+import threading
+
+import msgspec
+import numpy as np
+import pytest
+
+from fedpace.client import runner
+from fedpace.client.device import DeviceClient
+from fedpace.client.job import Job, TrainingResult
+from fedpace.client.retry import RetryPolicy
+from fedpace.client.runner import DeviceSummary, run_device, run_device_async
+from fedpace.errors import InputError
+from fedpace.model.encoding import Encoding, compute_digest, decode_vector, encode_vector
+from fedpace.model.schema import ModelSchema, TensorSpec
+from fedpace.protocol.reasons import RefusedError
+from tests.support.protocol_vectors import (
+    DIGEST,
+    PAYLOAD,
+    format_progress,
+    format_response,
+    format_vector,
+)
+
+SCHEMA = ModelSchema((TensorSpec("weight", (2, 2)), TensorSpec("mean", (3,), "statistic")))
+WEIGHTS = np.frombuffer(PAYLOAD, np.float32)
+CANDIDATE = np.full(7, 3, np.float32).tobytes()
+VALIDATION_FIELDS = {
+    "validation_trial": 4,
+    "candidate_version": 6,
+    "candidate_digest": compute_digest(CANDIDATE).hex(),
+}
+RECORDED = format_response(200, '{"status": "recorded"}')
+
+
+@pytest.fixture(autouse=True)
+def shorten_pauses(monkeypatch):
+    monkeypatch.setattr(runner, "_INITIAL_PAUSE_SECONDS", 0.001)
+
+
+def format_check_in(**fields):
+    weights = {"digest": DIGEST, "inference_digest": DIGEST, "length": len(PAYLOAD)}
+    return format_vector("train", **(weights | {"version": 7, "inference_version": 5} | fields))
+
+
+def format_receipt(payload):
+    return format_vector("pending", digest=compute_digest(payload).hex())
+
+
+def format_refusal(status, reason):
+    body = {"status": "refused", "reason": reason, "message": "", "next_action": "check_in"}
+    return format_response(status, msgspec.json.encode(body))
+
+
+def get_paths(nodes):
+    return [request.head.split()[1].removeprefix("/v1/models/model/") for request in nodes.requests]
+
+
+def keep_weights(job):
+    return TrainingResult(job.tensors, sample_count=5)
+
+
+DOWNLOAD, ZERO_RECEIPT = format_response(200, PAYLOAD), format_receipt(bytes(28))
+
+
+async def test_check_in_announces_only_what_the_caller_names(nodes, create_client):
+    await create_client(format_check_in()).check_in()
+    await create_client(format_check_in(), cohort="rural").check_in(["validation", "compact"])
+    assert nodes.get_headers("fedpace-features") == [None, "compact,validation"]
+    assert nodes.get_headers("fedpace-cohort") == [None, "rural"]
+    with pytest.raises(InputError, match="features must be among"):
+        await create_client().check_in(["compression"])
+    with pytest.raises(RefusedError, match="cohort must have"):
+        create_client(cohort="a\r\nb")
+
+
+@pytest.mark.parametrize("encoding", list(Encoding), ids=lambda encoding: encoding.name)
+async def test_compact_cycle(nodes, create_client, encoding):
+    name, payload = encoding.name.lower(), encode_vector(SCHEMA, WEIGHTS, encoding)
+    digest = compute_digest(payload).hex()
+    check_in = format_check_in(
+        upload_encoding=name,
+        compact_encoding=name,
+        compact_digest=digest,
+        compact_length=len(payload),
+    )
+    responses = check_in, format_response(200, payload), *[format_receipt(payload)] * 2
+    client = create_client(*responses, schema=SCHEMA)
+    model = await client.download_model(await client.check_in(["compact"]))
+    assert np.array_equal(model.weights, decode_vector(SCHEMA, payload, encoding))
+    assert not model.weights.flags.writeable
+    for work_fraction in (0.25, 1):
+        await client.upload_update(model, WEIGHTS, sample_count=1, work_fraction=work_fraction)
+    assert get_paths(nodes)[1] == f"weights/7/{digest}"
+    assert nodes.requests[-1].body == payload
+    assert nodes.get_headers("fedpace-encoding")[-1] == name
+    assert nodes.get_headers("fedpace-base-digest")[-1] == DIGEST
+    assert nodes.get_headers("fedpace-work-fraction")[2:] == ["0.25", None]
+    assert nodes.get_headers("fedpace-downloaded-bytes")[2:] == [str(len(payload)), None]
+
+
+@pytest.mark.parametrize(
+    ("fields", "expected_path"),
+    [({}, "versions/7/training"), ({"upload_encoding": "float32"}, f"weights/7/{DIGEST}")],
+)
+async def test_content_address_is_used_only_where_the_node_has_it(
+    nodes, create_client, fields, expected_path
+):
+    client = create_client(format_check_in(**fields), DOWNLOAD)
+    await client.download_model(await client.check_in(["compact"]))
+    assert get_paths(nodes)[1] == expected_path
+
+
+async def test_update_that_overflows_the_recommended_encoding_is_float32(nodes, create_client):
+    delta = np.full(7, 1e5, np.float32)
+    client = create_client(format_check_in(upload_encoding="float16"), format_receipt(delta.data))
+    await client.upload_update(await client.check_in(["compact"]), delta, sample_count=1)
+    assert nodes.get_headers("fedpace-encoding")[-1] == "float32"
+
+
+@pytest.mark.parametrize(
+    ("deadline_seconds", "minimum_sample_count", "expected_counts"),
+    [(np.inf, 1, (100, 1.0)), (0, 1, (10, 0.05)), (0, 25, (30, 0.15)), (0, 500, (100, 1.0))],
+)
+def test_batches_stop_at_the_deadline_but_not_below_the_minimum(
+    deadline_seconds, minimum_sample_count, expected_counts
+):
+    job = Job({}, 0, deadline_seconds, minimum_sample_count)
+    rows = [row for batch in job.iterate_batches(100, 10, epoch_count=2) for row in batch]
+    assert (job.sample_count, job.work_fraction) == expected_counts
+    assert (len(set(rows)), len(rows) / 200) == expected_counts
+
+
+async def test_runner_validates_installs_and_trains(nodes, create_client):
+    client = create_client(
+        format_check_in(deadline_seconds=0, minimum_sample_count=3, **VALIDATION_FIELDS),
+        DOWNLOAD,
+        format_response(200, CANDIDATE),
+        RECORDED,
+        DOWNLOAD,
+        ZERO_RECEIPT,
+        # The candidate was accepted, and the device already holds it.
+        format_check_in(inference_version=6, inference_digest=compute_digest(CANDIDATE).hex()),
+        DOWNLOAD,
+        ZERO_RECEIPT,
+        schema=SCHEMA,
+    )
+    installed_versions = []
+
+    def train(job):
+        list(job.iterate_batches(8, 2))
+        return TrainingResult(job.tensors, training_loss=0.5)
+
+    summary = await run_device_async(
+        client,
+        train,
+        lambda tensors: (np.nan if tensors["mean"][0] == 3 else 1.5, 16),
+        install=lambda tensors, version: installed_versions.append(version),
+        update_count=2,
+    )
+    assert (summary, installed_versions) == (DeviceSummary(2, 1, 0), [5, 6])
+    assert get_paths(nodes)[1:4] == [
+        "versions/5/inference",
+        "versions/6/inference",
+        "validations/4/meter",
+    ]
+    check_in, _, _, report, _, first, _, _, second = (item.headers for item in nodes.requests)
+    assert check_in["fedpace-features"] == "compact,deadline,validation"
+    assert (report["fedpace-served-loss"], report["fedpace-candidate-loss"]) == ("1.5", "nan")
+    assert (report["fedpace-sample-count"], report["content-length"]) == ("16", "0")
+    assert (first["fedpace-sample-count"], first["fedpace-work-fraction"]) == ("4", "0.5")
+    assert (first["fedpace-downloaded-bytes"], second["fedpace-downloaded-bytes"]) == ("84", "28")
+    assert second["fedpace-sample-count"] == "8"
+
+
+async def test_runner_keeps_the_interval_between_inference_downloads(nodes, create_client):
+    fields = {"inference_interval_seconds": 3600, "retry_after_seconds": 0}
+    client = create_client(
+        format_check_in(action="wait", **fields),
+        DOWNLOAD,
+        format_check_in(inference_version=6, inference_digest="0" * 64, **fields),
+        DOWNLOAD,
+        ZERO_RECEIPT,
+        schema=SCHEMA,
+    )
+    versions = []
+    await run_device_async(
+        client, keep_weights, install=lambda _, version: versions.append(version), update_count=1
+    )
+    assert versions == [5]
+    assert nodes.get_headers("fedpace-features")[0] == "compact,deadline"
+
+
+async def test_failed_validation_does_not_stop_training(create_client):
+    responses = format_check_in(**VALIDATION_FIELDS), format_refusal(410, "pruned")
+    client = create_client(*responses, DOWNLOAD, ZERO_RECEIPT, schema=SCHEMA)
+    summary = await run_device_async(client, keep_weights, lambda _: (1, 1), update_count=1)
+    assert summary == DeviceSummary(1, 0, 0)
+
+
+@pytest.mark.parametrize(("status", "reason"), [(410, "too_stale"), (422, "non_finite")])
+async def test_runner_continues_after_a_refused_update(create_client, status, reason):
+    cycle = format_check_in(), DOWNLOAD
+    responses = *cycle, format_refusal(status, reason), *cycle, ZERO_RECEIPT
+    client = create_client(*responses, schema=SCHEMA)
+    assert await run_device_async(client, keep_weights, update_count=1) == DeviceSummary(1, 0, 1)
+
+
+async def test_runner_stops_at_a_revoked_token(create_client):
+    with pytest.raises(RefusedError, match="unauthenticated"):
+        await run_device_async(create_client(format_refusal(401, "unauthenticated")), keep_weights)
+
+
+async def test_runner_keeps_an_update_through_an_outage(nodes, create_client):
+    failure = format_response(502, "")
+    client = create_client(
+        *(failure, format_check_in(), DOWNLOAD, failure, format_progress(10), ZERO_RECEIPT),
+        schema=SCHEMA,
+        retry_policy=RetryPolicy(deadline_seconds=0),
+    )
+    assert (await run_device_async(client, keep_weights, update_count=1)).update_count == 1
+    assert nodes.get_headers("content-range")[3:] == [None, "bytes */28", "bytes 10-27/28"]
+
+
+async def test_runner_returns_after_its_duration(create_client):
+    client = create_client(format_check_in(action="wait", retry_after_seconds=3600))
+    assert await run_device_async(client, keep_weights, duration_seconds=0.1) == DeviceSummary()
+
+
+@pytest.mark.parametrize(
+    ("train", "message"),
+    [
+        (lambda job: job.tensors, "must return a TrainingResult, got dict"),
+        (lambda job: TrainingResult(job.tensors), "must return sample_count"),
+        (lambda job: TrainingResult({"weight": np.eye(2)}, sample_count=1), "lack 'mean'"),
+        (lambda job: TrainingResult({"weight": np.ones(4)}, sample_count=1), r"shape=\(4,\)"),
+        (lambda job: TrainingResult(job.tensors, None, 1, 0), "work_fraction must be above 0"),
+    ],
+)
+async def test_invalid_training_result_names_its_cause(create_client, train, message):
+    with pytest.raises(InputError, match=message):
+        await run_device_async(create_client(format_check_in(), DOWNLOAD, schema=SCHEMA), train)
+
+
+async def test_blocking_runner_trains_on_the_calling_thread_and_raises_its_errors(nodes):
+    nodes.responses += [format_check_in(), DOWNLOAD, ZERO_RECEIPT, format_check_in(), DOWNLOAD]
+    threads = []
+
+    def train(job):
+        threads.append(threading.current_thread())
+        if len(threads) == 2:
+            raise TimeoutError("the sensor did not answer")
+        return keep_weights(job)
+
+    def run_blocking():
+        with DeviceClient(nodes.urls, "model", "meter", "secret", schema=SCHEMA) as client:
+            with pytest.raises(TimeoutError, match="sensor"):
+                run_device(client, train)
+            assert threads == [threading.current_thread()] * 2
+
+    await asyncio.to_thread(run_blocking)
