@@ -45,9 +45,9 @@ async def replay_publication(
 
 
 def select_logged_updates(state: LedgerState, record: PublicationRecord) -> Selection:
-    """`state` precedes `record`. Only which payloads were unavailable is taken from the latter."""
+    """`state` precedes `record`, which says only what was unavailable or not yet decided."""
     numbers, resolutions = decode_resolutions(record)
-    selection = select_updates(state, record.entry.time_seconds, numbers)
+    selection = select_updates(state, record.entry.time_seconds, numbers, len(record.decisions))
     selection.outcomes[resolutions["outcome"] == Outcome.PAYLOAD_UNAVAILABLE] = (
         Outcome.PAYLOAD_UNAVAILABLE
     )
@@ -66,6 +66,7 @@ def _compare_publication(publication: Publication, record: PublicationRecord) ->
             compute_digest(encode_vector(schema, checkpoint.inference)),
             entry.inference.digest,
         ),
+        "validation decisions": (publication.selection.decisions, record.decisions),
         "pace": (publication.pace, entry.pace),
     }
     mismatches = [name for name, (actual, expected) in comparisons.items() if actual != expected]

@@ -9,12 +9,14 @@ from dataclasses import dataclass, replace
 import numpy as np
 from numpy.typing import NDArray
 
-from fedpace.ledger.records import Extent, VersionEntry
+from fedpace.ledger.records import Decision, Extent, VersionEntry
 from fedpace.ledger.rows import Rows
 from fedpace.ledger.settings import MAX_UPDATES_PER_VERSION, Settings
 from fedpace.ledger.state import LedgerState
 from fedpace.ledger.updates import Outcome, UpdateNumbers
+from fedpace.ledger.validation.history import list_decisions, list_trial_results
 from fedpace.model.schema import ModelSchema
+from fedpace.policy.interface import TrialResult
 
 
 @dataclass(frozen=True)
@@ -29,16 +31,27 @@ class Selection:
     outcomes: NDArray[np.uint8]
     segments: dict[int, Extent]
     format_version: int
+    decisions: tuple[Decision, ...]  # Of the validation gate; no earlier version holds them.
+    trials: tuple[TrialResult, ...]
 
     def get_applied_rows(self) -> Rows:
         return self.rows.compress(self.outcomes == Outcome.APPLIED)
 
 
 def select_updates(
-    state: LedgerState, time_seconds: float, numbers: UpdateNumbers | None = None
+    state: LedgerState,
+    time_seconds: float,
+    numbers: UpdateNumbers | None = None,
+    decision_count: int | None = None,
 ) -> Selection:
-    """Select `numbers`, by default the oldest pending updates, and reject those past the bound."""
-    metadata = state.metadata
+    """Select `numbers`, by default the oldest pending updates, and reject those past the bound.
+
+    The step sees `decision_count` of the gate's decisions that no version holds, by default all.
+    """
+    metadata, gate = state.metadata, state.metadata.validation
+    first_decision, stop_decision = gate.logged_decision_count, gate.decision_count
+    if decision_count is not None:
+        stop_decision = first_decision + decision_count
     if numbers is None:
         numbers = state.updates.get_pending_numbers()[:MAX_UPDATES_PER_VERSION]
     rows = state.updates.copy_rows(numbers)
@@ -54,6 +67,8 @@ def select_updates(
         outcomes=np.where(is_stale, Outcome.TOO_STALE, Outcome.APPLIED).astype(np.uint8),
         segments=dict(metadata.segments),
         format_version=metadata.format_version,
+        decisions=tuple(list_decisions(gate, first_decision, stop_decision)),
+        trials=list_trial_results(gate, stop_decision),
     )
 
 

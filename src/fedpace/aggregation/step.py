@@ -97,6 +97,7 @@ class Publication:
             first_update=int(selection.numbers[0]),
             resolutions=self.encode_resolutions(),
             is_policy_reset=is_policy_reset,
+            decisions=selection.decisions,
         )
 
 
@@ -114,6 +115,7 @@ def plan_step(selection: Selection, parent: Checkpoint) -> StepPlan:
         max_staleness=settings.max_staleness,
         shapes=schema.parameter_shapes,
         parameters=parent.training[_get_parameter_index(schema)].copy(),
+        trials=selection.trials,
     )
     batch = UpdateBatch(
         device_index=rows["device_index"].astype(np.int64),

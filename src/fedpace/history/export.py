@@ -122,8 +122,8 @@ async def _list_start_extents(source: HistorySource, start_seal: Seal) -> list[E
     """Return the extents that the state at `start_seal` refers to."""
     state = await read_sealed_state(source.read_extent, start_seal)
     entry = state.get_current_entry()
-    extents = [entry.training.extent, entry.inference.extent, state.metadata.inference.extent]
-    return [*extents, *state.metadata.segments.values()]
+    weights = [entry.training, entry.inference, *state.metadata.list_live_inference().values()]
+    return [*(item.extent for item in weights), *state.metadata.segments.values()]
 
 
 def _list_record_extents(record: Record) -> list[Extent]:

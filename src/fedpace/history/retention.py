@@ -3,7 +3,7 @@
 The floor is the later of the pruned and the archived sequence. The nodes keep:
 
 - the extents of every valid record after the floor, except superseded policy states;
-- the pending payloads, the current version and the inference weights on offer;
+- the pending payloads, the current version, and the inference weights on offer or on trial;
 - the same three as of the seal at which replay starts, and that seal's snapshot;
 - every snapshot from the floor or the manifest on, whichever is earlier;
 - the records, receipts, versions and pages of every seal.
@@ -94,7 +94,8 @@ def get_retention_start_sequence(metadata: Metadata) -> int:
 def list_live_extents(metadata: Metadata) -> list[Extent]:
     """Return what the next publication and the next download need."""
     current_extents = metadata.versions[metadata.version].get_extents()
-    extents = [*current_extents, metadata.inference.extent, *metadata.segments.values()]
+    inference_extents = [weights.extent for weights in metadata.list_live_inference().values()]
+    extents = [*current_extents, *inference_extents, *metadata.segments.values()]
     return list(dict.fromkeys(extents))
 
 

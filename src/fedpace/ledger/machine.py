@@ -17,6 +17,8 @@ from fedpace.ledger.rows import Rows
 from fedpace.ledger.seal_pages import replace_with_page
 from fedpace.ledger.state import LedgerState, Metadata
 from fedpace.ledger.updates import RESOLUTION_DTYPE, Outcome, UpdateNumbers
+from fedpace.ledger.validation import machine as validation
+from fedpace.ledger.validation.state import Candidate
 from fedpace.policy.budget import DeviceHistory
 
 # Enough for the dashboard's quality plot; older evaluations stay in the sealed records.
@@ -149,6 +151,7 @@ def _apply_publication(state: LedgerState, record: records.PublicationRecord) ->
     ):
         return False
     _publish_version(state, record.entry, numbers, resolutions)
+    validation.apply_publication(metadata, record)
     return True
 
 
@@ -186,6 +189,7 @@ def _apply_control_record(
             if isinstance(record, records.UpgradeRecord):
                 metadata.format_version = max(metadata.format_version, record.format_version)
             _raise_minimum_base_version(metadata)
+            validation.apply_settings(metadata)
         case records.PauseRecord():
             metadata.is_paused = record.is_paused
         case records.MemberRecord(member=member) if member is not None:
@@ -242,8 +246,12 @@ def _apply_metadata_record(metadata: Metadata, record: Record) -> bool:
         ):
             metadata.evaluations = [*metadata.evaluations[1 - MAX_EVALUATION_COUNT :], record]
             if record.is_accepted:
-                metadata.inference_version, metadata.inference = record.version, record.inference
-                metadata.inference_scores = record.scores
+                candidate = Candidate(record.version, record.inference, record.scores)
+                validation.offer_candidate(metadata, candidate)
+        case records.ValidationRequestRecord():
+            return validation.apply_request(metadata, record)
+        case records.ValidationReportRecord():
+            return validation.apply_report(metadata, record)
         case records.ArchiveRecord() if record.url == metadata.settings.retention.archive_url:
             if record.url not in metadata.archive_urls:
                 metadata.archive_urls.append(record.url)
@@ -275,6 +283,7 @@ def _restart_from_version(
     )
     _publish_version(state, entry, numbers, resolutions)
     metadata.minimum_base_version = entry.version
+    validation.cancel_trials(metadata)
     metadata.inference_version, metadata.inference = entry.version, entry.inference
     metadata.inference_scores = {}
 
@@ -299,9 +308,6 @@ def _publish_version(
     metadata.version = entry.version
     metadata.time_seconds = max(metadata.time_seconds, entry.time_seconds)
     _raise_minimum_base_version(metadata)
-    if not metadata.settings.evaluation.hook:
-        metadata.inference_version, metadata.inference = entry.version, entry.inference
-        metadata.inference_scores = {}
 
 
 def _raise_minimum_base_version(metadata: Metadata) -> None:

@@ -7,6 +7,7 @@ A field or record type that `fedpace.ledger.format_1` does not list may be used 
 `Metadata.format_version` is 2. Every stored structure refuses unknown fields.
 """
 
+import enum
 from typing import NamedTuple, TypeVar
 
 import msgspec
@@ -156,6 +157,30 @@ class Seal(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 SealEntry = Seal | SealPage
 
 
+class DecisionReason(enum.StrEnum):
+    ACCEPTED = "accepted"
+    WORSE = "worse"
+    GROUP_WORSE = "group_worse"  # For one speed class or cohort.
+    NOT_BETTER = "not_better"
+    NO_REPORTS = "no_reports"
+    CANCELLED = "cancelled"  # Other weights were served before the evidence sufficed.
+
+
+class Decision(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """The end of a validation trial. The losses are 0 if `report_count` is."""
+
+    trial: int
+    time_seconds: float
+    candidate_version: int
+    served_version: int
+    reason: DecisionReason
+    group: str | None  # With GROUP_WORSE.
+    report_count: int
+    served_loss: float
+    candidate_loss: float
+    standard_error: float  # Of the difference between the two losses.
+
+
 class _Record(msgspec.Struct, frozen=True, tag_field="type", forbid_unknown_fields=True):
     def get_extents(self) -> list[Extent]:
         """Return the extents that this record makes part of the history."""
@@ -205,7 +230,7 @@ class PublicationRecord(WriterRecord, frozen=True, tag="publication"):
 
     `resolutions` is an array of `fedpace.ledger.updates.RESOLUTION_DTYPE`, whose offsets count
     from `first_update`. With `is_policy_reset`, the parent's policy state was lost, and the policy
-    started afresh.
+    started afresh. `decisions` are those that the step saw and that no earlier version holds.
     """
 
     parent_version: int
@@ -214,6 +239,7 @@ class PublicationRecord(WriterRecord, frozen=True, tag="publication"):
     first_update: int
     resolutions: bytes
     is_policy_reset: bool = False
+    decisions: tuple[Decision, ...] = ()
 
     def get_extents(self) -> list[Extent]:
         return self.entry.get_extents()
@@ -292,6 +318,25 @@ class EvaluationRecord(_Record, frozen=True, tag="evaluation"):
         return [self.inference.extent] if self.is_accepted else []
 
 
+class ValidationRequestRecord(_Record, frozen=True, tag="validation_request"):
+    """A check-in of a device that can validate. The state machine assigns it to a trial."""
+
+    time_seconds: float
+    device_id: str
+    cohort: str = ""
+
+
+class ValidationReportRecord(_Record, frozen=True, tag="validation_report"):
+    """The losses of a trial's two versions on one device's validation rows."""
+
+    time_seconds: float
+    trial: int
+    device_id: str
+    served_loss: float
+    candidate_loss: float
+    sample_count: int
+
+
 class SealRecord(WriterRecord, frozen=True, tag="seal"):
     seal: Seal
 
@@ -344,6 +389,8 @@ Record = (
     | MemberRecord
     | CredentialsRecord
     | EvaluationRecord
+    | ValidationRequestRecord
+    | ValidationReportRecord
     | SealRecord
     | ArchiveRecord
     | PruneRecord

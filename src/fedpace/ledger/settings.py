@@ -2,7 +2,7 @@
 
 import math
 import sys
-from typing import Annotated
+from typing import Annotated, Literal
 
 import msgspec
 
@@ -35,6 +35,20 @@ class EvaluationSettings(_Section, frozen=True):
     max_regression_ratio: _NonNegative = 0.05
 
 
+class ValidationSettings(_Section, frozen=True):
+    # When a version needs the devices' evidence to be served. "auto": once one of them validates.
+    mode: Literal["auto", "required", "off"] = "auto"
+    # By how much a candidate may be worse for one speed class or cohort.
+    max_regression_ratio: _NonNegative = 0.02
+    max_reports_per_hour: _Positive = 3000.0
+    # A decision waits this long for a report. It also scales the speed classes.
+    report_timeout_seconds: _Positive = 900.0
+    # The longest time between the starts of two trials, and the longest trial.
+    maximum_interval_seconds: _Positive = 6 * 3600.0
+    # In mode "auto", every version is served again after this long without a report.
+    validator_timeout_seconds: _Positive = 7 * 86400.0
+
+
 class Settings(_Section, frozen=True):
     policy: PolicySpec = msgspec.field(default_factory=PolicySpec)
     # Even at the fastest pace, an 83-minute job is admitted, so the policy can measure its delay.
@@ -49,6 +63,7 @@ class Settings(_Section, frozen=True):
     seal_bytes: Annotated[int, msgspec.Meta(ge=1024, le=256 << 20)] = 8 << 20
     retention: RetentionSettings = RetentionSettings()
     evaluation: EvaluationSettings = EvaluationSettings()
+    validation: ValidationSettings = ValidationSettings()
 
     def __post_init__(self) -> None:
         if self.minimum_interval_seconds > self.maximum_interval_seconds:

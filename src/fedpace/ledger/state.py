@@ -24,6 +24,7 @@ from fedpace.ledger.records import (
 from fedpace.ledger.seal_pages import get_last_seal
 from fedpace.ledger.settings import MAX_UPDATES_PER_VERSION, Settings
 from fedpace.ledger.updates import UPDATE_DTYPE, UpdateTable
+from fedpace.ledger.validation.state import Gate
 from fedpace.model.schema import ModelSchema
 from fedpace.policy.budget import compute_wait_seconds
 from fedpace.policy.interface import Pace
@@ -68,9 +69,15 @@ class Metadata(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     pruned_version: int = 0
     # At 1, release 0.1.0 may be a member, so every field below must keep its default.
     format_version: int = 1
+    validation: Gate = msgspec.field(default_factory=Gate)
 
     def get_last_seal(self) -> Seal:
         return get_last_seal(self.seals)
+
+    def list_live_inference(self) -> dict[int, StoredWeights]:
+        """Return the served weights and the gate's candidates by version. Pruning keeps them."""
+        candidates = {item.version: item.weights for item in self.validation.list_candidates()}
+        return {self.inference_version: self.inference} | candidates
 
 
 @dataclass

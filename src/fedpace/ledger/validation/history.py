@@ -1,0 +1,46 @@
+"""Past trials, as the policy, the publication record and monitoring see them."""
+
+from fedpace.ledger.records import Decision, DecisionReason
+from fedpace.ledger.validation.state import Gate, Trial, TrialSummary
+from fedpace.ledger.validation.statistics import estimate_trial
+from fedpace.policy.interface import TrialResult
+
+POLICY_DECISION_COUNT = 32
+# A step's decisions must still be in the state when its record is replayed. Only a few can follow
+# them by then, because each trial needs a new version or the acceptance of an earlier trial.
+MAX_DECISION_COUNT = 2 * POLICY_DECISION_COUNT
+
+_REASONS_WITHOUT_RESULT = (DecisionReason.NO_REPORTS, DecisionReason.CANCELLED)
+
+
+def list_decisions(gate: Gate, start: int, stop: int) -> list[Decision]:
+    """Return those of the decisions with an index in [start, stop) that the state still holds."""
+    first_index = gate.decision_count - len(gate.decisions)
+    return gate.decisions[max(start - first_index, 0) : max(stop - first_index, 0)]
+
+
+def list_trial_results(gate: Gate, decision_count: int) -> tuple[TrialResult, ...]:
+    """Return `StepContext.trials` as of the first `decision_count` decisions."""
+    return tuple(
+        TrialResult(
+            candidate_version=decision.candidate_version,
+            baseline_version=decision.served_version,
+            report_count=decision.report_count,
+            candidate_loss=decision.candidate_loss,
+            baseline_loss=decision.served_loss,
+            standard_error=decision.standard_error,
+            is_accepted=decision.reason == DecisionReason.ACCEPTED,
+        )
+        for decision in list_decisions(gate, decision_count - POLICY_DECISION_COUNT, decision_count)
+        if decision.reason not in _REASONS_WITHOUT_RESULT
+    )
+
+
+def summarize_trial(trial: Trial, decision: Decision) -> TrialSummary:
+    return TrialSummary(decision, len(trial.requests), *estimate_trial(trial))
+
+
+def list_trial_summaries(gate: Gate) -> list[TrialSummary]:
+    """Return the latest decided trials with all their reports so far, in order of decision."""
+    recent = [summarize_trial(trial, trial.decision) for trial in gate.trials if trial.decision]
+    return sorted([*gate.summaries, *recent], key=lambda summary: summary.decision.time_seconds)

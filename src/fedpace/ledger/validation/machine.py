@@ -1,0 +1,262 @@
+"""The gate's transitions. `fedpace.ledger.machine` calls them while it applies records.
+
+Invariants: every open trial compares a later version with the one being served, so
+`inference_version` only increases; a device has one report per trial; a decision never changes.
+"""
+
+from fedpace.ledger.records import (
+    Decision,
+    DecisionReason,
+    PublicationRecord,
+    ValidationReportRecord,
+    ValidationRequestRecord,
+)
+from fedpace.ledger.state import Metadata
+from fedpace.ledger.validation import requests
+from fedpace.ledger.validation.history import MAX_DECISION_COUNT, summarize_trial
+from fedpace.ledger.validation.review import (
+    MINIMUM_REPORT_COUNT,
+    Review,
+    classify_speed,
+    review_trial,
+)
+from fedpace.ledger.validation.state import Candidate, Gate, Report, Request, Trend, Trial
+from fedpace.ledger.validation.statistics import compute_relative_change, limit_loss
+
+MAX_TRIAL_COUNT = 32
+MAX_SUMMARY_COUNT = 200
+_TREND_LENGTH = 16
+_RECENT_VALIDATOR_COUNT = 20
+# The fleet is asked for at most this many reports per age of the gate: 3,000 an hour at the age
+# of one hour, and 18 at the age of a week.
+_REQUESTS_PER_AGE = 3000
+_RESTART_GAIN_RATIO = 0.2  # A gain of this size resets the age; a smaller one, proportionally.
+_HOUR_SECONDS = 3600.0
+
+
+def is_gating(metadata: Metadata) -> bool:
+    """Return whether a version needs evidence to be served."""
+    mode = metadata.settings.validation.mode
+    return mode == "required" or (mode == "auto" and metadata.validation.is_active)
+
+
+def apply_publication(metadata: Metadata, record: PublicationRecord) -> None:
+    metadata.validation.logged_decision_count += len(record.decisions)
+    if not metadata.settings.evaluation.hook:
+        offer_candidate(metadata, Candidate(record.entry.version, record.entry.inference))
+
+
+def offer_candidate(metadata: Metadata, candidate: Candidate) -> None:
+    """Serve a version that needs no hook or has passed it, or else keep it for the next trial."""
+    gate, now_seconds = metadata.validation, metadata.time_seconds
+    if is_gating(metadata):
+        if gate.silence_start_seconds is None:
+            gate.silence_start_seconds = now_seconds
+        timeout_seconds = metadata.settings.validation.validator_timeout_seconds
+        if now_seconds - gate.silence_start_seconds > timeout_seconds:
+            gate.is_active, gate.silence_start_seconds = False, None
+            _release_candidates(metadata)
+    # A hook may score the served version again. A copy of the served weights needs no trial.
+    if not is_gating(metadata) or candidate.version == metadata.inference_version:
+        _serve_candidate(metadata, candidate)
+    elif candidate.weights.digest != metadata.inference.digest:
+        gate.candidate = candidate
+    _review_trials(metadata)
+
+
+def apply_settings(metadata: Metadata) -> None:
+    gate = metadata.validation
+    if metadata.settings.validation.mode == "off":
+        gate.is_active, gate.silence_start_seconds = False, None
+    _release_candidates(metadata)
+    _restart_age(gate)
+
+
+def _release_candidates(metadata: Metadata) -> None:
+    """If the gate no longer applies, serve the latest version that it was holding back."""
+    if not is_gating(metadata) and (candidates := metadata.validation.list_candidates()):
+        cancel_trials(metadata)
+        _serve_candidate(metadata, max(candidates, key=lambda candidate: candidate.version))
+
+
+def cancel_trials(metadata: Metadata) -> None:
+    """Forget the candidates and trends, because other weights are served without a trial."""
+    gate = metadata.validation
+    for trial in gate.get_open_trials():
+        _decide_trial(metadata, trial, Review(None, DecisionReason.CANCELLED))
+    gate.candidate = None
+    for trend in (gate.overall_trend, *gate.trends.values()):
+        trend.changes.clear()
+    _restart_age(gate)
+
+
+def _restart_age(gate: Gate) -> None:
+    """Make trials frequent again."""
+    gate.age_start_seconds, gate.next_trial_seconds = None, 0.0
+
+
+def apply_request(metadata: Metadata, record: ValidationRequestRecord) -> bool:
+    gate, device_id, cohort = metadata.validation, record.device_id, record.cohort
+    now_seconds = max(metadata.time_seconds, record.time_seconds)
+    if not requests.should_log_request(metadata, device_id, cohort, now_seconds) or (
+        requests.find_requested_trial(gate, device_id, record.time_seconds)  # A repeated append.
+    ):
+        return False
+    metadata.time_seconds, gate.is_active = now_seconds, True
+    for trial in gate.get_open_trials():
+        if requests.is_counted_repeat(trial, device_id):
+            trial.requests[device_id].repeat_count += 1
+            if sum(item.repeat_count for item in trial.requests.values()) == len(trial.requests):
+                trial.review_time_seconds = now_seconds
+    _review_trials(metadata)
+    if gate.candidate is not None and requests.can_start_trial(gate, now_seconds):
+        _start_trial(metadata, gate.candidate)
+    for trial in gate.get_open_trials():
+        if requests.needs_device(metadata, trial, device_id, cohort, now_seconds):
+            _add_request(metadata, trial, record)
+            break
+    return True
+
+
+def apply_report(metadata: Metadata, record: ValidationReportRecord) -> bool:
+    gate = metadata.validation
+    trial = gate.find_trial(record.trial)
+    if trial is None or not requests.is_accepting_validation(metadata) or record.sample_count < 1:
+        return False
+    request = trial.requests.get(record.device_id)
+    if request is None or request.report is not None:
+        return False
+    now_seconds = metadata.time_seconds = max(metadata.time_seconds, record.time_seconds)
+    speed_class = classify_speed(
+        metadata.settings.validation, now_seconds - request.time_seconds, record.sample_count
+    )
+    request.report = Report(
+        limit_loss(record.served_loss), limit_loss(record.candidate_loss), speed_class
+    )
+    trial.report_count += 1
+    gate.silence_start_seconds = None
+    change = compute_relative_change(request.report)
+    names = [name for name in (speed_class, request.cohort_group) if name is not None]
+    for trend in (gate.overall_trend, *(gate.trends.setdefault(name, Trend()) for name in names)):
+        trend.changes, trend.time_seconds = (
+            [*trend.changes[1 - _TREND_LENGTH :], change],
+            now_seconds,
+        )
+    _review_trials(metadata)
+    return True
+
+
+def _serve_candidate(metadata: Metadata, candidate: Candidate) -> None:
+    metadata.inference_version, metadata.inference = candidate.version, candidate.weights
+    metadata.inference_scores = candidate.scores
+
+
+def _start_trial(metadata: Metadata, candidate: Candidate) -> None:
+    gate, settings = metadata.validation, metadata.settings.validation
+    now_seconds = metadata.time_seconds
+    if gate.first_trial_seconds is None:
+        gate.first_trial_seconds = now_seconds
+    if gate.age_start_seconds is None:
+        gate.age_start_seconds = now_seconds
+    # A decided trial stays for its late reports and for repeated ones.
+    for trial in list(gate.trials):
+        if trial.decision is not None and (
+            now_seconds - trial.decision.time_seconds > settings.report_timeout_seconds
+            or len(gate.trials) >= MAX_TRIAL_COUNT
+        ):
+            gate.trials.remove(trial)
+            summary = summarize_trial(trial, trial.decision)
+            gate.summaries = [*gate.summaries[1 - MAX_SUMMARY_COUNT :], summary]
+    gate.trends = {
+        name: trend
+        for name, trend in gate.trends.items()
+        if now_seconds - trend.time_seconds <= settings.validator_timeout_seconds
+    }
+    trial = Trial(gate.trial_count, candidate, metadata.inference_version, now_seconds)
+    _schedule_review(metadata, trial)
+    gate.trials.append(trial)
+    gate.candidate, gate.trial_count = None, gate.trial_count + 1
+    gate.next_trial_seconds = now_seconds
+
+
+def _add_request(metadata: Metadata, trial: Trial, record: ValidationRequestRecord) -> None:
+    gate, settings = metadata.validation, metadata.settings.validation
+    now_seconds = metadata.time_seconds
+    group = requests.get_cohort_group(gate, record.cohort)
+    if group is not None:
+        gate.trends.setdefault(group, Trend(time_seconds=now_seconds))
+    trial.requests[record.device_id] = Request(record.time_seconds, group)
+    others = [name for name in gate.recent_validators if name != record.device_id]
+    gate.recent_validators = [*others[1 - _RECENT_VALIDATOR_COUNT :], record.device_id]
+    gate.next_trial_seconds = min(
+        gate.next_trial_seconds + gate.get_age_seconds(now_seconds) / _REQUESTS_PER_AGE,
+        gate.trials[-1].start_time_seconds + settings.maximum_interval_seconds,
+    )
+    # Unused requests accumulate for an hour.
+    paid_seconds = now_seconds - _HOUR_SECONDS
+    if gate.budget_time_seconds is not None:
+        paid_seconds = max(paid_seconds, gate.budget_time_seconds)
+    gate.budget_time_seconds = paid_seconds + _HOUR_SECONDS / settings.max_reports_per_hour
+
+
+def _review_trials(metadata: Metadata) -> None:
+    gate, now_seconds = metadata.validation, metadata.time_seconds
+    for trial in gate.trials:
+        if trial.decision is None and (
+            trial.report_count >= trial.review_report_count
+            or now_seconds >= trial.review_time_seconds
+        ):
+            review = review_trial(gate, metadata.settings.validation, trial, now_seconds)
+            trial.is_sampling, trial.awaited_cohorts = review.is_sampling, [*review.awaited_cohorts]
+            _schedule_review(metadata, trial)
+            if review.reason is not None:
+                _decide_trial(metadata, trial, review)
+            if review.reason == DecisionReason.ACCEPTED:
+                _accept_trial(metadata, trial, review)
+
+
+def _schedule_review(metadata: Metadata, trial: Trial) -> None:
+    """Geometric steps bound both the work and the records that are logged only to pass time."""
+    count, now_seconds = trial.report_count, metadata.time_seconds
+    trial.review_report_count = count + 1
+    if trial.is_sampling:
+        trial.review_report_count = max(count + 1 + count // 8, MINIMUM_REPORT_COUNT)
+        if trial.report_count < len(trial.requests) <= MINIMUM_REPORT_COUNT:
+            trial.review_report_count = count + 1
+    minimum_seconds = metadata.settings.validation.report_timeout_seconds / 100
+    duration_seconds = now_seconds - trial.start_time_seconds
+    trial.review_time_seconds = now_seconds + max(duration_seconds / 8, minimum_seconds)
+
+
+def _decide_trial(metadata: Metadata, trial: Trial, review: Review) -> None:
+    gate, overall = metadata.validation, review.overall
+    trial.decision = Decision(
+        trial=trial.number,
+        time_seconds=metadata.time_seconds,
+        candidate_version=trial.candidate.version,
+        served_version=trial.served_version,
+        reason=review.reason or DecisionReason.CANCELLED,
+        group=review.group,
+        report_count=overall.report_count if overall else 0,
+        served_loss=overall.served_loss if overall else 0.0,
+        candidate_loss=overall.candidate_loss if overall else 0.0,
+        standard_error=overall.standard_error if overall else 0.0,
+    )
+    gate.decisions = [*gate.decisions[1 - MAX_DECISION_COUNT :], trial.decision]
+    gate.decision_count += 1
+
+
+def _accept_trial(metadata: Metadata, accepted: Trial, review: Review) -> None:
+    gate, now_seconds = metadata.validation, metadata.time_seconds
+    latest = max([accepted.candidate, *gate.list_candidates()], key=lambda item: item.version)
+    # The other trials compare with weights that are no longer served.
+    for trial in gate.get_open_trials():
+        _decide_trial(metadata, trial, Review(None, DecisionReason.CANCELLED))
+    gate.candidate = None if latest.version == accepted.candidate.version else latest
+    _serve_candidate(metadata, accepted.candidate)
+    if review.overall is not None and review.overall.served_loss:
+        gain_ratio = -review.overall.difference / abs(review.overall.served_loss)
+        kept_ratio = max(0.0, 1 - gain_ratio / _RESTART_GAIN_RATIO)
+        gate.age_start_seconds = now_seconds - kept_ratio * gate.get_age_seconds(now_seconds)
+        wait_seconds = max(0.0, gate.next_trial_seconds - now_seconds)
+        gate.next_trial_seconds = now_seconds + kept_ratio * wait_seconds

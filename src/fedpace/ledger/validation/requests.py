@@ -1,0 +1,90 @@
+"""Which check-ins are asked to validate. Nothing here changes the state.
+
+A node calls `should_log_request`, commits a ValidationRequestRecord if so, and then answers with
+`find_requested_trial`. Nodes may race; the state machine repeats the checks in the log's order.
+"""
+
+from fedpace.ledger.state import Metadata
+from fedpace.ledger.validation.review import MAX_REQUEST_COUNT, list_outstanding_requests
+from fedpace.ledger.validation.state import (
+    COHORT_PREFIX,
+    MAX_COHORT_COUNT,
+    OTHER_COHORTS,
+    SPEED_CLASSES,
+    Gate,
+    Trial,
+)
+
+MAX_REPEAT_COUNT = 3  # Per device and trial, so that one frequent device cannot end a trial.
+_MAX_OPEN_TRIAL_COUNT = 3
+# A large fleet would otherwise use up a trial's requests before the first report arrives.
+_OUTSTANDING_COUNT = 32
+
+
+def is_accepting_validation(metadata: Metadata) -> bool:
+    """A pause stops decisions too, so that an export has the last inference version."""
+    mode = metadata.settings.validation.mode
+    return metadata.format_version >= 2 and mode != "off" and not metadata.is_paused
+
+
+def should_log_request(metadata: Metadata, device_id: str, cohort: str, now_seconds: float) -> bool:
+    """Return whether this check-in of a validating device would change the gate's state."""
+    gate = metadata.validation
+    if not is_accepting_validation(metadata):
+        return False
+    return (
+        not gate.is_active
+        or can_start_trial(gate, now_seconds)
+        or any(
+            now_seconds >= trial.review_time_seconds
+            or is_counted_repeat(trial, device_id)
+            or needs_device(metadata, trial, device_id, cohort, now_seconds)
+            for trial in gate.get_open_trials()
+        )
+    )
+
+
+def find_requested_trial(gate: Gate, device_id: str, time_seconds: float) -> Trial | None:
+    """Return the open trial that the device's record with `time_seconds` has joined, if any."""
+    for trial in gate.get_open_trials():
+        request = trial.requests.get(device_id)
+        if request is not None and request.time_seconds == time_seconds:
+            return trial
+    return None
+
+
+def can_start_trial(gate: Gate, now_seconds: float) -> bool:
+    if gate.candidate is None or now_seconds < gate.next_trial_seconds:
+        return False
+    if gate.budget_time_seconds is not None and now_seconds < gate.budget_time_seconds:
+        return False
+    trials = gate.get_open_trials()
+    return len(trials) < _MAX_OPEN_TRIAL_COUNT and not any(trial.is_sampling for trial in trials)
+
+
+def is_counted_repeat(trial: Trial, device_id: str) -> bool:
+    request = trial.requests.get(device_id)
+    return request is not None and request.repeat_count < MAX_REPEAT_COUNT and trial.is_sampling
+
+
+def needs_device(
+    metadata: Metadata, trial: Trial, device_id: str, cohort: str, now_seconds: float
+) -> bool:
+    if device_id in trial.requests or len(trial.requests) >= MAX_REQUEST_COUNT:
+        return False
+    group = get_cohort_group(metadata.validation, cohort)
+    if not (trial.is_sampling or group in trial.awaited_cohorts):
+        return False
+    limit = max(_OUTSTANDING_COUNT, trial.report_count)
+    if len(trial.requests) - trial.report_count < limit:
+        return True
+    return len(list_outstanding_requests(metadata.settings.validation, trial, now_seconds)) < limit
+
+
+def get_cohort_group(gate: Gate, cohort: str) -> str | None:
+    if not cohort:
+        return None
+    if (name := COHORT_PREFIX + cohort) in gate.trends:
+        return name
+    count = sum(name not in (*SPEED_CLASSES, OTHER_COHORTS) for name in gate.trends)
+    return name if count < MAX_COHORT_COUNT else OTHER_COHORTS

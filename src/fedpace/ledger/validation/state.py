@@ -1,0 +1,125 @@
+"""The gate's part of the ledger state. Only `fedpace.ledger.validation.machine` changes it.
+
+Every collection is bounded, and every loss is finite, so the state can also be encoded as JSON.
+"""
+
+import msgspec
+
+from fedpace.ledger.records import Decision, StoredWeights
+
+SPEED_CLASSES = ("speed:fast", "speed:medium", "speed:slow")
+COHORT_PREFIX = "cohort:"
+OTHER_COHORTS = "cohort:*"  # Every cohort beyond the first MAX_COHORT_COUNT.
+MAX_COHORT_COUNT = 16
+
+
+class _State(msgspec.Struct, forbid_unknown_fields=True):
+    pass
+
+
+class Candidate(_State):
+    """Inference weights that could be served. `scores` are the evaluation hook's."""
+
+    version: int
+    weights: StoredWeights
+    scores: dict[str, float] = {}
+
+
+class Report(_State, array_like=True):
+    served_loss: float
+    candidate_loss: float
+    speed_class: str
+
+
+class Request(_State, array_like=True):
+    """A device that was asked to validate."""
+
+    time_seconds: float
+    cohort_group: str | None
+    report: Report | None = None
+    repeat_count: int = 0  # The device's later check-ins during the trial.
+
+
+class Trial(_State):
+    """A comparison of `candidate` with `served_version`. It takes late reports after `decision`."""
+
+    number: int
+    candidate: Candidate
+    served_version: int
+    start_time_seconds: float
+    requests: dict[str, Request] = {}  # By device_id.
+    report_count: int = 0
+    decision: Decision | None = None
+    # Which devices the trial asks: any, or only those of some cohorts.
+    is_sampling: bool = True
+    awaited_cohorts: list[str] = []
+    # The evidence is evaluated again at this count or time, whichever comes first.
+    review_report_count: int = 0
+    review_time_seconds: float = 0.0
+
+
+class Estimate(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
+    """Mean losses over the plausible reports. One report has a `standard_error` of 0."""
+
+    report_count: int
+    served_loss: float
+    candidate_loss: float
+    standard_error: float  # Of `difference`.
+    median_difference: float
+    worse_count: int  # Reports in which the candidate is not better.
+
+    @property
+    def difference(self) -> float:
+        return self.candidate_loss - self.served_loss
+
+
+class TrialSummary(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """A decision, and the estimates that include the reports that arrived after it."""
+
+    decision: Decision
+    request_count: int
+    overall: Estimate | None  # None: no device reported.
+    groups: dict[str, Estimate]  # By speed class and cohort.
+
+
+class Trend(_State):
+    """A group's latest reports across trials, as (candidate - served) / their mean magnitude."""
+
+    changes: list[float] = []
+    time_seconds: float = 0.0  # Of the last report.
+
+
+class Gate(_State):
+    is_active: bool = False  # Whether a validating device has checked in.
+    # The time of the first version that no report has followed.
+    silence_start_seconds: float | None = None
+    candidate: Candidate | None = None  # The latest one that no trial has taken.
+    trials: list[Trial] = []  # Undecided, or awaiting late reports; oldest first.
+    trial_count: int = 0
+    decisions: list[Decision] = []  # The latest ones, oldest first.
+    decision_count: int = 0
+    logged_decision_count: int = 0  # Those that a PublicationRecord holds.
+    summaries: list[TrialSummary] = []  # Of the latest trials that have left `trials`.
+    overall_trend: Trend = msgspec.field(default_factory=Trend)
+    trends: dict[str, Trend] = {}  # By speed class and cohort.
+    recent_validators: list[str] = []  # The last distinct devices that were asked.
+    first_trial_seconds: float | None = None
+    # The gate's age counts from here, and sets its time scales. A large gain moves it forward.
+    age_start_seconds: float | None = None
+    next_trial_seconds: float = 0.0
+    # When the requests so far are paid off at `max_reports_per_hour`.
+    budget_time_seconds: float | None = None
+
+    def get_open_trials(self) -> list[Trial]:
+        return [trial for trial in self.trials if trial.decision is None]
+
+    def find_trial(self, number: int) -> Trial | None:
+        return next((trial for trial in self.trials if trial.number == number), None)
+
+    def get_age_seconds(self, now_seconds: float) -> float:
+        return 0.0 if self.age_start_seconds is None else now_seconds - self.age_start_seconds
+
+    def list_candidates(self) -> list[Candidate]:
+        """Return the versions that may still be served. Their weights must stay readable."""
+        candidates = [trial.candidate for trial in self.get_open_trials()]
+        return candidates if self.candidate is None else [*candidates, self.candidate]
