@@ -17,7 +17,7 @@ import msgspec
 from tests.faults.checks.evidence import Evidence
 from tests.faults.checks.model_steps import compute_step_error, get_linear_versions
 from tests.faults.history import Replay, Run, load_history, write_run
-from tests.faults.injection.operator import Changes, Operator, run_fedpace
+from tests.faults.injection.operator import Changes, Operator, prepend_python_path, run_fedpace
 from tests.faults.recording.client import RecordingClient
 from tests.faults.recording.devices import Workload
 from tests.faults.recording.recorder import RecorderConfig
@@ -49,7 +49,12 @@ def record_load(
         config = RecorderConfig(str(installation), str(output_path), f"d{index}", seed, workload)
         module, argument = "tests.faults.recording.recorder", msgspec.json.encode(config).decode()
         command = [sys.executable, "-m", module, argument]
-        processes.append(subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE))
+        environment = os.environ | {"PYTHONPATH": prepend_python_path(workload.source_directory)}
+        processes.append(
+            subprocess.Popen(
+                command, env=environment, stdin=subprocess.PIPE, stdout=subprocess.PIPE
+            )
+        )
     try:
         for process in processes:
             if process.stdout:

@@ -1,20 +1,22 @@
 """Record and check a history of an installation on other machines, whose faults you inject.
 
     python -m tests.faults.external record INSTALLATION OUTPUT --seconds 300
-    python -m tests.faults.external check OUTPUT faults.csv --node-logs node[123].log
+    python -m tests.faults.external check OUTPUT faults.csv
+    python -m tests.faults.external check-logs faults.csv node[123].log
 
 The installation must be new. SIGUSR1 ends the load early. Evaluations are checked if the nodes have
 evaluation.hook=tests.faults.injection.evaluation_hook:score_model.
 
-Each line of faults.csv is `kind,node indexes,start,end`, with indexes from 0 and separated by
-spaces, and times in seconds after --origin, a Unix time. A partition's kind contains "partition".
-The kinds that can damage a file are "corrupt_file", "power_loss" and "disk_full". An
-"archive_outage" lists every node. Give one log per node, in the order of the indexes.
+Each line of faults.csv is `kind,node indexes,start,end[,damaged files]`, with indexes from 0 and
+Unix times. Spaces separate the items of a list. A partition's kind contains "partition", and an
+"archive_outage" lists every node. A node may report a corrupt copy only in the damaged files of its
+faults. Give one log per node, in the order of the indexes.
 """
 
 import argparse
 import contextlib
 import csv
+import itertools
 import json
 import signal
 import sys
@@ -79,10 +81,21 @@ def record_run(arguments: argparse.Namespace) -> int:
         library_fraction=arguments.library_fraction,
     )
     workloads, seed = [workload] * arguments.processes, arguments.seed
+    if arguments.old_source:
+        workloads.append(
+            msgspec.structs.replace(
+                workload,
+                sessions_per_second=arguments.sessions_per_second * arguments.library_fraction,
+                library_fraction=1.0,
+                has_probes=False,
+                source_directory=str(arguments.old_source.resolve()),
+            )
+        )
     stop = threading.Event()
     signal.signal(signal.SIGUSR1, lambda *_: stop.set())
     with contextlib.ExitStack() as stack:
         stack.enter_context(record_load(directory, installation, run, workloads, seed))
+        print("the load has started", flush=True)
         if arguments.operator:
             changes = Changes(
                 low_bounds=arguments.low_bounds,
@@ -97,22 +110,34 @@ def record_run(arguments: argparse.Namespace) -> int:
     return 0
 
 
+def read_faults(path: Path, clock_offset_seconds: float = 0.0) -> list[Event]:
+    events = []
+    with path.open(newline="") as file:
+        for kind, nodes, start, end, *files in csv.reader(file):
+            indexes = [int(index) for index in nodes.split()]
+            times = float(start) - clock_offset_seconds, float(end) - clock_offset_seconds
+            damaged_files = list(itertools.product(indexes, " ".join(files).split()))
+            events.append(Event(kind, *times, indexes, damaged_files=damaged_files))
+    return events
+
+
+def check_logs(arguments: argparse.Namespace) -> int:
+    errors = find_log_errors(arguments.node_logs, read_faults(arguments.fault_log))
+    print(*errors, json.dumps({"violation_count": len(errors)}), sep="\n")
+    return int(bool(errors))
+
+
 def check_run(arguments: argparse.Namespace) -> int:
     history = load_history(arguments.directory)
     run = history.run
-    origin = arguments.origin - run.clock_offset_seconds
-    with arguments.fault_log.open(newline="") as file:
-        for kind, nodes, start, end in csv.reader(file):
-            indexes = [int(index) for index in nodes.split()]
-            event = Event(kind, origin + float(start), origin + float(end), indexes)
-            if not run.load_start < event.start < event.end < run.load_end:
-                run.errors.append(f"a fault lies outside the recorded load: {event}")
-            run.events.append(event)
+    for event in read_faults(arguments.fault_log, run.clock_offset_seconds):
+        if not run.load_start < event.start < event.end < run.load_end:
+            run.errors.append(f"a fault lies outside the recorded load: {event}")
+        run.events.append(event)
     if any("partition" in event.kind for event in run.events):
         run.guarantees.append(PARTITION_GUARANTEE)
     if any(event.kind == "archive_outage" for event in run.events):
         run.guarantees.append(ARCHIVE_OUTAGE_GUARANTEE)
-    run.errors += find_log_errors(arguments.node_logs, run.events)
     report = create_report(arguments.directory.name, Evidence(history))
     (arguments.directory / "report.json").write_bytes(msgspec.json.encode(report))
     print(format_report(report))
@@ -140,6 +165,9 @@ def main() -> int:
     record.add_argument(
         "--library-fraction", type=float, default=0.05, help="sessions of the Python client"
     )
+    record.add_argument(
+        "--old-source", type=Path, help="`src` of an earlier release, whose client also runs"
+    )
     record.add_argument("--processes", type=int, default=2)
     record.add_argument("--seed", type=int, default=1)
     record.add_argument("--operator", action=argparse.BooleanOptionalAction, default=True)
@@ -156,8 +184,10 @@ def main() -> int:
     check.set_defaults(function=check_run)
     check.add_argument("directory", type=Path)
     check.add_argument("fault_log", type=Path)
-    check.add_argument("--origin", type=float, default=0.0)
-    check.add_argument("--node-logs", type=Path, nargs="+", default=[])
+    logs = commands.add_parser("check-logs")
+    logs.set_defaults(function=check_logs)
+    logs.add_argument("fault_log", type=Path)
+    logs.add_argument("node_logs", type=Path, nargs="+")
     arguments = parser.parse_args()
     return int(arguments.function(arguments))
 

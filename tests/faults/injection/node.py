@@ -19,6 +19,7 @@ from fedpace.log.etcd.wal import read_wal_state
 from fedpace.server.directory import NodeDirectory
 from fedpace.server.publication import sum_process
 from tests.faults.injection.isolation import Disk
+from tests.faults.injection.operator import prepend_python_path
 
 Part = Literal["server", "etcd", "sum_process", "hook", "all"]
 # The start of a command-line argument that only this child has.
@@ -47,9 +48,12 @@ class Node:
         for path in (self._clock_path, self._disk_delay_path):
             path.write_bytes(bytes(8))
         self._backup_directory = directory / "old-data"
-        module = "tests.faults.injection.instrumented_node"
-        arguments = map(str, (control_directory, index, directory))
-        self._command = [*prefix, sys.executable, "-m", module, *arguments]
+        self._command = [*prefix, sys.executable, "-m", "fedpace", "serve", str(directory)]
+        self._environment = os.environ | {
+            "PYTHONPATH": prepend_python_path(Path(__file__).with_name("startup")),
+            "FAULTS_CONTROL_DIRECTORY": str(control_directory),
+            "FAULTS_NODE_INDEX": str(index),
+        }
 
     def pin_to_core(self, core: int) -> None:
         """Restrict all the node's processes to `core`, from its next start."""
@@ -59,7 +63,11 @@ class Node:
         self.write_log("start")
         with self.log_path.open("ab") as log:
             self.process = subprocess.Popen(
-                self._command, stdin=subprocess.DEVNULL, stdout=log, stderr=log
+                self._command,
+                env=self._environment,
+                stdin=subprocess.DEVNULL,
+                stdout=log,
+                stderr=log,
             )
 
     def write_log(self, message: str) -> None:

@@ -33,6 +33,10 @@ class Changes:
     retires_keys: bool = False
 
 
+def prepend_python_path(directory: Path | str) -> str:
+    return os.pathsep.join(filter(None, [str(directory), os.environ.get("PYTHONPATH")]))
+
+
 def run_fedpace(
     *arguments: object, environment: Mapping[str, str] | None = None, timeout_seconds: float = 600
 ) -> str:

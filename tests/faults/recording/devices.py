@@ -49,6 +49,8 @@ class Workload(msgspec.Struct, frozen=True, kw_only=True):
     follows_credentials: bool = False
     # Sessions that the shipped Python client runs, each for a new device.
     library_fraction: float = 0.0
+    # The `src` directory of another release, from which the recorder imports that client.
+    source_directory: str = ""
 
 
 async def query_outcome(client: RecordingClient, identity: Identity, kind: RequestKind) -> Response:

@@ -15,6 +15,7 @@ from typing import TypeVar
 import msgspec
 import uvloop
 
+import fedpace
 from fedpace.errors import InputError
 from tests.faults.recording.client import RecordingClient
 from tests.faults.recording.devices import Fleet, Workload, query_outcome
@@ -37,6 +38,8 @@ async def record_history(config: RecorderConfig) -> None:
     generator = random.Random(f"{config.seed} {config.name}")
     with open(config.output_path, "wb", buffering=1 << 20) as output:
         directory, workload = Path(config.deployment_directory), config.workload
+        if not fedpace.__file__.startswith(workload.source_directory):
+            raise ImportError(f"{fedpace.__file__} is not in {workload.source_directory}")
         client = RecordingClient(
             directory, output, generator, workload.timeout_seconds, workload.tls_curve
         )

@@ -1,16 +1,16 @@
-"""Runs `fedpace serve` with a wall clock that can jump, a disk that can slow down, and failpoints.
+"""Gives every Python process of a node a clock that can jump, a slow disk, and failpoints.
 
-Usage: python -m tests.faults.injection.instrumented_node CONTROL_DIRECTORY INDEX DIRECTORY
+Python imports this module at its start, because the harness puts its directory on PYTHONPATH. The
+environment also has FAULTS_CONTROL_DIRECTORY and FAULTS_NODE_INDEX.
 
-The file CONTROL_DIRECTORY/NAME.SIGNAL arms failpoint NAME on every node. The first node that
-reaches it renames the file to `fired.INDEX`, then sends itself the signal.
+The control file NAME.SIGNAL arms failpoint NAME on every node. The first process that reaches it
+renames the file to `fired.INDEX`, then sends itself the signal.
 """
 
+import fcntl
 import mmap
 import os
 import signal
-import sys
-import threading
 import time
 from collections.abc import Callable
 
@@ -23,17 +23,18 @@ def map_float(path: str) -> "memoryview[float]":
 
 
 def install_disk_delay(path: str) -> None:
-    """Serialize the server's reads and fsyncs, each for the float64 seconds in `path`.
+    """Serialize the node's reads and fsyncs, each for the float64 seconds in `path`.
 
     A write waits in its fsync. Delaying the spool's buffered writes would block the event loop, and
     the failed heartbeats would make this fault an ordinary pause.
     """
-    delay_seconds, lock = map_float(path), threading.Lock()
+    delay_seconds = map_float(path)
 
     def add_delay(operation: Callable[..., object]) -> Callable[..., object]:
         def call_after_delay(*arguments: object) -> object:
             if delay_seconds[0]:
-                with lock:
+                with open(path) as file:
+                    fcntl.flock(file, fcntl.LOCK_EX)
                     start = time.monotonic()
                     while time.monotonic() < start + delay_seconds[0]:
                         time.sleep(0.01)
@@ -67,13 +68,7 @@ def install_failpoints(control_directory: str, node_index: str) -> None:
     failpoints.reach_failpoint = reach_failpoint
 
 
-if __name__ == "__main__":
-    _, control_directory, node_index, node_directory = sys.argv
-    install_clock_offset(f"{control_directory}/clock.{node_index}")
-    install_disk_delay(f"{control_directory}/disk_delay.{node_index}")
-    install_failpoints(control_directory, node_index)
-
-    from fedpace.cli.main import main
-
-    sys.argv = ["fedpace", "serve", node_directory]
-    main()
+_control_directory, _index = os.environ["FAULTS_CONTROL_DIRECTORY"], os.environ["FAULTS_NODE_INDEX"]
+install_clock_offset(f"{_control_directory}/clock.{_index}")
+install_disk_delay(f"{_control_directory}/disk_delay.{_index}")
+install_failpoints(_control_directory, _index)
