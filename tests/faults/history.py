@@ -133,6 +133,11 @@ class LedgerVersion(msgspec.Struct):
     inference_digest: str | None = None
     restored_version: int | None = None
 
+    @property
+    def served_digest(self) -> str:
+        """The digest of the inference weights, which may be the training weights."""
+        return self.inference_digest or self.digest
+
 
 class LedgerSeal(msgspec.Struct):
     sequence: int

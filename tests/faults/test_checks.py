@@ -145,6 +145,7 @@ DOCTORED_HISTORIES: list[tuple[int, str, Change]] = [
     (6, "two inference digests", change_response("check_in", 15, inference_digest="other")),
     (6, "lost version", lambda history: history.versions.pop()),
     (6, "rollback to another model", change_version(4, restored_version=2)),
+    (6, "rollback to the training weights", change_version(1, inference_digest="average")),
     (7, "no replay", change_run(replays=[])),
     (
         7,

@@ -58,8 +58,7 @@ def _check_decisions(
     """A record without scores is always allowed to reject: a fault may have killed the hook."""
 
     def compute_version_loss(version: int) -> float:
-        row = evidence.versions[version]
-        return compute_loss(row.inference_digest or row.digest) or math.inf
+        return compute_loss(evidence.versions[version].served_digest) or math.inf
 
     best_losses = {version: compute_version_loss(version) for version in initial_versions}
     for record in records:

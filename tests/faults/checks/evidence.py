@@ -157,7 +157,7 @@ class Evidence:
     def get_expected_digest(self, download: Request) -> str | None:
         if (row := self.versions.get(download.version)) is None:
             return None
-        return (download.kind == "inference_download" and row.inference_digest) or row.digest
+        return row.served_digest if download.kind == "inference_download" else row.digest
 
     def get_publication_time(self, version: int) -> float:
         """Return when a client first received `version` or a later one."""

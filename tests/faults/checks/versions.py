@@ -16,8 +16,10 @@ def check_version_order(evidence: Evidence) -> Verdict:
         if row.restored_version is not None:
             source = evidence.versions.get(row.restored_version)
             verdict.require(
-                source and source.version < row.version and source.digest == row.digest,
-                "a rollback did not publish the restored model under a new number",
+                source
+                and source.version < row.version
+                and source.served_digest == row.digest == row.served_digest,
+                "a rollback did not publish the restored inference weights under a new number",
                 row,
                 source,
             )
@@ -30,7 +32,7 @@ def check_version_order(evidence: Evidence) -> Verdict:
                 training
                 and training.digest == response.digest
                 and inference
-                and (inference.inference_digest or inference.digest) == response.inference_digest,
+                and inference.served_digest == response.inference_digest,
                 "a check-in's digests differ from the ledger's",
                 request,
                 training,

@@ -23,7 +23,7 @@ def import_installation(cluster: Cluster, *, is_recovery: bool) -> None:
     new_directory = installation.with_name("new-installation")
     with operator.hold_pause():
         cluster.supervise_nodes(1, 2)
-        version = operator.get_any_status()["version"]
+        status = operator.get_any_status()
         if not is_recovery:
             run_fedpace("export", installation, export_directory)
         with operator.credentials_lock, cluster.record_fault("import", *cluster.nodes) as event:
@@ -32,7 +32,7 @@ def import_installation(cluster: Cluster, *, is_recovery: bool) -> None:
             version_options: tuple[object, ...] = ("--keep-version",)
             if is_recovery:
                 run_fedpace("export", "--offline", cluster.voters[1].directory, export_directory)
-                version_options = ("--next-version", version + _VERSION_GAP)
+                version_options = ("--next-version", status["version"] + _VERSION_GAP)
             run_fedpace(
                 *("import", export_directory, new_directory, *version_options),
                 *("--nodes", len(cluster.nodes), "--base-port", 0),
@@ -45,7 +45,8 @@ def import_installation(cluster: Cluster, *, is_recovery: bool) -> None:
             shutil.rmtree(export_directory / "files")
             cluster.start_nodes()
         if is_recovery:
-            # The ledger shows the republished model as a rollback to the export's last version.
+            # The ledger shows the republished model as a rollback to the export's served version.
+            version = status["inference_version"]
             cluster.run.events.append(Event("rollback", event.start, event.end, [], version))
         cluster.wait_until_restored()
 
