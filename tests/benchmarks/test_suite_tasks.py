@@ -15,6 +15,10 @@ CASES = [
     )
     for case in list_cases("development", includes_skipped=True)
 ]
+# Numbered, so that a test report does not reveal the families.
+CASES += [
+    pytest.param(case, id=f"held_out-{index}") for index, case in enumerate(list_cases("held_out"))
+]
 
 
 def create_task(case, **options):

@@ -3,10 +3,10 @@
 import json
 from collections.abc import Callable
 from dataclasses import dataclass, replace
-from functools import cache
+from functools import cache, partial
 from pathlib import Path
 from random import Random
-from typing import Literal, NamedTuple
+from typing import Any, Literal, NamedTuple
 
 import msgspec
 
@@ -16,6 +16,8 @@ from benchmarks.policy.suite.task import Population, Pretraining, SuiteTask
 from fedpace.simulation.scenario import Scenario
 
 Start = Literal["cold", "pretrained"]
+COLD: Start = "cold"
+PRETRAINED: Start = "pretrained"
 
 
 class Problem(NamedTuple):
@@ -76,6 +78,23 @@ class Case:
             reports_loss=reports_loss,
             held_out_row_count=problem.held_out_row_count,
         )
+
+
+def define_case(
+    directory: Path,
+    name: str,
+    start: Start,
+    build: Callable[..., Problem],
+    *,
+    device_count: int | None = None,
+    skip_reason: str | None = None,
+    **options: Any,
+) -> Case:
+    """`name` is the family, a hyphen and a suffix. `options` are passed to `build`."""
+    family = name.split("-")[0]
+    return Case(
+        name, family, start, partial(build, **options), directory, device_count, skip_reason
+    )
 
 
 @cache

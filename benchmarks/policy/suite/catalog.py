@@ -2,35 +2,13 @@
 
 import re
 import sys
-from collections.abc import Callable
 from functools import partial
 from importlib.util import find_spec
 from pathlib import Path
-from typing import Any
 
+from benchmarks.policy.held_out.catalog import list_held_out_cases
 from benchmarks.policy.suite import families, households
-from benchmarks.policy.suite.case import Case, Problem, Start
-
-COLD: Start = "cold"
-PRETRAINED: Start = "pretrained"
-
-
-def define_case(
-    directory: Path,
-    name: str,
-    start: Start,
-    build: Callable[..., Problem],
-    *,
-    device_count: int | None = None,
-    skip_reason: str | None = None,
-    **options: Any,
-) -> Case:
-    """`name` is the family, a hyphen and a suffix. `options` are passed to `build`."""
-    family = name.split("-")[0]
-    return Case(
-        name, family, start, partial(build, **options), directory, device_count, skip_reason
-    )
-
+from benchmarks.policy.suite.case import COLD, PRETRAINED, Case, define_case
 
 _define = partial(define_case, Path(__file__).parent)
 
@@ -110,7 +88,11 @@ def _list_large_cases() -> list[Case]:
     ]
 
 
-_SETS = {"development": _list_development_cases, "large": _list_large_cases}
+_SETS = {
+    "development": _list_development_cases,
+    "large": _list_large_cases,
+    "held_out": list_held_out_cases,
+}
 
 
 def list_cases(
