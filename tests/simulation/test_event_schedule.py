@@ -9,24 +9,16 @@ from tests.support.simulations import MeanTask, load_small_scenario
 
 
 @pytest.mark.parametrize("batch_slot_count", [1, 1_000_000])
-def test_events_are_ordered_by_time_device_and_slot(
+def test_slots_are_ordered_by_time_and_device(
     monkeypatch: pytest.MonkeyPatch, batch_slot_count: int
 ) -> None:
     monkeypatch.setattr(schedule, "_MIN_BATCH_SLOT_COUNT", batch_slot_count)
-    # The reboot ends many jobs at one instant, several of them from one device's slots.
-    scenario = load_small_scenario(
-        "correlated", "reboots=[{start_seconds=9000,duration_seconds=1}]"
-    )
-    expected = []
+    scenario, expected = load_small_scenario("correlated"), []
     for device in create_devices(scenario, MeanTask()):
-        while (slot := device.advance_to_check_in(0)) < math.inf:
-            plan = device.plan_job()
-            expected.append((slot, device.device_index, True, plan.seed))
-            if plan.end_seconds <= scenario.duration_seconds:
-                expected.append((plan.end_seconds, device.device_index, False, plan.seed))
-    expected.sort(key=lambda event: event[:2])
+        while device.advance_to_check_in(0) < math.inf:
+            expected.append((device.device_index, device.cohort_index, *device.slot))
+    expected.sort(key=lambda slot: slot[2])
 
-    events = np.concatenate([*schedule.generate_events(scenario, MeanTask())])
-    assert events["time_seconds"][-1] == math.inf
-    events = events[events["time_seconds"] <= scenario.duration_seconds]
-    assert events[["time_seconds", "device_index", "is_check_in", "seed"]].tolist() == expected
+    slots = np.concatenate([*schedule.generate_slots(scenario, MeanTask())])
+    assert slots["time_seconds"][-1] == math.inf
+    assert slots[:-1].tolist() == expected

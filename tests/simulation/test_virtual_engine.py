@@ -123,6 +123,7 @@ def test_time_scale_divides_the_coordinators_clock() -> None:
     scaled = load_small_scenario(
         "correlated",
         "time_scale=4",
+        "coordinator.scheduling.inference_interval_seconds=21600",
         "coordinator.minimum_interval_seconds=0.25",
         "coordinator.policy.options.maximum_interval_seconds=15",
     )

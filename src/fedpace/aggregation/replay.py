@@ -6,6 +6,7 @@ from dataclasses import replace
 import numpy as np
 
 from fedpace.aggregation.checkpoint import Checkpoint
+from fedpace.aggregation.rounding import compare_compact_form
 from fedpace.aggregation.selection import Selection, select_updates
 from fedpace.aggregation.step import (
     Publication,
@@ -67,6 +68,12 @@ def _compare_publication(publication: Publication, record: PublicationRecord) ->
             entry.inference.digest,
         ),
         "validation decisions": (publication.selection.decisions, record.decisions),
+        "compact training digest": compare_compact_form(
+            schema, checkpoint.training, entry.training
+        ),
+        "compact inference digest": compare_compact_form(
+            schema, checkpoint.inference, entry.inference
+        ),
         "pace": (publication.pace, entry.pace),
     }
     mismatches = [name for name, (actual, expected) in comparisons.items() if actual != expected]

@@ -19,6 +19,7 @@ from numpy.typing import NDArray
 
 from fedpace.aggregation.checkpoint import Checkpoint, SavedPolicy
 from fedpace.aggregation.continuation import load_policy_state, mark_rollback, select_start
+from fedpace.aggregation.rounding import compute_rounding_tolerance
 from fedpace.aggregation.selection import Selection
 from fedpace.aggregation.sums import FixedPointWeights, IntegerArray, quantize_weights
 from fedpace.errors import FedpaceError
@@ -58,6 +59,7 @@ class Publication:
     checkpoint: Checkpoint
     pace: Pace
     applied_weights: Float64Array
+    rounding_tolerance: float = 0.0  # For `fedpace.model.compact.round_weights`.
 
     def encode_resolutions(self) -> bytes:
         numbers, outcomes = self.selection.numbers, self.selection.outcomes
@@ -125,7 +127,7 @@ def plan_step(selection: Selection, parent: Checkpoint) -> StepPlan:
         training_loss=rows["training_loss"].copy(),
         delay_seconds=rows["delay_seconds"].copy(),
         gap_seconds=rows["gap_seconds"].copy(),
-        work_fraction=np.ones(len(rows)),
+        work_fraction=rows["work_fraction"].astype(np.float64),
     )
     with _report_policy_failure():
         state = load_policy_state(parent.policy, policy, context)
@@ -167,9 +169,10 @@ def finish_step(plan: StepPlan, totals: IntegerArray) -> Publication:
             _check_array(f"state[{name!r}]", array, array.shape)
         pace = normalize_pace(result.pace)
     saved = SavedPolicy(plan.selection.settings.policy, state)
-    return Publication(
-        plan.selection, Checkpoint(training, inference, saved), pace, plan.weights[0]
-    )
+    checkpoint, tolerance = Checkpoint(training, inference, saved), 0.0
+    if plan.selection.format_version >= 2 and plan.selection.settings.scheduling.compact_transfers:
+        tolerance = compute_rounding_tolerance(plan.batch, sums[0], parameter_sums[0])
+    return Publication(plan.selection, checkpoint, pace, plan.weights[0], tolerance)
 
 
 def skip_step(selection: Selection, parent: Checkpoint) -> Publication:

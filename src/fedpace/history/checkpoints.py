@@ -1,17 +1,34 @@
 """Writes and reads a version's checkpoint as extents."""
 
+import asyncio
+
 from fedpace.aggregation.checkpoint import Checkpoint, decode_policy
 from fedpace.errors import CorruptionError
 from fedpace.extents.store import ExtentStore
 from fedpace.history.seal_index import ReadExtentFunction
-from fedpace.ledger.records import Extent, StoredWeights
+from fedpace.ledger.records import CompactForm, Extent, StoredWeights
+from fedpace.model.compact import round_weights
 from fedpace.model.encoding import compute_digest, decode_vector, encode_vector
 from fedpace.model.schema import ModelSchema, Vector
 
 
-async def write_weights(store: ExtentStore, schema: ModelSchema, vector: Vector) -> StoredWeights:
+async def write_weights(
+    store: ExtentStore, schema: ModelSchema, vector: Vector, rounding_tolerance: float = 0.0
+) -> StoredWeights:
     data = encode_vector(schema, vector)
-    return StoredWeights(compute_digest(data), await store.append("model", [data]))
+    extent, compact = await asyncio.gather(
+        store.append("model", [data]),
+        asyncio.to_thread(_describe_compact_form, schema, vector, rounding_tolerance),
+    )
+    return StoredWeights(compute_digest(data), extent, compact)
+
+
+def _describe_compact_form(
+    schema: ModelSchema, vector: Vector, tolerance: float
+) -> CompactForm | None:
+    if (rounded := round_weights(schema, vector, tolerance)) is None:
+        return None
+    return CompactForm(int(rounded.encoding), compute_digest(rounded.payload))
 
 
 async def read_weights(read_extent: ReadExtentFunction, weights: StoredWeights) -> bytes:
@@ -21,6 +38,14 @@ async def read_weights(read_extent: ReadExtentFunction, weights: StoredWeights) 
             f"the weights in {weights.extent.file_name} do not have digest={weights.digest.hex()}"
         )
     return data
+
+
+def encode_compact_form(schema: ModelSchema, data: bytes, compact: CompactForm) -> bytes:
+    """Return the bytes that `compact` describes, given the result of `read_weights`."""
+    payload = encode_vector(schema, decode_vector(schema, data), compact.encoding)
+    if compute_digest(payload) != compact.digest:
+        raise CorruptionError(f"the compact weights do not have digest={compact.digest.hex()}")
+    return payload
 
 
 async def read_checkpoint(

@@ -1,4 +1,4 @@
-"""Per-device state as NumPy rows over a dense index: 60 bytes per device with its search index."""
+"""Per-device state as NumPy rows over a dense index: 68 bytes per device with its search index."""
 
 import functools
 import hashlib
@@ -8,6 +8,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from fedpace.ledger.data_usage import DataUsage, Month
 from fedpace.ledger.rows import RowBuffer, Rows
 from fedpace.policy.budget import DeviceHistory
 
@@ -19,6 +20,8 @@ DEVICE_DTYPE = np.dtype(
         ("base_version", "<i8"),
         ("base_time_seconds", "<f8"),
         ("arrival_time_seconds", "<f8"),
+        ("uploaded_kibibytes", "<u4"),
+        ("downloaded_kibibytes", "<u4"),
     ]
 )
 
@@ -32,6 +35,12 @@ class Device(NamedTuple):
     device_index: int
     last_update: int
     history: DeviceHistory
+    usage: DataUsage = DataUsage()
+
+    def get_usage(self, month: Month) -> DataUsage:
+        return (
+            self.usage if self.history.arrival_time_seconds >= month.start_seconds else DataUsage()
+        )
 
 
 @functools.lru_cache(maxsize=4096)  # An upload needs its key three times.
@@ -60,11 +69,11 @@ class DeviceTable:
         if index is None and (index := self._search_sorted_keys(key)) is None:
             return None
         row = self._rows.array.item(index)
-        return Device(index, row[2], DeviceHistory(*row[3:]))
+        return Device(index, row[2], DeviceHistory(*row[3:6]), DataUsage(*row[6:]))
 
     def store_device(self, key: DeviceKey, device: Device) -> None:
         """Overwrite a device, or add one whose `device_index` is the table's length."""
-        row = (*key, device.last_update, *device.history)
+        row = (*key, device.last_update, *device.history, *device.usage)
         if device.device_index < self._rows.count:
             self._rows.array[device.device_index] = row
             return

@@ -11,6 +11,7 @@ import numpy as np
 
 from fedpace.errors import InvariantError
 from fedpace.ledger import records
+from fedpace.ledger.data_usage import DataUsage, add_job, get_month
 from fedpace.ledger.devices import Device, compute_device_key
 from fedpace.ledger.records import Record, Seal, VersionEntry
 from fedpace.ledger.rows import Rows
@@ -19,6 +20,7 @@ from fedpace.ledger.state import LedgerState, Metadata
 from fedpace.ledger.updates import RESOLUTION_DTYPE, Outcome, UpdateNumbers
 from fedpace.ledger.validation import machine as validation
 from fedpace.ledger.validation.state import Candidate
+from fedpace.model.encoding import Encoding, get_payload_length
 from fedpace.policy.budget import DeviceHistory
 
 # Enough for the dashboard's quality plot; older evaluations stay in the sealed records.
@@ -111,9 +113,10 @@ def _apply_segment(state: LedgerState, record: records.SegmentRecord) -> None:
         if state.check_admission(device, header.base_version) is not None:
             continue
         base_time = metadata.versions[header.base_version].time_seconds
-        index, previous_update, previous = device or (len(devices), -1, _NO_HISTORY)
+        index, previous_update, previous, _ = device or (len(devices), -1, _NO_HISTORY, None)
         history = DeviceHistory(header.base_version, base_time, now)
-        devices.store_device(key, Device(index, updates.next_number, history))
+        usage = _add_usage(metadata, device, header)
+        devices.store_device(key, Device(index, updates.next_number, history, usage))
         loss = math.nan if header.training_loss is None else header.training_loss
         gap_seconds = base_time - previous.base_time_seconds
         # fmt: off
@@ -121,12 +124,25 @@ def _apply_segment(state: LedgerState, record: records.SegmentRecord) -> None:
             index, header.base_version, header.digest, Outcome.PENDING, -1, 0.0,
             previous.base_version, previous_update, header.sample_count, header.norm, loss,
             now, now - base_time, gap_seconds, metadata.sequence, header.offset, header.encoding,
+            header.work_fraction,
         ))
         # fmt: on
         metadata.segments[metadata.sequence] = record.extent
 
 
 _NO_HISTORY = DeviceHistory(-1, math.nan, math.nan)
+
+
+def _add_usage(
+    metadata: Metadata, device: Device | None, header: records.UpdateHeader
+) -> DataUsage:
+    if metadata.format_version < 2:
+        return DataUsage()
+    return add_job(
+        device.get_usage(get_month(metadata.time_seconds)) if device else DataUsage(),
+        get_payload_length(metadata.schema, header.encoding),
+        header.downloaded_bytes or get_payload_length(metadata.schema, Encoding.FLOAT32),
+    )
 
 
 def _apply_publication(state: LedgerState, record: records.PublicationRecord) -> bool:

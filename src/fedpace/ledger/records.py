@@ -72,6 +72,15 @@ class UpdateHeader(
     norm: float
     encoding: int = 0
     offset: int = 0
+    work_fraction: float = 1.0
+    downloaded_bytes: int = 0  # 0: not reported, so the float32 weights count.
+
+
+class CompactForm(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
+    """The SHA-256 of weights in a shorter `encoding`. Each node computes those bytes itself."""
+
+    encoding: int
+    digest: bytes
 
 
 class StoredWeights(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -79,6 +88,7 @@ class StoredWeights(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     digest: bytes
     extent: Extent
+    compact: CompactForm | None = None
 
 
 class VersionEntry(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

@@ -6,6 +6,7 @@ from typing import Annotated, Literal
 
 import msgspec
 
+from fedpace.ledger.scheduling_settings import SchedulingSettings
 from fedpace.policy.interface import Pace, PolicySpec
 from fedpace.policy.registry import resolve_options
 from fedpace.policy.resumption import is_resumable_change
@@ -63,6 +64,7 @@ class Settings(_Section, frozen=True):
     seal_bytes: Annotated[int, msgspec.Meta(ge=1024, le=256 << 20)] = 8 << 20
     retention: RetentionSettings = RetentionSettings()
     evaluation: EvaluationSettings = EvaluationSettings()
+    scheduling: SchedulingSettings = SchedulingSettings()
     validation: ValidationSettings = ValidationSettings()
 
     def __post_init__(self) -> None:
@@ -99,10 +101,12 @@ class Settings(_Section, frozen=True):
         return effects
 
     def limit_pace(self, pace: Pace) -> Pace:
-        """Return `pace` with its intervals inside the configured bounds."""
+        """Return `pace` with its intervals inside the configured bounds, and any fixed schedule."""
         lower, upper = self.minimum_interval_seconds, self.maximum_interval_seconds
         return msgspec.structs.replace(
             pace,
+            job_rate_per_second=self.scheduling.get_job_rate(pace),
+            deadline_seconds=self.scheduling.get_deadline(pace),
             buffer_size=min(pace.buffer_size, MAX_UPDATES_PER_VERSION),
             minimum_interval_seconds=min(max(pace.minimum_interval_seconds, lower), upper),
             maximum_interval_seconds=min(max(pace.maximum_interval_seconds, lower), upper),

@@ -57,6 +57,7 @@ UPDATE_DTYPE = np.dtype(
         ("segment", "<i8"),  # The sequence number of its SegmentRecord.
         ("offset", "<i8"),
         ("encoding", "u1"),
+        ("work_fraction", "<f4"),
     ]
 )
 RESOLUTION_DTYPE = np.dtype([("offset", "<u4"), ("outcome", "u1"), ("weight", "<f4")])

@@ -5,10 +5,12 @@ import hashlib
 import math
 
 import numpy as np
+from numpy.typing import NDArray
 
 from fedpace.model.schema import ModelSchema, TensorSpec, Vector
 
 ByteBuffer = bytes | bytearray | memoryview
+_Indexes = list[int] | NDArray[np.int64]
 
 _SCALE_BYTES = 4
 _INT8_LIMIT = 127
@@ -66,11 +68,28 @@ def get_max_payload_length(schema: ModelSchema) -> int:
 
 def encode_vector(schema: ModelSchema, vector: Vector, encoding: int = Encoding.FLOAT32) -> bytes:
     if encoding in _DTYPES:
-        return _encode_values(vector, encoding)
-    return b"".join(
-        _encode_values(values, get_tensor_encoding(tensor, encoding))
-        for tensor, values in zip(schema.tensors, schema.split_vector(vector).values(), strict=True)
-    )
+        return vector.astype(_DTYPES[encoding], copy=False).tobytes()
+    parts = []
+    for tensor, values in zip(schema.tensors, schema.split_vector(vector).values(), strict=True):
+        if (tensor_encoding := get_tensor_encoding(tensor, encoding)) == Encoding.INT8:
+            scales, integers = _quantize_tensors(values.ravel(), [0], [tensor.size])
+            parts += [scales[:1].astype("<f4").tobytes(), integers.astype(np.int8).tobytes()]
+        else:
+            parts.append(values.astype(_DTYPES[tensor_encoding]).tobytes())
+    return b"".join(parts)
+
+
+def round_vector(schema: ModelSchema, vector: Vector, encoding: int) -> Vector:
+    """Return the values that the receiver of `vector` in `encoding` decodes."""
+    if encoding == Encoding.FLOAT32:
+        return vector
+    with np.errstate(all="ignore"):
+        if encoding != Encoding.INT8:
+            return decode_vector(schema, encode_vector(schema, vector, encoding), encoding)
+        # The simulator rounds every update. One pass over all tensors is five times as fast.
+        scales, integers = _quantize_tensors(vector, *schema.tensor_spans)
+        integers *= scales
+    return integers
 
 
 def decode_vector(
@@ -101,12 +120,14 @@ def _get_length(value_count: int, encoding: int) -> int:
     return value_count * (4 if encoding == Encoding.FLOAT32 else 2)
 
 
-def _encode_values(values: Vector, encoding: int) -> bytes:
-    if encoding != Encoding.INT8:
-        return values.astype(_DTYPES[encoding], copy=False).tobytes()
-    scale = np.float32(np.abs(values).max() / _INT8_LIMIT)
-    integers = np.rint(values / scale).clip(-_INT8_LIMIT, _INT8_LIMIT) if scale else values * 0
-    return b"".join([scale.astype("<f4").tobytes(), integers.astype(np.int8).tobytes()])
+def _quantize_tensors(values: Vector, starts: _Indexes, sizes: _Indexes) -> tuple[Vector, Vector]:
+    """Return each value's scale and integer, for consecutive tensors."""
+    limits = np.maximum.reduceat(np.abs(values), starts)
+    # A scale of 0 belongs to values that round to 0 with any divisor.
+    scales = (limits / _INT8_LIMIT).astype(np.float32)
+    integers = np.repeat(np.where(scales == 0, 1, scales), sizes)
+    np.rint(np.divide(values, integers, out=integers), out=integers)
+    return np.repeat(scales, sizes), integers.clip(-_INT8_LIMIT, _INT8_LIMIT, out=integers)
 
 
 def compute_payload_norm(vector: Vector) -> float:

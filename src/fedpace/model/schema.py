@@ -57,6 +57,12 @@ class ModelSchema(msgspec.Struct, frozen=True, dict=True, forbid_unknown_fields=
     def parameter_shapes(self) -> tuple[Shape, ...]:
         return tuple(tensor.shape for tensor in self.tensors if tensor.role == "parameter")
 
+    @cached_property
+    def tensor_spans(self) -> tuple[NDArray[np.int64], NDArray[np.int64]]:
+        """The start of each tensor in the flat vector, and its size."""
+        sizes = np.array([tensor.size for tensor in self.tensors])
+        return np.cumsum(sizes) - sizes, sizes
+
     def get_mask(self, *roles: TensorRole) -> NDArray[np.bool_]:
         """Return a mask over the flat vector that selects the tensors with one of `roles`."""
         selected = [tensor.role in roles for tensor in self.tensors]

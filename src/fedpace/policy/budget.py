@@ -44,11 +44,11 @@ def compute_wait_seconds(
         admitted_seconds = (now_seconds - ready_seconds) * pace.admission_share
         if admitted_seconds > _MAX_WAIT_RATIO * pace.minimum_gap_seconds:
             return 0.0
-    if pace.admission_share == 1 or _draw_uniform(now_seconds) < pace.admission_share:
+    if pace.admission_share == 1 or draw_uniform(now_seconds) < pace.admission_share:
         return 0.0
     return pace.minimum_gap_seconds
 
 
-def _draw_uniform(seed: float) -> float:
+def draw_uniform(seed: float) -> float:
     digest = hashlib.blake2b(struct.pack("<d", seed), digest_size=4).digest()
     return int.from_bytes(digest) / (1 << 32)

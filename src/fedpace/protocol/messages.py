@@ -7,7 +7,7 @@ All paths start with /v1/models/{model_name}, and device_id is percent-encoded:
     GET /versions/{version}/training          float32 weights; supports Range
     GET /versions/{version}/inference         float32 weights; supports Range
     GET /weights/{version}/{digest}           the version's weights with that digest; supports Range
-    GET /authorization                        204 if the token may download weights
+    GET /authorization                        200 if the token may download weights
     PUT /updates/{base_version}/{device_id}   200 Receipt, or 202 UploadProgress
     GET /updates/{base_version}/{device_id}   Receipt
     PUT /validations/{trial}/{device_id}      ValidationReceipt

@@ -10,6 +10,7 @@ from prometheus_client import Histogram
 from fedpace.ledger.records import VersionEntry
 from fedpace.ledger.rows import Rows
 from fedpace.ledger.updates import Outcome
+from fedpace.policy.admission import JobAdmission
 from fedpace.protocol.admin_messages import DELAY_BUCKETS, RecentRefusal
 from fedpace.protocol.reasons import HTTP_STATUS, RETRYABLE_STATUSES, Reason
 
@@ -35,6 +36,7 @@ class Activity:
         self.delay_refusal_counts = [0] * len(_DELAY_BOUNDS)
         self.recent_refusals: deque[RecentRefusal] = deque(maxlen=_RECENT_REFUSAL_COUNT)
         self.reported_losses: deque[ReportedLoss] = deque(maxlen=_RECENT_VERSION_COUNT)
+        self.admission = JobAdmission()
         self.commit_seconds = Histogram(
             "fedpace_segment_commit_seconds",
             "Time to store a batch of uploads and apply its record.",

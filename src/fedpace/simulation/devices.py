@@ -4,7 +4,7 @@ Each device has its own generator and draws the same numbers for every check-in 
 not. Its slots, offline days and job durations therefore do not depend on the policy. The cycle:
 
     start = device.advance_to_check_in(not_before_seconds)
-    check in at `start`; if told to train: plan = device.plan_job()
+    check in at `start`; if told to train: plan = device.plan_job(order)
     unless plan.is_lost, upload at plan.end_seconds
 """
 
@@ -17,7 +17,7 @@ from numpy.typing import NDArray
 
 from fedpace.errors import InputError
 from fedpace.simulation.scenario import Cohort, Interruption, Scenario, compute_quantile
-from fedpace.simulation.tasks.interface import DataClass, Task
+from fedpace.simulation.tasks.interface import DataClass, Task, get_job_sample_count
 
 _DAY_SECONDS = 86400
 _INTERVAL_JITTER = 0.1
@@ -25,10 +25,25 @@ _TRAINING_JITTER = 0.2
 _DEVICE_STREAM = 1
 
 
+class JobOrder(NamedTuple):
+    """What a check-in asks of a device, in the units of the simulation."""
+
+    download_bytes: int
+    upload_bytes: int
+    deadline_seconds: float = 0.0  # In fleet seconds. 0: none.
+    minimum_sample_count: int = 1
+
+
 class JobPlan(NamedTuple):
     end_seconds: float  # When the upload's last byte arrives, or when the job is lost.
     is_lost: bool
     seed: int  # For `TrainingJob.seed`.
+    work_fraction: float = 1.0
+
+
+# The time of a check-in slot and of the next one, then four uniform draws that decide its job: the
+# training time, the upload delay, the dropout and the seed.
+Slot = tuple[float, float, float, float, float, float]
 
 
 class _Disconnection(NamedTuple):
@@ -44,6 +59,7 @@ class DeviceModel:
         cohort_index: int,
         cumulative_class_shares: NDArray[np.float64],
         payload_bytes: int,
+        job_sample_count: int,
     ) -> None:
         self.device_index, self.cohort_index = device_index, cohort_index
         self.device_id = format_device_id(device_index)
@@ -53,16 +69,16 @@ class DeviceModel:
         self.class_index = int(cumulative_class_shares.searchsorted(data_class, side="right"))
         self.interval_seconds = compute_quantile(cohort.check_in_interval_seconds, interval)
         self.training_seconds = compute_quantile(cohort.training_seconds, training)
-        link_bits_per_second = compute_quantile(cohort.link_bits_per_second, link)
-        self.transfer_seconds = 8 * payload_bytes / link_bits_per_second
+        self._link_bits_per_second = compute_quantile(cohort.link_bits_per_second, link)
+        self._payload_bytes, self._job_sample_count = payload_bytes, job_sample_count
+        self._radio_offset_seconds = day * cohort.radio_period_seconds
         self._outages = self._draw_disconnections(scenario.outages)
         self._reboots = self._draw_disconnections(scenario.reboots)
         self._disconnections = self._outages + self._reboots
         self._duration_seconds = scenario.duration_seconds
         self._day_end_seconds, self._is_offline = (day - 1) * _DAY_SECONDS, False
-        self._slot_seconds = 0.0
         self._next_slot_seconds: float = phase * self.interval_seconds
-        self._draws: list[float] = []
+        self.slot: Slot = (0.0, 0.0, 0.0, 0.0, 0.0, 0.0)
 
     def advance_to_check_in(self, not_before_seconds: float) -> float:
         """Move to the next slot in which the device is online and return its time.
@@ -70,43 +86,58 @@ class DeviceModel:
         Returns infinity once the scenario has no such slot left.
         """
         while (slot := self._next_slot_seconds) <= self._duration_seconds:
-            draws = self._generator.random(6).tolist()
-            jitter = 1 + _INTERVAL_JITTER * (2 * draws[0] - 1)
+            interval, offline, training, delay, dropout, seed = self._generator.random(6).tolist()
+            jitter = 1 + _INTERVAL_JITTER * (2 * interval - 1)
             self._next_slot_seconds = slot + self.interval_seconds * jitter
             while slot >= self._day_end_seconds:
                 self._day_end_seconds += _DAY_SECONDS
-                self._is_offline = draws[1] < self._cohort.offline_share
+                self._is_offline = offline < self._cohort.offline_share
             if slot < not_before_seconds or self._is_offline:
                 continue
             if self._disconnections and any(
                 start <= slot < end for start, end in self._disconnections
             ):
                 continue
-            self._slot_seconds, self._draws = slot, draws
+            self.slot = (slot, self._next_slot_seconds, training, delay, dropout, seed)
             return slot
         return math.inf
 
-    def plan_job(self) -> JobPlan:
-        """Return the fate of a job that starts in the current slot."""
-        cohort, start = self._cohort, self._slot_seconds
-        _, _, training, delay, dropout, seed = self._draws
+    def plan_job(self, order: JobOrder | None = None, slot: Slot | None = None) -> JobPlan:
+        """Return the fate of a job, by default a whole one in float32 in the current slot."""
+        start, next_slot_seconds, training, delay, dropout, seed = slot or self.slot
+        cohort, order = self._cohort, order or JobOrder(self._payload_bytes, self._payload_bytes)
         training_seconds = self.training_seconds * (1 + _TRAINING_JITTER * (2 * training - 1))
-        end = start + self.transfer_seconds
+        if (work_fraction := self._compute_work_fraction(order, training_seconds)) < 1:
+            training_seconds *= 1 - (1 - cohort.fixed_time_share) * (1 - work_fraction)
+        end = start + 8 * order.download_bytes / self._link_bits_per_second
         if is_lost := dropout < cohort.dropout_probability:
             end += training_seconds * dropout / cohort.dropout_probability
         else:
             delay_seconds = compute_quantile(cohort.upload_delay_seconds, delay)
-            end += training_seconds + delay_seconds + self.transfer_seconds
+            if period_seconds := cohort.radio_period_seconds:
+                ready_seconds = end + training_seconds
+                delay_seconds += (self._radio_offset_seconds - ready_seconds) % period_seconds
+            transfer_seconds = 8 * order.upload_bytes / self._link_bits_per_second
+            end += training_seconds + delay_seconds + transfer_seconds
             for outage in self._outages:
                 # A job from the last slot before an outage is held even if it is short, so that
                 # fast devices take part in the burst too.
-                last_seconds = max(end, self._next_slot_seconds)
+                last_seconds = max(end, next_slot_seconds)
                 if start < outage.start_seconds <= last_seconds:
                     end = max(end, outage.end_seconds)
         for reboot in self._reboots:
             if start < reboot.start_seconds < end:
                 end, is_lost = reboot.start_seconds, True
-        return JobPlan(end, is_lost, int(seed * (1 << 32)))
+        return JobPlan(end, is_lost, int(seed * (1 << 32)), work_fraction)
+
+    def _compute_work_fraction(self, order: JobOrder, training_seconds: float) -> float:
+        """Return the part of the job that the deadline allows, in whole samples."""
+        total_count, fixed_share = self._job_sample_count, self._cohort.fixed_time_share
+        if not (total_count and fixed_share < 1 and 0 < order.deadline_seconds < training_seconds):
+            return 1.0
+        fraction = (order.deadline_seconds / training_seconds - fixed_share) / (1 - fixed_share)
+        count = max(order.minimum_sample_count, math.floor(fraction * total_count))
+        return min(1.0, count / total_count)
 
     def _draw_disconnections(self, interruptions: Sequence[Interruption]) -> list[_Disconnection]:
         disconnections = []
@@ -126,20 +157,28 @@ def format_device_id(device_index: int) -> str:
     return f"meter-{device_index:07d}"
 
 
+class DeviceFactory:
+    """Creates any device of a scenario. Cohorts take consecutive ranges of indexes."""
+
+    def __init__(self, scenario: Scenario, task: Task) -> None:
+        shares = np.cumsum([cohort.share for cohort in scenario.cohorts])
+        self._boundaries = np.rint(shares / shares[-1] * scenario.device_count)
+        mixes = [np.cumsum(_compute_class_shares(item, task.classes)) for item in scenario.cohorts]
+        self._scenario, self._mixes = scenario, [mix / mix[-1] for mix in mixes]
+        self._job_sizes = 4 * task.schema.size, get_job_sample_count(task)
+
+    def create_device(self, device_index: int) -> DeviceModel:
+        cohort_index = int(self._boundaries.searchsorted(device_index, side="right"))
+        mix = self._mixes[cohort_index]
+        return DeviceModel(self._scenario, device_index, cohort_index, mix, *self._job_sizes)
+
+
 def create_devices(
     scenario: Scenario, task: Task, device_indexes: Iterable[int] | None = None
 ) -> list[DeviceModel]:
-    """Return the given devices, by default all. Cohorts take consecutive ranges of indexes."""
-    shares = np.cumsum([cohort.share for cohort in scenario.cohorts])
-    boundaries = np.rint(shares / shares[-1] * scenario.device_count)
-    mixes = [np.cumsum(_compute_class_shares(cohort, task.classes)) for cohort in scenario.cohorts]
-    mixes = [mix / mix[-1] for mix in mixes]
-    devices = []
-    for index in range(scenario.device_count) if device_indexes is None else device_indexes:
-        cohort_index = int(boundaries.searchsorted(index, side="right"))
-        mix = mixes[cohort_index]
-        devices.append(DeviceModel(scenario, index, cohort_index, mix, 4 * task.schema.size))
-    return devices
+    """Return the given devices, by default all."""
+    indexes = range(scenario.device_count) if device_indexes is None else device_indexes
+    return list(map(DeviceFactory(scenario, task).create_device, indexes))
 
 
 def _compute_class_shares(cohort: Cohort, classes: Sequence[DataClass]) -> NDArray[np.float64]:

@@ -15,6 +15,7 @@ import msgspec
 from fedpace.errors import InputError
 from fedpace.files.toml_files import apply_assignments, read_toml
 from fedpace.ledger.settings import Settings
+from fedpace.protocol.messages import Feature
 
 SCENARIO_DIRECTORY = Path(__file__).with_name("scenarios")
 MAX_EVALUATION_COUNT = 100_000
@@ -65,6 +66,10 @@ class Cohort(_Table, frozen=True):
     link_bits_per_second: _Positive | Distribution = Distribution(2e4, 1e7, 1e6, 1.3)
     offline_share: _Share = 0.3  # Of each device's days.
     dropout_probability: _Share = 0.05  # That a job is abandoned during training.
+    fixed_time_share: _Share = 0.1  # Of `training_seconds`, which no deadline shortens.
+    # An upload waits for the device's radio window, which opens at this interval. 0: always open.
+    radio_period_seconds: _NonNegative = 0.0
+    features: tuple[Feature, ...] = tuple(Feature)  # What the firmware announces.
     # Relative shares by class or group name. Empty: the task's own shares.
     data_mix: dict[str, _NonNegative] = {}
 
@@ -104,6 +109,7 @@ class Scenario(_Table, frozen=True):
     # The age of version 0 on the coordinator's clock when the fleet starts. A real one is always
     # some seconds old, which at a high time_scale makes the first update a version by itself.
     idle_seconds: _NonNegative = 0.0
+    validation_share: _Share = 1.0  # Of the devices: those that validate, if the task can.
     task: TaskSpec = msgspec.field(default_factory=TaskSpec)
     coordinator: Settings = msgspec.field(default_factory=Settings)
     cohorts: Annotated[tuple[Cohort, ...], msgspec.Meta(min_length=1)] = (Cohort("all"),)

@@ -4,8 +4,15 @@ A read barrier, started after the request arrived, precedes every answer that na
 version or says that something does not exist.
 """
 
+from fedpace.ledger.check_in import build_check_in, compute_wait_seconds
+from fedpace.ledger.records import StoredWeights
 from fedpace.protocol.admin_messages import RecentRefusal
-from fedpace.protocol.messages import CheckIn, UploadProgress, validate_device_id
+from fedpace.protocol.messages import (
+    FEATURES_HEADER,
+    UploadProgress,
+    parse_features,
+    validate_device_id,
+)
 from fedpace.protocol.reasons import Reason, RefusedError
 from fedpace.protocol.tokens import Role, format_subject
 from fedpace.server.api.rate_limit import RateLimiter
@@ -38,6 +45,12 @@ class DeviceApi:
                 f"{prefix}/versions/([^/]*)/(training|inference)",
                 {"GET": self._download_weights},
             ),
+            Route(
+                "weights",
+                f"{prefix}/weights/([^/]*)/([0-9a-f]{{64}})",
+                {"GET": self._download_by_digest},
+            ),
+            Route("authorization", f"{prefix}/authorization", {"GET": self._check_authorization}),
             Route("schema", f"{prefix}/schema", {"GET": self._get_schema}),
         ]
 
@@ -45,20 +58,15 @@ class DeviceApi:
         self._admit_request(request, device_id)
         await self._replica.run_read_barrier()
         state = self._replica.state
-        wait_seconds = state.compute_check_in_wait(
-            state.find_device(device_id), self._replica.clock.get_time()
+        features = parse_features(request.headers.get(FEATURES_HEADER))
+        wait_seconds = compute_wait_seconds(
+            state,
+            self._services.activity.admission,
+            state.find_device(device_id),
+            features,
+            self._replica.clock.get_time(),
         )
-        training = state.get_current_entry().training
-        check_in = CheckIn(
-            action="wait" if wait_seconds else "train",
-            retry_after_seconds=max(round(wait_seconds, 3), 0.001) if wait_seconds else 0.0,
-            version=state.metadata.version,
-            digest=training.digest.hex(),
-            length=training.extent.length,
-            inference_version=state.metadata.inference_version,
-            inference_digest=state.metadata.inference.digest.hex(),
-        )
-        return build_json_response(check_in)
+        return build_json_response(build_check_in(state, features, wait_seconds))
 
     async def _download_weights(self, request: Request, version_text: str, kind: str) -> Response:
         self._admit_request(request, None)
@@ -68,17 +76,38 @@ class DeviceApi:
         else:
             entry = await self._services.versions.get_entry(version)
             weights = entry.training if kind == "training" else entry.inference
-        content = await self._services.versions.read_weights(version, weights)
-        response = build_download_response(request, weights.digest, content)
-        release_body = self._services.versions.retain_weights(version, weights, content)
+        return await self._send_weights(request, version, weights, weights.digest)
+
+    async def _download_by_digest(
+        self, request: Request, version_text: str, digest_text: str
+    ) -> Response:
+        self._admit_request(request, None)
+        version, digest = parse_integer("version", version_text), bytes.fromhex(digest_text)
+        weights = await self._services.versions.find_weights(version, digest)
+        return await self._send_weights(request, version, weights, digest)
+
+    async def _send_weights(
+        self, request: Request, version: int, weights: StoredWeights, digest: bytes
+    ) -> Response:
+        """`digest` is that of `weights`, or of their compact form."""
+        versions, is_compact = self._services.versions, digest != weights.digest
+        content = await versions.read_weights(version, weights, is_compact=is_compact)
+        response = build_download_response(request, digest, content)
+        release_body = versions.retain_weights(version, weights, content, is_compact=is_compact)
         return response._replace(release_body=release_body) if release_body else response
+
+    async def _check_authorization(self, request: Request) -> Response:
+        self._admit_request(request, None)
+        return build_json_response({"status": "ok"})
 
     async def _upload_update(self, request: Request, version_text: str, device_id: str) -> Response:
         self._admit_request(request, device_id)
         base_version = parse_integer("base_version", version_text)
         try:
-            schema = self._replica.state.metadata.schema
-            upload = parse_upload_request(schema, device_id, base_version, request.headers)
+            metadata = self._replica.state.metadata
+            upload = parse_upload_request(
+                metadata.schema, device_id, base_version, request.headers, metadata.format_version
+            )
             result = await self._services.ingest.accept_upload(upload, request.body)
         except Exception as error:
             self._record_refusal(device_id, base_version, convert_to_refusal(error).reason)

@@ -97,7 +97,7 @@ class OperationsApi:
         incarnation = replica.incarnation
         content = await self._services.versions.read_weights(entry.version, entry.inference)
         extent = await self._services.store.append("rollback", [content])
-        weights = StoredWeights(entry.inference.digest, extent)
+        weights = StoredWeights(entry.inference.digest, extent, entry.inference.compact)
         await replica.commit_record(
             RollbackRecord(
                 node=replica.node_name,

@@ -4,6 +4,7 @@ import hashlib
 import math
 import re
 from collections.abc import Mapping
+from contextlib import suppress
 from dataclasses import dataclass
 
 from fedpace.model.encoding import (
@@ -21,6 +22,9 @@ _DIGEST_PATTERN = re.compile(r"[0-9a-fA-F]{64}")
 _RANGE_PATTERN = re.compile(r"bytes (?:([0-9]{1,19})-([0-9]{1,19})|\*)/([0-9]{1,19})", re.I)
 _ENCODINGS = {encoding.name.lower(): encoding for encoding in Encoding}
 _MAX_TRAINING_LOSS = 3.5e38
+_MAX_DOWNLOADED_BYTES = 2**40
+# A policy may divide by the work fraction.
+_MIN_WORK_FRACTION = 1e-6
 
 
 @dataclass(slots=True)
@@ -38,6 +42,8 @@ class UploadRequest:
     start: int
     stop: int
     is_ranged: bool
+    work_fraction: float = 1.0
+    downloaded_bytes: int = 0
 
     def compute_spool_key(self) -> str:
         identity = f"{self.base_version}/{self.encoding.value}/{self.device_id}".encode()
@@ -45,8 +51,13 @@ class UploadRequest:
 
 
 def parse_upload_request(
-    schema: ModelSchema, device_id: str, base_version: int, headers: Mapping[str, str]
+    schema: ModelSchema,
+    device_id: str,
+    base_version: int,
+    headers: Mapping[str, str],
+    format_version: int,
 ) -> UploadRequest:
+    """At `format_version=1`, the headers that its ledger cannot hold are ignored."""
     encoding_name = headers.get(messages.ENCODING_HEADER, "float32")
     if (encoding := _ENCODINGS.get(encoding_name.lower())) is None:
         raise RefusedError(
@@ -54,6 +65,19 @@ def parse_upload_request(
             f"{messages.ENCODING_HEADER} must be one of {list(_ENCODINGS)}, "
             f"got {shorten_text(encoding_name)}",
         )
+    if format_version < 2 and encoding > Encoding.INT8:
+        # The node that recommended it has applied the upgrade, so this one soon will.
+        raise RefusedError(
+            Reason.UNAVAILABLE,
+            f"{messages.ENCODING_HEADER}={encoding_name} needs format_version=2, "
+            f"but this node has {format_version}",
+        )
+    work_fraction, downloaded_bytes = 1.0, 0
+    if format_version >= 2:
+        work_fraction = _parse_work_fraction(headers.get(messages.WORK_FRACTION_HEADER))
+        if (text := headers.get(name := messages.DOWNLOADED_BYTES_HEADER)) is not None:
+            # In a header of the ledger, 0 means that the device reported nothing.
+            downloaded_bytes = max(1, parse_integer(name, text, _MAX_DOWNLOADED_BYTES))
     base_digest = _parse_digest(messages.BASE_DIGEST_HEADER, headers)
     digest = _parse_digest(messages.DIGEST_HEADER, headers)
     name = messages.SAMPLE_COUNT_HEADER
@@ -76,6 +100,8 @@ def parse_upload_request(
         start=start,
         stop=stop,
         is_ranged="content-range" in headers,
+        work_fraction=work_fraction,
+        downloaded_bytes=downloaded_bytes,
     )
 
 
@@ -131,6 +157,16 @@ def _parse_training_loss(text: str | None) -> float | None:
             f"{messages.TRAINING_LOSS_HEADER} must be a finite float32, got {shorten_text(text)}",
         )
     return loss
+
+
+def _parse_work_fraction(text: str | None) -> float:
+    with suppress(ValueError):
+        if 0 < (fraction := 1.0 if text is None else float(text)) <= 1:
+            return max(fraction, _MIN_WORK_FRACTION)
+    raise RefusedError(
+        Reason.INVALID_REQUEST,
+        f"{messages.WORK_FRACTION_HEADER} must be above 0 and at most 1, got {shorten_text(text)}",
+    )
 
 
 def _parse_range(text: str | None, payload_length: int) -> tuple[int, int]:

@@ -53,8 +53,11 @@ class Publisher:
         vectors = [checkpoint.training]
         if checkpoint.inference is not checkpoint.training:
             vectors.append(checkpoint.inference)
+        tolerance = publication.rounding_tolerance
         weights, policy_state = await asyncio.gather(
-            asyncio.gather(*(write_weights(self._store, schema, vector) for vector in vectors)),
+            asyncio.gather(
+                *(write_weights(self._store, schema, item, tolerance) for item in vectors)
+            ),
             self._write_policy(checkpoint.policy),
         )
         reach_failpoint("publication.after_checkpoint")

@@ -4,15 +4,17 @@ Recent versions and the inference weights on offer have their own cache and wait
 burst of downloads of old versions neither evicts nor delays them.
 """
 
+import asyncio
 from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
+from typing import NamedTuple
 
 from async_lru import alru_cache
 
 from fedpace.errors import CorruptionError, UnavailableError
 from fedpace.extents.store import ExtentStore
-from fedpace.history.checkpoints import read_weights
+from fedpace.history.checkpoints import encode_compact_form, read_weights
 from fedpace.history.seal_reader import SealReader
 from fedpace.ledger.records import StoredWeights, VersionEntry
 from fedpace.protocol.reasons import Reason, RefusedError
@@ -26,6 +28,11 @@ _CACHED_VERSION_RANGE = (2, 64)
 _RETAINED_COUNT_FACTOR = 8
 
 
+class _Form(NamedTuple):
+    weights: StoredWeights
+    is_compact: bool
+
+
 @dataclass
 class _RetainedWeights:
     content: bytes
@@ -35,16 +42,17 @@ class _RetainedWeights:
 class VersionCatalog:
     def __init__(self, replica: Replica, store: ExtentStore, seal_reader: SealReader) -> None:
         self._replica, self._store, self._seal_reader = replica, store, seal_reader
-        self._last_read: tuple[StoredWeights | None, bytes] = None, b""
+        # In float32, and in compact form.
+        self._last_reads: list[tuple[StoredWeights | None, bytes]] = [(None, b"")] * 2
         lower, upper = _CACHED_VERSION_RANGE
         count = _CACHE_BYTES // (4 * replica.state.metadata.schema.size)
         self._cached_count = min(max(count, lower), upper)
-        self._get_recent_weights = alru_cache(self._cached_count)(partial(read_weights, store.read))
+        self._get_recent_weights = alru_cache(2 * self._cached_count)(self._read_form)
         self._get_old_weights = alru_cache(self._cached_count)(self._read_old_weights)
         # Only a sealed version can be in an archive, whose outage would occupy every slot.
         self._sealed_slots = ReadSlots("read of a sealed version")
         self._unsealed_slots = ReadSlots("read of an old version")
-        self._retained: dict[StoredWeights, _RetainedWeights] = {}
+        self._retained: dict[_Form, _RetainedWeights] = {}
 
     async def get_entry(self, version: int) -> VersionEntry:
         """Return a version's entry. NOT_FOUND is raised only after a read barrier."""
@@ -65,36 +73,54 @@ class VersionCatalog:
             ]
         return await self._seal_reader.find_version_at_or_before(list(metadata.seals), version)
 
-    async def read_weights(self, version: int, weights: StoredWeights) -> bytes:
-        if weights is self._last_read[0]:  # Almost every download, at a tenth of the cache's cost.
-            return self._last_read[1]
-        metadata = self._replica.state.metadata
+    async def find_weights(self, version: int, digest: bytes) -> StoredWeights:
+        """Return the weights of `version` that have `digest`, in float32 or in compact form."""
+        live = self._replica.state.metadata.list_live_inference().get(version)
+        if live is not None and _has_digest(live, digest):
+            return live
+        entry = await self.get_entry(version)
+        for weights in (entry.training, entry.inference):
+            if _has_digest(weights, digest):
+                return weights
+        raise RefusedError(
+            Reason.NOT_FOUND, f"version={version} has no weights with digest={digest.hex()}"
+        )
+
+    async def read_weights(
+        self, version: int, weights: StoredWeights, *, is_compact: bool = False
+    ) -> bytes:
+        last_weights, content = self._last_reads[is_compact]
+        if weights is last_weights:  # Almost every download, at a tenth of the cache's cost.
+            return content
+        metadata, form = self._replica.state.metadata, _Form(weights, is_compact)
         try:
             if self._is_recent(version):
-                self._last_read = weights, await self._get_recent_weights(weights)
-                return self._last_read[1]
-            if (retained := self._retained.get(weights)) is not None:
+                content = await self._get_recent_weights(form)
+                self._last_reads[is_compact] = weights, content
+                return content
+            if (retained := self._retained.get(form)) is not None:
                 return retained.content
-            return await self._get_old_weights(weights, version <= metadata.get_last_seal().version)
+            return await self._get_old_weights(form, version <= metadata.get_last_seal().version)
         except (CorruptionError, UnavailableError):
             if version < self._replica.state.metadata.pruned_version:
                 raise RefusedError(Reason.PRUNED, f"version={version} was pruned") from None
             raise
 
     def retain_weights(
-        self, version: int, weights: StoredWeights, content: bytes
+        self, version: int, weights: StoredWeights, content: bytes, *, is_compact: bool = False
     ) -> Callable[[], None] | None:
         """Share and count an old version's `content` until the returned function is called."""
         if self._is_recent(version):
             return None
-        self._retained.setdefault(weights, _RetainedWeights(content)).response_count += 1
-        return partial(self._release_weights, weights)
+        form = _Form(weights, is_compact)
+        self._retained.setdefault(form, _RetainedWeights(content)).response_count += 1
+        return partial(self._release_weights, form)
 
-    def _release_weights(self, weights: StoredWeights) -> None:
-        retained = self._retained[weights]
+    def _release_weights(self, form: _Form) -> None:
+        retained = self._retained[form]
         retained.response_count -= 1
         if not retained.response_count:
-            del self._retained[weights]
+            del self._retained[form]
 
     def _is_recent(self, version: int) -> bool:
         metadata = self._replica.state.metadata
@@ -102,8 +128,21 @@ class VersionCatalog:
             version > metadata.version - self._cached_count or version == metadata.inference_version
         )
 
-    async def _read_old_weights(self, weights: StoredWeights, is_sealed: bool) -> bytes:
+    async def _read_old_weights(self, form: _Form, is_sealed: bool) -> bytes:
         async with (self._sealed_slots if is_sealed else self._unsealed_slots).hold_slot():
             if len(self._retained) >= _RETAINED_COUNT_FACTOR * self._cached_count:
                 raise UnavailableError(f"this node is sending {len(self._retained)} old versions")
-            return await read_weights(self._store.read, weights)
+            return await self._read_form(form)
+
+    async def _read_form(self, form: _Form) -> bytes:
+        content = await read_weights(self._store.read, form.weights)
+        if not form.is_compact or (compact := form.weights.compact) is None:
+            return content
+        schema = self._replica.state.metadata.schema
+        return await asyncio.to_thread(encode_compact_form, schema, content, compact)
+
+
+def _has_digest(weights: StoredWeights, digest: bytes) -> bool:
+    return digest == weights.digest or (
+        weights.compact is not None and digest == weights.compact.digest
+    )

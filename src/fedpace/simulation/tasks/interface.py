@@ -5,7 +5,7 @@ each process builds its own copy of the task and jobs are grouped arbitrarily.
 """
 
 from collections.abc import Sequence
-from typing import NamedTuple, Protocol
+from typing import NamedTuple, Protocol, cast
 
 import msgspec
 
@@ -28,6 +28,8 @@ class TrainingJob(NamedTuple):
     class_index: int
     seed: int  # Differs from job to job.
     drift: float = 0.0
+    work_fraction: float = 1.0  # Of the usual job. It is below 1 only for a DeadlineTask.
+    upload_encoding: int = 0  # For the simulator, which rounds the update. A task ignores it.
 
 
 class LocalUpdate(NamedTuple):
@@ -63,3 +65,21 @@ class Task(Protocol):
 
     def evaluate(self, weights: Vector, drift: float = 0.0) -> Evaluation:
         """Return the quality on held-out data that is shifted by `drift`."""
+
+
+class DeadlineTask(Task, Protocol):
+    """A task that obeys `TrainingJob.work_fraction`, and reports the samples that it used."""
+
+    @property
+    def supports_deadlines(self) -> bool: ...
+
+    @property
+    def job_sample_count(self) -> int:
+        """The samples that the usual job processes."""
+
+
+def get_job_sample_count(task: Task) -> int:
+    """Return the samples of a DeadlineTask's usual job, or 0 if `task` cannot stop early."""
+    if not getattr(task, "supports_deadlines", False):
+        return 0
+    return cast(DeadlineTask, task).job_sample_count

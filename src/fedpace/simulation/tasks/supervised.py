@@ -1,6 +1,7 @@
 """Local minibatch SGD and held-out evaluation, shared by the built-in tasks."""
 
 import enum
+from collections import defaultdict
 from collections.abc import Sequence
 from typing import Annotated, Protocol
 
@@ -70,6 +71,8 @@ def compute_recall(negative_scores: Array, positive_scores: Array) -> float:
 
 
 class SupervisedTask:
+    supports_deadlines = True
+
     def __init__(self, options: TaskOptions, network: Network, dataset: Dataset, seed: int) -> None:
         self.options, self.network, self.dataset, self._seed = options, network, dataset, seed
         self.schema, self.classes = ModelSchema(tuple(network.tensors)), dataset.classes
@@ -78,7 +81,7 @@ class SupervisedTask:
                 f"the model has {self.schema.size} parameters; the limit is {MAX_PARAMETER_COUNT}"
             )
         self._stack_size = max(1, _STACK_VALUE_COUNT // self.schema.size)
-        self._row_offsets = np.arange(options.local_steps * options.batch_size)
+        self.job_sample_count = options.local_steps * options.batch_size
         self._device_rows: dict[tuple[int, int], Array] = {}
 
     def create_weights(self) -> Vector:
@@ -97,12 +100,19 @@ class SupervisedTask:
         return rows
 
     def train(self, jobs: Sequence[TrainingJob]) -> list[LocalUpdate]:
-        updates = []
+        indexes_by_row_count = defaultdict(list)
+        for index, job in enumerate(jobs):
+            row_count = max(1, round(job.work_fraction * self.job_sample_count))
+            indexes_by_row_count[row_count].append(index)
+        updates: dict[int, LocalUpdate] = {}
         # A diverged job gives a non-finite update, which the coordinator refuses.
         with np.errstate(all="ignore"):
-            for start in range(0, len(jobs), self._stack_size):
-                updates += self._train_stack(jobs[start : start + self._stack_size])
-        return updates
+            for row_count, indexes in indexes_by_row_count.items():
+                for start in range(0, len(indexes), self._stack_size):
+                    stack = indexes[start : start + self._stack_size]
+                    results = self._train_stack([jobs[index] for index in stack], row_count)
+                    updates.update(zip(stack, results, strict=True))
+        return [updates[index] for index in range(len(jobs))]
 
     def evaluate(self, weights: Vector, drift: float = 0.0) -> Evaluation:
         with np.errstate(all="ignore"):
@@ -111,18 +121,20 @@ class SupervisedTask:
         loss = float(np.dot(losses, [data_class.share for data_class in self.classes]))
         return Evaluation(loss, losses.tolist(), recalls.tolist())
 
-    def _train_stack(self, jobs: Sequence[TrainingJob]) -> list[LocalUpdate]:
+    def _train_stack(self, jobs: Sequence[TrainingJob], row_count: int) -> list[LocalUpdate]:
         options = self.options
-        inputs, targets, sample_counts = self._draw_examples(jobs)
+        inputs, targets, sample_counts = self._draw_examples(jobs, row_count)
         weights = np.array([job.weights for job in jobs])
         if options.weight_scale != 1:
             weights /= options.weight_scale
         step, losses = np.empty_like(weights), []
-        for start in range(0, inputs.shape[1], options.batch_size):
+        for start in range(0, row_count, options.batch_size):
             batch = slice(start, start + options.batch_size)
+            # A row of an incomplete minibatch counts as much as any other row.
+            rate = options.learning_rate * min(1, (row_count - start) / options.batch_size)
             losses.append(
                 self.network.compute_gradients(
-                    weights, inputs[:, batch], targets[:, batch], -options.learning_rate, step
+                    weights, inputs[:, batch], targets[:, batch], -rate, step
                 )
             )
             weights += step
@@ -135,16 +147,22 @@ class SupervisedTask:
         # The first minibatch's loss is that of the base model.
         return list(map(LocalUpdate, weights, sample_counts, losses[0].tolist()))
 
-    def _draw_examples(self, jobs: Sequence[TrainingJob]) -> tuple[Array, Array, list[int]]:
+    def _draw_examples(
+        self, jobs: Sequence[TrainingJob], row_count: int
+    ) -> tuple[Array, Array, list[int]]:
         """Each job cycles through its device's rows from a random start."""
         samples = [self.get_device_rows(job.device_index, job.class_index) for job in jobs]
-        rows = np.empty((len(jobs), len(self._row_offsets), samples[0].shape[1]), samples[0].dtype)
+        rows = np.empty((len(jobs), row_count, samples[0].shape[1]), samples[0].dtype)
+        row_offsets = np.arange(row_count)
         for job, device_rows, job_rows in zip(jobs, samples, rows, strict=True):
-            indexes = self._row_offsets + job.seed % len(device_rows)
+            indexes = row_offsets + job.seed % len(device_rows)
             device_rows.take(indexes, axis=0, out=job_rows, mode="wrap")
         if len({job.drift for job in jobs}) == 1:
             inputs, targets = self.dataset.create_examples(rows, jobs[0].drift)
         else:
             examples = map(self.dataset.create_examples, rows, [job.drift for job in jobs])
             inputs, targets = map(np.array, zip(*examples, strict=True))
-        return inputs, targets, [len(device_rows) for device_rows in samples]
+        counts = [len(device_rows) for device_rows in samples]
+        if row_count < self.job_sample_count:
+            counts = [min(count, row_count) for count in counts]
+        return inputs, targets, counts

@@ -23,6 +23,13 @@ class UserTask:
             raise InputError(f"task {name!r} lacks {missing} of the Task protocol")
         self._name, self._task = name, task
         self.schema, self.classes = task.schema, task.classes
+        self.supports_deadlines = bool(getattr(task, "supports_deadlines", False))
+        self.job_sample_count = getattr(task, "job_sample_count", 0)
+        if self.supports_deadlines and not self.job_sample_count >= 1:
+            raise InputError(
+                f"task {name!r} has supports_deadlines=True, so it needs a job_sample_count of at "
+                f"least 1, got {self.job_sample_count!r}"
+            )
 
     def create_weights(self) -> Vector:
         return self._convert_vector(self._task.create_weights(), "create_weights()")

@@ -14,6 +14,7 @@ import numpy as np
 from fedpace.files.toml_files import convert_value
 from fedpace.ledger.settings import Settings
 from fedpace.model.arithmetic import Float64Array, sum_values
+from fedpace.model.encoding import round_vector
 from fedpace.model.schema import Vector
 from fedpace.policy.fedbuff import FedBuff
 from fedpace.policy.interface import PolicySpec, PolicyState, StepContext, StepResult, UpdateBatch
@@ -126,7 +127,9 @@ class CachedDifferenceTask:
         for job, update in zip(jobs, self._task.train(jobs), strict=True):
             difference = update.delta - self._cache.get(job.device_index, np.float32(0))
             if np.isfinite(difference).all():
-                self._cache[job.device_index] = update.delta.copy()
+                # The cache must match the total that the policy builds from the decoded uploads.
+                error = round_vector(self.schema, difference, job.upload_encoding) - difference
+                self._cache[job.device_index] = update.delta + error
             differences.append(update._replace(delta=difference))
         return differences
 

@@ -5,7 +5,7 @@ count, norm and loss are filled in then. An update above `max_update_norm` is th
 that version, where a real node refuses it on arrival.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Set
 from dataclasses import replace
 
 import numpy as np
@@ -15,12 +15,17 @@ from fedpace.aggregation.selection import Selection, select_updates
 from fedpace.aggregation.step import Publication, StepFailedError, finish_step, plan_step, skip_step
 from fedpace.errors import InvariantError
 from fedpace.ledger import records
+from fedpace.ledger.check_in import compute_wait_seconds
 from fedpace.ledger.machine import apply_record, discard_history
 from fedpace.ledger.settings import Settings
 from fedpace.ledger.state import create_state
 from fedpace.ledger.updates import Outcome
+from fedpace.model.compact import round_weights
+from fedpace.model.encoding import Encoding
 from fedpace.model.schema import ModelSchema, Vector
+from fedpace.policy.admission import JobAdmission
 from fedpace.policy.registry import create_policy
+from fedpace.protocol.messages import Feature
 from fedpace.simulation.tasks.interface import TrainingJob
 from fedpace.simulation.virtual.trainer import Trainer
 
@@ -52,22 +57,48 @@ class VirtualCoordinator:
             entry=records.VersionEntry(0, -idle_seconds, _NO_WEIGHTS, _NO_WEIGHTS, None, pace),
         )
         self.checkpoint = Checkpoint(weights, weights)
+        self._rounded_training = self._rounded_inference = weights
+        self._admission = JobAdmission()
         self.failed_step_count = 0
         self.first_step_error: str | None = None
         self._trainer = trainer
         self._append_record(records.StartRecord(_NODE))
         self._incarnation = self.state.metadata.incarnations[_NODE]
 
-    def check_in(self, device_id: str, now_seconds: float) -> float:
+    def check_in(self, device_id: str, features: Set[Feature], now_seconds: float) -> float:
         """Return the seconds that the device should wait; 0 means train now."""
-        return self.state.compute_check_in_wait(self.state.find_device(device_id), now_seconds)
+        device = self.state.find_device(device_id)
+        return compute_wait_seconds(self.state, self._admission, device, features, now_seconds)
+
+    def get_training_weights(self, encoding: int) -> Vector:
+        """Return what a device decodes from a download in the `encoding` of its job's terms."""
+        return self.checkpoint.training if encoding == Encoding.FLOAT32 else self._rounded_training
+
+    def get_inference_weights(self) -> Vector:
+        """Return what a device with compact transfers predicts with."""
+        return self._rounded_inference
 
     def upload_update(
-        self, device_id: str, base_version: int, job: TrainingJob, now_seconds: float
+        self,
+        device_id: str,
+        base_version: int,
+        job: TrainingJob,
+        downloaded_bytes: int,
+        now_seconds: float,
     ) -> bool:
         """Return whether the update was accepted."""
         pending_count = self.state.updates.pending_count
-        header = records.UpdateHeader(device_id, base_version, _NO_DIGEST, 1, None, 0.0)
+        header = records.UpdateHeader(
+            device_id,
+            base_version,
+            _NO_DIGEST,
+            sample_count=1,
+            training_loss=None,
+            norm=0.0,
+            encoding=job.upload_encoding,
+            work_fraction=job.work_fraction,
+            downloaded_bytes=downloaded_bytes,
+        )
         self._append_record(
             records.SegmentRecord(_NODE, self._incarnation, now_seconds, _NO_EXTENT, [header])
         )
@@ -83,21 +114,37 @@ class VirtualCoordinator:
         """Resolve every pending update. `upcoming_jobs` will be uploaded soon."""
         selection = self._select_trained_updates(now_seconds)
         publication = self._compute_publication(selection, upcoming_jobs)
+        checkpoint, tolerance = publication.checkpoint, publication.rounding_tolerance
+        training, self._rounded_training = self._round_weights(checkpoint.training, tolerance)
+        inference, self._rounded_inference = training, self._rounded_training
+        if checkpoint.inference is not checkpoint.training:
+            inference, self._rounded_inference = self._round_weights(
+                checkpoint.inference, tolerance
+            )
         self._append_record(
             publication.build_record(
                 node=_NODE,
                 incarnation=self._incarnation,
-                training=_NO_WEIGHTS,
-                inference=_NO_WEIGHTS,
+                training=training,
+                inference=inference,
                 policy_state=None,
             )
         )
-        self.checkpoint = publication.checkpoint
+        self.checkpoint = checkpoint
         updates = self.state.updates
         if updates.first_pending_number - updates.first_number > _DISCARD_UPDATE_COUNT:
             version = self.state.metadata.version
             discard_history(self.state, update_count=updates.first_pending_number, version=version)
         return publication
+
+    def _round_weights(
+        self, weights: Vector, tolerance: float
+    ) -> tuple[records.StoredWeights, Vector]:
+        """Return the ledger's description of `weights`, and the values of their compact form."""
+        if (rounded := round_weights(self.state.metadata.schema, weights, tolerance)) is None:
+            return _NO_WEIGHTS, weights
+        compact = records.CompactForm(rounded.encoding, _NO_DIGEST)
+        return records.StoredWeights(_NO_DIGEST, _NO_EXTENT, compact), rounded.decoded
 
     def _select_trained_updates(self, now_seconds: float) -> Selection:
         selection = select_updates(self.state, now_seconds)

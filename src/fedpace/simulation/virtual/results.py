@@ -20,6 +20,23 @@ class CohortTotals(msgspec.Struct):
     weight_sum: float = 0.0  # Of the weights in their receipts.
 
 
+class Traffic(msgspec.Struct, frozen=True):
+    """The devices' traffic since the start."""
+
+    check_in_count: int = 0
+    # With the overhead of HTTP, TLS and TCP/IP.
+    sent_bytes: int = 0
+    received_bytes: int = 0
+    max_device_bytes: int = 0  # Both directions of the busiest device.
+    # Weights alone: all of them, and those that devices downloaded for inference.
+    downloaded_bytes: int = 0
+    inference_bytes: int = 0
+
+    @property
+    def total_bytes(self) -> int:
+        return self.sent_bytes + self.received_bytes
+
+
 class Sample(msgspec.Struct, frozen=True):
     """The state at one evaluation time."""
 
@@ -27,8 +44,12 @@ class Sample(msgspec.Struct, frozen=True):
     version: int
     inference: Evaluation
     training: Evaluation | None  # None if the training weights were not evaluated.
-    uploaded_bytes: int  # Includes refused uploads.
+    uploaded_bytes: int  # Payloads alone. Includes refused uploads.
     cohorts: dict[str, CohortTotals]
+    traffic: Traffic = Traffic()
+    # The schedule in force, in fleet seconds. 0: no limit.
+    job_rate_per_second: float = 0.0
+    deadline_seconds: float = 0.0
 
     def sum_cohorts(self) -> CohortTotals:
         columns = zip(*map(msgspec.structs.astuple, self.cohorts.values()), strict=True)

@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 
 from fedpace.aggregation.sums import FixedPointWeights, IntegerArray, sum_updates
 from fedpace.model.arithmetic import Float64Array
-from fedpace.model.encoding import compute_payload_norm
+from fedpace.model.encoding import compute_payload_norm, round_vector
 from fedpace.model.schema import Vector
 from fedpace.simulation.tasks.interface import Task, TrainingJob
 
@@ -40,13 +40,16 @@ class Trainer(Protocol):
 
 
 def train_jobs(task: Task, jobs: Sequence[TrainingJob]) -> tuple[list[Vector], Float64Array]:
-    """Return the updates, and their headers in the form of `Trainer.finish_jobs`."""
+    """Return the updates as the coordinator decodes them, and their headers."""
     updates = task.train(jobs) if jobs else ()
-    headers = [
-        (update.sample_count, compute_payload_norm(update.delta), update.training_loss)
-        for update in updates
+    deltas = [
+        round_vector(task.schema, update.delta, job.upload_encoding)
+        for job, update in zip(jobs, updates, strict=True)
     ]
-    deltas = [update.delta for update in updates]
+    headers = [
+        (update.sample_count, compute_payload_norm(delta), update.training_loss)
+        for update, delta in zip(updates, deltas, strict=True)
+    ]
     return deltas, np.array(headers, np.float64).reshape(-1, HEADER_COLUMN_COUNT)
 
 

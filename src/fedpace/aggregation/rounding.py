@@ -1,0 +1,37 @@
+"""How far a version's compact downloads may be from its weights, and their check in replay."""
+
+import numpy as np
+
+from fedpace.ledger.records import StoredWeights
+from fedpace.model.encoding import compute_digest, compute_payload_norm, encode_vector
+from fedpace.model.schema import ModelSchema, Vector
+from fedpace.policy.interface import UpdateBatch
+
+# Stable local training changes its update by at most the change of its starting point, so this
+# bounds an update's relative error. See journal/compact-transfers.md.
+_UPDATE_NORM_SHARE = 0.25
+
+
+def compute_rounding_tolerance(
+    batch: UpdateBatch, weighted_sum: Vector, parameter_sum: Vector
+) -> float:
+    """Return a share of the norm that a whole job's update typically has in the parameters.
+
+    A header's norm also covers running statistics, which can be thousands of times larger. The
+    parameters' part of it is estimated from `weighted_sum`, which covers all tensors too.
+    """
+    parameter_share = compute_payload_norm(parameter_sum) / (
+        compute_payload_norm(weighted_sum) or 1
+    )
+    norms = np.sort(batch.norm / batch.work_fraction)
+    return _UPDATE_NORM_SHARE * parameter_share * float(norms[(len(norms) - 1) // 2])
+
+
+def compare_compact_form(
+    schema: ModelSchema, weights: Vector, stored: StoredWeights
+) -> tuple[bytes, bytes]:
+    """Return the computed and the logged digest of the compact form; both empty without one."""
+    if stored.compact is None:
+        return b"", b""
+    payload = encode_vector(schema, weights, stored.compact.encoding)
+    return compute_digest(payload), stored.compact.digest

@@ -1,0 +1,157 @@
+"""The answer to a check-in: whether the device should train, and on which terms.
+
+The node and the virtual-clock simulator both use it. At format 1 every answer is that of 0.1.0.
+"""
+
+from collections.abc import Set
+from typing import Any, NamedTuple
+
+from fedpace.ledger import data_usage
+from fedpace.ledger.devices import Device
+from fedpace.ledger.records import StoredWeights
+from fedpace.ledger.state import LedgerState, Metadata
+from fedpace.model.compact import get_upload_encoding
+from fedpace.model.encoding import Encoding, get_payload_length
+from fedpace.policy.admission import JobAdmission
+from fedpace.protocol.messages import CheckIn, Feature
+
+_MAX_CAP_WAIT_SECONDS = 86400.0
+
+
+class JobTerms(NamedTuple):
+    download_encoding: int = Encoding.FLOAT32
+    upload_encoding: int = Encoding.FLOAT32
+    deadline_seconds: float = 0.0  # 0: none.
+
+
+def get_job_terms(state: LedgerState, features: Set[Feature]) -> JobTerms:
+    """Return the terms of a job on the current version, for a device with `features`."""
+    metadata, deadline_seconds = state.metadata, 0.0
+    if Feature.DEADLINE in features and metadata.format_version >= 2:
+        deadline_seconds = state.get_pace().deadline_seconds
+    if not _is_compact(metadata, features):
+        return JobTerms(deadline_seconds=deadline_seconds)
+    encoding = get_offered_encoding(metadata, state.get_current_entry().training, features)
+    return JobTerms(encoding, get_upload_encoding(metadata.schema), deadline_seconds)
+
+
+def get_offered_encoding(metadata: Metadata, weights: StoredWeights, features: Set[Feature]) -> int:
+    """Return the encoding in which a device with `features` downloads `weights`."""
+    if weights.compact is None or not _is_compact(metadata, features):
+        return Encoding.FLOAT32
+    return weights.compact.encoding
+
+
+def get_inference_interval(metadata: Metadata, features: Set[Feature]) -> float:
+    """Return the least time between a device's downloads of inference weights."""
+    scheduling = metadata.settings.scheduling
+    if not (cap_bytes := scheduling.monthly_data_cap_bytes):
+        return scheduling.inference_interval_seconds
+    encoding = get_offered_encoding(metadata, metadata.inference, features)
+    length = get_payload_length(metadata.schema, encoding)
+    return max(
+        scheduling.inference_interval_seconds,
+        data_usage.compute_inference_interval(cap_bytes, length),
+    )
+
+
+def compute_cap_wait(
+    metadata: Metadata,
+    device: Device | None,
+    now_seconds: float,
+    *,
+    upload_bytes: int,
+    download_bytes: int,
+) -> float:
+    """Return the seconds until the data cap allows the device these bodies; 0 means now."""
+    if not (cap_bytes := metadata.settings.scheduling.monthly_data_cap_bytes):
+        return 0.0
+    month = data_usage.get_month(now_seconds)
+    usage = device.get_usage(month) if device else data_usage.DataUsage()
+    usage = data_usage.add_job(usage, upload_bytes, download_bytes)
+    return data_usage.compute_cap_wait(cap_bytes, usage, month, now_seconds)
+
+
+def compute_wait_seconds(
+    state: LedgerState,
+    admission: JobAdmission,
+    device: Device | None,
+    features: Set[Feature],
+    now_seconds: float,
+) -> float:
+    """Return the seconds that a device should wait before it asks again; 0 means train now."""
+    metadata, wait_seconds = state.metadata, state.compute_check_in_wait(device, now_seconds)
+    if metadata.format_version < 2:
+        return wait_seconds
+    cap_bytes = metadata.settings.scheduling.monthly_data_cap_bytes
+    if cap_bytes and not wait_seconds:
+        terms = get_job_terms(state, features)
+        wait_seconds = compute_cap_wait(
+            metadata,
+            device,
+            now_seconds,
+            upload_bytes=get_payload_length(metadata.schema, terms.upload_encoding),
+            download_bytes=get_payload_length(metadata.schema, terms.download_encoding),
+        )
+        # The device must notice a higher cap, and new inference weights.
+        wait_seconds = min(wait_seconds, _MAX_CAP_WAIT_SECONDS)
+    wait_seconds = wait_seconds or admission.compute_wait_seconds(
+        metadata.settings.scheduling.get_job_rate(state.get_current_entry().pace),
+        device.history if device else None,
+        now_seconds=now_seconds,
+        node_count=len(metadata.members),
+    )
+    if cap_bytes and wait_seconds:
+        return max(wait_seconds, data_usage.compute_minimum_wait(cap_bytes))
+    return wait_seconds
+
+
+def build_check_in(state: LedgerState, features: Set[Feature], wait_seconds: float) -> CheckIn:
+    """Return the reply to a device with `features`, given `compute_wait_seconds`."""
+    metadata, training = state.metadata, state.get_current_entry().training
+    fields: dict[str, Any] = {}
+    if Feature.COMPACT in features and metadata.format_version >= 2:
+        fields["inference_interval_seconds"] = get_inference_interval(metadata, features)
+        fields |= _describe_compact_form(metadata, metadata.inference, features, "inference_")
+    if features and not wait_seconds:
+        terms = get_job_terms(state, features)
+        if terms.deadline_seconds:
+            fields["deadline_seconds"] = _round_duration(terms.deadline_seconds)
+            fields["minimum_sample_count"] = metadata.settings.scheduling.minimum_sample_count
+        if _is_compact(metadata, features):
+            fields["upload_encoding"] = Encoding(terms.upload_encoding).name.lower()
+            fields |= _describe_compact_form(metadata, training, features, "")
+    return CheckIn(
+        action="wait" if wait_seconds else "train",
+        retry_after_seconds=_round_duration(wait_seconds) if wait_seconds else 0.0,
+        version=metadata.version,
+        digest=training.digest.hex(),
+        length=training.extent.length,
+        inference_version=metadata.inference_version,
+        inference_digest=metadata.inference.digest.hex(),
+        **fields,
+    )
+
+
+def _is_compact(metadata: Metadata, features: Set[Feature]) -> bool:
+    return (
+        Feature.COMPACT in features
+        and metadata.format_version >= 2
+        and metadata.settings.scheduling.compact_transfers
+    )
+
+
+def _describe_compact_form(
+    metadata: Metadata, weights: StoredWeights, features: Set[Feature], prefix: str
+) -> dict[str, Any]:
+    if (compact := weights.compact) is None or not _is_compact(metadata, features):
+        return {}
+    return {
+        f"{prefix}compact_encoding": Encoding(compact.encoding).name.lower(),
+        f"{prefix}compact_digest": compact.digest.hex(),
+        f"{prefix}compact_length": get_payload_length(metadata.schema, compact.encoding),
+    }
+
+
+def _round_duration(seconds: float) -> float:
+    return max(round(seconds, 3), 0.001)

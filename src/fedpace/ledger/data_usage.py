@@ -1,0 +1,104 @@
+"""Each device's traffic in the current UTC calendar month, and the data cap.
+
+The ledger sees a device's traffic only with its accepted updates. The cap is therefore divided:
+one share for what the ledger counts, and others for what check-in bounds by intervals.
+"""
+
+import functools
+import math
+from typing import Any, NamedTuple, TypeVar
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedpace.ledger.rows import Rows
+
+_Integers = TypeVar("_Integers", int, NDArray[np.int64])
+
+# One request on a new TLS connection, with its TCP/IP packets; see journal/data-cap.md.
+REQUEST_SENT_BYTES, REQUEST_RECEIVED_BYTES = 1700, 2500
+# A body costs 1/16 more in its own direction, for packet headers and acknowledgements.
+_FRAMING_DIVISOR = 16
+# A job is a check-in, a download and an upload.
+_JOB_REQUEST_COUNT = 3
+_MAX_KIBIBYTES = 2**32 - 1
+
+# Shares of the cap. The remaining tenth is for jobs that a device abandons after its last update.
+_COUNTED_SHARE, _INFERENCE_SHARE, _CHECK_IN_SHARE = 0.6, 0.2, 0.1
+# This part of the counted share is available on the first day, and the rest accrues evenly, so
+# that the fleet still learns at the end of the month.
+_INITIAL_ALLOWANCE_SHARE = 0.25
+_MAX_MONTH_SECONDS = 31 * 86400
+
+
+class DataUsage(NamedTuple):
+    """Of the month in which the device's last accepted update arrived."""
+
+    uploaded_kibibytes: int = 0
+    downloaded_kibibytes: int = 0
+
+
+class Month(NamedTuple):
+    start_seconds: float
+    end_seconds: float
+
+
+def get_month(time_seconds: float) -> Month:
+    return _get_month_of_day(int(time_seconds // 86400))
+
+
+@functools.lru_cache(maxsize=4)
+def _get_month_of_day(day: int) -> Month:
+    month = np.datetime64(day, "D").astype("M8[M]")
+    start, end = np.array([month, month + 1]).astype("M8[s]").astype(np.int64).tolist()
+    return Month(start, end)
+
+
+def add_framing(body_bytes: _Integers) -> _Integers:
+    return body_bytes + body_bytes // _FRAMING_DIVISOR
+
+
+def compute_job_kibibytes(
+    upload_bytes: _Integers, download_bytes: _Integers
+) -> tuple[_Integers, _Integers]:
+    """Return what a job with these bodies sends and receives, with the protocol's overhead."""
+    sent_bytes = add_framing(upload_bytes) + _JOB_REQUEST_COUNT * REQUEST_SENT_BYTES
+    received_bytes = add_framing(download_bytes) + _JOB_REQUEST_COUNT * REQUEST_RECEIVED_BYTES
+    return -(-sent_bytes // 1024), -(-received_bytes // 1024)
+
+
+def add_job(usage: DataUsage, upload_bytes: int, download_bytes: int) -> DataUsage:
+    sent, received = compute_job_kibibytes(upload_bytes, download_bytes)
+    return DataUsage(min(usage[0] + sent, _MAX_KIBIBYTES), min(usage[1] + received, _MAX_KIBIBYTES))
+
+
+def get_monthly_bytes(devices: Rows, now_seconds: float) -> tuple[NDArray[Any], NDArray[Any]]:
+    """Return the uploaded and the downloaded bytes of each of the device table's rows."""
+    factors = 1024 * (devices["arrival_time_seconds"] >= get_month(now_seconds).start_seconds)
+    return factors * devices["uploaded_kibibytes"], factors * devices["downloaded_kibibytes"]
+
+
+def compute_cap_wait(cap_bytes: int, usage: DataUsage, month: Month, now_seconds: float) -> float:
+    """Return the seconds until the cap allows `usage`, which includes the job in question."""
+    share = 1024 * sum(usage) / (_COUNTED_SHARE * cap_bytes)
+    month_share = min(1.0, (share - _INITIAL_ALLOWANCE_SHARE) / (1 - _INITIAL_ALLOWANCE_SHARE))
+    ready_seconds = month.start_seconds + month_share * (month.end_seconds - month.start_seconds)
+    return max(0.0, ready_seconds - now_seconds)
+
+
+def compute_minimum_cap(upload_bytes: int, download_bytes: int) -> int:
+    """Return the lowest cap under which a device can train on every day of the month."""
+    job_bytes = 1024 * sum(compute_job_kibibytes(upload_bytes, download_bytes))
+    return math.ceil(job_bytes / (_COUNTED_SHARE * _INITIAL_ALLOWANCE_SHARE))
+
+
+def compute_minimum_wait(cap_bytes: int) -> float:
+    """Return the time between check-ins that keeps them within their share of the cap."""
+    request_bytes = REQUEST_SENT_BYTES + REQUEST_RECEIVED_BYTES
+    return _MAX_MONTH_SECONDS * request_bytes / (_CHECK_IN_SHARE * cap_bytes)
+
+
+def compute_inference_interval(cap_bytes: int, download_bytes: int) -> float:
+    """Return the time between downloads of inference weights that keeps them within their share."""
+    request_bytes = add_framing(download_bytes) + REQUEST_SENT_BYTES + REQUEST_RECEIVED_BYTES
+    return _MAX_MONTH_SECONDS / max(1, _INFERENCE_SHARE * cap_bytes // request_bytes)

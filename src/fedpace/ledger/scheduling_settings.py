@@ -1,0 +1,31 @@
+"""The settings of deadlines, admission, compact transfers and the data cap."""
+
+from typing import Annotated, Literal
+
+import msgspec
+
+from fedpace.policy.interface import Pace
+
+_NonNegative = Annotated[float, msgspec.Meta(ge=0, le=1e12)]
+_MIN_JOB_RATE_PER_SECOND = 1e-6
+
+
+class SchedulingSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    # A number replaces the policy's choice, and 0 switches the limit off.
+    deadline_seconds: Literal["policy"] | _NonNegative = "policy"
+    job_rate_per_second: Literal["policy"] | _NonNegative = "policy"
+    # No deadline shortens a job below this. Fewer samples are easier to recover from an update.
+    minimum_sample_count: Annotated[int, msgspec.Meta(ge=1, le=2**32 - 1)] = 16
+    compact_transfers: bool = True
+    inference_interval_seconds: _NonNegative = 86400.0
+    # For each device, in both directions and per UTC calendar month. 0: no cap.
+    monthly_data_cap_bytes: Annotated[int, msgspec.Meta(ge=0, le=10**12)] = 0
+
+    def get_deadline(self, pace: Pace) -> float:
+        configured = self.deadline_seconds
+        return max(0.0, pace.deadline_seconds if isinstance(configured, str) else configured)
+
+    def get_job_rate(self, pace: Pace) -> float:
+        configured = self.job_rate_per_second
+        rate = pace.job_rate_per_second if isinstance(configured, str) else configured
+        return max(rate, _MIN_JOB_RATE_PER_SECOND) if rate > 0 else 0.0
