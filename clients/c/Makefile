@@ -15,7 +15,7 @@ CORTEX_OBJECTS := $(SOURCES:src/%.c=$(BUILD_DIRECTORY)/cortex-m4/%.o)
 
 define link_host_program
 	@mkdir -p $(@D)
-	$(CC) $(COMMON_FLAGS) $(1) $(CFLAGS) $(filter %.c,$^) -lcrypto -lm -o $@
+	$(CC) $(COMMON_FLAGS) $(1) $(CFLAGS) $(filter %.c,$^) -lssl -lcrypto -lm -o $@
 endef
 
 $(BUILD_DIRECTORY)/meter: host/meter.c host/platform.c $(SOURCES) $(HEADERS)

@@ -6,11 +6,13 @@ import random
 import re
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 import numpy as np
 import pytest
 
-from fedpace.model.encoding import Encoding, encode_vector
+from fedpace.model.c_header import format_c_header
+from fedpace.model.encoding import Encoding, compute_digest, decode_vector, encode_vector
 from fedpace.model.schema import ModelSchema, TensorSpec
 from tests.support.lossy_proxy import run_proxies
 from tests.support.protocol_vectors import (
@@ -129,6 +131,139 @@ def test_encoding_equals_the_python_client(program_directory, encoding_name):
     assert encode_values(program_directory, encoding_name, values) == expected
 
 
+# LAYOUT in driver.c.
+DRIVER_SCHEMA = ModelSchema(
+    (
+        TensorSpec("first", (40000,)),
+        TensorSpec("statistic", (3,), "statistic"),
+        TensorSpec("scalar", (1,)),
+        TensorSpec("last", (25532,)),
+    )
+)
+
+
+def recode_payload(program_directory, directory, payload, source_encoding, target_encoding):
+    (directory / "storage.bin").write_bytes(payload)
+    command = [
+        program_directory / "driver",
+        "recode",
+        f"{source_encoding:d}",
+        f"{target_encoding:d}",
+    ]
+    encoding, length = map(int, subprocess.check_output(command, cwd=directory).split())
+    return encoding, (directory / "payload.bin").read_bytes()[:length]
+
+
+@pytest.mark.parametrize("encoding", list(Encoding), ids=lambda encoding: encoding.name)
+def test_layout_functions_equal_the_python_client(program_directory, tmp_path, encoding):
+    values = np.random.default_rng(2).normal(size=DRIVER_SCHEMA.size).astype(np.float32)
+    payload = encode_vector(DRIVER_SCHEMA, values, encoding)
+    recode = partial(recode_payload, program_directory, tmp_path)
+    assert recode(values.tobytes(), Encoding.FLOAT32, encoding) == (encoding, payload)
+    expected = decode_vector(DRIVER_SCHEMA, payload, encoding).tobytes()
+    assert recode(payload, encoding, Encoding.FLOAT32) == (Encoding.FLOAT32, expected)
+
+
+def test_exported_header_initializes_the_layout(tmp_path):
+    (tmp_path / "model.h").write_text(format_c_header(DRIVER_SCHEMA, np.zeros(1 << 16, "f4"), 0))
+    source = """
+        #include <stdio.h>
+        #include "fedpace.h"
+        #include "model.h"
+        static const fedpace_tensor tensors[FEDPACE_MODEL_TENSOR_COUNT] = FEDPACE_MODEL_LAYOUT;
+        int main(void) {
+            for (int index = 0; index < 4; index++)
+                printf("%u:%d ", tensors[index].value_count, tensors[index].is_parameter);
+        }"""
+    include_directory = REPOSITORY_DIRECTORY / "clients" / "c" / "include"
+    command = ["cc", "-std=c99", "-Wall", "-Werror", "-I.", f"-I{include_directory}", "-xc", "-"]
+    subprocess.run(command, input=source, text=True, cwd=tmp_path, check=True)
+    assert subprocess.check_output(tmp_path / "a.out") == b"40000:1 3:0 1:1 25532:1 "
+
+
+def test_every_float16_is_decoded(program_directory, tmp_path):
+    halves = np.arange(1 << 16, dtype="<u2").view("<f2")
+    _, payload = recode_payload(program_directory, tmp_path, halves.tobytes(), 1, 0)
+    assert np.array_equal(np.frombuffer(payload, "<f4"), halves, equal_nan=True)
+
+
+@pytest.mark.parametrize(
+    ("encoding", "value"),
+    [(Encoding.FLOAT16, -65520), (Encoding.INT8, np.nan), (Encoding.MIXED_INT8, np.inf)],
+)
+def test_value_outside_the_encoding_gives_float32(program_directory, tmp_path, encoding, value):
+    values = np.ones(DRIVER_SCHEMA.size, np.float32)
+    values[-2] = value
+    result = recode_payload(program_directory, tmp_path, values.tobytes(), 0, encoding)
+    assert result == (Encoding.FLOAT32, values.tobytes())
+
+
+def test_payload_of_another_layout_is_not_read(program_directory, tmp_path):
+    with pytest.raises(subprocess.CalledProcessError):
+        recode_payload(program_directory, tmp_path, bytes(4 * DRIVER_SCHEMA.size + 4), 0, 0)
+
+
+COMPACT_PAYLOAD = PAYLOAD[:14]
+COMPACT_DIGEST = compute_digest(COMPACT_PAYLOAD).hex()
+
+
+def format_cycle(report_status="recorded"):
+    fields = {"digest": DIGEST, "length": 28, "upload_encoding": "mixed_int8"}
+    fields |= {"deadline_seconds": 1.5, "minimum_sample_count": 24}
+    fields |= {
+        "compact_encoding": "float16",
+        "compact_digest": COMPACT_DIGEST,
+        "compact_length": 14,
+    }
+    fields |= {"validation_trial": 4, "candidate_version": 6, "candidate_digest": DIGEST}
+    # An encoding of a later release is ignored.
+    fields |= {"candidate_compact_encoding": "int2", "candidate_compact_length": 2}
+    responses = [
+        format_vector("train", **fields, candidate_compact_digest="0" * 64),
+        format_response(200, PAYLOAD),
+        format_response(200, json.dumps({"status": report_status})),
+        format_response(200, COMPACT_PAYLOAD),
+        CONTINUE + format_vector("pending", digest=COMPACT_DIGEST),
+    ]
+    return DISCONNECT.join(responses)
+
+
+@pytest.mark.parametrize(("report_status", "sample_count"), [("recorded", 24), ("ignored", 1)])
+def test_cycle_with_every_feature(run_call, report_status, sample_count):
+    result = run_call("cycle", format_cycle(report_status), piece_bytes=1)
+    assert result["result"] == "ok"
+    requests = result["requests"].decode("latin-1")
+    assert re.findall(r"/v1/models/model/(\S+)", requests) == [
+        "check-in/m",
+        f"weights/6/{DIGEST}",
+        "validations/4/m",
+        f"weights/7/{COMPACT_DIGEST}",
+        "updates/7/m",
+    ]
+    assert dict(re.findall(r"fedpace-(\S+): (\S+)", requests)) == {
+        "features": "compact,deadline,validation",
+        "cohort": "rural",
+        "served-loss": "inf",
+        "candidate-loss": "nan",
+        "digest": COMPACT_DIGEST,
+        "base-digest": DIGEST,
+        "sample-count": str(sample_count),
+        "encoding": "mixed_int8",
+        "work-fraction": "250000e-6",
+        "downloaded-bytes": "42",
+    }
+
+
+def test_features_are_optional_in_a_reply(run_call):
+    offer = format_vector("train", digest=DIGEST, length=28)
+    script = DISCONNECT.join([offer, format_range(0), CONTINUE + format_vector("pending")])
+    result = run_call("cycle", script, piece_bytes=1)
+    assert result["result"] == "ok"
+    assert b"versions/7/training" in result["requests"]
+    assert b"fedpace-encoding: float32" in result["requests"]
+    assert b"work-fraction" not in result["requests"]
+
+
 @pytest.mark.parametrize("device_id", ["", "a\r\nb", "a" * 129])
 def test_invalid_device_id_sends_nothing(run_call, device_id):
     result = run_call("check-in", b"", device_id=device_id)
@@ -232,6 +367,7 @@ def test_mutated_responses_cause_no_sanitizer_report(run_call, seed):
     generator = random.Random(seed)
     scripts = [(vector["call"], format_vector(name)) for name, vector in RESPONSES.items()]
     scripts += [("download", format_range(0)), ("upload", format_progress(3))] * 3
+    scripts += [("cycle", format_cycle())] * 6
     fragments = [b"9" * 25, b"1e399", b"-", b"{" * 99, b"\\", b'"', b"\0", b"\xff" * 2000, b"\n"]
     for _ in range(150):
         call, response = generator.choice(scripts)

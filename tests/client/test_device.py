@@ -112,7 +112,7 @@ async def test_check_in_sends_the_highest_version(nodes, create_client):
 @pytest.mark.parametrize("method", ["upload_update", "upload_payload"])
 async def test_unknown_encoding_is_refused(nodes, create_client, method):
     upload = getattr(create_client(), method)
-    with pytest.raises(InputError, match="float32, float16, int8, .*got 'int4'"):
+    with pytest.raises(InputError, match=r"float32, float16, int8, .*got 'int4'"):
         await upload(OFFER, np.ones(7, np.float32), sample_count=1, encoding="int4")
     assert not nodes.requests
 

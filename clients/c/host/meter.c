@@ -12,8 +12,10 @@
 #include "platform.h"
 
 #define INTERVALS_PER_DAY 48
-#define SAMPLE_COUNT 8
-#define LEARNING_RATE 0.1f
+#define USUAL_SAMPLE_COUNT 64
+#define VALIDATION_SAMPLE_COUNT 16   /* These samples follow the training samples. */
+#define MILLISECONDS_PER_SAMPLE 5000 /* The speed of the meter's processor. */
+#define LEARNING_RATE 0.0125f
 
 typedef enum { PHASE_CHECK_IN, PHASE_DOWNLOAD, PHASE_UPLOAD } meter_phase;
 
@@ -27,7 +29,7 @@ static struct {
 
 static fedpace_client client;
 static bool should_resume = true; /* Whether the stored payload may have been sent before. */
-static fedpace_storage state_file, weights_file, payload_file;
+static fedpace_storage state_file, weights_file, payload_file, validation_file;
 
 static void require_success(bool is_success, const char *operation) {
     if (is_success) return;
@@ -50,7 +52,7 @@ static bool write_weights(void *context, uint32_t offset, const uint8_t *data, s
 
 /* A ramp over the day, plus noise of up to 0.05 that depends on the device. */
 static float get_reading(uint32_t interval_index, uint32_t sample_index) {
-    uint32_t noise = interval_index * SAMPLE_COUNT + sample_index;
+    uint32_t noise = interval_index << 8 | sample_index;
     for (const char *text = client.config->device_id; *text; text++) {
         noise = (noise ^ (uint8_t)*text) * 2654435761u;
     }
@@ -58,62 +60,91 @@ static float get_reading(uint32_t interval_index, uint32_t sample_index) {
            ((float)(noise >> 16) / 65536 - 0.5f) / 10;
 }
 
-/* Runs SGD on one weight, and returns its change. *loss_sum gains the errors before training. */
-static float train_weight(uint32_t index, float *loss_sum) {
-    uint8_t bytes[4];
-    require_success(weights_file.read(weights_file.context, 4 * index, bytes, 4),
+static float read_weight(const fedpace_model *model, const fedpace_storage *file, uint32_t index) {
+    const fedpace_tensor tensor = {.value_count = model->length / 4, .is_parameter = true};
+    const fedpace_layout layout = {&tensor, 1};
+    float weight;
+    require_success(fedpace_read_weights(&layout, model, file, index, &weight, 1) == FEDPACE_OK,
                     "reading weights");
-    const float base = fedpace_decode_float32(bytes);
+    return weight;
+}
+
+/* Returns the mean squared error on `count` samples from `first_sample` on. */
+static float compute_loss(const fedpace_model *model, const fedpace_storage *file,
+                          uint32_t first_sample, uint32_t count) {
+    float loss = 0;
+    for (uint32_t index = 0; index < model->length / 4; index++) {
+        const float weight = read_weight(model, file, index);
+        float sum = 0;
+        for (uint32_t sample = first_sample; sample < first_sample + count; sample++) {
+            const float error = get_reading(index, sample) - weight;
+            sum += error * error;
+        }
+        loss += sum / (float)count;
+    }
+    return loss / (float)(model->length / 4);
+}
+
+/* Runs SGD on one weight, and returns its change. RAM holds one weight at a time. */
+static float train_weight(void *context, uint32_t index) {
+    const fedpace_update *update = context;
+    const float base = read_weight(&update->base, &weights_file, index);
     float weight = base;
-    for (uint32_t sample_index = 0; sample_index < SAMPLE_COUNT; sample_index++) {
-        const float reading = get_reading(index, sample_index);
-        *loss_sum += (reading - base) * (reading - base);
-        weight += LEARNING_RATE * (reading - weight);
+    for (uint32_t sample = 0; sample < update->sample_count; sample++) {
+        weight += LEARNING_RATE * (get_reading(index, sample) - weight);
     }
     return weight - base;
 }
 
-static void append_payload(const uint8_t *bytes, uint32_t length) {
-    require_success(payload_file.write(payload_file.context, state.update.length, bytes, length),
+static void train_model(fedpace_update *update) {
+    const fedpace_tensor tensor = {.value_count = update->base.length / 4, .is_parameter = true};
+    const fedpace_layout layout = {&tensor, 1};
+    update->training_loss = compute_loss(&update->base, &weights_file, 0, 1);
+    update->has_training_loss = true;
+    require_success(fedpace_write_update(&layout, train_weight, update, &payload_file, update) ==
+                        FEDPACE_OK,
                     "writing the payload");
-    state.update.length += length;
 }
 
-/* Two passes, because the int8 scale precedes the values and RAM holds one weight at a time. */
-static void train_model(fedpace_encoding encoding) {
-    const uint32_t weight_count = state.update.base.length / 4;
-    float largest_magnitude = 0, loss_sum = 0;
-    uint8_t bytes[4];
-    for (uint32_t index = 0; index < weight_count; index++) {
-        largest_magnitude = fmaxf(largest_magnitude, fabsf(train_weight(index, &loss_sum)));
-    }
-    state.update = (fedpace_update){
-        .base = state.update.base,
-        .sample_count = SAMPLE_COUNT,
-        .encoding = encoding,
-        .training_loss = loss_sum / (float)(weight_count * SAMPLE_COUNT),
-        .has_training_loss = true,
-    };
-    const float scale = fedpace_compute_int8_scale(largest_magnitude);
-    fedpace_encode_float32(scale, bytes);
-    if (encoding == FEDPACE_INT8) append_payload(bytes, 4);
-    for (uint32_t index = 0; index < weight_count; index++) {
-        const float delta = train_weight(index, &loss_sum);
-        if (encoding == FEDPACE_FLOAT32) fedpace_encode_float32(delta, bytes);
-        if (encoding == FEDPACE_FLOAT16) fedpace_encode_float16(delta, bytes);
-        if (encoding == FEDPACE_INT8) bytes[0] = fedpace_encode_int8(delta, scale);
-        append_payload(bytes, encoding == FEDPACE_FLOAT32   ? 4
-                              : encoding == FEDPACE_FLOAT16 ? 2
-                                                            : 1);
+static bool score_model(const fedpace_model *model, float *loss) {
+    uint32_t offset = 0;
+    if (fedpace_download(&client, model, &validation_file, &offset) != FEDPACE_OK) return false;
+    *loss = compute_loss(model, &validation_file, USUAL_SAMPLE_COUNT, VALIDATION_SAMPLE_COUNT);
+    return true;
+}
+
+/* A validation that fails, or that a reboot interrupts, is abandoned. */
+static void run_validation(const fedpace_offer *offer) {
+    fedpace_report report = {.trial = offer->validation_trial,
+                             .sample_count = VALIDATION_SAMPLE_COUNT};
+    bool is_recorded;
+    if (score_model(&offer->inference, &report.served_loss) &&
+        score_model(&offer->candidate, &report.candidate_loss) &&
+        fedpace_report_validation(&client, &report, &is_recorded) == FEDPACE_OK) {
+        printf("validated trial=%" PRIu64 " is_recorded=%d\n", report.trial, is_recorded);
     }
 }
 
-static fedpace_status run_check_in(void) {
+static uint32_t plan_sample_count(const fedpace_offer *offer) {
+    uint32_t count = offer->deadline_milliseconds / MILLISECONDS_PER_SAMPLE;
+    if (count < offer->minimum_sample_count) count = offer->minimum_sample_count;
+    return count < 1 ? 1 : count < USUAL_SAMPLE_COUNT ? count : USUAL_SAMPLE_COUNT;
+}
+
+/* `encoding` applies unless the firmware follows the coordinator's recommendation. */
+static fedpace_status run_check_in(fedpace_encoding encoding) {
     fedpace_offer offer;
     const fedpace_status status = fedpace_check_in(&client, &offer);
     if (status != FEDPACE_OK) return status;
+    if (offer.should_validate) run_validation(&offer);
     if (offer.should_train) {
-        state.update.base = offer.training;
+        const uint32_t sample_count = plan_sample_count(&offer);
+        state.update = (fedpace_update){
+            .base = offer.training,
+            .sample_count = sample_count,
+            .work_fraction = (float)sample_count / USUAL_SAMPLE_COUNT,
+            .encoding = client.config->features ? offer.upload_encoding : encoding,
+        };
         state.download_offset = 0;
         state.phase = PHASE_DOWNLOAD;
     } else {
@@ -122,13 +153,13 @@ static fedpace_status run_check_in(void) {
     return status;
 }
 
-static fedpace_status run_download(fedpace_encoding encoding) {
+static fedpace_status run_download(void) {
     const fedpace_storage storage = {weights_file.context, weights_file.read, write_weights};
     uint32_t offset = state.download_offset;
     const fedpace_status status = fedpace_download(&client, &state.update.base, &storage, &offset);
     state.download_offset = offset;
     if (status != FEDPACE_OK) return status;
-    train_model(encoding);
+    train_model(&state.update);
     should_resume = false;
     state.phase = PHASE_UPLOAD;
     return status;
@@ -140,8 +171,10 @@ static fedpace_status run_upload(void) {
         fedpace_upload(&client, &state.update, &payload_file, should_resume, &receipt);
     should_resume = true;
     if (status != FEDPACE_OK) return status;
-    printf("acknowledged base_version=%" PRIu64 " training_loss=%g\n", state.update.base.version,
-           (double)state.update.training_loss);
+    printf("acknowledged base_version=%" PRIu64 " training_loss=%g sample_count=%" PRIu32
+           " download_length=%" PRIu32 " upload_length=%" PRIu32 "\n",
+           state.update.base.version, (double)state.update.training_loss, state.update.sample_count,
+           fedpace_get_download_length(&state.update.base), state.update.length);
     state.acknowledged_count++;
     state.phase = PHASE_CHECK_IN;
     return status;
@@ -155,7 +188,10 @@ static bool is_obsolete(const char *reason) {
 
 int main(int argument_count, char **arguments) {
     if (argument_count < 6 || !getenv("FEDPACE_TOKEN")) {
-        fputs("usage: FEDPACE_TOKEN=... meter MODEL DEVICE_ID 32|16|8 UPDATE_COUNT HOST:PORT...\n",
+        fputs("usage: meter MODEL DEVICE_ID auto|32|16|8 UPDATE_COUNT HOST:PORT...\n"
+              "  auto: validation, deadlines and compact transfers. 32|16|8: only that encoding.\n"
+              "  Environment: FEDPACE_TOKEN; optionally FEDPACE_CA_FILE for TLS, and "
+              "FEDPACE_COHORT.\n",
               stderr);
         return EXIT_FAILURE;
     }
@@ -164,6 +200,7 @@ int main(int argument_count, char **arguments) {
                                       : bit_count == 16 ? FEDPACE_FLOAT16
                                                         : FEDPACE_FLOAT32;
     const fedpace_platform platform = create_host_platform();
+    if (getenv("FEDPACE_CA_FILE")) enable_host_tls(&platform, getenv("FEDPACE_CA_FILE"));
     const fedpace_config config = {
         .hosts = (const char *const *)arguments + 5,
         .host_count = (uint32_t)argument_count - 5,
@@ -173,6 +210,10 @@ int main(int argument_count, char **arguments) {
         .chunk_bytes = 16384,
         .maximum_attempt_count = 12,
         .maximum_backoff_milliseconds = 30000,
+        .features = bit_count ? 0
+                              : FEDPACE_FEATURE_COMPACT | FEDPACE_FEATURE_DEADLINE |
+                                    FEDPACE_FEATURE_VALIDATION,
+        .cohort = getenv("FEDPACE_COHORT"),
     };
     require_success(fedpace_initialize(&client, &config, &platform) == FEDPACE_OK,
                     "initialization");
@@ -180,14 +221,15 @@ int main(int argument_count, char **arguments) {
     state_file = open_file_storage("state.bin");
     weights_file = open_file_storage("weights.bin");
     payload_file = open_file_storage("payload.bin");
+    validation_file = open_file_storage("validation.bin");
     if (!state_file.read(state_file.context, 0, (uint8_t *)&state, sizeof state)) {
         memset(&state, 0, sizeof state);
     }
     client.installed_versions[FEDPACE_TRAINING] = state.update.base.version;
 
     while (state.acknowledged_count < strtoul(arguments[4], NULL, 10)) {
-        const fedpace_status status = state.phase == PHASE_CHECK_IN   ? run_check_in()
-                                      : state.phase == PHASE_DOWNLOAD ? run_download(encoding)
+        const fedpace_status status = state.phase == PHASE_CHECK_IN   ? run_check_in(encoding)
+                                      : state.phase == PHASE_DOWNLOAD ? run_download()
                                                                       : run_upload();
         if (status == FEDPACE_UNAVAILABLE) {
             platform.sleep(platform.context, client.refusal.retry_after_milliseconds);

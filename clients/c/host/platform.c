@@ -5,6 +5,8 @@
 #include <fcntl.h>
 #include <netdb.h>
 #include <openssl/evp.h>
+#include <openssl/ssl.h>
+#include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -18,12 +20,32 @@
 typedef struct {
     int socket_descriptor;
     EVP_MD_CTX *hash;
+    SSL_CTX *tls_context; /* NULL: plain TCP. */
+    SSL *tls;
 } host_state;
+
+static void disconnect_socket(void *context) {
+    host_state *state = context;
+    SSL_free(state->tls);
+    state->tls = NULL;
+    close(state->socket_descriptor);
+}
+
+static bool start_tls(host_state *state, char *name) {
+    state->tls = SSL_new(state->tls_context);
+    /* The server name extension must not carry an IP address. */
+    const bool is_address = name[strspn(name, "0123456789.")] == 0 || strchr(name, ':');
+    return state->tls && SSL_set_fd(state->tls, state->socket_descriptor) &&
+           SSL_set1_host(state->tls, name) &&
+           (is_address || SSL_set_tlsext_host_name(state->tls, name)) &&
+           SSL_connect(state->tls) == 1;
+}
 
 static bool connect_socket(void *context, const char *host) {
     const struct addrinfo hints = {.ai_socktype = SOCK_STREAM};
     const struct timeval timeout = {.tv_sec = IDLE_TIMEOUT_SECONDS};
     const char *colon = strrchr(host, ':');
+    host_state *state = context;
     struct addrinfo *address;
     char name[256];
     if (!colon) return false;
@@ -36,23 +58,23 @@ static bool connect_socket(void *context, const char *host) {
         setsockopt(descriptor, SOL_SOCKET, SO_SNDTIMEO, &timeout, sizeof timeout) == 0 &&
         connect(descriptor, address->ai_addr, address->ai_addrlen) == 0;
     freeaddrinfo(address);
-    if (!is_connected && descriptor >= 0) close(descriptor);
-    ((host_state *)context)->socket_descriptor = descriptor;
-    return is_connected;
+    state->socket_descriptor = descriptor;
+    if (is_connected && (!state->tls_context || start_tls(state, name))) return true;
+    if (descriptor >= 0) disconnect_socket(state);
+    return false;
 }
 
 static bool send_bytes(void *context, const uint8_t *data, size_t length) {
-    const int descriptor = ((host_state *)context)->socket_descriptor;
-    return send(descriptor, data, length, MSG_NOSIGNAL) == (ssize_t)length;
+    const host_state *state = context;
+    return (state->tls ? SSL_write(state->tls, data, (int)length)
+                       : send(state->socket_descriptor, data, length, 0)) == (ssize_t)length;
 }
 
 static size_t receive_bytes(void *context, uint8_t *data, size_t capacity) {
-    const ssize_t count = recv(((host_state *)context)->socket_descriptor, data, capacity, 0);
+    const host_state *state = context;
+    const ssize_t count = state->tls ? SSL_read(state->tls, data, (int)capacity)
+                                     : recv(state->socket_descriptor, data, capacity, 0);
     return count > 0 ? (size_t)count : 0;
-}
-
-static void disconnect_socket(void *context) {
-    close(((host_state *)context)->socket_descriptor);
 }
 
 static void sleep_milliseconds(void *context, uint32_t milliseconds) {
@@ -82,8 +104,21 @@ static void finish_hash(void *context, uint8_t digest[FEDPACE_DIGEST_BYTES]) {
     EVP_MD_CTX_free(state->hash);
 }
 
+void enable_host_tls(const fedpace_platform *platform, const char *authority_path) {
+    SSL_CTX *context = SSL_CTX_new(TLS_client_method());
+    /* P-384, which some TLS libraries offer first, costs a node ten times the CPU of these. */
+    if (!context || !SSL_CTX_set1_groups_list(context, "X25519:P-256") ||
+        !SSL_CTX_load_verify_locations(context, authority_path, NULL)) {
+        fprintf(stderr, "cannot load the certificate authority from %s\n", authority_path);
+        exit(EXIT_FAILURE);
+    }
+    SSL_CTX_set_verify(context, SSL_VERIFY_PEER, NULL);
+    ((host_state *)platform->context)->tls_context = context;
+}
+
 fedpace_platform create_host_platform(void) {
     static host_state state;
+    signal(SIGPIPE, SIG_IGN);
     srand((unsigned)getpid());
     return (fedpace_platform){
         .context = &state,

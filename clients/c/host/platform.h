@@ -1,4 +1,4 @@
-/* The callbacks on POSIX: TCP sockets, OpenSSL's SHA-256, and files in place of flash. */
+/* The callbacks on POSIX: sockets, OpenSSL's TLS and SHA-256, and files in place of flash. */
 #ifndef FEDPACE_HOST_PLATFORM_H
 #define FEDPACE_HOST_PLATFORM_H
 
@@ -6,6 +6,8 @@
 
 /* The callbacks share one socket and one hash, so a process can use one platform. */
 fedpace_platform create_host_platform(void);
+/* Makes later connections use TLS and trust the certificates in the file, or exits the process. */
+void enable_host_tls(const fedpace_platform *platform, const char *authority_path);
 /* Opens or creates the file, or exits the process. */
 fedpace_storage open_file_storage(const char *path);
 

@@ -34,9 +34,22 @@ typedef enum {
     FEDPACE_INVALID_ARGUMENT
 } fedpace_status;
 
-typedef enum { FEDPACE_TRAINING, FEDPACE_INFERENCE } fedpace_weights_kind;
-typedef enum { FEDPACE_FLOAT32, FEDPACE_FLOAT16, FEDPACE_INT8 } fedpace_encoding;
+/* A candidate is only validated. It never counts as installed. */
+typedef enum { FEDPACE_TRAINING, FEDPACE_INFERENCE, FEDPACE_CANDIDATE } fedpace_weights_kind;
+/* A mixed encoding applies to parameter tensors, and leaves the others in float32. */
+typedef enum {
+    FEDPACE_FLOAT32,
+    FEDPACE_FLOAT16,
+    FEDPACE_INT8,
+    FEDPACE_MIXED_FLOAT16,
+    FEDPACE_MIXED_INT8
+} fedpace_encoding;
 typedef enum { FEDPACE_PENDING, FEDPACE_APPLIED, FEDPACE_REJECTED } fedpace_outcome;
+
+/* Bits of fedpace_config.features. */
+#define FEDPACE_FEATURE_COMPACT 1u /* The firmware reads weights with fedpace_read_weights(). */
+#define FEDPACE_FEATURE_DEADLINE 2u
+#define FEDPACE_FEATURE_VALIDATION 4u
 
 /* Supplied by the firmware. Each callback receives `context`. */
 typedef struct {
@@ -76,13 +89,32 @@ typedef struct {
     uint32_t maximum_attempt_count;
     /* The longest sleep. For a longer Retry-After, the call returns FEDPACE_UNAVAILABLE. */
     uint32_t maximum_backoff_milliseconds;
+    uint32_t features; /* What the firmware supports. */
+    /* NULL, or a group for which validation must not find a worse model, such as "tariff-2". */
+    const char *cohort;
 } fedpace_config;
+
+typedef struct {
+    uint32_t value_count;
+    bool is_parameter; /* Whether the schema's role is "parameter". */
+} fedpace_tensor;
+
+/* The model's tensors in the schema's order. An exported header has FEDPACE_MODEL_LAYOUT. */
+typedef struct {
+    const fedpace_tensor *tensors;
+    uint32_t tensor_count;
+} fedpace_layout;
 
 typedef struct {
     uint64_t version;
     uint8_t digest[FEDPACE_DIGEST_BYTES];
     uint32_t length; /* Bytes of little-endian float32. */
     fedpace_weights_kind kind;
+    /* The form that fedpace_download() stores. These are zero without FEDPACE_FEATURE_COMPACT. */
+    fedpace_encoding encoding;
+    uint32_t compact_length;
+    uint8_t compact_digest[FEDPACE_DIGEST_BYTES];
+    bool has_content_address;
 } fedpace_model;
 
 typedef struct {
@@ -90,6 +122,16 @@ typedef struct {
     fedpace_model inference;
     uint32_t retry_after_milliseconds; /* When to check in again, if should_train is false. */
     bool should_train;
+    /* Validate before training or waiting: score `inference` and `candidate`, and report. */
+    bool should_validate;
+    fedpace_model candidate;
+    uint64_t validation_trial;
+    /* Stop training after this time (UINT32_MAX: no deadline), but not before the job has used
+     * minimum_sample_count samples. */
+    uint32_t deadline_milliseconds;
+    uint32_t minimum_sample_count;
+    fedpace_encoding upload_encoding;         /* The recommendation. */
+    uint32_t inference_interval_milliseconds; /* The least time between inference downloads. */
 } fedpace_offer;
 
 /* Describes a stored payload: the trained minus the base weights. Persist it with the payload. */
@@ -100,7 +142,19 @@ typedef struct {
     fedpace_encoding encoding;
     float training_loss; /* Of the base weights on the device's data, before training. */
     bool has_training_loss;
+    float work_fraction; /* The part of the usual job done before the deadline. 0 means 1. */
 } fedpace_update;
+
+/* Mean losses on the same rows, which the device never trains on. They need not be finite. */
+typedef struct {
+    uint64_t trial;
+    float served_loss;
+    float candidate_loss;
+    uint32_t sample_count;
+} fedpace_report;
+
+/* Returns the trained minus the base value at a flat index. It may be asked repeatedly. */
+typedef float (*fedpace_delta_function)(void *context, uint32_t index);
 
 typedef struct {
     uint64_t current_version;
@@ -126,6 +180,7 @@ typedef struct {
     const fedpace_config *config;
     const fedpace_platform *platform;
     uint64_t offered_versions[2];
+    uint32_t downloaded_bytes; /* Since the last acknowledged upload. */
     uint32_t host_index;
     uint32_t failure_count;
     size_t buffer_start;
@@ -163,12 +218,34 @@ fedpace_status fedpace_upload(fedpace_client *client, const fedpace_update *upda
 fedpace_status fedpace_get_receipt(fedpace_client *client, uint64_t base_version,
                                    fedpace_receipt *receipt);
 
+/* *is_recorded is false if the trial has expired. Either answer is final. */
+fedpace_status fedpace_report_validation(fedpace_client *client, const fedpace_report *report,
+                                         bool *is_recorded);
+
+/* Returns the bytes that fedpace_download() stores. */
+uint32_t fedpace_get_download_length(const fedpace_model *model);
+
+/* Decodes `count` values of a downloaded model, from the flat index `first_index` on.
+ * FEDPACE_INVALID_ARGUMENT: `layout` is not that of the model, or the range exceeds it. */
+fedpace_status fedpace_read_weights(const fedpace_layout *layout, const fedpace_model *model,
+                                    const fedpace_storage *storage, uint32_t first_index,
+                                    float *values, uint32_t count);
+
+/* Writes a payload in update->encoding, and sets update->length. If that encoding cannot hold a
+ * value, it starts again in FEDPACE_FLOAT32, so `storage` needs update->base.length bytes, and 4
+ * more per tensor. */
+fedpace_status fedpace_write_update(const fedpace_layout *layout, fedpace_delta_function get_delta,
+                                    void *context, const fedpace_storage *storage,
+                                    fedpace_update *update);
+
 /* Conversions between values and payload bytes, on CPUs of either byte order. */
 float fedpace_decode_float32(const uint8_t bytes[4]);
 void fedpace_encode_float32(float value, uint8_t bytes[4]);
+float fedpace_decode_float16(const uint8_t bytes[2]);
 void fedpace_encode_float16(float value, uint8_t bytes[2]);
 /* An int8 tensor is its scale as float32, then one byte per value. */
 float fedpace_compute_int8_scale(float largest_magnitude);
+float fedpace_decode_int8(uint8_t byte, float scale);
 uint8_t fedpace_encode_int8(float value, float scale);
 
 #ifdef __cplusplus

@@ -13,6 +13,65 @@ static void write_highest_version(fedpace_client *client) {
     fedpace_write_integer(client, version);
 }
 
+static void write_features(fedpace_client *client) {
+    static const char *const names[] = {"compact", "deadline", "validation"};
+    const char *separator = "\r\nfedpace-features: ";
+    for (unsigned index = 0; index < sizeof names / sizeof *names; index++) {
+        if (!(client->config->features >> index & 1)) continue;
+        fedpace_write_text(client, separator);
+        fedpace_write_text(client, names[index]);
+        separator = ",";
+    }
+    if (client->config->cohort) {
+        fedpace_write_text(client, "\r\nfedpace-cohort: ");
+        fedpace_write_text(client, client->config->cohort);
+    }
+}
+
+static void convert_model(const fedpace_message *message, int kind, fedpace_model *model) {
+    const uint32_t compact_mask =
+        FIELD_BIT(COMPACT_ENCODING) | FIELD_BIT(COMPACT_DIGEST) | FIELD_BIT(COMPACT_LENGTH);
+    const uint64_t compact_length = message->integers[FIELD_COMPACT_LENGTH + kind];
+    *model = (fedpace_model){
+        .version = message->integers[FIELD_VERSION + kind],
+        .length = (uint32_t)message->integers[FIELD_LENGTH],
+        .kind = (fedpace_weights_kind)kind,
+        /* A node that sends neither field may lack content-addressed paths. */
+        .has_content_address = message->field_mask &
+                               (FIELD_BIT(UPLOAD_ENCODING) | FIELD_BIT(INFERENCE_INTERVAL_SECONDS)),
+    };
+    fedpace_copy_bytes(model->digest, message->digests[kind], FEDPACE_DIGEST_BYTES);
+    if (fedpace_has_fields(message, compact_mask << kind) && compact_length > 0 &&
+        compact_length <= model->length) {
+        model->encoding = (fedpace_encoding)message->encodings[kind];
+        model->compact_length = (uint32_t)compact_length;
+        model->has_content_address = true;
+        fedpace_copy_bytes(model->compact_digest,
+                           message->digests[FIELD_COMPACT_DIGEST - FIELD_DIGEST + kind],
+                           FEDPACE_DIGEST_BYTES);
+    }
+}
+
+static void convert_offer(const fedpace_message *message, fedpace_offer *offer) {
+    const uint64_t minimum_count = message->integers[FIELD_MINIMUM_SAMPLE_COUNT];
+    convert_model(message, FEDPACE_TRAINING, &offer->training);
+    convert_model(message, FEDPACE_INFERENCE, &offer->inference);
+    convert_model(message, FEDPACE_CANDIDATE, &offer->candidate);
+    offer->should_train = message->should_train;
+    offer->retry_after_milliseconds = GET_MILLISECONDS(message, RETRY_AFTER_SECONDS);
+    offer->should_validate =
+        fedpace_has_fields(message, FIELD_BIT(VALIDATION_TRIAL) | FIELD_BIT(CANDIDATE_VERSION) |
+                                        FIELD_BIT(CANDIDATE_DIGEST));
+    offer->validation_trial = message->integers[FIELD_VALIDATION_TRIAL];
+    offer->deadline_milliseconds = fedpace_has_fields(message, FIELD_BIT(DEADLINE_SECONDS))
+                                       ? GET_MILLISECONDS(message, DEADLINE_SECONDS)
+                                       : UINT32_MAX;
+    offer->minimum_sample_count = minimum_count < UINT32_MAX ? (uint32_t)minimum_count : UINT32_MAX;
+    offer->upload_encoding =
+        (fedpace_encoding)message->encodings[FIELD_UPLOAD_ENCODING - FIELD_COMPACT_ENCODING];
+    offer->inference_interval_milliseconds = GET_MILLISECONDS(message, INFERENCE_INTERVAL_SECONDS);
+}
+
 static fedpace_status attempt_check_in(fedpace_client *client, fedpace_offer *offer) {
     fedpace_message message;
     fedpace_start_request(client, "GET");
@@ -20,6 +79,7 @@ static fedpace_status attempt_check_in(fedpace_client *client, fedpace_offer *of
     fedpace_write_path_segment(client, client->config->device_id);
     fedpace_start_headers(client);
     write_highest_version(client);
+    write_features(client);
     fedpace_finish_headers(client);
     const fedpace_status status = fedpace_read_json_response(client, &message);
     if (status != FEDPACE_OK) return status;
@@ -37,15 +97,9 @@ static fedpace_status attempt_check_in(fedpace_client *client, fedpace_offer *of
             return FEDPACE_UNAVAILABLE;
         }
     }
-    for (int kind = FEDPACE_TRAINING; kind <= FEDPACE_INFERENCE; kind++) {
-        fedpace_model *model = kind == FEDPACE_TRAINING ? &offer->training : &offer->inference;
-        model->kind = (fedpace_weights_kind)kind;
-        model->version = client->offered_versions[kind] = message.integers[FIELD_VERSION + kind];
-        model->length = (uint32_t)message.integers[FIELD_LENGTH];
-        fedpace_copy_bytes(model->digest, message.digests[kind], FEDPACE_DIGEST_BYTES);
-    }
-    offer->should_train = message.should_train;
-    offer->retry_after_milliseconds = message.retry_after_milliseconds;
+    convert_offer(&message, offer);
+    client->offered_versions[FEDPACE_TRAINING] = offer->training.version;
+    client->offered_versions[FEDPACE_INFERENCE] = offer->inference.version;
     return FEDPACE_OK;
 }
 

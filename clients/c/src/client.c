@@ -3,6 +3,7 @@
 
 #define INITIAL_BACKOFF_MILLISECONDS 250
 #define MAX_DEVICE_ID_BYTES 128
+#define MAX_COHORT_BYTES 32
 
 /* Whether `text` has 1 to `maximum_length` bytes, none of which could end a header. */
 static bool is_valid_text(const char *text, size_t maximum_length) {
@@ -15,7 +16,8 @@ fedpace_status fedpace_initialize(fedpace_client *client, const fedpace_config *
                                   const fedpace_platform *platform) {
     if (!config->hosts || !config->host_count || !config->maximum_attempt_count ||
         !is_valid_text(config->model_name, SIZE_MAX) || !is_valid_text(config->token, SIZE_MAX) ||
-        !is_valid_text(config->device_id, MAX_DEVICE_ID_BYTES)) {
+        !is_valid_text(config->device_id, MAX_DEVICE_ID_BYTES) ||
+        (config->cohort && !is_valid_text(config->cohort, MAX_COHORT_BYTES))) {
         return FEDPACE_INVALID_ARGUMENT;
     }
     for (uint32_t index = 0; index < config->host_count; index++) {
@@ -69,7 +71,7 @@ void fedpace_copy_bytes(void *destination, const void *source, size_t length) {
     while (length--) ((uint8_t *)destination)[length] = ((const uint8_t *)source)[length];
 }
 
-bool fedpace_has_fields(const fedpace_message *message, unsigned field_mask) {
+bool fedpace_has_fields(const fedpace_message *message, uint32_t field_mask) {
     return (message->field_mask & field_mask) == field_mask;
 }
 
@@ -99,7 +101,7 @@ fedpace_status fedpace_read_json_body(fedpace_client *client, fedpace_response *
     if (!is_valid || !fedpace_has_fields(message, FIELD_BIT(REASON))) return FEDPACE_UNAVAILABLE;
     fedpace_copy_bytes(refusal->reason, message->reason, FEDPACE_REASON_BYTES);
     if (fedpace_has_fields(message, FIELD_BIT(RETRY_AFTER_SECONDS))) {
-        refusal->retry_after_milliseconds = message->retry_after_milliseconds;
+        refusal->retry_after_milliseconds = GET_MILLISECONDS(message, RETRY_AFTER_SECONDS);
     }
     return status == 408 || status == 429 || status >= 500 ? FEDPACE_UNAVAILABLE : FEDPACE_REFUSED;
 }

@@ -1,17 +1,34 @@
 /* Resumable, verified download of one version. */
 #include "internal.h"
 
+uint32_t fedpace_get_download_length(const fedpace_model *model) {
+    return model->compact_length ? model->compact_length : model->length;
+}
+
+static const uint8_t *get_download_digest(const fedpace_model *model) {
+    return model->compact_length ? model->compact_digest : model->digest;
+}
+
+static void write_path(fedpace_client *client, const fedpace_model *model) {
+    fedpace_write_text(client, model->has_content_address ? "weights/" : "versions/");
+    fedpace_write_integer(client, model->version);
+    fedpace_write_text(client, "/");
+    if (model->has_content_address) {
+        fedpace_write_digest(client, get_download_digest(model));
+    } else {
+        fedpace_write_text(client, model->kind == FEDPACE_TRAINING ? "training" : "inference");
+    }
+}
+
 static fedpace_status download_range(fedpace_client *client, const fedpace_model *model,
                                      const fedpace_storage *storage, uint32_t *offset) {
-    const uint32_t first = *offset;
+    const uint32_t first = *offset, length = fedpace_get_download_length(model);
     fedpace_response response;
     fedpace_start_request(client, "GET");
-    fedpace_write_text(client, "versions/");
-    fedpace_write_integer(client, model->version);
-    fedpace_write_text(client, model->kind == FEDPACE_TRAINING ? "/training" : "/inference");
+    write_path(client, model);
     fedpace_start_headers(client);
     fedpace_write_text(client, "\r\nrange: bytes=");
-    fedpace_write_range(client, first, fedpace_get_range_end(client, first, model->length));
+    fedpace_write_range(client, first, fedpace_get_range_end(client, first, length));
     fedpace_finish_headers(client);
     if (!fedpace_read_head(client, &response, false)) return FEDPACE_UNAVAILABLE;
     if (client->refusal.http_status >= 300) {
@@ -21,12 +38,14 @@ static fedpace_status download_range(fedpace_client *client, const fedpace_model
     /* A proxy may ignore Range and send the whole model; the bytes before `first` are skipped. */
     const uint64_t start = response.has_range ? response.range_start : 0;
     if (start > first) return FEDPACE_UNAVAILABLE;
-    for (uint32_t position = (uint32_t)start; position < model->length;) {
-        const uint32_t limit = (position < first ? first : model->length) - position;
+    for (uint32_t position = (uint32_t)start; position < length;) {
+        const uint32_t limit = (position < first ? first : length) - position;
         const uint8_t *data;
         const size_t count =
             fedpace_read_body(client, &response, get_minimum(limit, FEDPACE_BUFFER_BYTES), &data);
         if (count == 0) break;
+        client->downloaded_bytes +=
+            get_minimum((uint32_t)count, UINT32_MAX - client->downloaded_bytes);
         if (position >= first) {
             if (!storage->write(storage->context, position, data, count)) {
                 return FEDPACE_STORAGE_ERROR;
@@ -36,21 +55,22 @@ static fedpace_status download_range(fedpace_client *client, const fedpace_model
         position += (uint32_t)count;
     }
     fedpace_finish_response(client, &response);
-    if (*offset == model->length) return FEDPACE_OK;
+    if (*offset == length) return FEDPACE_OK;
     return client->has_failed || *offset == first ? FEDPACE_UNAVAILABLE : FEDPACE_OK;
 }
 
 static fedpace_status attempt_download(fedpace_client *client, const fedpace_model *model,
                                        const fedpace_storage *storage, uint32_t *offset,
                                        uint32_t *highest_offset) {
+    const uint32_t length = fedpace_get_download_length(model);
     uint8_t digest[FEDPACE_DIGEST_BYTES];
-    while (*offset < model->length) {
+    while (*offset < length) {
         const fedpace_status status = download_range(client, model, storage, offset);
         fedpace_record_progress(client, *offset, highest_offset);
         if (status != FEDPACE_OK) return status;
     }
-    if (!fedpace_hash_storage(client, storage, model->length, digest)) return FEDPACE_STORAGE_ERROR;
-    if (fedpace_is_same_digest(digest, model->digest)) return FEDPACE_OK;
+    if (!fedpace_hash_storage(client, storage, length, digest)) return FEDPACE_STORAGE_ERROR;
+    if (fedpace_is_same_digest(digest, get_download_digest(model))) return FEDPACE_OK;
     *offset = 0;
     client->refusal = (fedpace_refusal){"digest_mismatch", 0, 0};
     return FEDPACE_UNAVAILABLE;
@@ -58,14 +78,17 @@ static fedpace_status attempt_download(fedpace_client *client, const fedpace_mod
 
 fedpace_status fedpace_download(fedpace_client *client, const fedpace_model *model,
                                 const fedpace_storage *storage, uint32_t *offset) {
+    const bool is_installed = model->kind != FEDPACE_CANDIDATE;
     uint32_t highest_offset = *offset;
     fedpace_status status;
-    if ((unsigned)model->kind > FEDPACE_INFERENCE || *offset > model->length) {
+    if ((unsigned)model->kind > FEDPACE_CANDIDATE || *offset > fedpace_get_download_length(model)) {
         return FEDPACE_INVALID_ARGUMENT;
     }
-    if (model->version < client->installed_versions[model->kind]) return FEDPACE_OUTDATED;
+    if (is_installed && model->version < client->installed_versions[model->kind])
+        return FEDPACE_OUTDATED;
     do status = attempt_download(client, model, storage, offset, &highest_offset);
     while (fedpace_continue_call(client, status));
-    if (status == FEDPACE_OK) client->installed_versions[model->kind] = model->version;
+    if (status == FEDPACE_OK && is_installed)
+        client->installed_versions[model->kind] = model->version;
     return status;
 }

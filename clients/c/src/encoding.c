@@ -19,6 +19,15 @@ void fedpace_encode_float32(float value, uint8_t bytes[4]) {
     for (int index = 0; index < 4; index++) bytes[index] = (uint8_t)(number.bits >> 8 * index);
 }
 
+float fedpace_decode_float16(const uint8_t bytes[2]) {
+    const uint32_t magnitude = (uint32_t)(bytes[1] & 0x7F) << 8 | bytes[0];
+    float_bits number = {.bits = (magnitude << 13) + ((uint32_t)(127 - 15) << 23)};
+    if (magnitude >= 0x7C00) number.bits |= 0x7F800000;
+    if (magnitude < 0x400) number.value = (float)magnitude / 16777216.0f; /* Subnormal. */
+    number.bits |= (uint32_t)(bytes[1] & 0x80) << 24;
+    return number.value;
+}
+
 /* Returns value / 2^shift, rounded to the nearest integer with ties to even. */
 static uint32_t shift_and_round(uint32_t value, uint32_t shift) {
     return (value + (UINT32_C(1) << (shift - 1)) - 1 + (value >> shift & 1)) >> shift;
@@ -41,6 +50,10 @@ void fedpace_encode_float16(float value, uint8_t bytes[2]) {
 
 float fedpace_compute_int8_scale(float largest_magnitude) {
     return largest_magnitude / INT8_LIMIT;
+}
+
+float fedpace_decode_int8(uint8_t byte, float scale) {
+    return (float)(byte < 128 ? byte : byte - 256) * scale;
 }
 
 uint8_t fedpace_encode_int8(float value, float scale) {

@@ -29,6 +29,9 @@ void fedpace_write_float(fedpace_client *client, float value);
 void fedpace_write_digest(fedpace_client *client, const uint8_t digest[FEDPACE_DIGEST_BYTES]);
 /* Ends the request line and writes the common headers. Further headers start with "\r\n". */
 void fedpace_start_headers(fedpace_client *client);
+/* Starts "METHOD .../COLLECTION/NUMBER/DEVICE_ID" and its headers. `collection` ends with "/". */
+void fedpace_start_device_request(fedpace_client *client, const char *method,
+                                  const char *collection, uint64_t number);
 void fedpace_finish_headers(fedpace_client *client);
 void fedpace_send_buffer(fedpace_client *client, size_t length);
 void fedpace_disconnect(fedpace_client *client);
@@ -55,36 +58,61 @@ void fedpace_finish_response(fedpace_client *client, fedpace_response *response)
 
 /* message.c */
 
+/* Fields are grouped by type. Each triple is in the order of fedpace_weights_kind. */
 typedef enum {
-    FIELD_VERSION,
+    FIELD_VERSION, /* Integers. */
     FIELD_INFERENCE_VERSION,
+    FIELD_CANDIDATE_VERSION,
+    FIELD_COMPACT_LENGTH,
+    FIELD_INFERENCE_COMPACT_LENGTH,
+    FIELD_CANDIDATE_COMPACT_LENGTH,
     FIELD_BASE_VERSION,
     FIELD_CURRENT_VERSION,
     FIELD_LENGTH,
     FIELD_OFFSET,
-    FIELD_DIGEST, /* The fields before this one are integers. */
+    FIELD_MINIMUM_SAMPLE_COUNT,
+    FIELD_VALIDATION_TRIAL,
+    FIELD_DIGEST, /* Digests. */
     FIELD_INFERENCE_DIGEST,
-    FIELD_RETRY_AFTER_SECONDS,
-    FIELD_WEIGHT,
+    FIELD_CANDIDATE_DIGEST,
+    FIELD_COMPACT_DIGEST,
+    FIELD_INFERENCE_COMPACT_DIGEST,
+    FIELD_CANDIDATE_COMPACT_DIGEST,
+    FIELD_COMPACT_ENCODING, /* Encodings. */
+    FIELD_INFERENCE_COMPACT_ENCODING,
+    FIELD_CANDIDATE_COMPACT_ENCODING,
+    FIELD_UPLOAD_ENCODING,
+    FIELD_RETRY_AFTER_SECONDS, /* Durations. */
+    FIELD_DEADLINE_SECONDS,
+    FIELD_INFERENCE_INTERVAL_SECONDS,
+    FIELD_WEIGHT, /* One of each other type. */
     FIELD_STATUS,
     FIELD_ACTION,
     FIELD_REASON,
     FIELD_COUNT
 } fedpace_field;
 
-#define FIELD_BIT(name) (1u << FIELD_##name)
+#define FIELD_BIT(name) (UINT32_C(1) << FIELD_##name)
+#define GET_MILLISECONDS(message, name)                                                            \
+    ((message)->milliseconds[FIELD_##name - FIELD_RETRY_AFTER_SECONDS])
 
-/* The union of the fields of all JSON bodies. */
+/* The statuses of a validation report follow those of fedpace_outcome. */
+enum { STATUS_RECORDED = FEDPACE_REJECTED + 1, STATUS_IGNORED, STATUS_COUNT };
+
+/* The union of the fields of all JSON bodies. An absent field is zero. */
 typedef struct {
     uint64_t integers[FIELD_DIGEST];
-    uint8_t digests[2][FEDPACE_DIGEST_BYTES];
-    unsigned field_mask; /* The fields that are present and valid. */
-    uint32_t retry_after_milliseconds;
+    uint8_t digests[FIELD_COMPACT_ENCODING - FIELD_DIGEST][FEDPACE_DIGEST_BYTES];
+    uint8_t encodings[FIELD_RETRY_AFTER_SECONDS - FIELD_COMPACT_ENCODING];
+    uint32_t milliseconds[FIELD_WEIGHT - FIELD_RETRY_AFTER_SECONDS];
+    uint32_t field_mask; /* The fields that are present and valid. */
     float weight;
-    fedpace_outcome outcome; /* FIELD_STATUS is set only for the status of a receipt. */
+    uint8_t status;
     bool should_train;
     char reason[FEDPACE_REASON_BYTES];
 } fedpace_message;
+
+extern const char *const fedpace_encoding_names[FEDPACE_MIXED_INT8 + 1];
 
 /* Reads a JSON object of any length. Unknown fields are skipped, whatever their type. */
 bool fedpace_read_message(fedpace_client *client, fedpace_response *response,
@@ -98,7 +126,7 @@ bool fedpace_continue_call(fedpace_client *client, fedpace_status status);
 void fedpace_record_progress(fedpace_client *client, uint32_t offset, uint32_t *highest_offset);
 bool fedpace_is_same_digest(const uint8_t *left, const uint8_t *right);
 void fedpace_copy_bytes(void *destination, const void *source, size_t length);
-bool fedpace_has_fields(const fedpace_message *message, unsigned field_mask);
+bool fedpace_has_fields(const fedpace_message *message, uint32_t field_mask);
 bool fedpace_hash_storage(fedpace_client *client, const fedpace_storage *storage, uint32_t length,
                           uint8_t digest[FEDPACE_DIGEST_BYTES]);
 /* Reads the JSON body of a response whose head has been read, and classifies the response. */

@@ -8,43 +8,73 @@
 static const char *const FIELD_NAMES[FIELD_COUNT] = {
     [FIELD_VERSION] = "version",
     [FIELD_INFERENCE_VERSION] = "inference_version",
+    [FIELD_CANDIDATE_VERSION] = "candidate_version",
+    [FIELD_COMPACT_LENGTH] = "compact_length",
+    [FIELD_INFERENCE_COMPACT_LENGTH] = "inference_compact_length",
+    [FIELD_CANDIDATE_COMPACT_LENGTH] = "candidate_compact_length",
     [FIELD_BASE_VERSION] = "base_version",
     [FIELD_CURRENT_VERSION] = "current_version",
     [FIELD_LENGTH] = "length",
     [FIELD_OFFSET] = "offset",
+    [FIELD_MINIMUM_SAMPLE_COUNT] = "minimum_sample_count",
+    [FIELD_VALIDATION_TRIAL] = "validation_trial",
     [FIELD_DIGEST] = "digest",
     [FIELD_INFERENCE_DIGEST] = "inference_digest",
+    [FIELD_CANDIDATE_DIGEST] = "candidate_digest",
+    [FIELD_COMPACT_DIGEST] = "compact_digest",
+    [FIELD_INFERENCE_COMPACT_DIGEST] = "inference_compact_digest",
+    [FIELD_CANDIDATE_COMPACT_DIGEST] = "candidate_compact_digest",
+    [FIELD_COMPACT_ENCODING] = "compact_encoding",
+    [FIELD_INFERENCE_COMPACT_ENCODING] = "inference_compact_encoding",
+    [FIELD_CANDIDATE_COMPACT_ENCODING] = "candidate_compact_encoding",
+    [FIELD_UPLOAD_ENCODING] = "upload_encoding",
     [FIELD_RETRY_AFTER_SECONDS] = "retry_after_seconds",
+    [FIELD_DEADLINE_SECONDS] = "deadline_seconds",
+    [FIELD_INFERENCE_INTERVAL_SECONDS] = "inference_interval_seconds",
     [FIELD_WEIGHT] = "weight",
     [FIELD_STATUS] = "status",
     [FIELD_ACTION] = "action",
     [FIELD_REASON] = "reason",
 };
+static const char *const STATUS_NAMES[STATUS_COUNT] = {"pending", "applied", "rejected", "recorded",
+                                                       "ignored"};
+const char *const fedpace_encoding_names[] = {"float32", "float16", "int8", "mixed_float16",
+                                              "mixed_int8"};
 
-static fedpace_field find_field(const char *name) {
-    int field = 0;
-    while (field < FIELD_COUNT && !fedpace_equal_text(name, FIELD_NAMES[field])) field++;
-    return (fedpace_field)field;
+/* Returns the index of `name`, or `count` if `names` lacks it. */
+static uint8_t find_name(const char *name, const char *const *names, uint8_t count) {
+    uint8_t index = 0;
+    while (index < count && !fedpace_equal_text(name, names[index])) index++;
+    return index;
 }
 
 static bool parse_field(fedpace_message *message, fedpace_field field, const char *token) {
-    float seconds;
-    switch (field) {
-    case FIELD_DIGEST:
-    case FIELD_INFERENCE_DIGEST:
+    if (field < FIELD_DIGEST) {
+        token = fedpace_parse_integer(token, 10, &message->integers[field]);
+        return token && !*token;
+    }
+    if (field < FIELD_COMPACT_ENCODING) {
         return fedpace_parse_digest(token, message->digests[field - FIELD_DIGEST]);
-    case FIELD_RETRY_AFTER_SECONDS:
+    }
+    if (field < FIELD_RETRY_AFTER_SECONDS) {
+        const uint8_t encoding = find_name(token, fedpace_encoding_names, FEDPACE_MIXED_INT8 + 1);
+        if (encoding > FEDPACE_MIXED_INT8) return false;
+        message->encodings[field - FIELD_COMPACT_ENCODING] = encoding;
+        return true;
+    }
+    if (field < FIELD_WEIGHT) {
+        float seconds;
         if (!fedpace_parse_float(token, &seconds) || seconds < 0) return false;
-        message->retry_after_milliseconds =
+        message->milliseconds[field - FIELD_RETRY_AFTER_SECONDS] =
             seconds < 4e6f ? (uint32_t)(seconds * 1000 + 0.5f) : UINT32_MAX;
         return true;
+    }
+    switch (field) {
     case FIELD_WEIGHT:
         return fedpace_parse_float(token, &message->weight);
     case FIELD_STATUS:
-        message->outcome = fedpace_equal_text(token, "applied")    ? FEDPACE_APPLIED
-                           : fedpace_equal_text(token, "rejected") ? FEDPACE_REJECTED
-                                                                   : FEDPACE_PENDING;
-        return message->outcome != FEDPACE_PENDING || fedpace_equal_text(token, "pending");
+        message->status = find_name(token, STATUS_NAMES, STATUS_COUNT);
+        return message->status < STATUS_COUNT;
     case FIELD_ACTION:
         message->should_train = fedpace_equal_text(token, "train");
         return true;
@@ -54,11 +84,8 @@ static bool parse_field(fedpace_message *message, fedpace_field field, const cha
             message->reason[index] = token[index];
         }
         return true;
-    case FIELD_COUNT:
-        return false;
     default:
-        token = fedpace_parse_integer(token, 10, &message->integers[field]);
-        return token && !*token;
+        return false;
     }
 }
 
@@ -83,10 +110,11 @@ bool fedpace_read_message(fedpace_client *client, fedpace_response *response,
             depth++;
             field = FIELD_COUNT;
         } else if (!is_in_string && character == ':') {
-            field = depth == 1 ? find_field(token) : FIELD_COUNT;
+            field = depth == 1 ? (fedpace_field)find_name(token, FIELD_NAMES, FIELD_COUNT)
+                               : FIELD_COUNT;
             length = 0;
         } else if (!is_in_string && (character == ',' || character == '}' || character == ']')) {
-            if (parse_field(message, field, token)) message->field_mask |= 1u << field;
+            if (parse_field(message, field, token)) message->field_mask |= UINT32_C(1) << field;
             field = FIELD_COUNT;
             length = 0;
             if (character != ',' && --depth == 0) return true;

@@ -59,12 +59,16 @@ void fedpace_write_integer(fedpace_client *client, uint64_t value) {
     while (digit_count) write_character(client, (char)('0' + digits[--digit_count]));
 }
 
-/* Writes a finite value with six significant digits, as in "250000e-6". */
+/* Writes six significant digits, as in "250000e-6", or "nan", "inf" or "-inf". */
 void fedpace_write_float(fedpace_client *client, float value) {
     int exponent = 0;
     if (value < 0) {
         write_character(client, '-');
         value = -value;
+    }
+    if (!(value <= FLT_MAX)) {
+        fedpace_write_text(client, value > FLT_MAX ? "inf" : "nan");
+        return;
     }
     for (; value >= 1e6f; exponent++) value /= 10;
     for (; value >= FLT_MIN && value < 1e5f; exponent--) value *= 10;
@@ -98,6 +102,16 @@ void fedpace_start_headers(fedpace_client *client) {
     fedpace_write_text(client, client->config->hosts[client->host_index]);
     fedpace_write_text(client, "\r\nauthorization: Bearer ");
     fedpace_write_text(client, client->config->token);
+}
+
+void fedpace_start_device_request(fedpace_client *client, const char *method,
+                                  const char *collection, uint64_t number) {
+    fedpace_start_request(client, method);
+    fedpace_write_text(client, collection);
+    fedpace_write_integer(client, number);
+    write_character(client, '/');
+    fedpace_write_path_segment(client, client->config->device_id);
+    fedpace_start_headers(client);
 }
 
 void fedpace_finish_headers(fedpace_client *client) {

@@ -3,26 +3,15 @@
 
 #include "internal.h"
 
-static const char *const ENCODING_NAMES[] = {"float32", "float16", "int8"};
-
-static void start_update_request(fedpace_client *client, const char *method,
-                                 uint64_t base_version) {
-    fedpace_start_request(client, method);
-    fedpace_write_text(client, "updates/");
-    fedpace_write_integer(client, base_version);
-    fedpace_write_text(client, "/");
-    fedpace_write_path_segment(client, client->config->device_id);
-    fedpace_start_headers(client);
-}
-
 static fedpace_status convert_receipt(const fedpace_message *message, uint64_t base_version,
                                       fedpace_receipt *receipt) {
     if (!fedpace_has_fields(message, FIELD_BIT(STATUS) | FIELD_BIT(BASE_VERSION) |
                                          FIELD_BIT(DIGEST) | FIELD_BIT(CURRENT_VERSION)) ||
-        message->integers[FIELD_BASE_VERSION] != base_version) {
+        message->integers[FIELD_BASE_VERSION] != base_version ||
+        message->status > FEDPACE_REJECTED) {
         return FEDPACE_UNAVAILABLE;
     }
-    receipt->outcome = message->outcome;
+    receipt->outcome = (fedpace_outcome)message->status;
     receipt->current_version = message->integers[FIELD_CURRENT_VERSION];
     receipt->version = message->integers[FIELD_VERSION];
     receipt->weight = message->weight;
@@ -43,7 +32,7 @@ typedef struct {
 static uint32_t send_head(fedpace_client *client, const upload_state *state, uint32_t first) {
     const fedpace_update *update = state->update;
     const uint32_t end = fedpace_get_range_end(client, first, update->length);
-    start_update_request(client, "PUT", update->base.version);
+    fedpace_start_device_request(client, "PUT", "updates/", update->base.version);
     fedpace_write_text(client, "\r\nfedpace-digest: ");
     fedpace_write_digest(client, state->digest);
     fedpace_write_text(client, "\r\nfedpace-base-digest: ");
@@ -51,10 +40,19 @@ static uint32_t send_head(fedpace_client *client, const upload_state *state, uin
     fedpace_write_text(client, "\r\nfedpace-sample-count: ");
     fedpace_write_integer(client, update->sample_count);
     fedpace_write_text(client, "\r\nfedpace-encoding: ");
-    fedpace_write_text(client, ENCODING_NAMES[update->encoding]);
+    fedpace_write_text(client, fedpace_encoding_names[update->encoding]);
     if (update->has_training_loss) {
         fedpace_write_text(client, "\r\nfedpace-training-loss: ");
         fedpace_write_float(client, update->training_loss);
+    }
+    if (update->work_fraction > 0 && update->work_fraction < 1) {
+        fedpace_write_text(client, "\r\nfedpace-work-fraction: ");
+        fedpace_write_float(client, update->work_fraction);
+    }
+    /* Without the header, as after a reboot, the coordinator assumes one float32 download. */
+    if (client->downloaded_bytes) {
+        fedpace_write_text(client, "\r\nfedpace-downloaded-bytes: ");
+        fedpace_write_integer(client, client->downloaded_bytes);
     }
     /* A node writes every ranged body to its spool, so a whole payload is sent as a plain PUT. */
     if (end - first < update->length) {
@@ -127,7 +125,8 @@ fedpace_status fedpace_upload(fedpace_client *client, const fedpace_update *upda
     const bool is_finite = update->training_loss >= -FLT_MAX && update->training_loss <= FLT_MAX;
     upload_state state = {.update = update, .storage = storage, .is_first_request = !should_resume};
     fedpace_status status;
-    if ((unsigned)update->encoding > FEDPACE_INT8 || update->length == 0 ||
+    if ((unsigned)update->encoding > FEDPACE_MIXED_INT8 || update->length == 0 ||
+        !(update->work_fraction >= 0 && update->work_fraction <= 1) ||
         (update->has_training_loss && !is_finite)) {
         return FEDPACE_INVALID_ARGUMENT;
     }
@@ -135,6 +134,7 @@ fedpace_status fedpace_upload(fedpace_client *client, const fedpace_update *upda
         return FEDPACE_STORAGE_ERROR;
     do status = attempt_upload(client, &state, receipt);
     while (fedpace_continue_call(client, status));
+    if (status == FEDPACE_OK) client->downloaded_bytes = 0;
     return status;
 }
 
@@ -143,7 +143,7 @@ fedpace_status fedpace_get_receipt(fedpace_client *client, uint64_t base_version
     fedpace_message message;
     fedpace_status status;
     do {
-        start_update_request(client, "GET", base_version);
+        fedpace_start_device_request(client, "GET", "updates/", base_version);
         fedpace_finish_headers(client);
         status = fedpace_read_json_response(client, &message);
         if (status == FEDPACE_OK) status = convert_receipt(&message, base_version, receipt);

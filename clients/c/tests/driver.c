@@ -1,11 +1,14 @@
 /* Runs one client call against scripted responses, for tests/client/test_c_client.py.
  *
  * driver encode BIT_COUNT           float32 values on stdin; the payload on stdout
- * driver CALL DEVICE_ID PIECE_BYTES ATTEMPT_COUNT INSTALLED_VERSION VERSION DIGEST LENGTH OFFSET
+ * driver recode FROM TO             a payload of LAYOUT in storage.bin, to payload.bin; prints its
+ * encoding driver CALL DEVICE_ID PIECE_BYTES ATTEMPT_COUNT INSTALLED_VERSION VERSION DIGEST LENGTH
+ * OFFSET
  *
  * Responses come from stdin, PIECE_BYTES at a time; the n-th connection stops at the n-th 0x1E
  * separator. An upload resumes if OFFSET is not 0. Requests go to requests.bin, and storage.bin is
- * the flash. The result is JSON.
+ * the flash. The result is JSON. The call "cycle" announces every feature, and then downloads,
+ * validates and uploads as the offer says.
  */
 #include <inttypes.h>
 #include <math.h>
@@ -85,15 +88,76 @@ static int encode_values(int bit_count) {
     return EXIT_SUCCESS;
 }
 
+static const fedpace_tensor TENSORS[] = {{40000, true}, {3, false}, {1, true}, {25532, true}};
+static const fedpace_layout LAYOUT = {TENSORS, 4};
+
+static float get_value(void *context, uint32_t index) {
+    return ((float *)context)[index];
+}
+
+static int recode_payload(int source_encoding, int target_encoding) {
+    static float values[1 << 16];
+    const fedpace_storage source = open_file_storage("storage.bin");
+    const fedpace_storage target = open_file_storage("payload.bin");
+    fedpace_update update = {.base.length = sizeof values};
+    update.encoding = (fedpace_encoding)target_encoding;
+    update.base.encoding = (fedpace_encoding)source_encoding;
+    uint8_t byte;
+    while (source.read(source.context, update.base.compact_length, &byte, 1)) {
+        update.base.compact_length++;
+    }
+    /* Reads of 1,021 values start inside blocks and cross tensors. */
+    for (uint32_t first = 0; first < 1 << 16; first += 1021) {
+        const uint32_t count = first + 1021 < 1 << 16 ? 1021 : (1 << 16) - first;
+        if (fedpace_read_weights(&LAYOUT, &update.base, &source, first, values + first, count)) {
+            return EXIT_FAILURE;
+        }
+    }
+    if (fedpace_write_update(&LAYOUT, get_value, values, &target, &update)) return EXIT_FAILURE;
+    printf("%d %" PRIu32 "\n", (int)update.encoding, update.length);
+    return EXIT_SUCCESS;
+}
+
+static fedpace_status run_cycle(fedpace_client *client, const fedpace_storage *storage,
+                                fedpace_offer *offer, fedpace_receipt *receipt) {
+    uint32_t offsets[2] = {0};
+    bool is_recorded = true;
+    fedpace_status status = fedpace_check_in(client, offer);
+    if (!status && offer->should_validate) {
+        const fedpace_report report = {offer->validation_trial, INFINITY, NAN, 16};
+        status = fedpace_download(client, &offer->candidate, storage, &offsets[0]);
+        if (!status) status = fedpace_report_validation(client, &report, &is_recorded);
+    }
+    if (!status) status = fedpace_download(client, &offer->training, storage, &offsets[1]);
+    if (status) return status;
+    const fedpace_update update = {.base = offer->training,
+                                   .length = offsets[1],
+                                   .sample_count = is_recorded ? offer->minimum_sample_count : 1,
+                                   .encoding = offer->upload_encoding,
+                                   .work_fraction =
+                                       offer->deadline_milliseconds == 1500 ? 0.25f : 0};
+    return fedpace_upload(client, &update, storage, false, receipt);
+}
+
 int main(int argument_count, char **arguments) {
     static const char *const hosts[] = {"node1:80", "node2:80"};
     static const char *const statuses[] = {"ok",       "refused",       "unavailable",
                                            "outdated", "storage_error", "invalid_argument"};
     static const char *const outcomes[] = {"pending", "applied", "rejected"};
     if (argument_count == 3) return encode_values(atoi(arguments[2]));
+    if (argument_count == 4) return recode_payload(atoi(arguments[2]), atoi(arguments[3]));
     if (argument_count != 10) return EXIT_FAILURE;
-    const fedpace_config config = {
-        hosts, 2, "model", arguments[2], "secret", 0, (uint32_t)atoi(arguments[4]), 30000};
+    const bool is_cycle = !strcmp(arguments[1], "cycle");
+    const fedpace_config config = {hosts,
+                                   2,
+                                   "model",
+                                   arguments[2],
+                                   "secret",
+                                   0,
+                                   (uint32_t)atoi(arguments[4]),
+                                   30000,
+                                   is_cycle ? 7 : 0,
+                                   is_cycle ? "rural" : NULL};
     fedpace_platform platform = create_host_platform();
     platform.connect = connect_script;
     platform.send = record_request;
@@ -121,7 +185,8 @@ int main(int argument_count, char **arguments) {
     client.installed_versions[FEDPACE_TRAINING] = strtoull(arguments[5], NULL, 10);
     if (status == FEDPACE_OK) {
         const char *call = arguments[1];
-        status = !strcmp(call, "check-in") ? fedpace_check_in(&client, &offer)
+        status = is_cycle                    ? run_cycle(&client, &storage, &offer, &receipt)
+                 : !strcmp(call, "check-in") ? fedpace_check_in(&client, &offer)
                  : !strcmp(call, "download")
                      ? fedpace_download(&client, &update.base, &storage, &offset)
                  : !strcmp(call, "upload")

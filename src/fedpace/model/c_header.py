@@ -19,6 +19,8 @@ _TEMPLATE = """\
 #define FEDPACE_MODEL_DIGEST "{digest}"
 #define FEDPACE_MODEL_VALUE_COUNT {value_count}u
 #define FEDPACE_MODEL_TENSOR_COUNT {tensor_count}u
+/* Initializes an array of the C client's fedpace_tensor. */
+#define FEDPACE_MODEL_LAYOUT {{{layout}}}
 
 /* Row-major tensors. offset and size count values. */
 static const struct fedpace_model_tensor {{
@@ -58,6 +60,9 @@ def format_c_header(schema: ModelSchema, weights: Vector, version: int) -> str:
         digest=compute_digest(encode_vector(schema, weights)).hex(),
         value_count=schema.size,
         tensor_count=len(schema.tensors),
+        layout=", \\\n    ".join(
+            f"{{{tensor.size}, {tensor.role == 'parameter':d}}}" for tensor in schema.tensors
+        ),
         maximum_rank=max(1, *(len(tensor.shape) for tensor in schema.tensors)),
         tensor_lines="\n".join(tensor_lines),
         value_lines="\n".join(
