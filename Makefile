@@ -82,7 +82,7 @@ $(BIN)/pip:
 	@touch .venv/runtime.stamp $@
 
 .venv/external.stamp: .venv/dev.stamp
-	$(INSTALL) --editable '.[dev,external]'
+	$(INSTALL) --editable '.[dev,external]' torch==2.13.0
 	@touch $@
 
 .tools/flower/stamp: benchmarks/flower/requirements.txt

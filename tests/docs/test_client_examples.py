@@ -1,4 +1,4 @@
-"""Runs the Python example of docs/clients.md, and the PyTorch example where PyTorch exists."""
+"""Runs the Python example of docs/clients.md, and the PyTorch example."""
 
 import re
 import subprocess
@@ -25,7 +25,6 @@ def test_documented_device_gets_a_receipt(start_cluster, tmp_path):
 
 @pytest.mark.external
 def test_pytorch_example_learns_in_evaluation_mode(start_cluster, tmp_path):
-    pytest.importorskip("torch", reason="PyTorch is optional: pip install torch")
     script = REPOSITORY_DIRECTORY / "examples" / "pytorch_batch_norm.py"
     path = tmp_path / "model.safetensors"
 

@@ -1,0 +1,101 @@
+"""Runs a Flower `NumPyClient` as a device. This module does not import Flower."""
+
+from collections.abc import Mapping, Sequence
+from typing import Any, Protocol, Unpack
+
+from numpy.typing import NDArray
+
+from fedpace.client.device import DeviceClient
+from fedpace.client.job import Job, TrainingResult
+from fedpace.client.runner import DeviceSummary, RunOptions, Tensors, run_device
+from fedpace.errors import InputError
+from fedpace.model.schema import ModelSchema
+from fedpace.protocol.messages import Feature
+
+_Arrays = list[NDArray[Any]]
+_Metrics = dict[str, Any]
+
+
+class NumPyClient(Protocol):
+    def get_parameters(self, config: _Metrics) -> _Arrays: ...
+
+    def fit(self, parameters: _Arrays, config: _Metrics) -> tuple[_Arrays, int, _Metrics]: ...
+
+    def evaluate(self, parameters: _Arrays, config: _Metrics) -> tuple[float, int, _Metrics]: ...
+
+
+def run_flower_client(
+    client: DeviceClient,
+    flower_client: NumPyClient,
+    *,
+    config: Mapping[str, Any] | None = None,
+    tensor_names: Sequence[str] | None = None,
+    should_validate: bool = True,
+    loss_metric: str | None = None,
+    **options: Unpack[RunOptions],
+) -> DeviceSummary:
+    """Call `run_device` with `fit` as the training function, and `evaluate` for validation.
+
+    `config` is passed to both. `tensor_names` gives the order of Flower's arrays where it is not
+    the schema's. Set `should_validate=False` if `evaluate` uses training rows. `loss_metric` names
+    the metric of `fit` that holds the loss before training, if there is one.
+    """
+    # `NumPyClient.to_client()`, which a `client_fn` returns, keeps the original here.
+    flower_client = getattr(flower_client, "numpy_client", flower_client)
+    adapter = _Adapter(flower_client, client.get_schema(), config or {}, tensor_names, loss_metric)
+    # Flower's own `evaluate` is a placeholder that scores no rows.
+    has_evaluate = not flower_client.evaluate.__module__.startswith("flwr.")
+    options.setdefault("features", [Feature.COMPACT])  # `fit` knows no deadline.
+    validate = adapter.validate if should_validate and has_evaluate else None
+    return run_device(client, adapter.train, validate, **options)
+
+
+class _Adapter:
+    def __init__(
+        self,
+        flower_client: NumPyClient,
+        schema: ModelSchema,
+        config: Mapping[str, Any],
+        tensor_names: Sequence[str] | None,
+        loss_metric: str | None,
+    ) -> None:
+        self._client, self._config, self._loss_metric = flower_client, config, loss_metric
+        tensors = {tensor.name: tensor for tensor in schema.tensors}
+        names = list(tensors if tensor_names is None else tensor_names)
+        if sorted(names) != sorted(tensors):
+            raise InputError(f"tensor_names must be an order of {list(tensors)}, got {names}")
+        self._tensors = [tensors[name] for name in names]
+        if arrays := flower_client.get_parameters(dict(config)):
+            self._check_shapes("get_parameters", arrays)
+
+    def train(self, job: Job) -> TrainingResult:
+        arrays, sample_count, metrics = self._client.fit(
+            self._list_arrays(job.tensors), dict(self._config)
+        )
+        self._check_shapes("fit", arrays)
+        if self._loss_metric is not None and self._loss_metric not in metrics:
+            raise InputError(f"loss_metric={self._loss_metric!r} is not among {list(metrics)}")
+        return TrainingResult(
+            {tensor.name: array for tensor, array in zip(self._tensors, arrays, strict=True)},
+            training_loss=None if self._loss_metric is None else metrics[self._loss_metric],
+            sample_count=sample_count,
+        )
+
+    def validate(self, tensors: Tensors) -> tuple[float, int]:
+        loss, row_count, _ = self._client.evaluate(self._list_arrays(tensors), dict(self._config))
+        return loss, row_count
+
+    def _list_arrays(self, tensors: Tensors) -> _Arrays:
+        """Return the arrays in their original dtypes. NumPy has no bfloat16."""
+        return [
+            tensors[tensor.name].astype("float32" if tensor.dtype == "bfloat16" else tensor.dtype)
+            for tensor in self._tensors
+        ]
+
+    def _check_shapes(self, method_name: str, arrays: _Arrays) -> None:
+        shapes = [tuple(array.shape) for array in arrays]
+        if shapes != (expected_shapes := [tensor.shape for tensor in self._tensors]):
+            raise InputError(
+                f"{method_name} returned arrays with shapes {shapes}, expected {expected_shapes}; "
+                "if only the order differs, pass tensor_names=list(network.state_dict())"
+            )
