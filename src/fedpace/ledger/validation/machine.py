@@ -15,7 +15,9 @@ from fedpace.ledger.state import Metadata
 from fedpace.ledger.validation import requests
 from fedpace.ledger.validation.history import MAX_DECISION_COUNT, summarize_trial
 from fedpace.ledger.validation.review import (
+    MAX_REQUEST_COUNT,
     MINIMUM_REPORT_COUNT,
+    SMALL_TRIAL_COUNT,
     Review,
     classify_speed,
     review_trial,
@@ -109,7 +111,7 @@ def apply_request(metadata: Metadata, record: ValidationRequestRecord) -> bool:
             if sum(item.repeat_count for item in trial.requests.values()) == len(trial.requests):
                 trial.review_time_seconds = now_seconds
     _review_trials(metadata)
-    if gate.candidate is not None and requests.can_start_trial(gate, now_seconds):
+    if gate.candidate is not None and requests.can_start_trial(metadata, now_seconds):
         _start_trial(metadata, gate.candidate)
     for trial in gate.get_open_trials():
         if requests.needs_device(metadata, trial, device_id, cohort, now_seconds):
@@ -172,11 +174,13 @@ def _start_trial(metadata: Metadata, candidate: Candidate) -> None:
         for name, trend in gate.trends.items()
         if now_seconds - trend.time_seconds <= settings.validator_timeout_seconds
     }
-    trial = Trial(gate.trial_count, candidate, metadata.inference_version, now_seconds)
+    # A trial that only `maximum_interval_seconds` has started looks for large changes.
+    limit = MAX_REQUEST_COUNT if now_seconds >= gate.next_trial_seconds else SMALL_TRIAL_COUNT
+    trial = Trial(gate.trial_count, candidate, metadata.inference_version, now_seconds, limit)
     _schedule_review(metadata, trial)
     gate.trials.append(trial)
     gate.candidate, gate.trial_count = None, gate.trial_count + 1
-    gate.next_trial_seconds = now_seconds
+    gate.next_trial_seconds = max(gate.next_trial_seconds, now_seconds)
 
 
 def _add_request(metadata: Metadata, trial: Trial, record: ValidationRequestRecord) -> None:
@@ -188,10 +192,8 @@ def _add_request(metadata: Metadata, trial: Trial, record: ValidationRequestReco
     trial.requests[record.device_id] = Request(record.time_seconds, group)
     others = [name for name in gate.recent_validators if name != record.device_id]
     gate.recent_validators = [*others[1 - _RECENT_VALIDATOR_COUNT :], record.device_id]
-    gate.next_trial_seconds = min(
-        gate.next_trial_seconds + gate.get_age_seconds(now_seconds) / _REQUESTS_PER_AGE,
-        gate.trials[-1].start_time_seconds + settings.maximum_interval_seconds,
-    )
+    if trial.request_limit == MAX_REQUEST_COUNT:
+        gate.next_trial_seconds += gate.get_age_seconds(now_seconds) / _REQUESTS_PER_AGE
     # Unused requests accumulate for an hour.
     paid_seconds = now_seconds - _HOUR_SECONDS
     if gate.budget_time_seconds is not None:

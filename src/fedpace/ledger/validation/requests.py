@@ -34,7 +34,7 @@ def should_log_request(metadata: Metadata, device_id: str, cohort: str, now_seco
         return False
     return (
         not gate.is_active
-        or can_start_trial(gate, now_seconds)
+        or can_start_trial(metadata, now_seconds)
         or any(
             now_seconds >= trial.review_time_seconds
             or is_counted_repeat(trial, device_id)
@@ -53,8 +53,16 @@ def find_requested_trial(gate: Gate, device_id: str, time_seconds: float) -> Tri
     return None
 
 
-def can_start_trial(gate: Gate, now_seconds: float) -> bool:
-    if gate.candidate is None or now_seconds < gate.next_trial_seconds:
+def can_start_trial(metadata: Metadata, now_seconds: float) -> bool:
+    gate, interval_seconds = (
+        metadata.validation,
+        metadata.settings.validation.maximum_interval_seconds,
+    )
+    if gate.candidate is None:
+        return False
+    if gate.trials and now_seconds < min(
+        gate.next_trial_seconds, gate.trials[-1].start_time_seconds + interval_seconds
+    ):
         return False
     if gate.budget_time_seconds is not None and now_seconds < gate.budget_time_seconds:
         return False

@@ -18,7 +18,7 @@ MAX_REQUEST_COUNT = 512  # Per trial.
 MINIMUM_REPORT_COUNT = 12
 # Unless the fleet has been improving: this many reports include a tenth of it with 99% certainty.
 _CAUTIOUS_REPORT_COUNT = 48
-_COMPLETE_REPORT_COUNT = 64
+SMALL_TRIAL_COUNT = 64
 _GROUP_REPORT_COUNT = 6
 # Shares of the gate's age. Waiting for the first costs little; after the second, a newer
 # candidate is more promising than further reports.
@@ -26,6 +26,7 @@ _FREE_WAIT_RATIO = 0.03
 _DURATION_RATIO = 0.1
 _UNHEARD_SHARE = 0.1  # Of a trial's requests; a decision need not wait for this many.
 _MARGIN_RATIO = 0.01  # A regression of this size must be improbable after any number of reviews.
+_CLEAR_RATIO = 0.1  # A gain of this size on every device needs no further evidence.
 _NEGLIGIBLE_RATIO = 0.002  # A trial stops early if a larger gain is improbable.
 # As multiples of `report_timeout_seconds`: the longest latency of each speed class, and how long
 # a trial waits for validators that are known but absent.
@@ -149,11 +150,11 @@ class _Reviewer:
         """Return whether the trial has asked all the devices that it should."""
         trial, settings = self._trial, self._settings
         if (
-            len(trial.requests) >= MAX_REQUEST_COUNT
+            len(trial.requests) >= trial.request_limit
             or self._duration_seconds >= settings.maximum_interval_seconds
         ):
             return True
-        if trial.report_count >= _COMPLETE_REPORT_COUNT and (
+        if trial.report_count >= SMALL_TRIAL_COUNT and (
             self._duration_seconds >= _DURATION_RATIO * self._age_seconds
         ):
             return True
@@ -172,7 +173,11 @@ class _Reviewer:
         if estimate.median_difference > self._settings.max_regression_ratio * scale:
             return False
         if self._is_complete and (estimate.worse_count == 0 or estimate.difference + 2 * error < 0):
-            return True
+            # Five devices pass that test by chance in one of 15 trials, and the errors add up.
+            if count >= MINIMUM_REPORT_COUNT or _is_improving(self._gate.overall_trend, 2.5):
+                return True
+            if estimate.worse_count == 0 and estimate.median_difference < -_CLEAR_RATIO * scale:
+                return True
         return (
             estimate.difference + scale_critical_value(1.5, count) * error < 0
             and estimate.difference + scale_critical_value(3, count) * error < _MARGIN_RATIO * scale
@@ -222,8 +227,8 @@ def _is_futile(estimate: Estimate) -> bool:
     )
 
 
-def _is_improving(trend: Trend) -> bool:
+def _is_improving(trend: Trend, error_count: float = 1.0) -> bool:
     if len(trend.changes) < 3:
         return False
     mean, error = compute_mean_and_error(trend.changes)
-    return mean + error < 0
+    return mean + error_count * error < 0

@@ -47,6 +47,7 @@ class Trial(_State):
     candidate: Candidate
     served_version: int
     start_time_seconds: float
+    request_limit: int
     requests: dict[str, Request] = {}  # By device_id.
     report_count: int = 0
     decision: Decision | None = None
@@ -106,7 +107,7 @@ class Gate(_State):
     first_trial_seconds: float | None = None
     # The gate's age counts from here, and sets its time scales. A large gain moves it forward.
     age_start_seconds: float | None = None
-    next_trial_seconds: float = 0.0
+    next_trial_seconds: float = 0.0  # Before this, only `maximum_interval_seconds` starts one.
     # When the requests so far are paid off at `max_reports_per_hour`.
     budget_time_seconds: float | None = None
 

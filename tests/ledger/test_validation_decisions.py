@@ -1,0 +1,186 @@
+"""What the gate serves, given fleets whose true losses are known."""
+
+import math
+import random
+
+import pytest
+
+from fedpace.ledger.validation.history import list_trial_summaries
+from fedpace.ledger.validation.review import MAX_REQUEST_COUNT
+from tests.support.validation import GateDriver, create_validators
+
+HOUR = 3600
+FLEET = create_validators(500)
+FAST_AND_SLOW = create_validators(400) + create_validators(100, "slow", latency_seconds=500)
+
+
+def build_loss(get_ratio):
+    """Version 0 has a loss of 1, and every other version `get_ratio(validator)`."""
+    return lambda validator, version: get_ratio(validator) if version else 1.0
+
+
+@pytest.mark.parametrize(("ratio", "reason"), [(0.7, "accepted"), (1.3, "worse")])
+def test_strong_evidence_decides_within_three_minutes(ratio, reason):
+    driver = GateDriver(FLEET, build_loss(lambda _: ratio))
+    decision = driver.run_trial(180)
+    assert (decision.reason, driver.metadata.inference_version) == (reason, int(ratio < 1))
+    assert decision.candidate_loss / decision.served_loss == pytest.approx(ratio, rel=0.03)
+
+
+def test_gain_of_half_a_percent_is_served_despite_ten_times_the_noise():
+    driver = GateDriver(FLEET, build_loss(lambda _: 0.995), noise=0.035)
+    driver.check_in(FLEET[0])
+    driver.run_fleet(6 * HOUR, version_seconds=300)
+    assert driver.metadata.inference_version > 0
+
+
+@pytest.mark.parametrize("validators", [FLEET, FLEET[:5]], ids=["500", "5"])
+def test_slow_degradation_is_not_followed_over_hundreds_of_trials(validators):
+    def get_loss(_, version):
+        return 1 + version / 2000
+
+    driver = GateDriver(validators, get_loss, maximum_interval_seconds=600)
+    driver.check_in(validators[0])
+    driver.run_fleet(40 * HOUR, check_in_seconds=10, version_seconds=300)
+    assert driver.gate.decision_count > 200
+    assert get_loss(None, driver.metadata.version) > 1.2
+    assert get_loss(None, driver.metadata.inference_version) <= 1.02
+
+
+def test_candidate_that_is_worse_for_slow_devices_is_withheld_from_the_start():
+    get_loss = build_loss(lambda item: 1.3 if item.latency_seconds > 100 else 0.5)
+    driver = GateDriver(FAST_AND_SLOW, get_loss)
+    decision = driver.run_trial()
+    assert (decision.reason, decision.group) == ("group_worse", "speed:slow")
+    driver.run_fleet(3 * HOUR, version_seconds=60)
+    assert driver.metadata.inference_version == 0
+
+
+def test_gain_on_slow_devices_alone_is_served():
+    get_loss = build_loss(lambda item: 0.5 if item.latency_seconds > 100 else 1.005)
+    assert GateDriver(FAST_AND_SLOW, get_loss).run_trial().reason == "accepted"
+
+
+def test_improving_slow_devices_are_not_awaited_but_their_late_reports_stop_a_regression():
+    def get_loss(validator, version):
+        is_regressing = validator.latency_seconds > 100 and version > 60
+        return 0.9 ** (120 - version if is_regressing else version)
+
+    driver = GateDriver(FAST_AND_SLOW, get_loss)
+    driver.check_in(FAST_AND_SLOW[0])
+    driver.run_fleet(HOUR, version_seconds=60)
+    assert driver.metadata.version - driver.metadata.inference_version <= 3
+    driver.run_fleet(2 * HOUR, version_seconds=60)
+    # Their reports take 500 s, in which 9 versions are published.
+    assert 58 <= driver.metadata.inference_version <= 60 + 2 * 9
+    assert driver.gate.decisions[-1].group == "speed:slow"
+
+
+def test_known_cohort_of_one_percent_withholds_a_candidate():
+    validators = FLEET + create_validators(5, "rare", cohort="rare")
+
+    def get_loss(validator, version):
+        return 2.0 if version > 1 and validator.cohort else 0.8**version
+
+    driver = GateDriver(validators, get_loss)
+    driver.check_in(validators[0])
+    driver.publish_version()
+    driver.check_in(validators[-1])
+    driver.run_fleet(24 * HOUR, check_in_seconds=60)
+    assert driver.metadata.inference_version == 1
+    driver.gate.age_start_seconds = driver.now_seconds - 24 * HOUR
+    driver.run_fleet(6 * HOUR, version_seconds=300)
+    assert driver.metadata.inference_version == 1
+    assert driver.gate.decisions[-1].group == "cohort:rare"
+
+
+@pytest.mark.parametrize(
+    "absurd_losses",
+    [(1e30, 1e30), (1e30, 0.5), (0.5, math.nan), (-1.0, -2.0), (2.0, 2.0), (9.0, 0.1), (0.1, 9.0)],
+)
+@pytest.mark.parametrize("ratio", [0.97, 1.03])
+def test_a_fifth_of_absurd_validators_changes_no_outcome(ratio, absurd_losses):
+    class FaultyDriver(GateDriver):
+        def compute_losses(self, validator, trial):
+            is_faulty = validator.device_id[-1] in "05"
+            return absurd_losses if is_faulty else super().compute_losses(validator, trial)
+
+    driver = FaultyDriver(FLEET, build_loss(lambda _: ratio))
+    driver.check_in(FLEET[0])
+    driver.run_fleet(HOUR, version_seconds=120)
+    assert (driver.metadata.inference_version > 0) == (ratio < 1)
+
+
+def test_minority_with_plausible_false_gains_cannot_serve_a_regression():
+    generator = random.Random(0)
+    get_loss = build_loss(
+        lambda item: generator.uniform(0, 0.1) if item.device_id[-1] in "05" else 1.1
+    )
+    driver = GateDriver(FLEET, get_loss)
+    driver.check_in(FLEET[0])
+    driver.run_fleet(HOUR, version_seconds=120)
+    assert driver.metadata.inference_version == 0
+
+
+@pytest.mark.parametrize("count", [1, 2, 5])
+def test_tiny_fleet_serves_a_clear_gain(count):
+    driver = GateDriver(FLEET[:count], build_loss(lambda _: 0.7))
+    assert driver.run_trial(2 * HOUR, check_in_seconds=60).reason == "accepted"
+
+
+def test_one_frequent_validator_does_not_decide_for_the_fleet():
+    get_loss = build_loss(lambda item: 0.5 if item is FLEET[0] else 1.5)
+    driver = GateDriver(FLEET[:1], get_loss)
+    driver.check_in(FLEET[0])
+    driver.publish_version()
+    driver.run_fleet(1800)
+    driver.validators = FLEET
+    driver.run_fleet(600)
+    assert [decision.reason for decision in driver.gate.decisions] == ["worse"]
+
+
+def test_lost_reports_do_not_block_the_gate():
+    validators = FLEET + create_validators(250, "silent", latency_seconds=math.inf)
+    driver = GateDriver(validators, lambda _, version: 0.9**version)
+    driver.check_in(FLEET[0])
+    driver.run_fleet(HOUR, version_seconds=60)
+    assert driver.metadata.version - driver.metadata.inference_version <= 10
+
+
+def test_requests_become_rare_on_a_plateau_and_frequent_again_after_a_gain():
+    driver = GateDriver(FLEET, lambda _, version: 1.0)
+    driver.check_in(FLEET[0])
+    counts = []
+    for _ in range(3):
+        driver.request_count = 0
+        driver.run_fleet(48 * HOUR, check_in_seconds=10, version_seconds=1800)
+        counts.append(driver.request_count)
+    assert counts[2] < counts[0] / 4
+    assert counts[2] / 48 < 40
+    first_version, driver.request_count = driver.metadata.version, 0
+    driver.get_loss = lambda _, version: 0.95 ** max(version - first_version, 0)
+    driver.run_fleet(8 * HOUR, check_in_seconds=10, version_seconds=600)
+    assert driver.metadata.version - driver.metadata.inference_version <= 2
+
+
+def test_large_fleet_is_asked_for_no_more_than_the_hourly_limit():
+    driver = GateDriver(
+        create_validators(50_000), lambda _, version: 0.7**version, max_reports_per_hour=200
+    )
+    driver.check_in(FLEET[0])
+    driver.run_fleet(3 * HOUR, check_in_seconds=0.1, version_seconds=60)
+    # The first hour's allowance is there at the start, and a trial always finishes.
+    assert 3 * 200 < driver.request_count <= 4 * 200 + MAX_REQUEST_COUNT
+
+
+def test_summaries_have_the_late_reports_of_each_group():
+    validators = create_validators(400, cohort="urban") + FAST_AND_SLOW[400:]
+    driver = GateDriver(validators, lambda item, version: item.latency_seconds * 0.9**version)
+    driver.check_in(validators[0])
+    driver.run_fleet(HOUR, version_seconds=60)
+    summary = list_trial_summaries(driver.gate)[-15]
+    assert summary.overall.report_count > summary.decision.report_count
+    assert summary.groups.keys() == {"cohort:urban", "speed:fast", "speed:slow"}
+    for name, scale in [("cohort:urban", 2), ("speed:slow", 500)]:
+        expected_loss = scale * 0.9**summary.decision.served_version
+        assert summary.groups[name].served_loss == pytest.approx(expected_loss, rel=0.2)

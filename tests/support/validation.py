@@ -1,0 +1,107 @@
+"""Drives the validation gate of a `MemoryCoordinator` with devices whose losses a test chooses."""
+
+import heapq
+import itertools
+import random
+from dataclasses import dataclass
+
+import msgspec
+
+from fedpace.ledger import records
+from fedpace.ledger.settings import Settings, ValidationSettings
+from fedpace.ledger.validation.requests import find_requested_trial, should_log_request
+from tests.support.core import MEAN_POLICY, MemoryCoordinator
+
+
+@dataclass(frozen=True)
+class Validator:
+    device_id: str
+    cohort: str = ""
+    latency_seconds: float = 2.0
+
+
+def create_validators(count, name="meter", **options):
+    return [Validator(f"{name}-{index}", **options) for index in range(count)]
+
+
+class GateDriver:
+    """`get_loss(validator, version)` is a true loss. Reports add 20% of it per device, and noise."""
+
+    def __init__(self, validators, get_loss, *, noise=0.02, seed=0, settings=None, **options):
+        settings = settings or Settings(
+            policy=MEAN_POLICY, validation=ValidationSettings(**options)
+        )
+        self.coordinator = MemoryCoordinator(settings)
+        self.validators, self.get_loss, self.noise = validators, get_loss, noise
+        self.now_seconds, self.request_count = 1000.0, 0
+        self.served_versions = [0]
+        self._generator, self._reports, self._order = random.Random(seed), [], itertools.count()
+
+    @property
+    def metadata(self):
+        return self.coordinator.state.metadata
+
+    @property
+    def gate(self):
+        return self.metadata.validation
+
+    def publish_version(self):
+        self.coordinator.upload_updates(("trainer", self.metadata.version, 1.0))
+        record = self.coordinator.prepare_publication()
+        entry = msgspec.structs.replace(record.entry, time_seconds=self.now_seconds)
+        assert self.apply_record(msgspec.structs.replace(record, entry=entry))
+
+    def check_in(self, validator):
+        """Return the trial that the validator is asked for, and schedule its report."""
+        arguments = validator.device_id, validator.cohort
+        if not should_log_request(self.metadata, *arguments, self.now_seconds):
+            return None
+        assert self.apply_record(records.ValidationRequestRecord(self.now_seconds, *arguments))
+        if trial := find_requested_trial(self.gate, validator.device_id, self.now_seconds):
+            self.request_count += 1
+            time_seconds = self.now_seconds + validator.latency_seconds
+            losses = self.compute_losses(validator, trial)
+            record = records.ValidationReportRecord(
+                time_seconds, trial.number, validator.device_id, *losses, 16
+            )
+            heapq.heappush(self._reports, (time_seconds, next(self._order), record))
+        return trial
+
+    def compute_losses(self, validator, trial):
+        scale = self._generator.uniform(0.8, 1.2)
+        return [
+            self.get_loss(validator, version) * scale * self._generator.gauss(1, self.noise)
+            for version in (trial.served_version, trial.candidate.version)
+        ]
+
+    def run_fleet(self, duration_seconds, *, check_in_seconds=2.5, version_seconds=None):
+        """Random validators check in at a fixed interval, and versions follow at another."""
+        stop_seconds, version_time = self.now_seconds + duration_seconds, self.now_seconds
+        while self.now_seconds < stop_seconds:
+            self.now_seconds += check_in_seconds
+            while self._reports and self._reports[0][0] <= self.now_seconds:
+                self.apply_record(heapq.heappop(self._reports)[2])
+            if version_seconds and self.now_seconds >= version_time + version_seconds:
+                self.publish_version()
+                version_time = self.now_seconds
+            self.check_in(self._generator.choice(self.validators))
+
+    def run_trial(self, duration_seconds=3600, **options):
+        """Publish one version, and return the last decision after `duration_seconds`."""
+        self.check_in(self.validators[0])
+        self.publish_version()
+        self.run_fleet(duration_seconds, **options)
+        return self.gate.decisions[-1]
+
+    def apply_record(self, record):
+        is_valid = self.coordinator.apply_record(record)
+        if self.metadata.inference_version != self.served_versions[-1]:
+            assert self.metadata.inference_version > self.served_versions[-1]
+            self.served_versions.append(self.metadata.inference_version)
+        return is_valid
+
+    def change_settings(self, **options):
+        settings = self.metadata.settings
+        validation = msgspec.structs.replace(settings.validation, **options)
+        settings = msgspec.structs.replace(settings, validation=validation)
+        assert self.apply_record(records.SettingsRecord(self.metadata.control_epoch, settings))
