@@ -12,8 +12,10 @@ import psutil
 import pytest
 
 from fedpace.client.device import Model
+from fedpace.client.payloads import create_float32_offer
 from fedpace.errors import InputError
 from fedpace.log.etcd.process import has_terminated
+from fedpace.model.encoding import Encoding
 from fedpace.protocol.messages import CheckIn, Receipt
 from fedpace.simulation.devices import create_devices
 from fedpace.simulation.fleet.capacity import check_capacity
@@ -115,7 +117,7 @@ async def test_receipt_check_detects_a_doctored_receipt(tmp_path, first_status, 
     receipt = Receipt(first_status, 0, DIGEST, 0, "check_in")
 
     class Client:
-        async def check_in(self):
+        async def check_in(self, features):
             return CheckIn("train", 0, 0, DIGEST, 4 * TASK.schema.size, 0, DIGEST)
 
         async def download_model(self, check_in):
@@ -138,12 +140,13 @@ async def test_receipt_check_detects_a_doctored_receipt(tmp_path, first_status, 
 
 def test_model_cache_reports_a_replaced_version_as_absent(tmp_path):
     cache = ModelCache(tmp_path, 4096, cache_bytes=2 * 4096)
-    models = [Model(index, f"{index:064}", np.full(4, index, np.float32)) for index in range(3)]
-    for model in models:
-        cache.store_model(model)
-    loaded = [cache.load_weights(model) for model in models]
+    offers = [create_float32_offer("training", index, f"{index:064}", 16) for index in range(3)]
+    offers.append(offers[2]._replace(encoding=Encoding.FLOAT16, payload_digest=DIGEST))
+    for index, offer in enumerate(offers):
+        cache.store_model(offer, np.full(4, index, np.float32))
+    loaded = [cache.load_weights(offer) for offer in offers]
     assert loaded[0] is None
-    assert [weights[0] for weights in loaded[1:]] == [1, 2]
+    assert [weights[0] for weights in loaded[1:]] == [1, 2, 3]
 
 
 def test_median_of_a_histogram():

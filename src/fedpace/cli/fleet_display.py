@@ -30,15 +30,16 @@ class FleetDisplay:
             return
         if self._row_index < 0:
             header = (
-                "  fleet time  version   updates  staleness (median/max)      loss  worst class"
+                "  fleet time  version   served   updates  staleness (median/max)"
+                "      loss  worst class"
             )
             self.show_message(typer.style(header, bold=True))
         hours, minutes = divmod(int(sample.time_seconds / 60), 60)
         median = "-" if sample.median_staleness is None else sample.median_staleness
         staleness = f"{median} / {'-' if self._max_staleness is None else self._max_staleness}"
         self.show_message(
-            f"{hours:9}:{minutes:02}{sample.version:9,}{sample.acknowledged_count:10,}"
-            f"{staleness:>24}{sample.evaluation.loss:10.4f}"
+            f"{hours:9}:{minutes:02}{sample.version:9,}{sample.inference_version:9,}"
+            f"{sample.acknowledged_count:10,}{staleness:>24}{sample.evaluation.loss:10.4f}"
             f"{sample.evaluation.worst_class_loss:13.4f}"
         )
         self._row_index, self._max_staleness = row_index, None
@@ -50,6 +51,10 @@ class FleetDisplay:
             f"applied + {result.rejected_count:,} rejected + {result.pending_count:,} pending; "
             f"{result.lost_count:,} lost\n"
             f"Requests: {result.retry_count:,} retried; refused: {', '.join(refusals) or 'none'}\n"
+            f"Devices:  {result.validation_count:,} validation reports; "
+            f"{result.shortened_job_count:,} jobs ended by a deadline; "
+            f"{result.downloaded_bytes / 1e6:,.0f} MB down, "
+            f"{result.uploaded_bytes / 1e6:,.0f} MB up\n"
             f"Loss:     {result.initial_loss:.4f} to {result.final_loss:.4f} on held-out data\n"
             f"Fleet:    {result.mean_process_memory_mib:.0f} MiB of private memory per process"
         )

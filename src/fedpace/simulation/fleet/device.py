@@ -10,10 +10,12 @@ from contextlib import asynccontextmanager
 from dataclasses import dataclass, field
 
 from fedpace.client.device import AsyncDeviceClient
+from fedpace.client.payloads import parse_encoding, select_offer
 from fedpace.errors import UnavailableError
-from fedpace.protocol.messages import CheckIn, Receipt
+from fedpace.model.encoding import Encoding, get_payload_length
+from fedpace.protocol.messages import CheckIn, Feature, Receipt
 from fedpace.protocol.reasons import Reason, RefusedError
-from fedpace.simulation.devices import DeviceModel
+from fedpace.simulation.devices import DeviceModel, JobOrder, JobPlan
 from fedpace.simulation.fleet.model_cache import ModelCache
 from fedpace.simulation.fleet.reports import Activity
 from fedpace.simulation.scenario import Scenario
@@ -56,6 +58,8 @@ class SimulatedDevice:
     def __init__(self, host: DeviceHost, model: DeviceModel, client: AsyncDeviceClient) -> None:
         self._host, self._model, self._client = host, model, client
         self._acknowledgements = bytearray()
+        features = host.scenario.cohorts[model.cohort_index].features
+        self._features = tuple(feature for feature in features if feature != Feature.VALIDATION)
 
     async def run_schedule(self, clock: FleetClock) -> None:
         """Run to the end of the scenario. A job that would end later is abandoned."""
@@ -86,30 +90,46 @@ class SimulatedDevice:
         """Check in and run the job, if any. Return the earliest time of the next check-in."""
         host = self._host
         async with self._acquire_slot(clock, start_seconds):
-            check_in = await self._client.check_in()
+            check_in = await self._client.check_in(self._features)
             host.activity.check_in_count += 1
             if check_in.action == "wait":
                 return clock.get_time() + check_in.retry_after_seconds * clock.time_scale
-            host.cache.store_model(await self._client.download_model(check_in))
-        plan = self._model.plan_job()
+            offer = select_offer(check_in, "training")
+            host.cache.store_model(offer, (await self._client.download_model(check_in)).weights)
+        upload_encoding = parse_encoding(check_in.upload_encoding or Encoding.FLOAT32)
+        order = JobOrder(
+            offer.payload_length,
+            get_payload_length(host.task.schema, upload_encoding),
+            (check_in.deadline_seconds or 0.0) * clock.time_scale,
+            check_in.minimum_sample_count or 1,
+        )
+        host.activity.downloaded_bytes += order.download_bytes
+        plan = self._model.plan_job(order)
         if not plan.is_lost and plan.end_seconds <= host.scenario.duration_seconds:
             async with self._acquire_slot(clock, plan.end_seconds):
-                await self._train_and_upload(check_in, plan.seed, start_seconds)
+                await self._train_and_upload(check_in, plan, start_seconds)
+            host.activity.uploaded_bytes += order.upload_bytes
+            host.activity.shortened_job_count += plan.work_fraction < 1
         return plan.end_seconds
 
-    async def _train_and_upload(self, check_in: CheckIn, seed: int, start_seconds: float) -> None:
+    async def _train_and_upload(
+        self, check_in: CheckIn, plan: JobPlan, start_seconds: float
+    ) -> None:
         host, model = self._host, self._model
-        weights = host.cache.load_weights(check_in)
+        weights = host.cache.load_weights(select_offer(check_in, "training"))
         if weights is None:
             weights = (await self._client.download_model(check_in)).weights
         drift = host.scenario.get_drift(start_seconds)
-        job = TrainingJob(weights, model.device_index, model.class_index, seed, drift)
+        job = TrainingJob(
+            weights, model.device_index, model.class_index, plan.seed, drift, plan.work_fraction
+        )
         [update] = host.task.train([job])
         receipt = await self._client.upload_update(
             check_in,
             update.delta,
             sample_count=update.sample_count,
-            training_loss=update.training_loss,
+            training_loss=None if math.isnan(update.training_loss) else update.training_loss,
+            work_fraction=plan.work_fraction,
         )
         self._acknowledgements += _pack_receipt(receipt)
         staleness = receipt.staleness

@@ -20,6 +20,11 @@ class Activity:
     # Requests without a result, by reason. "unavailable" leaves an upload indeterminate.
     refusal_counts: Counter[str] = field(default_factory=Counter)
     retry_count: int = 0
+    shortened_job_count: int = 0  # Acknowledged updates of jobs that a deadline ended.
+    validation_count: int = 0  # Recorded reports.
+    # Of weights and acknowledged payloads, without headers and retries.
+    downloaded_bytes: int = 0
+    uploaded_bytes: int = 0
     # How late a device acted, in wall seconds. It grows when the machine is too slow.
     max_lag_seconds: float = 0.0
 
@@ -32,6 +37,10 @@ class Activity:
         self.staleness_counts += other.staleness_counts
         self.refusal_counts += other.refusal_counts
         self.retry_count += other.retry_count
+        self.shortened_job_count += other.shortened_job_count
+        self.validation_count += other.validation_count
+        self.downloaded_bytes += other.downloaded_bytes
+        self.uploaded_bytes += other.uploaded_bytes
         self.max_lag_seconds = max(self.max_lag_seconds, other.max_lag_seconds)
 
 
@@ -53,6 +62,7 @@ class Sample(msgspec.Struct, frozen=True):
 
     time_seconds: float  # Fleet time.
     version: int
+    inference_version: int
     acknowledged_count: int
     uploads_per_second: float  # Per wall second.
     median_staleness: int | None
@@ -74,6 +84,10 @@ class FleetResult(msgspec.Struct, frozen=True, kw_only=True):
     check_in_count: int
     refusal_counts: dict[str, int]
     retry_count: int
+    shortened_job_count: int
+    validation_count: int
+    downloaded_bytes: int
+    uploaded_bytes: int
     device_count: int
     process_count: int
     time_scale: float

@@ -161,6 +161,7 @@ class _Monitor:
         sample = Sample(
             time_seconds=time_seconds,
             version=check_in.version,
+            inference_version=check_in.inference_version,
             acknowledged_count=self._total.acknowledged_count,
             uploads_per_second=recent.acknowledged_count / elapsed_seconds,
             median_staleness=compute_median(recent.staleness_counts),
@@ -185,6 +186,10 @@ class _Monitor:
             check_in_count=self._total.check_in_count,
             refusal_counts=dict(self._total.refusal_counts),
             retry_count=self._total.retry_count,
+            shortened_job_count=self._total.shortened_job_count,
+            validation_count=self._total.validation_count,
+            downloaded_bytes=self._total.downloaded_bytes,
+            uploaded_bytes=self._total.uploaded_bytes,
             device_count=self._scenario.device_count,
             process_count=len(results),
             time_scale=self._scenario.time_scale,

@@ -94,6 +94,7 @@ async def _run_devices(config: WorkerConfig, pipe: Pipe) -> WorkerResult:
                 proxy=False,
                 retry_policy=RETRY_POLICY,
                 on_retry=count_retry,
+                schema=task.schema,
             )
             devices.append(SimulatedDevice(host, model, client))
         pipe.send(None)
