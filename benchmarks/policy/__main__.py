@@ -1,22 +1,28 @@
 """Compares the default policy with tuned baselines, and prints the figures as a last JSON line."""
 
 import json
+import math
 import multiprocessing
 import sys
 from collections.abc import Callable, Sequence
-from concurrent.futures import ProcessPoolExecutor
+from concurrent.futures import Executor, ProcessPoolExecutor
 from pathlib import Path
 from typing import Annotated, Any
 
 import typer
 
-from benchmarks.policy import plots, speedup, stability
-from benchmarks.policy.cases import FIRST_REPORT_SEED, READINGS_VARIABLE, list_tasks
-from benchmarks.policy.runner import Runner
-from fedpace.errors import FedpaceError
+from benchmarks.policy.builtin import plots, speedup, stability
+from benchmarks.policy.builtin.cases import READINGS_VARIABLE, list_tasks
+from benchmarks.policy.builtin.runner import Runner
+from benchmarks.policy.cache import DEFAULT_CACHE_DIRECTORY
+from benchmarks.policy.features import Features, Reporting, Scheduling
+from benchmarks.policy.suite.catalog import CASE_SETS, list_cases
+from benchmarks.policy.suite.comparison import Report, compare_cases
+from benchmarks.policy.suite.tables import format_tables
+from fedpace.errors import FedpaceError, InputError
 
-_PARTS: dict[str, Callable[[Runner, Sequence[int]], speedup.PendingReport]] = {
-    "speedup": speedup.measure_speedups,
+_BUILTIN_PARTS: dict[str, Callable[[Runner, Sequence[int]], speedup.PendingReport]] = {
+    "original": speedup.measure_speedups,
     "warm_start": stability.measure_warm_starts,
     "staleness_gain": speedup.measure_staleness_gain,
     "minority": speedup.measure_minority,
@@ -27,49 +33,94 @@ _PARTS: dict[str, Callable[[Runner, Sequence[int]], speedup.PendingReport]] = {
     "full_scale": speedup.measure_full_scale,
     "plots": plots.draw_plots,
 }
-_DEFAULT_PARTS = ["speedup", "warm_start", "staleness_gain"]
+_PARTS = [*CASE_SETS, *_BUILTIN_PARTS]
 
 
 def run_benchmark(
     parts: Annotated[
-        list[str] | None, typer.Argument(help=f"Of {list(_PARTS)}. Default: the first three.")
+        list[str] | None,
+        typer.Argument(help=f"Of {_PARTS}. Default: held_out, on which nothing may be tuned."),
     ] = None,
-    seed_count: Annotated[int, typer.Option(min=1)] = 5,
-    first_seed: Annotated[
-        int, typer.Option(min=0, help="Use a lower one to develop a policy.")
-    ] = FIRST_REPORT_SEED,
+    cases: Annotated[str, typer.Option(help="A regular expression for the case names.")] = "",
+    reporting: Annotated[
+        list[Reporting] | None,
+        typer.Option(help="Repeatable. Default: all; on the built-in tasks, loss."),
+    ] = None,
+    scheduling: Annotated[
+        Scheduling, typer.Option(help="Who gets deadlines and compact transfers.")
+    ] = Scheduling.NEITHER,
+    assignments: Annotated[
+        list[str] | None,
+        typer.Option("--set", help="A scenario's dotted.key=value, for the policy's runs only."),
+    ] = None,
+    seed_count: Annotated[int, typer.Option(min=1)] = 3,
+    first_seed: Annotated[int, typer.Option(min=0, help="Baselines are tuned on 0.")] = 1,
     process_count: Annotated[int | None, typer.Option(min=1, help="Default: all cores.")] = None,
     cache_directory: Annotated[
-        Path | None, typer.Option(help="Reuse results while the code is unchanged.")
-    ] = None,
+        Path, typer.Option(help="Keeps the baselines' results.")
+    ] = DEFAULT_CACHE_DIRECTORY,
 ) -> None:
-    parts = parts or _DEFAULT_PARTS
-    if unknown := sorted(set(parts) - _PARTS.keys()):
-        raise typer.BadParameter(f"parts must be among {list(_PARTS)}, got {unknown}")
-    if "swiss" not in list_tasks():
-        print(f"Skipping the task swiss: {READINGS_VARIABLE} names no file of real readings.")
-    seeds = list(range(first_seed, first_seed + seed_count))
-    summary: speedup.Report = {"seeds": seeds, "tasks": list_tasks()}
+    parts, seeds = parts or ["held_out"], list(range(first_seed, first_seed + seed_count))
+    if unknown := sorted(set(parts) - set(_PARTS)):
+        raise typer.BadParameter(f"parts must be among {_PARTS}, got {unknown}")
+    features = Features(scheduling, tuple(assignments or ()))
+    summary: Report = {"seeds": seeds, "scheduling": scheduling, "assignments": assignments or []}
     executor = ProcessPoolExecutor(process_count, multiprocessing.get_context("spawn"))
     try:
-        runner = Runner(executor, cache_directory)
-        pending = {part: _PARTS[part](runner, seeds) for part in parts}
-        for part, collect_report in pending.items():
-            for name, value in _round_numbers(collect_report()).items():
-                print(part, name, json.dumps(value), flush=True)
-                if not isinstance(value, dict):
-                    summary[name] = value
+        for part in (part for part in parts if part in CASE_SETS):
+            reportings = reporting or list(Reporting)
+            summary[part] = _run_case_set(
+                executor, part, cases, seeds, reportings, features, cache_directory
+            )
+        if builtin_parts := [part for part in parts if part in _BUILTIN_PARTS]:
+            if reporting not in (None, [Reporting.LOSS], [Reporting.VALIDATION]):
+                raise InputError(f"parts={builtin_parts} take one --reporting: loss or validation")
+            (mode,) = reporting or [Reporting.LOSS]
+            runner = Runner(executor, cache_directory, features, mode, cases)
+            summary |= _run_builtin_parts(runner, builtin_parts, seeds)
     finally:
         executor.shutdown(cancel_futures=True)
-    print(json.dumps(summary))
+    print(json.dumps(_round_numbers(summary)))
+
+
+def _run_case_set(
+    executor: Executor,
+    set_name: str,
+    pattern: str,
+    seeds: Sequence[int],
+    reportings: Sequence[Reporting],
+    features: Features,
+    cache_directory: Path,
+) -> Report:
+    if not (cases := list_cases(set_name, pattern)):
+        raise InputError(f"no case of {set_name} matches --cases={pattern!r}")
+    rows = compare_cases(executor, cases, seeds, reportings, features, cache_directory)
+    print(f"{set_name}: {len(cases)} cases, seeds {seeds}\n\n{format_tables(rows)}", flush=True)
+    return {name: row | {"cases": len(row["cases"])} for name, row in rows.items()}
+
+
+def _run_builtin_parts(runner: Runner, parts: Sequence[str], seeds: Sequence[int]) -> Report:
+    if "swiss" not in list_tasks():
+        print(f"Skipped the task swiss: {READINGS_VARIABLE} names no file of real readings.")
+    pending, summary = {part: _BUILTIN_PARTS[part](runner, seeds) for part in parts}, {}
+    for part, collect_report in pending.items():
+        report = _round_numbers(collect_report())
+        for name, value in report.items():
+            print(part, name, json.dumps(value), flush=True)
+        totals = {name: value for name, value in report.items() if not isinstance(value, dict)}
+        summary[part] = totals or report
+    return summary
 
 
 def _round_numbers(value: Any) -> Any:
+    """Return `value` with four significant digits, and None for what JSON cannot hold."""
     if isinstance(value, dict):
         return {name: _round_numbers(item) for name, item in value.items()}
     if isinstance(value, list):
         return list(map(_round_numbers, value))
-    return float(f"{value:.4g}") if isinstance(value, float) else value
+    if isinstance(value, float):
+        return float(f"{value:.4g}") if math.isfinite(value) else None
+    return value
 
 
 if __name__ == "__main__":

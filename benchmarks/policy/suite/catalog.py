@@ -58,7 +58,7 @@ def _list_development_cases() -> list[Case]:
         _define("embedding-1", COLD, tokens, initialization="small"),
         _define("embedding-2", COLD, tokens, initialization="pytorch"),
         _define("embedding-3", COLD, factorization, kind="real", initialization="glorot"),
-        _define("embedding-4", PRETRAINED, factorization, kind="binary", initialization="glorot"),
+        _define("embedding-4", PRETRAINED, factorization, kind="real", initialization="glorot"),
         _define("embedding-5", PRETRAINED, tokens, initialization="glorot", device_count=3000),
         _define("adapter-1", PRETRAINED, adapter, kind="real", is_low_rank=True, is_declared=True),
         _define(
@@ -88,7 +88,7 @@ def _list_large_cases() -> list[Case]:
     ]
 
 
-_SETS = {
+CASE_SETS = {
     "development": _list_development_cases,
     "large": _list_large_cases,
     "held_out": list_held_out_cases,
@@ -99,7 +99,7 @@ def list_cases(
     set_name: str = "development", pattern: str = "", *, includes_skipped: bool = False
 ) -> list[Case]:
     """Return the runnable cases whose name matches `pattern`, and print the skipped ones."""
-    cases = [case for case in _SETS[set_name]() if re.search(pattern, case.name)]
+    cases = [case for case in CASE_SETS[set_name]() if re.search(pattern, case.name)]
     if includes_skipped:
         return cases
     for case in cases:

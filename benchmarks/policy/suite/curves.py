@@ -1,23 +1,22 @@
 """Simulates a case's loss curve, and caches the baselines' curves on disk."""
 
-import hashlib
 import math
-import os
-from functools import cached_property
+from collections.abc import Sequence
 from pathlib import Path
 
 import msgspec
 import numpy as np
 
+from benchmarks.policy.cache import compute_fingerprint, compute_key, write_result
+from benchmarks.policy.features import configure_baseline
 from benchmarks.policy.suite.case import Case
 from fedpace.model.arithmetic import Float64Array
 from fedpace.simulation.comparison.families import FAMILIES
 from fedpace.simulation.comparison.search import Point
 from fedpace.simulation.scenario import Scenario
-from fedpace.simulation.tasks.interface import Task, TrainingJob
+from fedpace.simulation.tasks.interface import Task
 from fedpace.simulation.virtual.engine import run_simulation
 
-DEFAULT_CACHE_DIRECTORY = Path(os.environ.get("FEDPACE_CURVE_CACHE", ".curve_cache"))
 # A run ends early once its loss is this many times the initial loss.
 _DIVERGENCE_RATIO = 1000
 
@@ -59,41 +58,19 @@ class BaselineRunner:
     def __init__(self, case: Case, seed: int, cache_directory: Path) -> None:
         self.scenario, self._task = case.get_scenario(seed), case.create_task(seed)
         self._directory = cache_directory
+        self._fingerprint = compute_fingerprint(configure_baseline(self.scenario), self._task)
 
-    def get_curve(self, family: str, point: Point, end_seconds: float = math.inf) -> Curve:
+    def get_curve(
+        self, family: str, point: Point, end_seconds: float = math.inf, variant: Sequence[str] = ()
+    ) -> Curve:
         """Return the curve up to at least `end_seconds`, the scenario's end or its divergence."""
         scenario = FAMILIES[family].configure_scenario(self.scenario, point)
-        # Fields at their defaults are left out, so that a new field keeps the cache valid.
-        fields = (self._fingerprint, _remove_defaults(self.scenario), family, point)
-        key = hashlib.sha256(msgspec.msgpack.encode(fields, order="sorted")).hexdigest()
-        path = self._directory / f"{scenario.name}-{key[:32]}"
+        scenario = configure_baseline(scenario, variant)
+        path = self._directory / compute_key(scenario, self._fingerprint)
         if path.exists():
             curve = msgspec.msgpack.decode(path.read_bytes(), type=Curve)
             if curve.is_diverged or curve.times[-1] >= min(end_seconds, scenario.duration_seconds):
                 return curve
         curve = simulate_curve(scenario, self._task, end_seconds)
-        self._directory.mkdir(parents=True, exist_ok=True)
-        temporary_path = path.with_suffix(f".{os.getpid()}")
-        temporary_path.write_bytes(msgspec.msgpack.encode(curve))
-        temporary_path.replace(path)
+        write_result(path, curve)
         return curve
-
-    @cached_property
-    def _fingerprint(self) -> tuple[bytes, float]:
-        """A probe of the task's behaviour, so that changed code or data misses the cache."""
-        weights = self._task.create_weights()
-        (update,) = self._task.train([TrainingJob(weights, 0, 0, 0)])
-        return update.delta.tobytes(), self._task.evaluate(weights).loss
-
-
-def _remove_defaults(value: object) -> object:
-    if isinstance(value, tuple):
-        return [_remove_defaults(item) for item in value]
-    if not isinstance(value, msgspec.Struct):
-        return value
-    return {
-        field.name: _remove_defaults(item)
-        for field in msgspec.structs.fields(value)
-        if (item := getattr(value, field.name)) != field.default
-        and (field.default_factory is msgspec.NODEFAULT or item != field.default_factory())
-    }

@@ -103,8 +103,10 @@ def build_perceptron(
         return scope.apply_linear("output", hidden, output_count)
 
     network = Network(forward, loss, (16,), initialization or draw_initialization(random))
-    min_batch_size = 16 if normalization == "batch" else 1
-    return Problem(network, population, 3 if normalization else 5, min_batch_size=min_batch_size)
+    if normalization == "batch":
+        pretraining = Pretraining(device_count=200, drift=-0.7)
+        return Problem(network, population, 3, pretraining=pretraining, min_batch_size=16)
+    return Problem(network, population, 3 if normalization else 5)
 
 
 def build_residual(random: Random, kind: str) -> Problem:
@@ -180,7 +182,7 @@ def build_factorization(random: Random, kind: str, initialization: Initializatio
         return (left * right).sum(-1)
 
     network = Network(forward, _get_loss(random, kind), (2,), initialization)
-    return Problem(network, population, 4, pretraining=Pretraining(device_count=300, drift=-0.4))
+    return Problem(network, population, 4, pretraining=Pretraining(device_count=300, drift=-0.5))
 
 
 def build_adapter(random: Random, kind: str, is_low_rank: bool, is_declared: bool) -> Problem:

@@ -10,10 +10,11 @@ from pathlib import Path
 
 import typer
 
+from benchmarks.policy.cache import DEFAULT_CACHE_DIRECTORY
 from benchmarks.policy.suite.baselines import Baseline, read_baselines, write_baselines
 from benchmarks.policy.suite.case import Case
 from benchmarks.policy.suite.catalog import list_cases
-from benchmarks.policy.suite.curves import DEFAULT_CACHE_DIRECTORY, BaselineRunner
+from benchmarks.policy.suite.curves import BaselineRunner
 from fedpace.cli.options import split_list
 from fedpace.simulation.comparison.families import FAMILIES
 from fedpace.simulation.comparison.metrics import Horizon, compute_held_loss, get_horizons
@@ -35,6 +36,25 @@ def _create_start(family: str, device_count: int) -> Point:
     return start | {"learning_rate": 0.016, "momentum": 0.5}
 
 
+def _list_jumps(family: str, point: Point) -> list[Point]:
+    """Return points in the basins of other local minima, which no single move would reach."""
+    rate, size = point["learning_rate"], point["buffer_size"]
+    jumps: list[Point] = [
+        {"momentum": 0.8, "buffer_size": 2 * size, "learning_rate": 2 * rate},
+        {"decay_per_hour": 32, "learning_rate": 4 * rate},
+    ]
+    if family == "synchronous_adam":
+        jumps.append({"buffer_size": 256 * size, "maximum_interval_seconds": 240})
+    else:
+        # Without Adam's normalization, a stronger discount also shortens the step.
+        rate *= 2 if family == "fedbuff_adam" else 8
+        jumps += [
+            {"exponent": 1, "learning_rate": rate},
+            {"exponent": 2, "momentum": 0.8, "learning_rate": rate},
+        ]
+    return [point | jump for jump in jumps]
+
+
 def tune_family(case: Case, family: str, trial_count: int, cache_directory: Path) -> list[Baseline]:
     """Scan the rate, search all axes for `trial_count` trials, then converge in rate and buffer."""
     runner, axes = BaselineRunner(case, 0, cache_directory), FAMILIES[family].get_axes()
@@ -54,7 +74,10 @@ def tune_family(case: Case, family: str, trial_count: int, cache_directory: Path
             start = _create_start(family, runner.scenario.device_count)
             search({"learning_rate": GeometricAxis(4)}, [start], max_trial_count=8)
         starts = points + [item.point for item in read_baselines(case) if item.family == family]
+        starts += _list_jumps(family, min(starts, key=partial(compute_loss, horizon)))
         diagonals = FAMILIES[family].get_diagonals()
+        if "exponent" in axes:
+            diagonals.append(("learning_rate", "exponent"))
         result = search(
             axes, starts, diagonals=diagonals, max_trial_count=len(starts) + trial_count
         )

@@ -4,6 +4,7 @@ Each `measure_*` function submits its runs and returns a function that waits for
 """
 
 import math
+import re
 from collections.abc import Callable, Sequence
 from concurrent.futures import Future
 from statistics import geometric_mean, median
@@ -11,8 +12,10 @@ from typing import Any
 
 import numpy as np
 
-from benchmarks.policy.cases import SCENARIOS, VARIANT_TASKS, Baseline, Case, list_tasks
-from benchmarks.policy.runner import Run, Runner
+from benchmarks.policy.builtin.cases import SCENARIOS, VARIANT_TASKS, Baseline, Case, list_tasks
+from benchmarks.policy.builtin.runner import Run, Runner
+from benchmarks.policy.suite.scoring import MISSED_SPEEDUP
+from fedpace.errors import InputError
 from fedpace.simulation.comparison.families import FAMILIES
 from fedpace.simulation.comparison.metrics import (
     Horizon,
@@ -26,8 +29,6 @@ Report = dict[str, Any]
 PendingReport = Callable[[], Report]
 Results = list[Future[SimulationResult]]
 
-# A missed target counts as reached at twice the baseline's time, so a geometric mean exists.
-MISSED_SPEEDUP = 0.5
 _EQUIVALENT_VARIANTS = {
     "updates_x1000": ["task.options.update_scale=1000"],
     "updates_x0.001": ["task.options.update_scale=0.001"],
@@ -92,6 +93,8 @@ class Target:
 
 def measure_speedups(runner: Runner, seeds: Sequence[int]) -> PendingReport:
     cases = [Case(task, scenario) for task in list_tasks() for scenario in SCENARIOS]
+    if not (cases := [case for case in cases if re.search(runner.case_pattern, case.name)]):
+        raise InputError(f"no original case matches --cases={runner.case_pattern!r}")
     pending = {case.name: _compare_case(runner, case, seeds) for case in cases}
 
     def collect_report() -> Report:

@@ -7,14 +7,18 @@ import numpy as np
 from matplotlib.figure import Figure
 from msgspec.structs import replace
 
-from benchmarks.policy.runner import Run, Runner
-from benchmarks.policy.speedup import PendingReport, Report
-from benchmarks.policy.stability import BURST_SECONDS, create_burst_scenario, create_spiral_scenario
+from benchmarks.policy.builtin.runner import Run, Runner
+from benchmarks.policy.builtin.speedup import PendingReport, Report
+from benchmarks.policy.builtin.stability import (
+    BURST_SECONDS,
+    create_burst_scenario,
+    create_spiral_scenario,
+)
 from fedpace.policy.interface import PolicySpec
 from fedpace.simulation.scenario import Scenario
 from fedpace.simulation.virtual.results import SimulationResult
 
-_OUTPUT_DIRECTORY = Path(__file__).parents[2] / "docs" / "images"
+_OUTPUT_DIRECTORY = Path(__file__).parents[3] / "docs" / "images"
 _SPIRAL_BOUND = 300
 _BURST_POLICY = PolicySpec(
     "fedbuff",

@@ -10,8 +10,6 @@ import msgspec
 from fedpace.simulation.comparison.families import FAMILIES
 from fedpace.simulation.scenario import Scenario, load_scenario
 
-# Nothing was tuned on the seeds from here on.
-FIRST_REPORT_SEED = 1001
 READINGS_VARIABLE = "FEDPACE_READINGS"
 BASELINES_PATH = Path(__file__).with_name("tuned_baselines.json")
 SCENARIOS = ("independent", "correlated", "mostly_slow", "all_slow", "outage", "drift")

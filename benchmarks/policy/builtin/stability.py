@@ -10,10 +10,10 @@ from statistics import median
 import numpy as np
 from msgspec.structs import replace
 
-from benchmarks.policy.cases import Case, list_tasks
-from benchmarks.policy.pretraining import Pretraining
-from benchmarks.policy.runner import Run, Runner
-from benchmarks.policy.speedup import PendingReport, Report, Results
+from benchmarks.policy.builtin.cases import Case, list_tasks
+from benchmarks.policy.builtin.pretraining import Pretraining
+from benchmarks.policy.builtin.runner import Run, Runner
+from benchmarks.policy.builtin.speedup import PendingReport, Report, Results
 from fedpace.simulation.comparison.metrics import HOLD_SECONDS, Horizon, compute_time_to_target
 from fedpace.simulation.scenario import Drift, Interruption, Scenario
 from fedpace.simulation.virtual.results import SimulationResult

@@ -2,7 +2,7 @@
 
 Each search also starts from the recorded points, so running it again continues the search:
 
-    python -m benchmarks.policy.tune_baselines autoencoder/correlated --families fedbuff_adam
+    python -m benchmarks.policy.builtin.tune_baselines autoencoder/correlated
 """
 
 from concurrent.futures import ProcessPoolExecutor, as_completed
@@ -12,7 +12,7 @@ from typing import Annotated
 import msgspec
 import typer
 
-from benchmarks.policy.cases import BASELINES_PATH, Baseline, Case, read_baselines
+from benchmarks.policy.builtin.cases import BASELINES_PATH, Baseline, Case, read_baselines
 from fedpace.cli.options import split_list
 from fedpace.simulation.comparison.families import FAMILIES
 from fedpace.simulation.comparison.tuning import DEFAULT_TRIAL_COUNT, tune_family
