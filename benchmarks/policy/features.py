@@ -25,7 +25,10 @@ class Scheduling(StrEnum):
 
 
 _NO_VALIDATION = 'coordinator.validation.mode="off"'
-_NO_SCHEDULING = ()
+_NO_SCHEDULING = (
+    "coordinator.scheduling.compact_transfers=false",
+    "coordinator.scheduling.deadline_seconds=0",
+)
 # A baseline sets no deadline by itself, so it competes with each of these. 0: no deadline.
 _BASELINE_DEADLINES_SECONDS = (0, 30, 240)
 

@@ -37,11 +37,7 @@ _EQUIVALENT_VARIANTS = {
     "times_x100": ["time_scale=0.01"],
     "times_x0.01": ["time_scale=100", "coordinator.minimum_interval_seconds=0.01"],
 }
-_BUDGETS = {
-    "no_budget": "{update_budget=false}",
-    "default_budget": "{}",
-    "budget_64": "{target_update_count=64}",
-}
+_JOB_RATES = {"unlimited": ["coordinator.scheduling.job_rate_per_second=0"], "default": []}
 _FULL_SCALE_STOP_SECONDS = 6 * 3600
 
 
@@ -141,16 +137,16 @@ def measure_robustness(runner: Runner, seeds: Sequence[int]) -> PendingReport:
 
 
 def measure_full_scale(runner: Runner, seeds: Sequence[int]) -> PendingReport:
-    """120,000 devices and 49,664 parameters, with and without an update budget."""
+    """120,000 devices and 49,664 parameters, with and without the policy's limit on jobs."""
     pending = {
         name: _compare_case(
             runner,
             Case("full_scale", "correlated"),
             seeds,
-            [f"coordinator.policy.options={options}"],
+            assignments,
             stop_seconds=_FULL_SCALE_STOP_SECONDS,
         )
-        for name, options in _BUDGETS.items()
+        for name, assignments in _JOB_RATES.items()
     }
     return lambda: {name: collect() for name, collect in pending.items()}
 

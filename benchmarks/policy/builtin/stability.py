@@ -184,7 +184,7 @@ def measure_bursts(runner: Runner, seeds: Sequence[int]) -> PendingReport:
 
 def create_spiral_scenario(seed: int, *assignments: str) -> Scenario:
     return Case("autoencoder", "spiral").create_scenario(
-        seed, "device_count=4000", "coordinator.policy.options={update_budget=false}", *assignments
+        seed, "device_count=4000", "coordinator.scheduling.job_rate_per_second=0", *assignments
     )
 
 

@@ -13,6 +13,7 @@ import msgspec
 import typer
 
 from benchmarks.policy.builtin.cases import BASELINES_PATH, Baseline, Case, read_baselines
+from benchmarks.policy.features import configure_baseline
 from fedpace.cli.options import split_list
 from fedpace.simulation.comparison.families import FAMILIES
 from fedpace.simulation.comparison.tuning import DEFAULT_TRIAL_COUNT, tune_family
@@ -21,7 +22,7 @@ from fedpace.simulation.comparison.tuning import DEFAULT_TRIAL_COUNT, tune_famil
 def tune_case(case: Case, family: str, trial_count: int, cache: Path | None) -> list[Baseline]:
     recorded = case.get_baselines("early") + case.get_baselines("final")
     results = tune_family(
-        case.create_scenario(seed=0),
+        configure_baseline(case.create_scenario(seed=0)),
         family,
         max_trial_count=trial_count,
         cache_directory=cache,
