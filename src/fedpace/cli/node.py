@@ -1,6 +1,7 @@
-"""`fedpace node add`, `remove`, `replace`, `wait` and `certify`."""
+"""`fedpace node add`, `remove`, `replace`, `wait`, `certify` and `confirm-current`."""
 
 import asyncio
+from pathlib import Path
 from typing import Annotated
 
 import typer
@@ -26,6 +27,7 @@ def register_commands(app: typer.Typer) -> None:
     node_app.command("replace")(replace_member)
     node_app.command("wait")(wait_for_members)
     node_app.command("certify")(certify_member)
+    node_app.command("confirm-current")(confirm_node_data)
     app.add_typer(node_app, name="node")
 
 
@@ -133,3 +135,14 @@ def certify_member(
     names = None if aliases is None else split_list(aliases)
     write_certificate(node, load_node_config(node), connection.admin_directory, names)
     typer.echo(f"Next: copy {node.credentials_directory} to the node's host, and restart it.")
+
+
+def confirm_node_data(
+    directory: Annotated[Path, typer.Argument(help="A stopped embedded node's directory.")],
+) -> None:
+    """Let an embedded node start that was wrongly reported as an old copy of its directory."""
+    from fedpace.deployment.node_files import find_node_directory
+    from fedpace.server.old_copy.guard import confirm_current_data
+
+    confirm_current_data(find_node_directory(directory))
+    typer.echo("Dismissed the reports. Next: start the node, and fix or revoke those devices.")

@@ -20,9 +20,11 @@ from fedpace.deployment.private_files import write_private_file
 from fedpace.errors import InputError
 from fedpace.files.toml_files import read_toml
 from fedpace.protocol.tokens import Role
+from fedpace.server.old_copy.admin_state import ADMIN_DIRECTORY_NAME
 from fedpace.transport.tls import TlsFiles
 
-ADMIN_DIRECTORY_NAME = "admin"
+__all__ = ["ADMIN_DIRECTORY_NAME", "Connection", "create_directory_error", "load_connection"]
+
 _CONNECTION_FILE_NAME = "connection.toml"
 _PROBE_TIMEOUT_SECONDS = 0.5
 

@@ -12,6 +12,7 @@ from fedpace.protocol.messages import validate_device_id
 from fedpace.protocol.reasons import RefusedError
 from fedpace.protocol.tokens import ROOT_SECRET_BYTES, Claims, Role, create_token, format_subject
 from fedpace.server.authentication import ROOT_SECRET_NAME, read_root_secret
+from fedpace.server.old_copy.admin_state import TOKEN_STATE_NAME
 
 # The name in the tokens that initialization generates.
 DEFAULT_NAME = "default"
@@ -20,7 +21,6 @@ TOKEN_FILE_NAMES = {
     Role.MONITOR: "monitor.token",
     Role.GATEWAY: "gateway.token",
 }
-_STATE_FILE_NAME = "token_state.json"
 
 
 class TokenIssuer:
@@ -30,7 +30,7 @@ class TokenIssuer:
         self._directory = admin_directory
         self.root_secret = read_root_secret(admin_directory)
         self.state = CredentialsRecord()
-        if (path := admin_directory / _STATE_FILE_NAME).exists():
+        if (path := admin_directory / TOKEN_STATE_NAME).exists():
             try:
                 self.state = msgspec.json.decode(path.read_bytes(), type=CredentialsRecord)
             except msgspec.DecodeError as error:
@@ -49,7 +49,7 @@ class TokenIssuer:
     def save_state(self, state: CredentialsRecord) -> None:
         """Store `state`, and reissue the token files under it."""
         self.state, content = state, msgspec.json.encode(state).decode()
-        write_private_file(self._directory / _STATE_FILE_NAME, content)
+        write_private_file(self._directory / TOKEN_STATE_NAME, content)
         for role in TOKEN_FILE_NAMES:
             self.save_token_file(role)
 

@@ -1,7 +1,6 @@
 """Creates a new installation from an export: to move to a cluster, or after a disaster."""
 
 import asyncio
-import math
 import shutil
 import time
 from pathlib import Path
@@ -16,13 +15,8 @@ from fedpace.ledger.machine import apply_record
 from fedpace.ledger.records import FORMAT_VERSION, Extent, Record, RestoreRecord, encode_value
 from fedpace.ledger.state import LedgerState, Metadata
 from fedpace.server.bootstrap import open_offline_store, write_bootstrap
+from fedpace.server.old_copy.next_version import MAX_VERSION, compute_unreachable_version
 from fedpace.server.publication.upgrader import build_upgrade_record
-
-# A record names versions as 64-bit integers, and JSON readers keep only 53 bits.
-_MAX_VERSION = 2**53
-# Ledger time can be ahead of this machine's clock, and rollbacks are not paced. Version numbers
-# cost nothing, so the suggested one allows for ten years of both.
-_CLOCK_MARGIN_SECONDS = 10 * 365 * 86400
 
 
 def import_installation(
@@ -105,10 +99,10 @@ def _check_next_version(state: LedgerState, next_version: int | None, keep_versi
             "hold later inference weights; export again once `fedpace versions` shows its "
             f"evaluation, or set --next-version above {version}"
         )
-    if next_version is not None and not version < next_version <= _MAX_VERSION:
+    if next_version is not None and not version < next_version <= MAX_VERSION:
         raise InputError(
             f"next_version must be above the export's version={version} and at most "
-            f"{_MAX_VERSION}, got {next_version}"
+            f"{MAX_VERSION}, got {next_version}"
         )
 
 
@@ -122,11 +116,9 @@ def _is_evaluation_pending(metadata: Metadata) -> bool:
 def _suggest_next_version(state: LedgerState) -> str:
     """Return advice with a version that the logged pace cannot have reached since the export."""
     metadata = state.metadata
-    interval_seconds = metadata.settings.minimum_interval_seconds
-    elapsed_seconds = max(time.time() - metadata.time_seconds, 0) + _CLOCK_MARGIN_SECONDS
-    if elapsed_seconds >= interval_seconds * (_MAX_VERSION - metadata.version):
+    if (next_version := compute_unreachable_version(metadata, time.time())) is None:
         return ""
-    next_version = metadata.version + math.ceil(elapsed_seconds / interval_seconds)
+    interval_seconds = metadata.settings.minimum_interval_seconds
     return (
         f". Unless minimum_interval_seconds={interval_seconds} was lowered after the export, "
         f"--next-version {next_version} is high enough"

@@ -11,6 +11,7 @@ from fedpace.client.admin import AdminClient
 from fedpace.client.device import DeviceClient
 from fedpace.client.retry import RetryPolicy
 from fedpace.deployment.connection import Connection, load_connection
+from fedpace.deployment.version_check import check_node_version
 from fedpace.history.export import is_export, open_export
 from fedpace.history.reader import HistorySource
 
@@ -49,6 +50,8 @@ def load_and_probe_connection(directory: Path) -> Connection:
             "their logs give the reason. Retrying; Ctrl-C stops.",
             file=sys.stderr,
         )
+    elif len(connection.urls) == 1:
+        check_node_version(connection)
     return connection
 
 

@@ -8,7 +8,6 @@ import asyncio
 import contextlib
 import os
 import re
-import secrets
 from collections.abc import AsyncIterator, Awaitable, Callable
 from concurrent.futures import ThreadPoolExecutor
 from datetime import timedelta
@@ -22,7 +21,7 @@ from fedpace.errors import InputError, UnavailableError
 from fedpace.extents.checksum import compute_checksum
 from fedpace.extents.runs import ByteRange, Span
 from fedpace.ledger.records import Extent
-from fedpace.runtime.durability import sync_path
+from fedpace.runtime.durability import replace_file, sync_path
 from fedpace.runtime.failpoints import reach_failpoint
 
 if TYPE_CHECKING:
@@ -185,14 +184,7 @@ def _replace_file(root: Path, object_path: str, data: memoryview) -> None:
     """obstore renames without an fsync, so a repeated upload could destroy the only copy."""
     path = root / object_path
     path.parent.mkdir(exist_ok=True)
-    temporary_path = path.with_name(f".{path.name}.{secrets.token_hex(8)}")
-    try:
-        temporary_path.write_bytes(data)
-        sync_path(temporary_path)
-        temporary_path.replace(path)
-    finally:
-        temporary_path.unlink(missing_ok=True)
-    sync_path(path.parent)
+    replace_file(path, data)
     sync_path(root)
 
 

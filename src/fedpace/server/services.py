@@ -11,6 +11,7 @@ from fedpace.server.backpressure import Backpressure
 from fedpace.server.config import NodeConfig
 from fedpace.server.ingest.spool import Spool
 from fedpace.server.ingest.uploads import Ingest
+from fedpace.server.old_copy.guard import OldCopyGuard
 from fedpace.server.publication.leadership import Leadership
 from fedpace.server.replica.broadcast import Broadcast
 from fedpace.server.replica.heartbeats import HeartbeatMonitor
@@ -34,3 +35,4 @@ class Services:
     spool: Spool
     broadcast: Broadcast
     supervisor: EtcdSupervisor | None
+    old_copy_guard: OldCopyGuard | None  # Only on an embedded node.

@@ -22,6 +22,7 @@ from fedpace.server.directory import NodeDirectory
 from fedpace.server.ingest.segment_writer import SegmentWriter
 from fedpace.server.ingest.spool import Spool
 from fedpace.server.ingest.uploads import Ingest
+from fedpace.server.old_copy.guard import OldCopyGuard
 from fedpace.server.publication.evaluation import Evaluator
 from fedpace.server.publication.hook_process import HookProcess
 from fedpace.server.publication.leadership import Leadership
@@ -110,6 +111,10 @@ def start_services(
     stack: AsyncExitStack,
     group: asyncio.TaskGroup,
 ) -> Services:
+    # First, because it refuses an old copy before any job can publish or delete.
+    old_copy_guard = OldCopyGuard(directory, replica) if replica.is_embedded else None
+    if old_copy_guard is not None:
+        group.create_task(old_copy_guard.run())
     store, seal_reader = storage.store, SealReader(storage.store.read)
     broadcast = Broadcast(replica, storage.peer_server, storage.peer_client)
     max_payload_length = get_max_payload_length(replica.state.metadata.schema)
@@ -165,4 +170,5 @@ def start_services(
         spool=spool,
         broadcast=broadcast,
         supervisor=storage.supervisor,
+        old_copy_guard=old_copy_guard,
     )

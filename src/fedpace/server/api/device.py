@@ -55,7 +55,10 @@ class DeviceApi:
         ]
 
     async def _check_in(self, request: Request, device_id: str) -> Response:
-        self._admit_request(request, device_id)
+        subject = self._admit_request(request, device_id)
+        if (guard := self._services.old_copy_guard) is not None:
+            header = request.headers.get("fedpace-highest-version")
+            guard.check_highest_version(subject, device_id, header)
         await self._replica.run_read_barrier()
         state = self._replica.state
         features = parse_features(request.headers.get(FEATURES_HEADER))
@@ -108,6 +111,8 @@ class DeviceApi:
             upload = parse_upload_request(
                 metadata.schema, device_id, base_version, request.headers, metadata.format_version
             )
+            if (guard := self._services.old_copy_guard) is not None:
+                guard.check_claim(device_id, base_version, upload.base_digest)
             result = await self._services.ingest.accept_upload(upload, request.body)
         except Exception as error:
             self._record_refusal(device_id, base_version, convert_to_refusal(error).reason)
@@ -142,8 +147,8 @@ class DeviceApi:
         refusal = RecentRefusal(now, replica.node_name, device_id, base_version, reason)
         self._services.activity.record_refusal(refusal, now - entry.time_seconds)
 
-    def _admit_request(self, request: Request, device_id: str | None) -> None:
-        """Check the identifier, the credential and the rate limit."""
+    def _admit_request(self, request: Request, device_id: str | None) -> str:
+        """Check the identifier, the credential and the rate limit. Return the token's subject."""
         if device_id is not None:
             validate_device_id(device_id)
         subject = self._services.authenticator.authorize_device(
@@ -153,3 +158,4 @@ class DeviceApi:
             self._rate_limiter.count_request(device_id)
         elif subject.startswith(_DEVICE_SUBJECT_PREFIX):
             self._rate_limiter.count_request(subject.removeprefix(_DEVICE_SUBJECT_PREFIX))
+        return subject

@@ -41,6 +41,8 @@ class StatusCollector:
         if any(metadata.members.get(voter.name) != voter for voter in services.config.get_voters()):
             message = "node.toml lists an old address of a voter; update it before the next start"
             problems.append(Problem("config_outdated", message))
+        if services.old_copy_guard is not None:
+            problems += services.old_copy_guard.find_problems()
         if (failure := services.leadership.get_failure()) is not None:
             problems.append(Problem("publication_failing", failure))
         return NodeStatus(

@@ -1,0 +1,152 @@
+"""Collects evidence that an embedded node's data is an old copy, and then stops the node.
+
+Such a node would publish version numbers again and accept revoked tokens. A cluster's node needs
+no guard, because it catches up from its peers.
+"""
+
+import asyncio
+import shlex
+import time
+from contextlib import suppress
+
+import msgspec
+
+from fedpace.errors import FedpaceError, InputError, UnavailableError
+from fedpace.protocol.admin_messages import Problem
+from fedpace.protocol.tokens import Role
+from fedpace.runtime.durability import replace_file
+from fedpace.server.directory import NodeDirectory, lock_directory
+from fedpace.server.old_copy import admin_state
+from fedpace.server.old_copy.next_version import compute_unreachable_version
+from fedpace.server.old_copy.suspicion import Suspicion
+from fedpace.server.replica.replica import Replica
+
+_STATE_NAME, _MARKER_NAME = "old_copy.json", "copy_marker"
+_POLL_SECONDS = 1.0
+_MINIMUM_CLOCK_JUMP_SECONDS = 5.0
+
+
+class _StoredState(msgspec.Struct):
+    suspicion: Suspicion = msgspec.field(default_factory=Suspicion)
+    # The marker's inode number and change time, which no file-level copy preserves.
+    marker_identity: tuple[int, int] | None = None
+
+
+class OldCopyGuard:
+    """Create it once `replica` has caught up. It raises FedpaceError if the node must not serve."""
+
+    def __init__(self, directory: NodeDirectory, replica: Replica) -> None:
+        self._directory, self._replica = directory, replica
+        self._stop_requested = asyncio.Event()
+        self._state = _load_state(directory)
+        self._suspicion, metadata = self._state.suspicion, replica.state.metadata
+        self._admin_directory = admin_state.find_admin_directory(directory)
+        if self._suspicion.stop_cause:
+            raise self._create_stop_error()
+        if self._admin_directory and (
+            cause := admin_state.describe_later_state(self._admin_directory, metadata)
+        ):
+            raise self._create_error(cause, "delete that file")
+        now = time.time()
+        self._suspicion.add_downtime(metadata, now - metadata.time_seconds, now)
+        self._suspicion.is_copy |= self._state.marker_identity not in (None, self._read_identity())
+        with suppress(OSError):  # A node with a full disk must still start.
+            replace_file(directory.data_directory / _MARKER_NAME, b"")
+            self._state.marker_identity = self._read_identity()
+            _save_state(directory, self._state)
+
+    def check_claim(self, device_id: str, version: int, digest: bytes | None = None) -> None:
+        """Take an authenticated device's statement that it has received `version`."""
+        metadata = self._replica.state.metadata
+        entry = metadata.versions.get(version)
+        has_other_digest = entry is not None and digest not in (None, entry.training.digest)
+        if version > metadata.version or has_other_digest:
+            self._suspicion.add_claim(
+                device_id, version, time.time(), has_other_digest=has_other_digest
+            )
+        if self._suspicion.stop_cause:
+            self._stop_requested.set()
+            raise UnavailableError("this node runs from an old copy of its data, and is stopping")
+
+    def check_highest_version(self, subject: str, device_id: str, header: str | None) -> None:
+        """Take a check-in's Fedpace-Highest-Version. It is advisory, so a bad one is ignored."""
+        if not (header and header.isascii() and header.isdigit() and len(header) < 20):
+            return
+        version = int(header)
+        if device_id != admin_state.CHECK_DEVICE_ID or not subject.startswith(Role.ADMINISTRATOR):
+            self.check_claim(device_id, version)
+        elif version > self._replica.state.metadata.version:
+            self._suspicion.stop_cause = f"an administrator's admin/ records version={version}"
+            self._stop_requested.set()
+
+    def find_problems(self) -> list[Problem]:
+        if self._suspicion.claims and time.time() < self._suspicion.end_time_seconds:
+            return [Problem("old_copy_suspected", self._suspicion.describe_claims())]
+        return []
+
+    async def run(self) -> None:
+        clock_offset = time.time() - time.monotonic()
+        try:
+            while not self._stop_requested.is_set():
+                await asyncio.to_thread(self._record_version)
+                with suppress(TimeoutError):
+                    await asyncio.wait_for(self._stop_requested.wait(), _POLL_SECONDS)
+                previous_offset, clock_offset = clock_offset, time.time() - time.monotonic()
+                # A virtual machine that is reverted with its memory has no other sign of it.
+                if (jump_seconds := clock_offset - previous_offset) > _MINIMUM_CLOCK_JUMP_SECONDS:
+                    metadata = self._replica.state.metadata
+                    self._suspicion.add_downtime(metadata, jump_seconds, time.time())
+        finally:
+            self._record_version()
+            with suppress(OSError):
+                _save_state(self._directory, self._state)
+        raise self._create_stop_error()
+
+    def _record_version(self) -> None:
+        if self._admin_directory is not None:
+            version = self._replica.state.metadata.version
+            admin_state.raise_highest_version(self._admin_directory, version)
+
+    def _read_identity(self) -> tuple[int, int] | None:
+        with suppress(OSError):
+            status = (self._directory.data_directory / _MARKER_NAME).stat()
+            return status.st_ino, status.st_ctime_ns
+        return None
+
+    def _create_stop_error(self) -> FedpaceError:
+        path = shlex.quote(str(self._directory.root))
+        return self._create_error(
+            self._suspicion.stop_cause, f"run `fedpace node confirm-current {path}`"
+        )
+
+    def _create_error(self, cause: str, dismissal: str) -> FedpaceError:
+        path, metadata = shlex.quote(str(self._directory.root)), self._replica.state.metadata
+        source = shlex.quote(str(self._admin_directory or "ADMIN_DIRECTORY"))
+        next_version = compute_unreachable_version(metadata, time.time())
+        return FedpaceError(
+            f"{path} is an old copy: it ends at version={metadata.version}, but {cause}. Start the "
+            f"current directory if it exists. Otherwise run `fedpace export --offline {path} "
+            f"backup`, then `fedpace import backup NEW_DIRECTORY --credentials-from {source} "
+            f"--next-version {next_version or 'N'}` with the "
+            f"layout options of `init`. If this directory is the current one, {dismissal}"
+        )
+
+
+def confirm_current_data(directory: NodeDirectory) -> None:
+    """Let a stopped node start again, and need ten times as many devices to stop it next time."""
+    with lock_directory(directory):
+        state = _load_state(directory)
+        if not (state.suspicion.stop_cause or state.suspicion.claims):
+            raise InputError(f"no device or command has reported {directory.root} as an old copy")
+        _save_state(directory, _StoredState(state.suspicion.dismiss_claims()))
+
+
+def _load_state(directory: NodeDirectory) -> _StoredState:
+    with suppress(FileNotFoundError, msgspec.DecodeError, UnicodeError):
+        content = (directory.data_directory / _STATE_NAME).read_bytes()
+        return msgspec.json.decode(content, type=_StoredState)
+    return _StoredState()
+
+
+def _save_state(directory: NodeDirectory, state: _StoredState) -> None:
+    replace_file(directory.data_directory / _STATE_NAME, msgspec.json.encode(state))
