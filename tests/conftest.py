@@ -16,6 +16,8 @@ if TYPE_CHECKING:
 _TOOLS_DIRECTORY = Path(__file__).parent.parent / ".tools" / "bin"
 os.environ["PATH"] = f"{_TOOLS_DIRECTORY}{os.pathsep}{os.environ['PATH']}"
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+# Nodes have the same processes on every machine. With 0, the suite tests nodes without workers.
+os.environ.setdefault("FEDPACE_WORKER_COUNT", "2")
 
 
 @pytest.hookimpl(optionalhook=True)

@@ -7,19 +7,20 @@ import socket
 import ssl
 
 import pytest
-from fedpace.storage import stream_server
 
 from fedpace.deployment.certificates import create_authority
 from fedpace.deployment.ports import find_free_ports
 from fedpace.protocol.reasons import RefusedError
-from fedpace.server.http import server as http_server
+from fedpace.transport import stream_server
 from fedpace.transport.http import connection as http_connection
+from fedpace.transport.http import server as http_server
 from fedpace.transport.http.messages import (
     BodyInterruptedError,
     Response,
     build_json_response,
     build_refusal_response,
 )
+from fedpace.transport.stream_server import create_listener
 
 HOST = "127.0.0.1"
 LARGE_BODY = bytes(range(256)) * 65536
@@ -60,7 +61,10 @@ async def run_server(tls=None):
     server = Server(find_free_ports(1)[0], context)
     task = asyncio.create_task(
         http_server.serve_http(
-            server.handle_request, host=HOST, port=server.port, tls=tls, max_discard_bytes=1 << 20
+            server.handle_request,
+            create_listener(HOST, server.port),
+            tls=tls,
+            max_discard_bytes=1 << 20,
         )
     )
     await asyncio.sleep(0)

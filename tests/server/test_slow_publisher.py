@@ -16,7 +16,7 @@ from fedpace.ledger.records import ClaimRecord, decode_value, encode_value
 from fedpace.server.publication import leadership, sum_scheduler, summation
 from fedpace.server.publication.missing_segments import MissingSegments
 from fedpace.server.publication.publisher import Publisher
-from fedpace.server.publication.sum_process import SumProcess
+from fedpace.server.publication.sum_process import SumProcesses
 from tests.support.core import NODE_NAMES, MemoryCoordinator
 from tests.support.waiting import wait_until_async
 
@@ -72,7 +72,7 @@ def check_totals(coordinator, holders, tmp_path, monkeypatch):
     monkeypatch.setattr(sum_scheduler, "_SLOW_HOLDER_SECONDS", 1e6)
     plan = plan_step(select_updates(coordinator.state, 10.0), coordinator.read_checkpoint())
     replica = SimpleNamespace(node_name=LOCAL_NAME, state=coordinator.state)
-    with closing(SumProcess(tmp_path, coordinator.schema)) as sum_process:
+    with closing(SumProcesses(tmp_path, coordinator.schema, None)) as sum_process:
         node = summation.Summation(replica, holders, MONITOR, None, sum_process, holders)
 
         async def check_totals():

@@ -15,7 +15,9 @@ from fedpace.extents.names import FileName
 from fedpace.ledger.records import Extent
 from fedpace.log.etcd.process import has_terminated
 from fedpace.model.encoding import Encoding
+from fedpace.runtime.child_process import start_process
 from fedpace.server.publication import sum_process
+from tests.support.processes import list_children
 from tests.support.traffic import FAST_SETTINGS, run_json, upload_and_resolve
 from tests.support.waiting import wait_until
 
@@ -26,7 +28,7 @@ def start_node(start_cluster):
     """Return a cluster that has published one version, and its node's child process."""
     cluster = start_cluster(parameter_count=PARAMETER_COUNT, settings=FAST_SETTINGS)
     assert upload_and_resolve(cluster.connection, "first").status == "applied"
-    (child,) = psutil.Process(cluster.processes["node1"].pid).children()
+    (child,) = list_children(cluster, "fedpace-sum")
     return cluster, child
 
 
@@ -49,7 +51,11 @@ def test_child_ends_with_a_killed_node(start_cluster):
     wait_until(lambda: has_terminated(child))
 
 
-async def test_child_returns_exact_totals_and_unreadable_segments(tmp_path, monkeypatch):
+@pytest.mark.parametrize("process_count", [1, 2])
+async def test_children_return_exact_totals_and_unreadable_segments(
+    tmp_path, monkeypatch, process_count
+):
+    monkeypatch.setattr(sum_process, "_MINIMUM_UPDATES_PER_PROCESS", 1)
     monkeypatch.setattr(sum_process, "_BASE_TIMEOUT_SECONDS", 1e6)
     update = np.arange(PARAMETER_COUNT, dtype="<f4").tobytes()
     file_name = str(FileName("payload", "node1", 1, "0123abcd", 0))
@@ -58,9 +64,10 @@ async def test_child_returns_exact_totals_and_unreadable_segments(tmp_path, monk
     corrupt = msgspec.structs.replace(stored, checksum=1)
     tasks = [
         SegmentTask(sequence, extent, [0], [Encoding.FLOAT32], [1], [[3]])
-        for sequence, extent in [(7, stored), (8, corrupt)]
+        for sequence, extent in [(7, stored), (8, corrupt), (9, stored), (10, stored)]
     ]
-    with closing(sum_process.SumProcess(tmp_path, create_zero_model(PARAMETER_COUNT)[0])) as child:
+    schema = create_zero_model(PARAMETER_COUNT)[0]
+    with closing(sum_process.SumProcesses(tmp_path, schema, start_process, process_count)) as child:
         totals, unreadable_sequences = await child.sum_segments(tasks)
-    assert totals.tolist() == [[2 * 3 * index for index in range(PARAMETER_COUNT)]]
+    assert totals.tolist() == [[3 * 2 * 3 * index for index in range(PARAMETER_COUNT)]]
     assert unreadable_sequences == [8]

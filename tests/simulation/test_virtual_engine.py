@@ -2,9 +2,9 @@ import numpy as np
 import pytest
 
 from fedpace.errors import InputError
+from fedpace.runtime.child_process import ChildExitedError
 from fedpace.simulation.virtual import coordinator
 from fedpace.simulation.virtual.engine import run_simulation
-from fedpace.simulation.virtual.processes import WorkerError
 from tests.support.simulations import (
     DivergingTask,
     ExitingTask,
@@ -143,5 +143,5 @@ def test_observer_ends_the_simulation() -> None:
 
 
 def test_exit_of_a_worker_is_reported() -> None:
-    with pytest.raises(WorkerError, match="worker 0 ended unexpectedly"):
+    with pytest.raises(ChildExitedError, match="worker 0 ended unexpectedly"):
         run_simulation(load_reliable_scenario(), task=ExitingTask(), worker_count=1)

@@ -1,6 +1,7 @@
 """Assigns each new extent a file, an offset and holders."""
 
 import secrets
+import sys
 import time
 from collections.abc import Callable
 from dataclasses import dataclass, field
@@ -38,7 +39,11 @@ class _Outstanding:
 
 
 class FileAllocator:
-    """Serves one incarnation of a writer."""
+    """Serves one incarnation of a writer, in one process.
+
+    Each process of a node has its own, and its own token in the names. The ledger process sets the
+    number from which all of them continue, and closes only the numbers that all have left.
+    """
 
     def __init__(
         self,
@@ -51,6 +56,8 @@ class FileAllocator:
         self._writer, self._config, self._choose_holders = writer, config, choose_holders
         self._token = secrets.token_hex(4)
         self._next_number = self._closed_number = 0
+        self.minimum_number = self.unused_payload_number = 0
+        self.max_closed_number: int = sys.maxsize  # What the node's other processes allow.
         self._open_files: dict[FileKind, OpenFile] = {}
         self._outstanding: dict[str, _Outstanding] = {}  # By file name, oldest first.
 
@@ -75,6 +82,11 @@ class FileAllocator:
         if outstanding := self._outstanding.get(extent.file_name):
             outstanding.finish_times.pop(extent.offset, None)
 
+    def skip_numbers(self, minimum_number: int) -> None:
+        """Start no more files below `minimum_number`, so that an idle process delays no closing."""
+        self.minimum_number = max(self.minimum_number, minimum_number)
+        self._next_number = max(self._next_number, minimum_number)
+
     def close_payload_files(self) -> int:
         """Return the number below which no payload file is written or awaits a record."""
         open_file = self._open_files.get("payload")
@@ -87,10 +99,10 @@ class FileAllocator:
                 finish_time is None or finish_time > oldest_time
                 for finish_time in outstanding.finish_times.values()
             ):
-                return outstanding.number
+                return min(outstanding.number, self.max_closed_number)
             del self._outstanding[name]
             self._closed_number = outstanding.number + 1
-        return self._closed_number
+        return min(max(self._closed_number, self.minimum_number), self.max_closed_number)
 
     def _is_finished(self, file: OpenFile) -> bool:
         return (
@@ -117,4 +129,5 @@ class FileAllocator:
             self._open_files[kind] = file
         if kind == "payload":
             self._outstanding[file.name] = _Outstanding(file.number)
+            self.unused_payload_number = file.number + 1
         return file

@@ -44,6 +44,8 @@ class LocalDisk:
         self._queued_bytes = 0
         self._is_closed = False
         self._recent_writes: dict[tuple[str, int], int] = {}
+        # A worker process replaces this, to report its writes to the ledger process.
+        self.on_write: Callable[[str, int, int], None] = self.record_write
 
     async def run_read(self, function: Callable[..., _Result], *arguments: object) -> _Result:
         try:
@@ -63,7 +65,11 @@ class LocalDisk:
             file_name, len(blocks), lambda: self.files.write_blocks(file_name, offset, blocks)
         )
         reach_failpoint("extent.after_write")
-        self._recent_writes[file_name, offset] = len(blocks)
+        self.on_write(file_name, offset, len(blocks))
+
+    def record_write(self, file_name: str, offset: int, length: int) -> None:
+        """Remember that a process of this node has fsynced these blocks."""
+        self._recent_writes[file_name, offset] = length
         if len(self._recent_writes) > _MAX_RECENT_WRITE_COUNT:
             del self._recent_writes[next(iter(self._recent_writes))]
 
@@ -78,7 +84,7 @@ class LocalDisk:
             self.space.check_free_space()
 
     def confirm_recent_write(self, extent: Extent) -> bool:
-        """Return whether this process has fsynced the whole extent, and forget that it has."""
+        """Return whether this node has fsynced the whole extent, and forget that it has."""
         end = extent.offset + extent.length
         return all(
             self._recent_writes.pop((extent.file_name, offset), 0) >= min(CHUNK_BYTES, end - offset)

@@ -12,6 +12,7 @@ from pathlib import Path
 import msgspec
 
 from fedpace.errors import FedpaceError, UnavailableError
+from fedpace.extents.allocation import FileAllocator
 from fedpace.extents.config import StorageConfig
 from fedpace.extents.disk import LocalDisk
 from fedpace.extents.names import FileKind
@@ -73,8 +74,8 @@ class ExtentStore:
         if url:
             self.topology.add_archive(url)
 
-    def start_writing(self, incarnation: int) -> None:
-        self.writer.start_writing(incarnation)
+    def start_writing(self, incarnation: int) -> FileAllocator:
+        return self.writer.start_writing(incarnation)
 
     async def append(self, kind: FileKind, parts: Sequence[ByteBuffer]) -> Extent:
         """Store the concatenated `parts` on a quorum of holders.

@@ -39,13 +39,26 @@ class ExtentWriter:
         self._queues: defaultdict[str, WriteQueue] = defaultdict(WriteQueue)
         self._probe_times: dict[str, float] = {}
         self._tasks: set[_CopyTask] = set()
+        self.other_failing_nodes: set[str] = set()  # As the node's worker processes find them.
 
-    def start_writing(self, incarnation: int) -> None:
+    def start_writing(self, incarnation: int) -> FileAllocator:
         node_name = self._topology.node_name
         self.allocator = FileAllocator(node_name, incarnation, self._config, self._choose_holders)
+        return self.allocator
 
     def list_failing_nodes(self) -> list[str]:
-        return [name for name in self._topology.placement.members if self._is_failing(name)]
+        names = self._topology.placement.members
+        return [
+            name for name in names if self._is_failing(name) or name in self.other_failing_nodes
+        ]
+
+    def probe_failing_nodes(self, excluded_names: Sequence[str] = ()) -> None:
+        """Where no write reaches a node, only a probe can show that it is back."""
+        now = time.monotonic()
+        for name in filter(self._is_failing, self._topology.placement.members):
+            if name not in excluded_names and now >= self._probe_times.get(name, 0.0):
+                self._probe_times[name] = now + _PROBE_INTERVAL_SECONDS
+                self._start_task(self._probe_node(name))
 
     async def append(self, kind: FileKind, parts: Sequence[ByteBuffer]) -> Extent:
         allocator = self.allocator
@@ -137,12 +150,8 @@ class ExtentWriter:
     def _choose_holders(self, kind: FileKind) -> tuple[str, ...]:
         topology = self._topology
         holders = topology.placement.choose_holders(kind, topology.node_name, self._is_failing)
-        now = time.monotonic()
-        for name in self.list_failing_nodes() if kind == "payload" else ():
-            # No write reaches a node that is avoided, so only a probe can show that it is back.
-            if name not in holders and now >= self._probe_times.get(name, 0.0):
-                self._probe_times[name] = now + _PROBE_INTERVAL_SECONDS
-                self._start_task(self._probe_node(name))
+        if kind == "payload":
+            self.probe_failing_nodes(holders)
         return holders
 
     def _is_failing(self, name: str) -> bool:
@@ -150,7 +159,10 @@ class ExtentWriter:
 
     async def _probe_node(self, name: str) -> None:
         with contextlib.suppress(UnavailableError):
-            await self._topology.peers.check_writable(self._topology.get_member(name))
+            if name == self._topology.node_name:
+                self._topology.disk.space.check_free_space()
+            else:
+                await self._topology.peers.check_writable(self._topology.get_member(name))
             self._queues[name].has_failed = False
 
     def _start_task(self, coroutine: Coroutine[Any, Any, FedpaceError | None]) -> _CopyTask:

@@ -33,6 +33,7 @@ class Activity:
     def __init__(self) -> None:
         self.response_counts: Counter[tuple[str, int]] = Counter()  # By route and status.
         self.refusal_counts: Counter[Reason] = Counter()
+        self.worker_restart_count = 0
         self.delay_refusal_counts = [0] * len(_DELAY_BOUNDS)
         self.recent_refusals: deque[RecentRefusal] = deque(maxlen=_RECENT_REFUSAL_COUNT)
         self.reported_losses: deque[ReportedLoss] = deque(maxlen=_RECENT_VERSION_COUNT)

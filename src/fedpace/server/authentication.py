@@ -5,16 +5,27 @@ No message repeats any part of a token that has not been verified, or any signat
 
 import base64
 import functools
+from collections.abc import Mapping
 from pathlib import Path
+from typing import Protocol
 
 from fedpace.errors import InputError
-from fedpace.ledger.state import Metadata
 from fedpace.protocol.reasons import Reason, RefusedError
 from fedpace.protocol.tokens import ROOT_SECRET_BYTES, Claims, Role, format_subject, verify_token
 
 ROOT_SECRET_NAME = "root.key"
 # A check-in and the ranges of its download follow each other closely.
 _CACHED_HEADER_COUNT = 4096
+
+
+class Revocations(Protocol):
+    """The ledger's metadata, or a worker's view of it."""
+
+    @property
+    def minimum_key_id(self) -> int: ...
+
+    @property
+    def minimum_generations(self) -> Mapping[str, int]: ...
 
 
 def read_root_secret(credentials_directory: Path) -> bytes:
@@ -37,7 +48,7 @@ class Authenticator:
         self._verify_header = functools.lru_cache(_CACHED_HEADER_COUNT)(self._verify_signature)
 
     def authorize_device(
-        self, metadata: Metadata, header: str | None, device_id: str | None
+        self, metadata: Revocations, header: str | None, device_id: str | None
     ) -> str:
         """Return the subject of a credential that may act for `device_id` (None: any device)."""
         claims, subject = self._authenticate_header(metadata, header)
@@ -52,7 +63,7 @@ class Authenticator:
         return subject
 
     def authorize_administrator(
-        self, metadata: Metadata, header: str | None, *, read_only: bool = False
+        self, metadata: Revocations, header: str | None, *, read_only: bool = False
     ) -> None:
         """Accept an administrator token, or with `read_only` also a monitor token."""
         # A browser adds remembered Basic credentials even to a form that another site posts.
@@ -67,7 +78,7 @@ class Authenticator:
                 Reason.FORBIDDEN, f"this endpoint needs an {expected} token, got role={role}"
             )
 
-    def _authenticate_header(self, metadata: Metadata, header: str | None) -> tuple[Claims, str]:
+    def _authenticate_header(self, metadata: Revocations, header: str | None) -> tuple[Claims, str]:
         if not header:
             raise RefusedError(
                 Reason.UNAUTHENTICATED, "the header 'Authorization: Bearer TOKEN' is missing"

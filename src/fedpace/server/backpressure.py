@@ -10,6 +10,7 @@ import time
 from typing import NoReturn
 
 from fedpace.server.replica.replica import Replica
+from fedpace.server.replica.view import SharedValues
 
 POLL_SECONDS = 0.1
 # Longer than an ordinary step, and than a takeover after a crash.
@@ -41,10 +42,13 @@ class Backpressure:
         self._version_time = self._poll_time = time.monotonic()
         self._saturated_share = 0.0
 
-    async def run(self) -> NoReturn:
+    async def run(self, shared: SharedValues) -> NoReturn:
         while True:
             await asyncio.sleep(POLL_SECONDS)
             self._update_limits()
+            shared.is_limiting_commits = self.is_limiting_commits
+            shared.is_limiting_requests = self.is_limiting_requests
+            shared.excess_seconds = self.excess_seconds
 
     def _update_limits(self) -> None:
         version, now = self._replica.state.metadata.version, time.monotonic()

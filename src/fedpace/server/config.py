@@ -5,7 +5,7 @@ Settings that all nodes must share are in the ledger; see `fedpace.ledger.settin
 
 import ipaddress
 import re
-from typing import Literal
+from typing import Annotated, Literal
 
 import msgspec
 
@@ -13,6 +13,7 @@ from fedpace.extents.config import PositiveFloat, PositiveInteger, StorageConfig
 from fedpace.ledger.records import VOTER_COUNT, Member
 
 TlsMode = Literal["auto", "on", "proxy"]
+MAX_WORKER_COUNT = 64
 _NODE_NAME_PATTERN = re.compile(r"[a-z0-9][a-z0-9-]{0,31}")
 # getaddrinfo raises UnicodeError, not OSError, for an empty label or one above 63 characters.
 _LABEL = r"[A-Za-z0-9_][A-Za-z0-9_-]{0,62}"
@@ -40,6 +41,8 @@ class NodeConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_onl
     bind_host: str = ""
     # Device API. "auto" serves TLS unless it binds to loopback; "proxy" leaves TLS to a proxy.
     tls: TlsMode = "auto"
+    # Processes that serve connections. Unset: it follows the usable cores. 0: the node's own.
+    worker_count: Annotated[int, msgspec.Meta(ge=0, le=MAX_WORKER_COUNT)] | None = None
     # This node and the voters. The ledger holds the full, current list.
     members: list[Member]
     limits: Limits = Limits()

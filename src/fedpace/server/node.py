@@ -7,17 +7,17 @@ failure of any background task stops the whole process; a restart recovers from 
 import asyncio
 import gc
 import signal
-from contextlib import AsyncExitStack, suppress
+from contextlib import AsyncExitStack, closing, nullcontext, suppress
+from functools import partial
 from typing import Any
 
 import structlog
 import uvloop
 
-from fedpace.errors import FedpaceError
-from fedpace.model.encoding import get_max_payload_length
+from fedpace.errors import FedpaceError, InvariantError
+from fedpace.runtime import fork_server
 from fedpace.runtime.allocator import configure_allocator, release_memory_periodically
 from fedpace.runtime.retries import retry_until_available
-from fedpace.server.activity import Activity
 from fedpace.server.api.admin import AdminApi
 from fedpace.server.api.device import DeviceApi
 from fedpace.server.api.operations import OperationsApi
@@ -26,11 +26,11 @@ from fedpace.server.authentication import Authenticator
 from fedpace.server.bootstrap import consume_bootstrap
 from fedpace.server.config import NodeConfig
 from fedpace.server.directory import NodeDirectory, lock_directory
-from fedpace.server.http.routing import Router
+from fedpace.server.ingest.spool_files import SpoolFiles
 from fedpace.server.replica.replica import Replica
 from fedpace.server.wiring import open_storage, start_services
-from fedpace.transport.http.server import check_port_is_free, serve_http
-from fedpace.transport.tls import TlsFiles
+from fedpace.server.workers.front_end import FrontEnd
+from fedpace.transport.http.server import check_port_is_free
 
 _DRAIN_SECONDS = 10.0
 _MEMBERSHIP_CHECK_SECONDS = 0.5
@@ -55,7 +55,12 @@ def run_node(directory: NodeDirectory, config: NodeConfig) -> None:
         gc.freeze()
         gc.set_threshold(_GARBAGE_COLLECTION_THRESHOLD)
         try:
-            uvloop.run(_run_until_signal(directory, config))
+            with (
+                closing(fork_server.ForkServer()) if fork_server.IS_SUPPORTED else nullcontext()
+            ) as server:
+                uvloop.run(
+                    _run_until_signal(directory, config, FrontEnd(directory, config, server))
+                )
         except ExceptionGroup as group:
             error: Exception = group
             while isinstance(error, ExceptionGroup):
@@ -63,51 +68,58 @@ def run_node(directory: NodeDirectory, config: NodeConfig) -> None:
             raise error from None
 
 
-async def _run_until_signal(directory: NodeDirectory, config: NodeConfig) -> None:
-    stop_requested, activity = asyncio.Event(), Activity()
-    router = Router(activity)
-    asyncio.get_running_loop().set_exception_handler(_handle_loop_error)
+async def _run_until_signal(
+    directory: NodeDirectory, config: NodeConfig, front_end: FrontEnd
+) -> None:
+    loop, stop_requested = asyncio.get_running_loop(), asyncio.Event()
+    violations: asyncio.Queue[InvariantError] = asyncio.Queue()
+
+    async def raise_violation() -> None:
+        raise await violations.get()
+
+    loop.set_exception_handler(partial(_handle_loop_error, violations))
     for signal_number in (signal.SIGTERM, signal.SIGINT):
-        asyncio.get_running_loop().add_signal_handler(signal_number, stop_requested.set)
+        loop.add_signal_handler(signal_number, stop_requested.set)
     async with asyncio.TaskGroup() as group:
-        node = group.create_task(_serve_node(directory, config, router, activity))
+        node = group.create_task(_serve_node(directory, config, front_end))
+        watcher = group.create_task(raise_violation())
         await stop_requested.wait()
         _logger.info("stopping", node=config.name)
         with suppress(TimeoutError):
-            await asyncio.wait_for(router.drain_requests(), _DRAIN_SECONDS)
+            await asyncio.wait_for(front_end.drain_requests(), _DRAIN_SECONDS)
+        await front_end.finish_responses()
         node.cancel()
+        watcher.cancel()
 
 
-def _handle_loop_error(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
+def _handle_loop_error(
+    violations: asyncio.Queue[InvariantError],
+    loop: asyncio.AbstractEventLoop,
+    context: dict[str, Any],
+) -> None:
+    if isinstance(error := context.get("exception"), InvariantError):
+        violations.put_nowait(error)
     # uvloop reports data that arrives on a closed TLS connection as fatal. Its request has failed
     # in the ordinary way by then.
-    if "the handler is closed" not in str(context.get("exception")):
+    elif "the handler is closed" not in str(error):
         loop.default_exception_handler(context)
 
 
-async def _serve_node(
-    directory: NodeDirectory, config: NodeConfig, router: Router, activity: Activity
-) -> None:
+async def _serve_node(directory: NodeDirectory, config: NodeConfig, front_end: FrontEnd) -> None:
+    spool_files = SpoolFiles(directory.spool_directory)
+    spool_deletion = spool_files.delete_all_files()
     authenticator = Authenticator(directory.credentials_directory)
     async with AsyncExitStack() as stack, asyncio.TaskGroup() as group:
         storage = await open_storage(directory, config, stack, group)
         is_embedded = storage.peer_server is None
         await consume_bootstrap(directory, storage.log, is_embedded=is_embedded)
         replica = Replica(
-            config.name, storage.log, storage.store, activity, is_embedded=is_embedded
+            config.name, storage.log, storage.store, front_end.activity, is_embedded=is_embedded
         )
         await replica.load_state()
         group.create_task(replica.run())
         group.create_task(release_memory_periodically())
-        group.create_task(
-            serve_http(
-                router.handle_request,
-                host=config.get_bind_host(),
-                port=config.get_own_member().port,
-                tls=TlsFiles(directory.credentials_directory) if config.is_tls_enabled() else None,
-                max_discard_bytes=get_max_payload_length(replica.state.metadata.schema),
-            )
-        )
+        front_end.start_listening(replica, storage.store, storage.peer_server, stack, group)
         await retry_until_available(
             replica.run_read_barrier,
             _MEMBERSHIP_CHECK_SECONDS,
@@ -115,17 +127,20 @@ async def _serve_node(
         )
         _check_not_replaced(directory, config, replica)
         await replica.start_incarnation()
+        await spool_deletion
         services = start_services(
-            directory, config, authenticator, activity, replica, storage, stack, group
+            directory, config, authenticator, front_end, spool_files, replica, storage, stack, group
         )
         apis = DeviceApi(services), StatusApi(services), AdminApi(services), OperationsApi(services)
-        routes = (route for api in apis for route in api.get_routes())
-        router.open_routes(routes, lambda: services.backpressure.is_limiting_requests)
+        front_end.open_routes(
+            [route for api in apis for route in api.get_routes()], services.admission
+        )
         _logger.info(
             "serving",
             node=config.name,
             url=config.get_url(),
             version=replica.state.metadata.version,
+            worker_count=front_end.worker_count,
         )
         while True:
             await asyncio.sleep(_MEMBERSHIP_CHECK_SECONDS)

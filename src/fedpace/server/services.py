@@ -9,6 +9,8 @@ from fedpace.server.activity import Activity
 from fedpace.server.authentication import Authenticator
 from fedpace.server.backpressure import Backpressure
 from fedpace.server.config import NodeConfig
+from fedpace.server.http.rate_limit import RateLimiter
+from fedpace.server.ingest.admission import Admission
 from fedpace.server.ingest.spool import Spool
 from fedpace.server.ingest.uploads import Ingest
 from fedpace.server.old_copy.guard import OldCopyGuard
@@ -28,6 +30,8 @@ class Services:
     seal_reader: SealReader
     versions: VersionCatalog
     ingest: Ingest
+    admission: Admission
+    rate_limiter: RateLimiter
     monitor: HeartbeatMonitor
     leadership: Leadership
     activity: Activity

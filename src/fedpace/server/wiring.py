@@ -14,13 +14,14 @@ from fedpace.log.ledger_log import LedgerLog
 from fedpace.log.sqlite_log import SqliteLog
 from fedpace.maintenance.jobs import run_maintenance
 from fedpace.model.encoding import get_max_payload_length
-from fedpace.server.activity import Activity
+from fedpace.runtime.child_process import start_process
 from fedpace.server.authentication import Authenticator
 from fedpace.server.backpressure import Backpressure
 from fedpace.server.config import NodeConfig
 from fedpace.server.directory import NodeDirectory
-from fedpace.server.ingest.segment_writer import SegmentWriter
+from fedpace.server.ingest.admission import Admission
 from fedpace.server.ingest.spool import Spool
+from fedpace.server.ingest.spool_files import SpoolFiles
 from fedpace.server.ingest.uploads import Ingest
 from fedpace.server.old_copy.guard import OldCopyGuard
 from fedpace.server.publication.evaluation import Evaluator
@@ -29,7 +30,7 @@ from fedpace.server.publication.leadership import Leadership
 from fedpace.server.publication.missing_segments import MissingSegments
 from fedpace.server.publication.publisher import Publisher
 from fedpace.server.publication.sealer import Sealer
-from fedpace.server.publication.sum_process import SumProcess
+from fedpace.server.publication.sum_process import SumProcesses
 from fedpace.server.publication.summation import Summation
 from fedpace.server.publication.upgrader import Upgrader
 from fedpace.server.replica.broadcast import Broadcast
@@ -37,6 +38,7 @@ from fedpace.server.replica.heartbeats import HeartbeatMonitor
 from fedpace.server.replica.replica import Replica
 from fedpace.server.replica.versions import VersionCatalog
 from fedpace.server.services import Services
+from fedpace.server.workers.front_end import FrontEnd
 from fedpace.transport.http.server import check_port_is_free
 from fedpace.transport.peers import PeerClient, PeerServer
 from fedpace.transport.tls import TlsFiles
@@ -105,7 +107,8 @@ def start_services(
     directory: NodeDirectory,
     config: NodeConfig,
     authenticator: Authenticator,
-    activity: Activity,
+    front_end: FrontEnd,
+    spool_files: SpoolFiles,
     replica: Replica,
     storage: Storage,
     stack: AsyncExitStack,
@@ -117,20 +120,33 @@ def start_services(
         group.create_task(old_copy_guard.run())
     store, seal_reader = storage.store, SealReader(storage.store.read)
     broadcast = Broadcast(replica, storage.peer_server, storage.peer_client)
-    max_payload_length = get_max_payload_length(replica.state.metadata.schema)
+    schema, activity = replica.state.metadata.schema, front_end.activity
     spool = Spool(
-        directory.spool_directory,
+        spool_files,
         config.limits,
         broadcast,
-        max_payload_length,
+        get_max_payload_length(schema),
         store.topology.disk.space.check_free_space,
     )
     backpressure = Backpressure(replica)
-    segment_writer = SegmentWriter(replica, store, activity, backpressure)
+    ingest = Ingest(
+        schema,
+        config.limits,
+        authenticator,
+        front_end.reader,
+        store,
+        spool_files,
+        front_end.channel,
+    )
     versions = VersionCatalog(replica, store, seal_reader)
     monitor = HeartbeatMonitor(replica, storage.peer_client)
     missing = MissingSegments(replica, store)
-    sum_process = SumProcess(directory.files_directory, replica.state.metadata.schema)
+    sum_process = SumProcesses(
+        directory.files_directory,
+        schema,
+        front_end.fork_server.start_process if front_end.fork_server else start_process,
+        max(front_end.worker_count, 1),
+    )
     stack.callback(sum_process.close)
     summation = Summation(replica, store, monitor, missing, sum_process, storage.peer_client)
     leadership = Leadership(replica, monitor, Publisher(replica, store, summation, missing))
@@ -138,8 +154,8 @@ def start_services(
     if storage.peer_server is not None:
         summation.register_handler(storage.peer_server)
         monitor.register_handler(storage.peer_server, leadership.can_publish)
-    group.create_task(backpressure.run())
-    group.create_task(segment_writer.run())
+    group.create_task(backpressure.run(front_end.reader.shared))
+    group.create_task(ingest.run())
     group.create_task(run_maintenance(store, replica))
     if replica.is_embedded or config.get_own_member().is_voter:
         sealer, hook_process = Sealer(replica, store, monitor), HookProcess()
@@ -162,7 +178,18 @@ def start_services(
         store=store,
         seal_reader=seal_reader,
         versions=versions,
-        ingest=Ingest(replica, store, seal_reader, spool, segment_writer, config.limits),
+        ingest=ingest,
+        admission=Admission(
+            replica,
+            store,
+            seal_reader,
+            spool,
+            activity,
+            front_end.rate_limiter,
+            config.limits,
+            old_copy_guard,
+        ),
+        rate_limiter=front_end.rate_limiter,
         monitor=monitor,
         leadership=leadership,
         activity=activity,

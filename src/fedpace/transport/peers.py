@@ -5,16 +5,16 @@ retried. A handler runs to its end even if the caller has given up.
 """
 
 import asyncio
+import socket
 import ssl
 import time
 from collections import defaultdict, deque
 from collections.abc import Awaitable, Callable, Sequence
 
-import structlog
-
-from fedpace.errors import FedpaceError, InvariantError, UnavailableError
+from fedpace.errors import InvariantError, UnavailableError
 from fedpace.ledger.records import Member
 from fedpace.model.encoding import ByteBuffer
+from fedpace.runtime.handler_errors import report_handler_error
 from fedpace.transport.peer_connection import MAX_NAME_BYTES, Message, receive_message, send_message
 from fedpace.transport.socket_stream import SocketStream
 from fedpace.transport.stream_server import StreamServer, create_listener, open_tls_stream
@@ -24,10 +24,11 @@ PeerHandler = Callable[[bytes], Awaitable[bytes]]
 # Takes the body in aligned memory, which it may keep.
 BufferHandler = Callable[[memoryview], Awaitable[ByteBuffer]]
 
-_logger = structlog.get_logger()
-
 _RESULT_NAME, _ERROR_NAME = "result", "error"
 _MAX_IDLE_SECONDS = 60.0
+# A client that only writes replicas offers this ALPN name. It is legible before the handshake, so
+# the server can pass the connection to a worker. Release 0.1.0 ignores it.
+_REPLICA_PROTOCOL = "fedpace-replica"
 
 
 class PeerStoppedError(UnavailableError):
@@ -39,6 +40,8 @@ class PeerServer:
         self._host, self._port, self._tls = host, port, tls
         self._handlers: dict[str, BufferHandler] = {}
         self._server: StreamServer | None = None
+        # Takes a connection's descriptor, and returns whether another process now serves it.
+        self.pass_replica_connection: Callable[[int], bool] = lambda _: False
 
     def add_handler(self, name: str, handler: PeerHandler) -> None:
         """Serve calls of `name`. A FedpaceError from `handler` is reported to the caller."""
@@ -51,15 +54,26 @@ class PeerServer:
         self._handlers[name] = handler
 
     async def start(self) -> None:
-        context = self._tls.create_context(ssl.Purpose.CLIENT_AUTH)
-        context.num_tickets = 0  # No client resumes sessions.
-        listener = create_listener(self._host, self._port, "peer_port")
-        self._server = StreamServer(listener, context, self._serve_connection)
+        self._create_server().start_accepting(create_listener(self._host, self._port, "peer_port"))
+
+    def receive_replica_connections(self, unix_socket: socket.socket) -> None:
+        """Instead of `start`: serve the connections that `pass_replica_connection` passes."""
+        self._create_server().start_receiving(unix_socket)
 
     async def close(self) -> None:
         if (server := self._server) is not None:
             self._server = None
             await server.close()
+
+    def _create_server(self) -> StreamServer:
+        context = self._tls.create_context(ssl.Purpose.CLIENT_AUTH)
+        context.num_tickets = 0  # No client resumes sessions.
+        self._server = StreamServer(context, self._serve_connection, self._divert_connection)
+        return self._server
+
+    def _divert_connection(self, connection: SocketStream) -> bool:
+        is_replica = _REPLICA_PROTOCOL.encode() in connection.peek_bytes()
+        return is_replica and self.pass_replica_connection(connection.get_descriptor())
 
     async def _serve_connection(self, connection: SocketStream) -> None:
         while True:
@@ -71,15 +85,16 @@ class PeerServer:
                 raise UnavailableError("no such handler")
             name, body = _RESULT_NAME, await self._handlers[request.name](request.body)
         except Exception as error:
-            if not isinstance(error, FedpaceError):
-                _logger.exception("peer handler failed", name=request.name)
+            report_handler_error(request.name, error)
             name, body = _ERROR_NAME, str(error).encode()
         await send_message(connection, name, [body])
 
 
 class PeerClient:
-    def __init__(self, tls: TlsFiles) -> None:
+    def __init__(self, tls: TlsFiles, *, writes_replicas: bool = False) -> None:
         self._context = tls.create_context(ssl.Purpose.SERVER_AUTH)
+        if writes_replicas:
+            self._context.set_alpn_protocols([_REPLICA_PROTOCOL])
         # By host and port: each idle connection and the end of its last call, oldest first.
         self._pools: defaultdict[tuple[str, int], deque[tuple[SocketStream, float]]] = defaultdict(
             deque

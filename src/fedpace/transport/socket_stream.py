@@ -72,6 +72,20 @@ class SocketStream:
         """Return the next connection of a listening socket."""
         return (await self._call_socket(math.inf, self._socket.accept))[0]
 
+    async def receive_socket(self) -> socket.socket:
+        """Return the next socket that `socket.send_fds` has sent to this Unix socket."""
+        message = await self._call_socket(math.inf, socket.recv_fds, self._socket, 1, 1)
+        if not message[1]:
+            raise ConnectionResetError("no descriptor was received")
+        return socket.socket(fileno=message[1][0])
+
+    def get_descriptor(self) -> int:
+        return self._descriptor
+
+    def peek_bytes(self) -> bytes:
+        """Return input that has arrived, without consuming it. TLS must not have started."""
+        return self._socket.recv(_RECORD_BYTES, socket.MSG_PEEK)
+
     async def wait_for_input(self, deadline: float) -> None:
         """Return when a read is likely to succeed. It always lets other tasks run first."""
         if isinstance(self._socket, ssl.SSLSocket) and self._socket.pending():

@@ -11,6 +11,7 @@ from typing import NoReturn
 import structlog
 
 from fedpace.errors import InputError
+from fedpace.runtime.handler_errors import report_handler_error
 from fedpace.runtime.slots import NewestFirstSlots
 from fedpace.transport.socket_stream import SocketStream
 
@@ -20,7 +21,8 @@ _BACKLOG = 32_768
 _MAX_CONNECTION_COUNT = 32_768
 # Left to files, peers and etcd, however many devices connect.
 _RESERVED_DESCRIPTOR_COUNT = 1024
-_ACCEPT_BATCH_SIZE = 128
+# Small, so that processes that share a listener also share a burst.
+_ACCEPT_BATCH_SIZE = 16
 _POLL_SECONDS = 0.02
 _HANDSHAKE_TIMEOUT_SECONDS = 60.0
 # Per server. It bounds the work ahead of a replication write or a peer's handshake in the threads.
@@ -71,34 +73,53 @@ def _set_options(stream_socket: socket.socket) -> None:
     stream_socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
 
 
-def _compute_connection_limit() -> int:
+def _compute_connection_limit(process_count: int) -> int:
+    max_count = _MAX_CONNECTION_COUNT // process_count
     descriptor_count = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
     if descriptor_count == resource.RLIM_INFINITY:
-        return _MAX_CONNECTION_COUNT
+        return max_count
     reserved_count = min(_RESERVED_DESCRIPTOR_COUNT, descriptor_count // 2)
-    return min(descriptor_count - reserved_count, _MAX_CONNECTION_COUNT)
+    return min(descriptor_count - reserved_count, max_count)
 
 
 class StreamServer:
-    """Runs `serve_stream` for each connection, and closes it on return or after an OSError."""
+    """Runs `serve_stream` for each connection, and closes it on return or after an OSError.
+
+    `divert_stream` sees a TLS connection before its handshake, and returns True if it took over.
+    """
 
     def __init__(
         self,
-        listener: socket.socket,
         context: ssl.SSLContext | None,
         serve_stream: Callable[[SocketStream], Awaitable[None]],
+        divert_stream: Callable[[SocketStream], bool] = lambda _: False,
     ) -> None:
         self._context, self._serve_stream = context, serve_stream
-        self._listener = SocketStream(listener)
+        self._divert_stream = divert_stream
         self._handshake_slots = NewestFirstSlots(_MAX_HANDSHAKE_COUNT)
         self._streams: dict[asyncio.Task[None], SocketStream] = {}
-        self._accept_task = asyncio.create_task(self._accept_connections())
+        self._listeners: dict[asyncio.Task[NoReturn], SocketStream] = {}
+
+    def start_accepting(self, listener_socket: socket.socket, process_count: int = 1) -> None:
+        listener, max_count = (
+            SocketStream(listener_socket),
+            _compute_connection_limit(process_count),
+        )
+        task = asyncio.create_task(self._accept_connections(listener.accept_socket, max_count))
+        self._listeners[task] = listener
+
+    def start_receiving(self, unix_socket: socket.socket) -> None:
+        """Serve the connections whose descriptors another process sends."""
+        source, max_count = SocketStream(unix_socket), _compute_connection_limit(1)
+        task = asyncio.create_task(self._accept_connections(source.receive_socket, max_count))
+        self._listeners[task] = source
 
     async def close(self, grace_seconds: float = 0.0) -> None:
         """Stop accepting, let sends in progress continue for `grace_seconds`, and cancel all."""
-        self._accept_task.cancel()
-        await asyncio.wait([self._accept_task])
-        self._listener.close()
+        for accept_task, listener in self._listeners.items():
+            accept_task.cancel()
+            await asyncio.wait([accept_task])
+            listener.close()
         for _ in range(round(grace_seconds / _POLL_SECONDS)):
             if any(stream.is_sending for stream in self._streams.values()):
                 await asyncio.sleep(_POLL_SECONDS)
@@ -106,14 +127,15 @@ class StreamServer:
             task.cancel()
         await asyncio.gather(*self._streams, return_exceptions=True)
 
-    async def _accept_connections(self) -> NoReturn:
-        max_count = _compute_connection_limit()
+    async def _accept_connections(
+        self, accept_socket: Callable[[], Awaitable[socket.socket]], max_count: int
+    ) -> NoReturn:
         while True:
             for _ in range(_ACCEPT_BATCH_SIZE):
                 while len(self._streams) >= max_count:
                     await asyncio.sleep(_POLL_SECONDS)
                 try:
-                    stream = SocketStream(await self._listener.accept_socket())
+                    stream = SocketStream(await accept_socket())
                 except OSError as error:
                     _logger.warning("cannot accept a connection", cause=str(error))
                     await asyncio.sleep(_POLL_SECONDS)
@@ -129,12 +151,14 @@ class StreamServer:
                 if self._context is not None:
                     await self._perform_handshake(stream, self._context)
                 await self._serve_stream(stream)
-        except Exception:
-            _logger.exception("connection failed")
+        except Exception as error:
+            report_handler_error("connection", error)
 
     async def _perform_handshake(self, stream: SocketStream, context: ssl.SSLContext) -> None:
         deadline = asyncio.get_running_loop().time() + _HANDSHAKE_TIMEOUT_SECONDS
         await stream.wait_for_input(deadline)
+        if self._divert_stream(stream):
+            raise ConnectionAbortedError("another process serves the connection")
         async with self._handshake_slots.hold_slot(deadline):
             if stream.is_closed_by_peer():
                 raise ConnectionResetError("the client left before its handshake")

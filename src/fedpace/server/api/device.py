@@ -6,19 +6,12 @@ version or says that something does not exist.
 
 from fedpace.ledger.check_in import build_check_in, compute_wait_seconds
 from fedpace.ledger.records import StoredWeights
-from fedpace.protocol.admin_messages import RecentRefusal
-from fedpace.protocol.messages import (
-    FEATURES_HEADER,
-    UploadProgress,
-    parse_features,
-    validate_device_id,
-)
+from fedpace.protocol.messages import FEATURES_HEADER, parse_features, validate_device_id
 from fedpace.protocol.reasons import Reason, RefusedError
 from fedpace.protocol.tokens import Role, format_subject
-from fedpace.server.api.rate_limit import RateLimiter
 from fedpace.server.http.downloads import build_download_response
-from fedpace.server.http.routing import Route, convert_to_refusal, get_model_prefix
-from fedpace.server.ingest.upload_request import parse_upload_request
+from fedpace.server.http.routing import Route, get_model_prefix
+from fedpace.server.ingest.uploads import UPDATE_PATTERN
 from fedpace.server.replica.receipts import build_receipt, find_update
 from fedpace.server.services import Services
 from fedpace.transport.http.messages import Request, Response, build_json_response, parse_integer
@@ -29,7 +22,7 @@ _DEVICE_SUBJECT_PREFIX = format_subject(Role.DEVICE, "")
 class DeviceApi:
     def __init__(self, services: Services) -> None:
         self._services, self._replica = services, services.replica
-        self._rate_limiter = RateLimiter(services.config.limits)
+        self._rate_limiter = services.rate_limiter
 
     def get_routes(self) -> list[Route]:
         prefix = get_model_prefix(self._replica.state.metadata.model_name)
@@ -37,18 +30,20 @@ class DeviceApi:
             Route("check_in", f"{prefix}/check-in/(.*)", {"GET": self._check_in}),
             Route(
                 "update",
-                f"{prefix}/updates/([^/]*)/(.*)",
-                {"PUT": self._upload_update, "GET": self._get_receipt},
+                prefix + UPDATE_PATTERN,
+                {"PUT": self._services.ingest.handle_upload, "GET": self._get_receipt},
             ),
             Route(
                 "download",
                 f"{prefix}/versions/([^/]*)/(training|inference)",
                 {"GET": self._download_weights},
+                is_immutable=True,
             ),
             Route(
                 "weights",
                 f"{prefix}/weights/([^/]*)/([0-9a-f]{{64}})",
                 {"GET": self._download_by_digest},
+                is_immutable=True,
             ),
             Route("authorization", f"{prefix}/authorization", {"GET": self._check_authorization}),
             Route("schema", f"{prefix}/schema", {"GET": self._get_schema}),
@@ -103,22 +98,6 @@ class DeviceApi:
         self._admit_request(request, None)
         return build_json_response({"status": "ok"})
 
-    async def _upload_update(self, request: Request, version_text: str, device_id: str) -> Response:
-        self._admit_request(request, device_id)
-        base_version = parse_integer("base_version", version_text)
-        try:
-            metadata = self._replica.state.metadata
-            upload = parse_upload_request(
-                metadata.schema, device_id, base_version, request.headers, metadata.format_version
-            )
-            if (guard := self._services.old_copy_guard) is not None:
-                guard.check_claim(device_id, base_version, upload.base_digest)
-            result = await self._services.ingest.accept_upload(upload, request.body)
-        except Exception as error:
-            self._record_refusal(device_id, base_version, convert_to_refusal(error).reason)
-            raise
-        return build_json_response(result, 202 if isinstance(result, UploadProgress) else 200)
-
     async def _get_receipt(self, request: Request, version_text: str, device_id: str) -> Response:
         self._admit_request(request, device_id)
         base_version = parse_integer("base_version", version_text)
@@ -137,15 +116,6 @@ class DeviceApi:
     async def _get_schema(self, request: Request) -> Response:
         self._admit_request(request, None)
         return build_json_response(self._replica.state.metadata.schema)
-
-    def _record_refusal(self, device_id: str, base_version: int, reason: Reason) -> None:
-        replica, versions = self._replica, self._replica.state.metadata.versions
-        # For a base version that is no longer in memory, the oldest one gives a lower bound.
-        known_version = max(base_version, next(iter(versions)))
-        entry = versions.get(known_version) or replica.state.get_current_entry()
-        now = replica.clock.get_time()
-        refusal = RecentRefusal(now, replica.node_name, device_id, base_version, reason)
-        self._services.activity.record_refusal(refusal, now - entry.time_seconds)
 
     def _admit_request(self, request: Request, device_id: str | None) -> str:
         """Check the identifier, the credential and the rate limit. Return the token's subject."""

@@ -5,11 +5,10 @@ import re
 from collections.abc import Awaitable, Callable, Iterable, Mapping
 from typing import NamedTuple
 
-import structlog
-
 from fedpace.errors import FedpaceError, InputError
 from fedpace.extents.space import DiskFullError
 from fedpace.protocol.reasons import Reason, RefusedError
+from fedpace.runtime.handler_errors import report_handler_error
 from fedpace.server.activity import Activity
 from fedpace.server.http.request_queue import RequestQueue
 from fedpace.transport.http.messages import (
@@ -20,8 +19,6 @@ from fedpace.transport.http.messages import (
     shorten_text,
 )
 
-_logger = structlog.get_logger()
-
 
 class Route(NamedTuple):
     """Each handler receives the request and the groups of `pattern`, and checks the credential."""
@@ -29,6 +26,9 @@ class Route(NamedTuple):
     name: str
     pattern: str
     handlers: Mapping[str, Callable[..., Awaitable[Response]]]  # By method. GET also serves HEAD.
+    # Every device credential may GET it, and `build_download_response` answers with content that
+    # depends only on the path. Workers then serve it from their caches.
+    is_immutable: bool = False
 
 
 def get_model_prefix(model_name: str) -> str:
@@ -59,29 +59,44 @@ class Router:
         while self._active_count:
             await asyncio.sleep(0.01)
 
+    def has_endpoint(self, request: Request) -> bool:
+        method = "GET" if request.method == "HEAD" else request.method
+        for pattern, route in self._routes:
+            if method in route.handlers and pattern.fullmatch(request.path):
+                return True
+        return False
+
+    async def call_endpoint(self, request: Request) -> Response:
+        """As `handle_request`, for a request that a worker has queued, and counts and refuses."""
+        return await self._call_handler(request, *self._find_route(request))
+
     async def handle_request(self, request: Request) -> Response:
         route_name = "unknown"
         self._active_count += 1
         try:
             route, arguments = self._find_route(request)
             route_name = route.name
-            if (turn := self._queues[route_name].acquire_admission()) is not None:
-                await turn
-            handler = route.handlers.get("GET" if request.method == "HEAD" else request.method)
-            if handler is None:
-                response = self._refuse_method(request, route)
-            else:
-                response = await handler(request, *arguments)
+            if (admission := self._queues[route_name].acquire_admission()) is not None:
+                await admission
+            response = await self._call_handler(request, route, arguments)
         except Exception as error:
             refusal = convert_to_refusal(error)
-            if not isinstance(error, FedpaceError | BodyInterruptedError):
-                _logger.exception("request failed", route=route_name)
+            if not isinstance(error, BodyInterruptedError):
+                report_handler_error(route_name, error)
             self._activity.refusal_counts[refusal.reason] += 1
             response = build_refusal_response(refusal)
         finally:
             self._active_count -= 1
         self._activity.response_counts[route_name, response.status] += 1
         return response
+
+    def _call_handler(
+        self, request: Request, route: Route, arguments: tuple[str, ...]
+    ) -> Awaitable[Response]:
+        method = "GET" if request.method == "HEAD" else request.method
+        if (handler := route.handlers.get(method)) is None:
+            return self._refuse_method(request, route)
+        return handler(request, *arguments)
 
     def _find_route(self, request: Request) -> tuple[Route, tuple[str, ...]]:
         if not self._routes:
@@ -94,7 +109,7 @@ class Router:
             Reason.UNKNOWN_PATH, f"no model or endpoint has path={shorten_text(request.path)}"
         )
 
-    def _refuse_method(self, request: Request, route: Route) -> Response:
+    async def _refuse_method(self, request: Request, route: Route) -> Response:
         methods = ", ".join([*route.handlers, *(["HEAD"] if "GET" in route.handlers else [])])
         message = f"method must be one of {methods}, got {shorten_text(request.method)}"
         response = build_refusal_response(RefusedError(Reason.METHOD_NOT_ALLOWED, message))

@@ -1,7 +1,6 @@
 """Validates uploads and makes them durable, in batches.
 
-Commit order: the segment on two of three disks, then its record. Only the ledger order decides
-which of several concurrent duplicates counts, so callers read the outcome from the state.
+Commit order: the segment on two of three disks, then its record, which the ledger process appends.
 """
 
 import asyncio
@@ -9,9 +8,8 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 
-from fedpace.errors import UnavailableError
 from fedpace.extents.store import ExtentStore
-from fedpace.ledger.records import SegmentRecord, UpdateHeader
+from fedpace.ledger.records import UpdateHeader
 from fedpace.model.encoding import (
     ByteBuffer,
     compute_payload_norm,
@@ -19,14 +17,15 @@ from fedpace.model.encoding import (
     get_max_payload_length,
 )
 from fedpace.model.schema import ModelSchema
+from fedpace.protocol.messages import Receipt
 from fedpace.protocol.reasons import RefusedError
 from fedpace.runtime.failpoints import reach_failpoint
-from fedpace.server.activity import Activity
-from fedpace.server.backpressure import Backpressure
+from fedpace.server.ingest.calls import COMMIT_SEGMENT, StoredSegment
 from fedpace.server.ingest.throttle import CommitThrottle
 from fedpace.server.ingest.upload_request import UploadRequest, validate_payload
 from fedpace.server.replica.batching import Batcher, compute_batch_interval
-from fedpace.server.replica.replica import Replica
+from fedpace.server.replica.view import ViewReader
+from fedpace.transport.channel import Channel
 
 _SEGMENT_BYTES = 8 << 20
 # A header is at most 200 bytes, which keeps the record well under MAX_RECORD_BYTES.
@@ -45,23 +44,22 @@ class _Upload:
     payload: ByteBuffer
     norm: float
     refusal: RefusedError | None = None
+    receipt: Receipt | None = None
 
 
 class SegmentWriter:
     def __init__(
-        self, replica: Replica, store: ExtentStore, activity: Activity, backpressure: Backpressure
+        self, schema: ModelSchema, reader: ViewReader, store: ExtentStore, ledger: Channel
     ) -> None:
-        self._replica, self._store, self._activity = replica, store, activity
-        max_payload_length = get_max_payload_length(replica.state.metadata.schema)
+        self._schema, self._reader, self._store, self._ledger = schema, reader, store, ledger
+        max_payload_length = get_max_payload_length(schema)
         self._threads = ThreadPoolExecutor(_VALIDATION_THREAD_COUNT, "validation")
-        self._throttle = CommitThrottle(backpressure)
+        self._throttle = CommitThrottle(reader.shared)
         self._batcher = Batcher(
             self._write_segment,
             max_batch_size=min(max(_SEGMENT_BYTES // max_payload_length, 1), _MAX_HEADER_COUNT),
             max_concurrent_batches=_MAX_CONCURRENT_SEGMENTS,
-            get_interval_seconds=lambda: compute_batch_interval(
-                len(replica.state.metadata.members)
-            ),
+            get_interval_seconds=lambda: compute_batch_interval(len(reader.view.members)),
             wait_before_batch=self._throttle.wait_before_commit,
         )
 
@@ -69,12 +67,12 @@ class SegmentWriter:
         with self._threads:
             await self._batcher.run()
 
-    async def write_upload(self, request: UploadRequest, payload: ByteBuffer) -> None:
-        """Return once this node has applied the upload's record, which is also a read barrier.
+    async def write_upload(self, request: UploadRequest, payload: ByteBuffer) -> Receipt | None:
+        """Return once this node has applied the upload's record; None if it may have been ignored.
 
         A malformed payload raises RefusedError, and is not stored.
         """
-        arguments = self._replica.state.metadata.schema, payload, request.encoding
+        arguments = self._schema, payload, request.encoding
         # Right after its arrival the payload is in the CPU cache, and its norm costs little.
         if len(payload) <= _INLINE_BYTES:
             norm = _compute_norm(*arguments)
@@ -85,34 +83,27 @@ class SegmentWriter:
         if upload.refusal is not None:
             # A new exception, so that no reference cycle keeps the payload in memory.
             raise RefusedError(*upload.refusal.args)
+        return upload.receipt
 
     async def _write_segment(self, uploads: list[_Upload]) -> None:
-        replica = self._replica
-        arguments = uploads, replica.state.metadata.settings.max_update_norm
+        arguments = uploads, (await self._reader.read_view()).max_update_norm
         if sum(len(upload.payload) for upload in uploads) <= _INLINE_BYTES:
             headers = _validate_uploads(*arguments)
         else:
             headers = await asyncio.wrap_future(self._threads.submit(_validate_uploads, *arguments))
         if not headers:
             return
-        if not replica.has_quorum:
-            # Without this, retries during an outage would fill the disks with unrecorded segments.
-            await replica.run_read_barrier()
-        payloads = [upload.payload for upload in uploads if upload.refusal is None]
+        uploads = [upload for upload in uploads if upload.refusal is None]
         # Read before the write: a fence in between must invalidate the record.
-        incarnation, start_time = replica.incarnation, time.monotonic()
+        incarnation, start_time = self._reader.view.incarnation, time.monotonic()
         reach_failpoint("upload.before_segment")
-        extent = await self._store.append("payload", payloads)
+        extent = await self._store.append("payload", [upload.payload for upload in uploads])
         reach_failpoint("upload.after_segment")
-        now = replica.clock.get_time()
-        if not await replica.commit_record(
-            SegmentRecord(replica.node_name, incarnation, now, extent, headers)
-        ):
-            raise UnavailableError(f"this node's incarnation={incarnation} was fenced")
-        reach_failpoint("upload.after_append")
-        duration_seconds = time.monotonic() - start_time
-        self._activity.commit_seconds.observe(duration_seconds)
-        self._throttle.record_commit(duration_seconds)
+        segment = StoredSegment(incarnation, extent, headers, time.monotonic() - start_time)
+        receipts = await self._ledger.call(COMMIT_SEGMENT, segment)
+        for upload, receipt in zip(uploads, receipts, strict=True):
+            upload.receipt = receipt
+        self._throttle.record_commit(time.monotonic() - start_time)
 
 
 def _compute_norm(schema: ModelSchema, payload: ByteBuffer, encoding: int) -> float:
@@ -139,6 +130,8 @@ def _validate_uploads(uploads: list[_Upload], max_update_norm: float) -> list[Up
                 upload.norm,
                 request.encoding,
                 offset,
+                request.work_fraction,
+                request.downloaded_bytes,
             )
         )
         offset += len(upload.payload)

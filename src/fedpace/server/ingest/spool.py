@@ -1,48 +1,41 @@
-"""Partial uploads on disk: slow bodies, interrupted bodies and ranges of a resumable upload.
+"""The ledger process's index of partial uploads: slow bodies, interrupted bodies and ranges.
 
-Nothing here is acknowledged, so nothing is fsynced and a restart discards it all. A key includes
-the payload's digest, so concurrent writers of one key write the same bytes.
+It bounds the spool's size and each device's part of it. A writer reports a file after writing it,
+so the spool can exceed its limit only by the writes in progress.
 """
 
-import errno
-import os
-import shutil
 import time
 from collections import OrderedDict
 from collections.abc import Callable
-from contextlib import suppress
-from pathlib import Path
-from typing import NamedTuple
 
-from fedpace.errors import UnavailableError
-from fedpace.model.encoding import ByteBuffer
+import msgspec
+
 from fedpace.protocol.reasons import Reason, RefusedError
 from fedpace.server.config import Limits
+from fedpace.server.ingest import calls
+from fedpace.server.ingest.calls import PartialUpload
+from fedpace.server.ingest.spool_files import SpoolFiles
 from fedpace.server.replica.broadcast import Broadcast
+from fedpace.transport.channel import Channel
 
 _PEER_TIMEOUT_SECONDS = 1.0
 _MINIMUM_PEER_BYTES_PER_SECOND = 10e6
 # Charged for each entry on top of its bytes, which bounds the number of entries.
 _ENTRY_BYTES = 32 << 10
-
-
-class _Entry(NamedTuple):
-    length: int
-    write_time: float
+# A device has one upload in progress, and after a loss of its state perhaps an earlier one.
+MAX_DEVICE_ENTRY_COUNT = 2
 
 
 class Spool:
     def __init__(
         self,
-        directory: Path,
+        files: SpoolFiles,
         limits: Limits,
         broadcast: Broadcast,
         max_payload_length: int,
         check_free_space: Callable[[], None],
     ) -> None:
-        shutil.rmtree(directory, ignore_errors=True)
-        self._directory, self._limits = directory, limits
-        self._check_free_space = check_free_space
+        self._files, self._limits, self._check_free_space = files, limits, check_free_space
         transfer_seconds = max_payload_length / _MINIMUM_PEER_BYTES_PER_SECOND
         self._query_members = broadcast.register_query(
             "partial",
@@ -51,86 +44,88 @@ class Spool:
             bytes,
             timeout_seconds=_PEER_TIMEOUT_SECONDS + transfer_seconds,
         )
-        self._entries: OrderedDict[str, _Entry] = OrderedDict()  # Least recently written first.
+        # Both have the least recently written first. An entry includes the time of its last write.
+        self._entries: OrderedDict[str, tuple[PartialUpload, float]] = OrderedDict()
+        self._device_keys: dict[str, list[str]] = {}
         self.used_bytes = 0
 
-    def get_length(self, key: str) -> int:
-        entry = self._entries.get(key)
-        return 0 if entry is None else entry.length
+    def add_handlers(self, channel: Channel) -> None:
+        channel.add_handler(calls.RECORD_PARTIAL, self._record_partial)
+        channel.add_handler(calls.FIND_PARTIAL, self._find_partial)
+        channel.add_handler(calls.DISCARD_PARTIAL, self._discard_partial)
 
-    def read_bytes(self, key: str) -> bytes:
-        """Return the bytes held for `key`; after a read error, none."""
-        if key not in self._entries:
-            return b""
-        with suppress(OSError):
-            data = (self._directory / key).read_bytes()
-            if len(data) == self.get_length(key):
-                return data
-        self.discard_entry(key)
-        return b""
-
-    def write_bytes(self, key: str, offset: int, data: ByteBuffer) -> None:
-        """Store `data` at `offset`, unless an eviction has left a gap before it."""
-        self._evict_entries(len(data))
-        self._check_free_space()  # The spool may be larger than reserved_disk_bytes.
-        length = self.get_length(key)
-        if offset > length or not data:
-            return
-        if key not in self._entries:
-            self.used_bytes += _ENTRY_BYTES
-        new_length = max(length, offset + len(data))
-        self._entries[key] = _Entry(new_length, time.monotonic())
-        self._entries.move_to_end(key)
-        self.used_bytes += new_length - length
-        try:
-            if length == 0:
-                self._directory.mkdir(exist_ok=True)
-            descriptor = os.open(f"{self._directory}/{key}", os.O_WRONLY | os.O_CREAT, 0o600)
-            try:
-                if os.pwrite(descriptor, data, offset) < len(data):
-                    raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
-            finally:
-                os.close(descriptor)
-        except OSError as error:
-            self.discard_entry(key)
-            raise UnavailableError(f"cannot spool the upload: {error.strerror}") from error
-
-    def discard_entry(self, key: str) -> None:
-        if (entry := self._entries.pop(key, None)) is not None:
-            self.used_bytes -= entry.length + _ENTRY_BYTES
-            with suppress(OSError):
-                (self._directory / key).unlink()
+    def discard_superseded_entries(self, device_id: str, base_version: int) -> None:
+        """The device has an accepted update for `base_version`."""
+        for key in list(self._device_keys.get(device_id, ())):
+            if self._entries[key][0].base_version <= base_version:
+                self._discard_entry(key)
 
     def discard_idle_entries(self) -> None:
         """Free disk space. A full disk admits no upload, so no write would ever evict these."""
-        oldest_time = time.monotonic() - self._limits.body_idle_timeout_seconds
-        while (
-            self._entries
-            and (item := next(iter(self._entries.items())))[1].write_time < oldest_time
-        ):
-            self.discard_entry(item[0])
+        while self._discard_oldest_entry(self._limits.body_idle_timeout_seconds):
+            pass
 
-    async def fetch_from_peers(self, key: str) -> None:
-        """Extend the entry with whatever more another node holds of the same upload."""
-        offset = self.get_length(key)
-        parts = filter(None, (await self._query_members((key, offset))).values())
-        self.write_bytes(key, offset, max(parts, key=len, default=b""))
-
-    async def _answer_query(self, query: tuple[str, int]) -> bytes:
-        key, offset = query
-        return self.read_bytes(key)[offset:] if self.get_length(key) > offset else b""
-
-    def _evict_entries(self, required_bytes: int) -> None:
-        limits, now = self._limits, time.monotonic()
-        while self._entries:
-            key, entry = next(iter(self._entries.items()))
-            idle_seconds = now - entry.write_time
-            is_full = self.used_bytes + required_bytes > limits.upload_spool_bytes
-            if not is_full and idle_seconds < limits.partial_upload_seconds:
-                return
-            if is_full and idle_seconds < limits.body_idle_timeout_seconds:
+    def _record_partial(self, partial: PartialUpload) -> None:
+        limits = self._limits
+        self._remove_entry(partial.key)
+        self._entries[partial.key] = partial, time.monotonic()
+        own_keys = self._device_keys.setdefault(partial.device_id, [])
+        own_keys.append(partial.key)
+        self.used_bytes += partial.length + _ENTRY_BYTES
+        while len(own_keys) > (1 if self._is_full() else MAX_DEVICE_ENTRY_COUNT):
+            self._discard_entry(own_keys[0])
+        while self._discard_oldest_entry(limits.partial_upload_seconds):
+            pass
+        while self._is_full():
+            if not self._discard_oldest_entry(limits.body_idle_timeout_seconds):
+                self._discard_entry(partial.key)
                 raise RefusedError(
                     Reason.OVERLOADED,
                     f"uploads in progress fill upload_spool_bytes={limits.upload_spool_bytes}",
                 )
-            self.discard_entry(key)
+
+    async def _find_partial(self, partial: PartialUpload) -> int:
+        if (offset := self._get_length(partial.key)) < partial.length:
+            parts = filter(None, (await self._query_members((partial.key, offset))).values())
+            if data := max(parts, key=len, default=b""):
+                self._check_free_space()
+                length = await self._files.write_bytes(partial.key, offset, data)
+                self._record_partial(msgspec.structs.replace(partial, length=length))
+        return self._get_length(partial.key)
+
+    async def _discard_partial(self, key: str) -> None:
+        if self._remove_entry(key):
+            await self._files.delete_file(key)
+
+    async def _answer_query(self, query: tuple[str, int]) -> bytes:
+        key, offset = query
+        return (
+            (await self._files.read_bytes(key))[offset:] if self._get_length(key) > offset else b""
+        )
+
+    def _is_full(self) -> bool:
+        return self.used_bytes > self._limits.upload_spool_bytes
+
+    def _get_length(self, key: str) -> int:
+        return self._entries[key][0].length if key in self._entries else 0
+
+    def _discard_oldest_entry(self, minimum_idle_seconds: float) -> bool:
+        for key, (_, write_time) in self._entries.items():
+            if is_idle := time.monotonic() - write_time >= minimum_idle_seconds:
+                self._discard_entry(key)
+            return is_idle
+        return False
+
+    def _discard_entry(self, key: str) -> None:
+        self._remove_entry(key)
+        self._files.delete_file(key)
+
+    def _remove_entry(self, key: str) -> bool:
+        if key not in self._entries:
+            return False
+        partial, _ = self._entries.pop(key)
+        self.used_bytes -= partial.length + _ENTRY_BYTES
+        self._device_keys[partial.device_id].remove(key)
+        if not self._device_keys[partial.device_id]:
+            del self._device_keys[partial.device_id]
+        return True

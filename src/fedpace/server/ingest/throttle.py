@@ -3,7 +3,8 @@
 import asyncio
 import time
 
-from fedpace.server.backpressure import POLL_SECONDS, Backpressure
+from fedpace.server.backpressure import POLL_SECONDS
+from fedpace.server.replica.view import SharedValues
 
 # Commits start this many of their own durations apart, so slower nodes yield more.
 _SPACING_RATIO = 4.0
@@ -14,7 +15,7 @@ _MAX_SPACING_SECONDS = 2.0
 
 
 class CommitThrottle:
-    def __init__(self, backpressure: Backpressure) -> None:
+    def __init__(self, backpressure: SharedValues) -> None:
         self._backpressure = backpressure
         self._start_time = self._duration_seconds = 0.0
 
@@ -29,7 +30,7 @@ class CommitThrottle:
         self._duration_seconds = duration_seconds
 
     def _compute_spacing(self) -> float:
-        seconds = max(
+        seconds: float = max(
             _SPACING_RATIO * self._duration_seconds,
             _EXCESS_RATIO * self._backpressure.excess_seconds,
         )

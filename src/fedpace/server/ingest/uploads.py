@@ -1,134 +1,92 @@
-"""The path of one upload: admission from its headers, the body, validation, commit, receipt."""
+"""The path of one upload: its credential, admission from its headers, the body, and the receipt.
+
+It runs in a worker process, or in the ledger process of a node without workers.
+"""
 
 from fedpace.errors import UnavailableError
 from fedpace.extents.store import ExtentStore
-from fedpace.history.seal_reader import SealReader
-from fedpace.ledger.devices import Device
-from fedpace.ledger.state import LedgerState
-from fedpace.model.encoding import ByteBuffer, get_max_payload_length
-from fedpace.protocol.messages import Receipt, UploadProgress
-from fedpace.protocol.reasons import Reason, RefusedError
+from fedpace.model.encoding import ByteBuffer
+from fedpace.model.schema import ModelSchema
+from fedpace.protocol.messages import Receipt, UploadProgress, validate_device_id
+from fedpace.protocol.reasons import RefusedError
+from fedpace.server.authentication import Authenticator
 from fedpace.server.config import Limits
+from fedpace.server.http.routing import convert_to_refusal
+from fedpace.server.ingest import calls
 from fedpace.server.ingest.receiver import Receiver
 from fedpace.server.ingest.segment_writer import SegmentWriter
-from fedpace.server.ingest.spool import Spool
-from fedpace.server.ingest.upload_request import UploadRequest
-from fedpace.server.replica.receipts import build_receipt, find_update
-from fedpace.server.replica.replica import Replica
-from fedpace.transport.http.messages import Body
+from fedpace.server.ingest.spool_files import SpoolFiles
+from fedpace.server.ingest.upload_request import UploadRequest, parse_upload_request
+from fedpace.server.replica.view import ViewReader
+from fedpace.transport.channel import Channel
+from fedpace.transport.http.messages import (
+    Body,
+    Request,
+    Response,
+    build_json_response,
+    parse_integer,
+)
 
-# Twice the largest seal_bytes. A full etcd would refuse even the seal record that could free it.
-_MAX_UNSEALED_BYTES = 512 << 20
+# Follows the model's prefix. Its groups are the base version and the device.
+UPDATE_PATTERN = "/updates/([^/]*)/(.*)"
 
 
 class Ingest:
+    """Keep `run` running."""
+
     def __init__(
         self,
-        replica: Replica,
-        store: ExtentStore,
-        seal_reader: SealReader,
-        spool: Spool,
-        segment_writer: SegmentWriter,
+        schema: ModelSchema,
         limits: Limits,
+        authenticator: Authenticator,
+        reader: ViewReader,
+        store: ExtentStore,
+        spool_files: SpoolFiles,
+        ledger: Channel,
     ) -> None:
-        self._replica, self._store, self._seal_reader = replica, store, seal_reader
-        self._spool, self._segment_writer, self._limits = spool, segment_writer, limits
-        max_payload_length = get_max_payload_length(replica.state.metadata.schema)
-        self._receiver = Receiver(limits, spool, max_payload_length)
+        self._schema, self._authenticator = schema, authenticator
+        self._reader, self._ledger = reader, ledger
+        check_free_space = store.topology.disk.space.check_free_space
+        self._receiver = Receiver(limits, spool_files, ledger, check_free_space)
+        self._segment_writer = SegmentWriter(schema, reader, store, ledger)
 
-    async def accept_upload(self, upload: UploadRequest, body: Body) -> Receipt | UploadProgress:
+    async def run(self) -> None:
+        await self._segment_writer.run()
+
+    async def handle_upload(self, request: Request, version_text: str, device_id: str) -> Response:
+        validate_device_id(device_id)
+        view = await self._reader.read_view()
+        self._authenticator.authorize_device(view, request.headers.get("authorization"), device_id)
+        base_version = parse_integer("base_version", version_text)
+        try:
+            upload = parse_upload_request(
+                self._schema, device_id, base_version, request.headers, view.format_version
+            )
+            result = await self._accept_upload(upload, request.body)
+        except Exception as error:
+            reason = convert_to_refusal(error).reason
+            self._ledger.notify(calls.RECORD_REFUSAL, (device_id, base_version, reason))
+            raise
+        return build_json_response(result, 202 if isinstance(result, UploadProgress) else 200)
+
+    async def _accept_upload(self, upload: UploadRequest, body: Body) -> Receipt | UploadProgress:
         """Return a receipt only for a durable update. UnavailableError leaves the outcome open."""
-        replica = self._replica
-        device = replica.state.find_device(upload.device_id)
-        if upload.start == upload.stop or _check_admission(replica.state, device, upload):
-            await replica.run_read_barrier()
-            if (receipt := await self._answer_from_ledger(upload)) is not None:
-                return receipt
-        self._check_capacity()
-        if upload.start > 0 and (held_length := await self._find_partial(upload)) < upload.start:
-            return UploadProgress("incomplete", held_length)
-        is_complete = await self._receiver.receive_payload(upload, body, self._commit_payload)
-        if not is_complete and upload.is_ranged:
-            return UploadProgress("incomplete", self._spool.get_length(upload.compute_spool_key()))
-        if not is_complete or (receipt := await self._answer_from_ledger(upload)) is None:
+        ledger = self._ledger
+        if not await ledger.call(calls.ADMIT_UPLOAD, upload) and (
+            receipt := await ledger.call(calls.RESOLVE_UPLOAD, upload)
+        ):
+            return receipt
+        result = await self._receiver.receive_payload(upload, body, self._commit_payload)
+        if isinstance(result, Receipt) or (result is not None and upload.is_ranged):
+            return result
+        if (receipt := await ledger.call(calls.RESOLVE_UPLOAD, upload)) is None:
             # The spool entry was evicted, or uploads were paused just while the record was applied.
             raise UnavailableError("the upload was not recorded")
         return receipt
 
-    async def _commit_payload(self, upload: UploadRequest, payload: ByteBuffer) -> None:
+    async def _commit_payload(self, upload: UploadRequest, payload: ByteBuffer) -> Receipt | None:
         try:
-            await self._segment_writer.write_upload(upload, payload)
+            return await self._segment_writer.write_upload(upload, payload)
         except RefusedError:
-            self._discard_partial(upload)
+            await self._ledger.call(calls.DISCARD_PARTIAL, upload.compute_spool_key())
             raise
-        self._discard_partial(upload)
-
-    async def _answer_from_ledger(self, upload: UploadRequest) -> Receipt | None:
-        """Return the stored receipt or raise the refusal; None for an admissible new update.
-
-        The caller must have passed a read barrier.
-        """
-        state = self._replica.state
-        device = state.find_device(upload.device_id)
-        if (reason := _check_admission(state, device, upload)) is None:
-            return None
-        row = None
-        if reason in (Reason.TOO_STALE, Reason.SUPERSEDED):
-            row = await find_update(state, self._seal_reader, device, upload.base_version)
-        version = state.metadata.version
-        if row is None:
-            raise RefusedError(reason, _describe_refusal(state, upload, reason), version)
-        receipt = build_receipt(row, version)
-        if receipt.digest != upload.digest.hex():
-            raise RefusedError(
-                Reason.CONFLICT,
-                f"this device's update for base_version={upload.base_version} "
-                f"has digest={receipt.digest}",
-                version,
-            )
-        return receipt
-
-    def _check_capacity(self) -> None:
-        if not self._store.has_free_space():
-            self._spool.discard_idle_entries()
-            raise RefusedError(Reason.DISK_FULL, "free disk space is below reserved_disk_bytes")
-        if self._replica.unsealed_bytes >= _MAX_UNSEALED_BYTES:
-            raise RefusedError(Reason.OVERLOADED, "the ledger's records are not being sealed")
-        if self._replica.state.updates.pending_count >= self._limits.max_pending_updates:
-            raise RefusedError(
-                Reason.OVERLOADED,
-                f"max_pending_updates={self._limits.max_pending_updates} updates are pending",
-            )
-
-    async def _find_partial(self, upload: UploadRequest) -> int:
-        """Return how many of the payload's bytes this node holds, after asking peers if need be."""
-        key = upload.compute_spool_key()
-        if self._spool.get_length(key) < upload.start:
-            await self._spool.fetch_from_peers(key)
-        return self._spool.get_length(key)
-
-    def _discard_partial(self, upload: UploadRequest) -> None:
-        if self._spool.used_bytes:
-            self._spool.discard_entry(upload.compute_spool_key())
-
-
-def _check_admission(
-    state: LedgerState, device: Device | None, upload: UploadRequest
-) -> Reason | None:
-    entry = state.metadata.versions.get(upload.base_version)
-    if entry is not None and entry.training.digest != upload.base_digest:
-        return Reason.UNKNOWN_BASE
-    return state.check_admission(device, upload.base_version)
-
-
-def _describe_refusal(state: LedgerState, upload: UploadRequest, reason: Reason) -> str:
-    base = f"base_version={upload.base_version}"
-    match reason:
-        case Reason.TOO_STALE:
-            return f"{base} is below minimum_base_version={state.metadata.minimum_base_version}"
-        case Reason.SUPERSEDED:
-            return f"this device has an accepted update for a later version than {base}"
-        case Reason.UNKNOWN_BASE:
-            return f"{base} with digest={upload.base_digest.hex()} was not published"
-        case _:
-            return "an administrator has paused uploads"

@@ -2,19 +2,13 @@
 
 import asyncio
 import math
-import multiprocessing
-import os
 import pkgutil
-import threading
 from collections.abc import Mapping
-from concurrent.futures import ProcessPoolExecutor
-from contextlib import suppress
-
-import psutil
 
 from fedpace.errors import FedpaceError
 from fedpace.model.encoding import decode_vector
 from fedpace.model.schema import ModelSchema, TensorSpec
+from fedpace.runtime.child_process import ChildExitedError, ChildProcess, serve_calls, start_process
 
 LOSS_NAME = "loss"
 _MAX_SCORE_COUNT = 32
@@ -30,45 +24,25 @@ class HookProcess:
     """The worker starts on first use, and again after it has died or timed out."""
 
     def __init__(self) -> None:
-        self._worker: tuple[ProcessPoolExecutor, psutil.Process] | None = None
+        self._worker: ChildProcess | None = None
 
     async def score_weights(
         self, hook: str, schema: ModelSchema, content: bytes
     ) -> dict[str, float]:
         """Return the hook's finite scores, which include LOSS_NAME, or raise HookError."""
-        loop = asyncio.get_running_loop()
         try:
-            if self._worker is None:
-                executor = ProcessPoolExecutor(1, multiprocessing.get_context("spawn"))
-                process_id = await loop.run_in_executor(executor, _start_worker)
-                self._worker = executor, psutil.Process(process_id)
-            call = loop.run_in_executor(self._worker[0], _call_hook, hook, schema.tensors, content)
-            return await asyncio.wait_for(call, _TIMEOUT_SECONDS)
-        except HookError:
-            raise
-        except Exception as error:
+            self._worker = self._worker or start_process("fedpace-hook", serve_calls, _call_hook)
+            call = self._worker.call(hook, schema.tensors, content)
+            scores: dict[str, float] = await asyncio.wait_for(call, _TIMEOUT_SECONDS)
+        except (ChildExitedError, OSError) as error:
             self.stop_worker()
             raise HookError(f"the hook's process died or timed out: {error!r}") from error
+        return scores
 
     def stop_worker(self) -> None:
         if self._worker is not None:
-            executor, process = self._worker
-            with suppress(psutil.NoSuchProcess):
-                process.kill()
-            executor.shutdown(wait=False)
+            self._worker.close()
             self._worker = None
-
-
-def _start_worker() -> int:
-    """Make this process end with the node, also when that is killed, and return its id."""
-
-    def exit_with_parent() -> None:
-        if (parent := multiprocessing.parent_process()) is not None:
-            parent.join()
-            os._exit(1)
-
-    threading.Thread(target=exit_with_parent, daemon=True).start()
-    return os.getpid()
 
 
 def _call_hook(hook: str, tensors: tuple[TensorSpec, ...], content: bytes) -> dict[str, float]:

@@ -1,18 +1,14 @@
-"""Sums local segments in a child process. Run as a module, this is that child.
+"""Sums local segments in child processes.
 
 In a thread, each read and each NumPy call would take the GIL from the event loop; see
-journal/ingest-performance.md. The child only reads, and ends when its standard input is closed.
+journal/ingest-performance.md. The children only read.
 """
 
 import asyncio
-import pickle
-import signal
-import subprocess
-import sys
-from concurrent.futures import Future, ThreadPoolExecutor
-from contextlib import suppress
+from collections.abc import Callable
+from functools import partial
+from multiprocessing.connection import Connection
 from pathlib import Path
-from typing import IO, cast
 
 import structlog
 from threadpoolctl import threadpool_limits
@@ -20,84 +16,90 @@ from threadpoolctl import threadpool_limits
 from fedpace.aggregation.segments import SegmentTask, SumResult, sum_segments
 from fedpace.extents.local import LocalFiles
 from fedpace.model.schema import ModelSchema
-from fedpace.runtime.allocator import configure_allocator
+from fedpace.runtime.child_process import ChildExitedError, ChildProcess, serve_calls
 
 # Values per model. Smaller updates need few calls each, and larger ones few calls per byte.
 _MODEL_SIZES = range(10_000, 1_000_000)
 _BASE_TIMEOUT_SECONDS = 2.0
 _MINIMUM_BYTES_PER_SECOND = 50e6
+# Each process returns its own totals, which costs as much as summing about 30 updates.
+_MINIMUM_UPDATES_PER_PROCESS = 400
 
 _logger = structlog.get_logger()
 
 
-class SumProcess:
-    """The child starts on first use, and again after it has died."""
+class SumProcesses:
+    """Up to `max_count` children. Each starts on first use, and is replaced if it dies."""
 
-    def __init__(self, directory: Path, schema: ModelSchema) -> None:
+    def __init__(
+        self,
+        directory: Path,
+        schema: ModelSchema,
+        start_process: Callable[..., ChildProcess],
+        max_count: int = 1,
+    ) -> None:
         self._directory, self._schema = directory, schema
-        self._thread = ThreadPoolExecutor(1, "sum-process")
-        self._process: subprocess.Popen[bytes] | None = None
-        self._call: Future[SumResult] | None = None
+        self._start_process, self._max_count = start_process, max_count
+        self._idle_processes: list[ChildProcess] = []
+        self._calls: set[asyncio.Task[SumResult | None]] = set()
 
     async def sum_segments(self, tasks: list[SegmentTask]) -> SumResult | None:
-        """As `sum_segments`. None: the child is busy, late, dead, or of no use for this model."""
-        if self._schema.size not in _MODEL_SIZES or (self._call and not self._call.done()):
+        """As `sum_segments`, where the part of a late or dead child counts as unreadable.
+
+        None: no child answered, or they are of no use for this model.
+        """
+        update_count = sum(len(task.offsets) for task in tasks)
+        count = min(
+            self._max_count - len(self._calls),
+            max(update_count // _MINIMUM_UPDATES_PER_PROCESS, 1),
+            len(tasks),
+        )
+        if self._schema.size not in _MODEL_SIZES or count == 0:
             return None
+        parts = [tasks[index::count] for index in range(count)]
+        # A call outlives its timeout and a cancellation, so that a hung child is not used again.
+        calls = [asyncio.create_task(self._sum_in_child(part)) for part in parts]
+        for call in calls:
+            self._calls.add(call)
+            call.add_done_callback(self._calls.discard)
         byte_count = sum(task.extent.length for task in tasks)
-        try:
-            if self._process is None or self._process.poll() is not None:
-                self._stop_process()
-                command = [sys.executable, "-P", "-m", __name__, str(self._directory)]
-                self._process = subprocess.Popen(
-                    command, stdin=subprocess.PIPE, stdout=subprocess.PIPE
-                )
-            self._call = self._thread.submit(_call_process, self._process, self._schema, tasks)
-            async with asyncio.timeout(
-                _BASE_TIMEOUT_SECONDS + byte_count / _MINIMUM_BYTES_PER_SECOND
-            ):
-                return await asyncio.wrap_future(self._call)
-        except (OSError, EOFError, pickle.UnpicklingError) as error:
-            _logger.warning("summing in a thread instead of the child process", cause=repr(error))
-            if not isinstance(error, TimeoutError):
-                self._stop_process()
-            return None
+        await asyncio.wait(
+            calls, timeout=_BASE_TIMEOUT_SECONDS + byte_count / _MINIMUM_BYTES_PER_SECOND
+        )
+        totals, unreadable_sequences = None, []
+        for part, call in zip(parts, calls, strict=True):
+            if call.done() and (result := call.result()) is not None:
+                totals = result[0] if totals is None else totals + result[0]
+                unreadable_sequences += result[1]
+            else:
+                _logger.warning("summing in a thread, since a child process died or is late")
+                unreadable_sequences += [task.sequence for task in part]
+        return None if totals is None else (totals, unreadable_sequences)
 
     def close(self) -> None:
-        self._stop_process()
-        self._thread.shutdown(wait=False)
+        for call in self._calls:
+            call.cancel()
+        while self._idle_processes:
+            self._idle_processes.pop().close()
 
-    def _stop_process(self) -> None:
-        if (process := self._process) is not None:
-            self._process = None
-            process.kill()
-            self._thread.submit(_close_process, process)  # After the call in progress has failed.
-
-
-def _call_process(
-    process: subprocess.Popen[bytes], schema: ModelSchema, tasks: list[SegmentTask]
-) -> SumResult:
-    requests, results = cast(IO[bytes], process.stdin), cast(IO[bytes], process.stdout)
-    pickle.dump((schema, tasks), requests)
-    requests.flush()
-    return cast(SumResult, pickle.load(results))
-
-
-def _close_process(process: subprocess.Popen[bytes]) -> None:
-    with suppress(OSError), process:
-        pass  # Leaving the context closes the pipes, and collects the exit status.
+    async def _sum_in_child(self, tasks: list[SegmentTask]) -> SumResult | None:
+        process = self._idle_processes.pop() if self._idle_processes else None
+        try:
+            process = process or await asyncio.to_thread(
+                self._start_process, "fedpace-sum", _serve_sums, self._directory, self._schema
+            )
+            result: SumResult = await process.call(tasks)
+            self._idle_processes.append(process)
+            process = None
+            return result
+        except (ChildExitedError, OSError):
+            return None
+        finally:
+            if process is not None:
+                process.close()
 
 
-def _serve_calls(directory: Path) -> None:
-    signal.signal(signal.SIGINT, signal.SIG_IGN)  # Ctrl-C reaches the node too, which drains first.
-    signal.signal(signal.SIGPIPE, signal.SIG_DFL)
-    configure_allocator()
-    files = LocalFiles(directory)
-    with threadpool_limits(1), suppress(EOFError, pickle.UnpicklingError):
-        while True:
-            schema, tasks = pickle.load(sys.stdin.buffer)
-            pickle.dump(sum_segments(schema, tasks, files.read_extent), sys.stdout.buffer)
-            sys.stdout.buffer.flush()
-
-
-if __name__ == "__main__":
-    _serve_calls(Path(sys.argv[1]))
+def _serve_sums(connection: Connection, directory: Path, schema: ModelSchema) -> None:
+    read_segment = LocalFiles(directory).read_extent
+    with threadpool_limits(1):
+        serve_calls(connection, partial(sum_segments, schema, read_segment=read_segment))

@@ -14,7 +14,7 @@ from fedpace.extents.store import ExtentStore
 from fedpace.ledger.records import Extent, decode_value, encode_value
 from fedpace.server.publication.cancellation import run_while
 from fedpace.server.publication.missing_segments import MissingSegments
-from fedpace.server.publication.sum_process import SumProcess
+from fedpace.server.publication.sum_process import SumProcesses
 from fedpace.server.publication.sum_scheduler import SumScheduler
 from fedpace.server.replica.heartbeats import HeartbeatMonitor
 from fedpace.server.replica.replica import Replica
@@ -35,7 +35,7 @@ class Summation:
         store: ExtentStore,
         monitor: HeartbeatMonitor,
         missing: MissingSegments,
-        sum_process: SumProcess,
+        sum_process: SumProcesses,
         peer_client: PeerClient | None,
     ) -> None:
         self._replica, self._store, self._missing = replica, store, missing

@@ -2,6 +2,7 @@
 
 import asyncio
 import sys
+from collections.abc import Callable
 from contextlib import aclosing, suppress
 from typing import NoReturn
 
@@ -49,6 +50,8 @@ class Replica:
         self.unsealed_bytes = 0
         # From the start of the last version's step until this node applied its record.
         self.last_step_seconds = 0.0
+        # Runs when the incarnation, the settings, the members or the credentials may have changed.
+        self.on_configuration_change: Callable[[], None] = lambda: None
         self._store, self._activity = store, activity
         self._unsealed_records: EncodedRecords = []
         # For each record being committed, the validity of every copy applied so far.
@@ -107,6 +110,7 @@ class Replica:
             )
         self.incarnation = incarnation
         self._store.start_writing(incarnation)
+        self.on_configuration_change()
 
     def is_fenced(self) -> bool:
         return self.state.metadata.incarnations.get(self.node_name) != self.incarnation
@@ -197,6 +201,8 @@ class Replica:
                 self.unsealed_bytes = sum(len(item[1]) for item in self._unsealed_records[:-1])
             case records.MemberRecord() | records.SettingsRecord() | records.ArchiveRecord():
                 self._configure_store()
+            case records.CredentialsRecord() | records.RestoreRecord():
+                self.on_configuration_change()
         self._store.observe_extents(record.get_extents())
 
     def _configure_store(self) -> None:
@@ -204,6 +210,7 @@ class Replica:
         self._store.set_members(dict(metadata.members))
         for url in [*metadata.archive_urls, metadata.settings.retention.archive_url]:
             self._store.set_archive(url)
+        self.on_configuration_change()
 
     def _notify_change(self) -> None:
         self.clock.advance_to(self.state.metadata.time_seconds)

@@ -14,6 +14,7 @@ import msgspec
 from fedpace.errors import InputError
 from fedpace.ledger.settings import Settings
 from fedpace.policy.registry import create_policy
+from fedpace.runtime.child_process import ChildExitedError
 from fedpace.simulation.comparison.families import FAMILIES
 from fedpace.simulation.comparison.metrics import Horizon, RunScore, get_horizons, score_run
 from fedpace.simulation.comparison.tuning import TunedBaseline, tune_family
@@ -22,7 +23,6 @@ from fedpace.simulation.scenario import Scenario
 from fedpace.simulation.tasks.registry import create_task
 from fedpace.simulation.virtual.baselines import prepare_policy
 from fedpace.simulation.virtual.engine import run_simulation
-from fedpace.simulation.virtual.processes import WorkerError
 from fedpace.simulation.virtual.results import SimulationResult
 
 # Receives the name of a stage, and its counts of finished and of all steps.
@@ -168,7 +168,7 @@ def _start_executor(process_count: int) -> Iterator[Executor]:
         try:
             yield executor
         except BrokenExecutor as error:
-            raise WorkerError("a comparison worker ended unexpectedly") from error
+            raise ChildExitedError("a comparison worker ended unexpectedly") from error
         except BaseException:
             for process in set(multiprocessing.active_children()) - set(other_children):
                 process.terminate()

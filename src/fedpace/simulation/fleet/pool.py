@@ -5,9 +5,9 @@ import multiprocessing
 import sys
 from collections.abc import Callable, Sequence
 from multiprocessing.connection import Connection as Pipe
-from multiprocessing.process import BaseProcess
 
 from fedpace.errors import UnavailableError
+from fedpace.runtime.child_process import ChildExitedError, ChildProcess, start_process
 from fedpace.simulation.fleet import worker
 from fedpace.simulation.fleet.device import FleetClock
 from fedpace.simulation.fleet.reports import Activity, WorkerFailure, WorkerResult
@@ -15,29 +15,25 @@ from fedpace.simulation.fleet.reports import Activity, WorkerFailure, WorkerResu
 
 class WorkerPool:
     def __init__(self) -> None:
-        self._processes: dict[Pipe, BaseProcess] = {}
+        self._processes: dict[Pipe, ChildProcess] = {}
 
     def start_workers(self, configs: Sequence[worker.WorkerConfig]) -> None:
         """Return when every worker has built its devices."""
         # Workers are forked from one process that has imported everything, and share its pages.
-        context = multiprocessing.get_context("forkserver")
         # Each worker runs the main script again, so its imports count too.
-        context.set_forkserver_preload(
+        multiprocessing.set_forkserver_preload(
             [name for name in sys.modules if name.startswith(("fedpace.", "numpy."))]
         )
         for index, config in enumerate(configs):
-            pipe, worker_pipe = context.Pipe()
-            process = context.Process(
-                target=worker.run_worker, args=(config, worker_pipe), name=f"worker {index}"
-            )
             try:
-                with worker_pipe:
-                    process.start()
+                process = start_process(
+                    f"worker {index}", worker.run_worker, config, start_method="forkserver"
+                )
             except (OSError, EOFError) as error:
                 raise UnavailableError(
                     f"this machine started only {index} of {len(configs)} processes: {error!r}"
                 ) from error
-            self._processes[pipe] = process
+            self._processes[process.connection] = process
         for pipe in self._processes:
             self._receive_message(pipe)
 
@@ -72,19 +68,16 @@ class WorkerPool:
     def close(self) -> None:
         for process in self._processes.values():
             process.kill()
-        for pipe, process in self._processes.items():
-            process.join()
+        for process in self._processes.values():
             process.close()
-            pipe.close()
         self._processes.clear()
 
     def _receive_message(self, pipe: Pipe) -> Activity | WorkerResult | None:
         process = self._processes[pipe]
         try:
-            message: Activity | WorkerResult | WorkerFailure | None = pipe.recv()
-        except (EOFError, ConnectionError):
-            process.join()
-            message = WorkerFailure(f"it exited with status {process.exitcode}")
+            message: Activity | WorkerResult | WorkerFailure | None = process.receive_message()
+        except ChildExitedError:
+            message = WorkerFailure(f"it exited with status {process.wait_for_exit()}")
         if isinstance(message, WorkerFailure):
             raise UnavailableError(f"fleet {process.name} failed: {message.message}")
         return message

@@ -7,7 +7,6 @@ last a WorkerResult or a WorkerFailure. It exits when the supervisor closes the 
 import asyncio
 import contextlib
 import gc
-import signal
 from collections import Counter
 from dataclasses import dataclass
 from multiprocessing.connection import Connection as Pipe
@@ -44,8 +43,7 @@ class WorkerConfig:
     concurrent_lookup_count: int
 
 
-def run_worker(config: WorkerConfig, pipe: Pipe) -> None:
-    signal.signal(signal.SIGINT, signal.SIG_IGN)  # The supervisor handles Ctrl-C.
+def run_worker(pipe: Pipe, config: WorkerConfig) -> None:
     # A collection would write to every inherited object, and so copy the shared pages.
     gc.freeze()
     with contextlib.suppress(EOFError, ConnectionError):

@@ -18,8 +18,9 @@ from numpy.typing import NDArray
 from fedpace.aggregation.sums import FixedPointWeights, IntegerArray
 from fedpace.model.arithmetic import Float64Array
 from fedpace.model.schema import Vector
+from fedpace.runtime.child_process import ChildProcess
 from fedpace.simulation.tasks.interface import Task, TrainingJob
-from fedpace.simulation.virtual.processes import WorkerProcess
+from fedpace.simulation.virtual.processes import start_worker
 from fedpace.simulation.virtual.shared_matrix import SharedMatrix
 from fedpace.simulation.virtual.worker import EncodedJob, SharedMatrices, run_worker
 
@@ -47,7 +48,7 @@ class _RowAllocator:
 
 
 class WorkerPool:
-    def __init__(self, workers: list[WorkerProcess], shared: SharedMatrices) -> None:
+    def __init__(self, workers: list[ChildProcess], shared: SharedMatrices) -> None:
         self._workers, self._shared = workers, shared
         self._queues: list[list[EncodedJob]] = [[] for _ in workers]
         self._busy_worker_indexes: set[int] = set()
@@ -146,7 +147,7 @@ def start_worker_pool(task: Task, worker_count: int) -> Iterator[WorkerPool]:
         shared = stack.enter_context(closing(SharedMatrices.create_matrices(size)))
         for index in range(worker_count):
             columns = slice(size * index // worker_count, size * (index + 1) // worker_count)
-            worker = WorkerProcess(f"worker {index}", run_worker, shared, columns)
+            worker = start_worker(f"worker {index}", run_worker, shared, columns)
             workers.append(stack.enter_context(closing(worker)))
         for worker in workers:
             worker.send_message(pickled_task)

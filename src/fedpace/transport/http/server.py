@@ -1,6 +1,7 @@
 """Listens for the device and administration APIs."""
 
 import asyncio
+import socket
 import ssl
 
 from fedpace.transport.http.connection import HttpConnection
@@ -17,15 +18,22 @@ def check_port_is_free(host: str, port: int) -> None:
 
 
 async def serve_http(
-    handler: Handler, *, host: str, port: int, tls: TlsFiles | None, max_discard_bytes: int
+    handler: Handler,
+    listener: socket.socket,
+    *,
+    tls: TlsFiles | None,
+    max_discard_bytes: int,
+    process_count: int = 1,
 ) -> None:
-    """Serve until cancelled, then give the responses that are being sent a moment to finish."""
+    """Serve until cancelled, then give the responses that are being sent a moment to finish.
+
+    `process_count` processes share `listener`, and its limit of connections.
+    """
     context = None if tls is None else _create_tls_context(tls)
     server = StreamServer(
-        create_listener(host, port),
-        context,
-        lambda stream: HttpConnection(stream, handler, max_discard_bytes).serve_requests(),
+        context, lambda stream: HttpConnection(stream, handler, max_discard_bytes).serve_requests()
     )
+    server.start_accepting(listener, process_count)
     try:
         await asyncio.Event().wait()
     finally:

@@ -16,11 +16,15 @@ class RateLimiter:
         self._window_end = 0.0
         self._counts: Counter[str] = Counter()
 
-    def count_request(self, device_id: str) -> None:
+    def try_request(self, device_id: str) -> bool:
+        """Count the request, and return whether it is within the limit."""
         if (now := time.monotonic()) >= self._window_end:
             self._window_end, self._counts = now + self._window_seconds, Counter()
         count = self._counts[device_id] = self._counts.get(device_id, 0) + 1
-        if count > self._max_count:
+        return count <= self._max_count
+
+    def count_request(self, device_id: str) -> None:
+        if not self.try_request(device_id):
             raise RefusedError(
                 Reason.RATE_LIMITED,
                 f"a device may send {self._max_count} requests in {self._window_seconds:g} seconds",

@@ -1,0 +1,137 @@
+"""Child processes with one connection to their parent. They end when the parent does."""
+
+import asyncio
+import multiprocessing
+import os
+import signal
+import threading
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from multiprocessing.connection import Connection
+from pathlib import Path
+from typing import Any, Literal
+
+import psutil
+
+from fedpace.errors import FedpaceError
+
+
+class ChildExitedError(FedpaceError):
+    """A child process ended before it answered."""
+
+
+class ChildProcess:
+    """The parent's handle. Messages are pickled."""
+
+    def __init__(
+        self,
+        name: str,
+        connection: Connection,
+        process_id: int,
+        wait_for_exit: Callable[[], int | None] = lambda: None,
+    ) -> None:
+        self.name, self.connection, self.process_id = name, connection, process_id
+        self.wait_for_exit = wait_for_exit  # Returns the exit status, where it is known.
+        self._process: psutil.Process | None = None
+        with suppress(psutil.NoSuchProcess):
+            self._process = psutil.Process(process_id)  # It never signals a reused identifier.
+        self._thread: ThreadPoolExecutor | None = None
+
+    def send_message(self, pickled_message: bytes) -> None:
+        # If the process has ended, the next `receive_message` reports it.
+        with suppress(ConnectionError):
+            self.connection.send_bytes(pickled_message)
+
+    def receive_message(self) -> Any:
+        try:
+            return self.connection.recv()
+        except (EOFError, OSError) as error:
+            raise ChildExitedError(f"{self.name} ended unexpectedly") from error
+
+    async def call(self, *arguments: object) -> Any:
+        """Return the result of a child that runs `serve_calls`. Calls run one at a time."""
+        self._thread = self._thread or ThreadPoolExecutor(1, self.name)
+        result = await asyncio.wrap_future(self._thread.submit(self._exchange_messages, arguments))
+        if isinstance(result, FedpaceError):
+            raise result
+        return result
+
+    def kill(self) -> None:
+        if self._process is not None:
+            with suppress(psutil.NoSuchProcess):
+                self._process.kill()
+
+    def close(self) -> None:
+        """Kill the process. After a `call` this does not block, even if a disk has hung it."""
+        self.kill()
+        if self._thread is None:
+            self._release_resources()
+        else:
+            self._thread.submit(self._release_resources)
+            self._thread.shutdown(wait=False)
+
+    def _exchange_messages(self, arguments: tuple[object, ...]) -> Any:
+        with suppress(ConnectionError):
+            self.connection.send(arguments)
+        return self.receive_message()
+
+    def _release_resources(self) -> None:
+        self.wait_for_exit()
+        self.connection.close()
+
+
+def start_process(
+    name: str,
+    function: Callable[..., None],
+    *arguments: object,
+    start_method: Literal["spawn", "forkserver"] = "spawn",
+) -> ChildProcess:
+    """Run `function(connection, *arguments)` in a new interpreter.
+
+    Large arguments belong in a message: this call would wait for the process to read them.
+    """
+    context: Any = multiprocessing.get_context(start_method)
+    connection, child_connection = context.Pipe()
+    process = context.Process(
+        target=_run_with_parent, args=(name, function, child_connection, *arguments), daemon=True
+    )
+    with child_connection:
+        process.start()
+
+    def wait_for_exit() -> int | None:
+        process.join()
+        status: int | None = process.exitcode
+        return status
+
+    return ChildProcess(name, connection, process.pid, wait_for_exit)
+
+
+def serve_calls(connection: Connection, function: Callable[..., object]) -> None:
+    """The child's end of `ChildProcess.call`. A FedpaceError goes to the caller."""
+    while True:
+        arguments = connection.recv()
+        try:
+            connection.send(function(*arguments))
+        except FedpaceError as error:
+            connection.send(error)
+
+
+def run_child(name: str, function: Callable[..., None], *arguments: object) -> None:
+    """Run `function` until it returns or its parent closes the connection."""
+    signal.signal(signal.SIGINT, signal.SIG_IGN)  # Ctrl-C reaches the parent too.
+    with suppress(OSError):
+        Path("/proc/self/comm").write_text(name)  # For `ps` and `top`.
+    with suppress(EOFError, ConnectionError):
+        function(*arguments)
+
+
+def _run_with_parent(name: str, function: Callable[..., None], *arguments: object) -> None:
+    def exit_with_parent() -> None:
+        if (parent := multiprocessing.parent_process()) is not None:
+            parent.join()
+            os._exit(1)
+
+    threading.Thread(target=exit_with_parent, daemon=True).start()
+    multiprocessing.current_process().daemon = False  # A user's code may start processes.
+    run_child(name, function, *arguments)

@@ -1,0 +1,174 @@
+"""The ledger process's part of an upload: admission, the segment's record and the receipt.
+
+Only the ledger order decides which of several concurrent duplicates counts, so every receipt is
+read from the applied state.
+"""
+
+import time
+
+from fedpace.errors import UnavailableError
+from fedpace.extents.store import ExtentStore
+from fedpace.history.seal_reader import SealReader
+from fedpace.ledger.devices import Device
+from fedpace.ledger.records import SegmentRecord, UpdateHeader
+from fedpace.ledger.state import LedgerState
+from fedpace.protocol.admin_messages import RecentRefusal
+from fedpace.protocol.messages import Receipt
+from fedpace.protocol.reasons import Reason, RefusedError
+from fedpace.runtime.failpoints import reach_failpoint
+from fedpace.server.activity import Activity
+from fedpace.server.config import Limits
+from fedpace.server.http.rate_limit import RateLimiter
+from fedpace.server.ingest import calls
+from fedpace.server.ingest.calls import StoredSegment
+from fedpace.server.ingest.spool import Spool
+from fedpace.server.ingest.upload_request import UploadRequest
+from fedpace.server.old_copy.guard import OldCopyGuard
+from fedpace.server.replica.receipts import build_receipt, find_update
+from fedpace.server.replica.replica import Replica
+from fedpace.transport.channel import Channel
+
+# Twice the largest seal_bytes. A full etcd would refuse even the seal record that could free it.
+_MAX_UNSEALED_BYTES = 512 << 20
+
+
+class Admission:
+    def __init__(
+        self,
+        replica: Replica,
+        store: ExtentStore,
+        seal_reader: SealReader,
+        spool: Spool,
+        activity: Activity,
+        rate_limiter: RateLimiter,
+        limits: Limits,
+        old_copy_guard: OldCopyGuard | None = None,
+    ) -> None:
+        self._replica, self._store, self._seal_reader = replica, store, seal_reader
+        self._spool, self._activity = spool, activity
+        self._old_copy_guard = old_copy_guard
+        self._rate_limiter, self._limits = rate_limiter, limits
+
+    def add_handlers(self, channel: Channel) -> None:
+        channel.add_handler(calls.ADMIT_UPLOAD, self._admit_upload)
+        channel.add_handler(calls.RESOLVE_UPLOAD, self._resolve_upload)
+        channel.add_handler(calls.COMMIT_SEGMENT, self._commit_segment)
+        channel.add_handler(calls.RECORD_REFUSAL, self._record_refusal)
+        self._spool.add_handlers(channel)
+
+    def _admit_upload(self, upload: UploadRequest) -> bool:
+        self._rate_limiter.count_request(upload.device_id)
+        if self._old_copy_guard is not None:
+            self._old_copy_guard.check_claim(
+                upload.device_id, upload.base_version, upload.base_digest
+            )
+        state = self._replica.state
+        # Without a quorum, retries would fill the disks with segments that no record refers to.
+        if (
+            upload.start == upload.stop
+            or not self._replica.has_quorum
+            or _check_admission(state, state.find_device(upload.device_id), upload)
+        ):
+            return False
+        self._check_capacity()
+        return True
+
+    async def _resolve_upload(self, upload: UploadRequest) -> Receipt | None:
+        await self._replica.run_read_barrier()
+        if (receipt := await self._answer_from_ledger(upload)) is None:
+            self._check_capacity()
+        return receipt
+
+    async def _commit_segment(self, segment: StoredSegment) -> list[Receipt | None]:
+        replica, start_time = self._replica, time.monotonic()
+        now = replica.clock.get_time()
+        if not await replica.commit_record(
+            SegmentRecord(
+                replica.node_name, segment.incarnation, now, segment.extent, segment.headers
+            )
+        ):
+            raise UnavailableError(f"this node's incarnation={segment.incarnation} was fenced")
+        reach_failpoint("upload.after_append")
+        self._activity.commit_seconds.observe(segment.write_seconds + time.monotonic() - start_time)
+        return [self._find_new_receipt(header) for header in segment.headers]
+
+    def _find_new_receipt(self, header: UpdateHeader) -> Receipt | None:
+        """Return the receipt if `header` is its device's last accepted update, and unsealed."""
+        state = self._replica.state
+        if (device := state.find_device(header.device_id)) is None:
+            return None
+        base_version = device.history.base_version
+        self._spool.discard_superseded_entries(header.device_id, base_version)
+        if base_version != header.base_version or device.last_update < state.updates.first_number:
+            return None
+        receipt = build_receipt(state.updates.get_row(device.last_update), state.metadata.version)
+        return receipt if receipt.digest == header.digest.hex() else None
+
+    def _record_refusal(self, refusal: tuple[str, int, Reason]) -> None:
+        replica, versions = self._replica, self._replica.state.metadata.versions
+        # For a base version that is no longer in memory, the oldest one gives a lower bound.
+        known_version = max(refusal[1], next(iter(versions)))
+        entry = versions.get(known_version) or replica.state.get_current_entry()
+        now = replica.clock.get_time()
+        self._activity.record_refusal(
+            RecentRefusal(now, replica.node_name, *refusal), now - entry.time_seconds
+        )
+
+    async def _answer_from_ledger(self, upload: UploadRequest) -> Receipt | None:
+        """Return the stored receipt or raise the refusal; None for an admissible new update.
+
+        The caller must have passed a read barrier.
+        """
+        state = self._replica.state
+        device = state.find_device(upload.device_id)
+        if (reason := _check_admission(state, device, upload)) is None:
+            return None
+        row = None
+        if reason in (Reason.TOO_STALE, Reason.SUPERSEDED):
+            row = await find_update(state, self._seal_reader, device, upload.base_version)
+        version = state.metadata.version
+        if row is None:
+            raise RefusedError(reason, _describe_refusal(state, upload, reason), version)
+        receipt = build_receipt(row, version)
+        if receipt.digest != upload.digest.hex():
+            raise RefusedError(
+                Reason.CONFLICT,
+                f"this device's update for base_version={upload.base_version} "
+                f"has digest={receipt.digest}",
+                version,
+            )
+        return receipt
+
+    def _check_capacity(self) -> None:
+        if not self._store.has_free_space():
+            self._spool.discard_idle_entries()
+            raise RefusedError(Reason.DISK_FULL, "free disk space is below reserved_disk_bytes")
+        if self._replica.unsealed_bytes >= _MAX_UNSEALED_BYTES:
+            raise RefusedError(Reason.OVERLOADED, "the ledger's records are not being sealed")
+        if self._replica.state.updates.pending_count >= self._limits.max_pending_updates:
+            raise RefusedError(
+                Reason.OVERLOADED,
+                f"max_pending_updates={self._limits.max_pending_updates} updates are pending",
+            )
+
+
+def _check_admission(
+    state: LedgerState, device: Device | None, upload: UploadRequest
+) -> Reason | None:
+    entry = state.metadata.versions.get(upload.base_version)
+    if entry is not None and entry.training.digest != upload.base_digest:
+        return Reason.UNKNOWN_BASE
+    return state.check_admission(device, upload.base_version)
+
+
+def _describe_refusal(state: LedgerState, upload: UploadRequest, reason: Reason) -> str:
+    base = f"base_version={upload.base_version}"
+    match reason:
+        case Reason.TOO_STALE:
+            return f"{base} is below minimum_base_version={state.metadata.minimum_base_version}"
+        case Reason.SUPERSEDED:
+            return f"this device has an accepted update for a later version than {base}"
+        case Reason.UNKNOWN_BASE:
+            return f"{base} with digest={upload.base_digest.hex()} was not published"
+        case _:
+            return "an administrator has paused uploads"

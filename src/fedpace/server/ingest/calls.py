@@ -1,0 +1,49 @@
+"""What the process that receives an upload asks of the ledger process."""
+
+import msgspec
+
+from fedpace.ledger.records import Extent, UpdateHeader
+from fedpace.protocol.messages import Receipt
+from fedpace.protocol.reasons import Reason
+from fedpace.server.ingest.upload_request import UploadRequest
+from fedpace.transport.calls import Call
+
+
+class StoredSegment(msgspec.Struct, frozen=True, array_like=True):
+    """A segment that a quorum has fsynced. `incarnation` was read before the write."""
+
+    incarnation: int
+    extent: Extent
+    headers: list[UpdateHeader]
+    write_seconds: float
+
+
+class PartialUpload(msgspec.Struct, frozen=True, array_like=True):
+    """The first `length` bytes of a payload, in the spool's file named `key`."""
+
+    key: str
+    device_id: str
+    base_version: int
+    length: int
+
+
+# Counts the request. True: the update is new, and its body may be read. False: call RESOLVE_UPLOAD.
+ADMIT_UPLOAD = Call[UploadRequest, bool]("admit_upload", UploadRequest, bool)
+# After a read barrier: the stored receipt or a refusal, or None if the body may be read.
+RESOLVE_UPLOAD = Call[UploadRequest, Receipt | None](
+    "resolve_upload", UploadRequest, Receipt | None
+)
+# A receipt for each header, or None where the upload needs RESOLVE_UPLOAD.
+COMMIT_SEGMENT = Call[StoredSegment, list[Receipt | None]](
+    "commit_segment", StoredSegment, list[Receipt | None]
+)
+# The device, the base version and the reason.
+RECORD_REFUSAL = Call[tuple[str, int, Reason], None](
+    "record_refusal", tuple[str, int, Reason], None
+)
+
+# Follows every write to the spool. It raises RefusedError if the spool is full.
+RECORD_PARTIAL = Call[PartialUpload, None]("record_partial", PartialUpload, None)
+# The held length, after asking the other nodes if this one holds less than `length`.
+FIND_PARTIAL = Call[PartialUpload, int]("find_partial", PartialUpload, int)
+DISCARD_PARTIAL = Call[str, None]("discard_partial", str, None)

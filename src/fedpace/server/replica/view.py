@@ -1,0 +1,98 @@
+"""The part of the ledger state that a worker process needs, and how a worker keeps it current.
+
+The ledger process increments a counter in shared memory while it applies a change. A worker reads
+that counter for each request, and fetches the view again if it differs. So a revocation that any
+process of a node has confirmed holds in all of them, even in one that was paused meanwhile.
+"""
+
+import asyncio
+import ctypes
+from collections.abc import Callable
+
+import msgspec
+
+from fedpace.extents.store import ExtentStore
+from fedpace.ledger.records import Member
+from fedpace.server.replica.replica import Replica
+from fedpace.transport.calls import Call
+from fedpace.transport.channel import Channel
+
+
+class SharedValues(ctypes.Structure):
+    """Only the ledger process writes them. `Backpressure` describes the last three."""
+
+    _fields_ = (
+        ("view_number", ctypes.c_int64),
+        ("excess_seconds", ctypes.c_double),
+        ("is_limiting_commits", ctypes.c_bool),
+        ("is_limiting_requests", ctypes.c_bool),
+    )
+
+
+class View(msgspec.Struct, frozen=True):
+    number: int = -1
+    # The name and pattern of each route with immutable responses. Empty until the node serves.
+    download_patterns: list[tuple[str, str]] = []
+    format_version: int = 1
+    incarnation: int = 0
+    minimum_file_number: int = 0
+    members: dict[str, Member] = {}
+    max_update_norm: float = 0.0
+    minimum_key_id: int = 0
+    minimum_generations: dict[str, int] = {}
+
+
+_READ_VIEW = Call[None, View]("read_view", None, View)
+
+
+class ViewWriter:
+    def __init__(self, replica: Replica, store: ExtentStore, shared: SharedValues) -> None:
+        self._replica, self._store, self.shared = replica, store, shared
+        self._download_patterns: list[tuple[str, str]] = []
+        replica.on_configuration_change = self._invalidate_view
+
+    def add_handlers(self, channel: Channel) -> None:
+        channel.add_handler(_READ_VIEW, self._build_view)
+
+    def set_download_patterns(self, patterns: list[tuple[str, str]]) -> None:
+        self._download_patterns = patterns
+        self._invalidate_view()
+
+    def _invalidate_view(self) -> None:
+        self.shared.view_number += 1
+
+    def _build_view(self, _: None) -> View:
+        metadata, allocator = self._replica.state.metadata, self._store.writer.allocator
+        return View(
+            number=self.shared.view_number,
+            download_patterns=self._download_patterns,
+            format_version=metadata.format_version,
+            incarnation=self._replica.incarnation,
+            minimum_file_number=allocator.minimum_number if allocator else 0,
+            members=dict(metadata.members),
+            max_update_norm=metadata.settings.max_update_norm,
+            minimum_key_id=metadata.minimum_key_id,
+            minimum_generations=dict(metadata.minimum_generations),
+        )
+
+
+class ViewReader:
+    """`view` is the one that was read last. `on_change` runs before anything can use a new one."""
+
+    def __init__(
+        self,
+        ledger: Channel,
+        shared: SharedValues,
+        on_change: Callable[[View], None] = lambda _: None,
+    ) -> None:
+        self._ledger, self.shared, self._on_change = ledger, shared, on_change
+        self.view, self._lock = View(), asyncio.Lock()
+
+    async def read_view(self) -> View:
+        """Return a view that has every change applied before this call."""
+        if self.view.number < (number := self.shared.view_number):
+            async with self._lock:
+                if self.view.number < number:
+                    self.view = await self._ledger.call(_READ_VIEW, None)
+                    self._on_change(self.view)
+        return self.view

@@ -1,0 +1,110 @@
+"""Serves a node's device port: in worker processes, or on a small machine in the ledger process."""
+
+import asyncio
+import ctypes
+import mmap
+import os
+from contextlib import AsyncExitStack
+
+from fedpace.extents.store import ExtentStore
+from fedpace.model.encoding import get_max_payload_length
+from fedpace.runtime.fork_server import ForkServer
+from fedpace.server.activity import Activity
+from fedpace.server.config import NodeConfig
+from fedpace.server.directory import NodeDirectory
+from fedpace.server.http.rate_limit import RateLimiter
+from fedpace.server.http.routing import Route, Router
+from fedpace.server.ingest.admission import Admission
+from fedpace.server.replica.replica import Replica
+from fedpace.server.replica.view import SharedValues, ViewReader, ViewWriter
+from fedpace.server.workers.calls import COUNT_REQUEST
+from fedpace.server.workers.forwarding import ForwardingServer
+from fedpace.server.workers.pool import WorkerPool, choose_worker_count
+from fedpace.server.workers.worker import WorkerConfig
+from fedpace.transport.channel import Channel, SocketChannel
+from fedpace.transport.http.server import serve_http
+from fedpace.transport.peers import PeerServer
+from fedpace.transport.stream_server import create_listener
+from fedpace.transport.tls import TlsFiles
+
+
+class FrontEnd:
+    """Requests are refused from `start_listening` until `open_routes`."""
+
+    reader: ViewReader
+
+    def __init__(
+        self, directory: NodeDirectory, config: NodeConfig, fork_server: ForkServer | None
+    ) -> None:
+        self._directory, self._config, self.fork_server = directory, config, fork_server
+        self.worker_count = choose_worker_count(config) if fork_server else 0
+        self.activity, self.rate_limiter = Activity(), RateLimiter(config.limits)
+        self.channel = Channel()  # For the uploads that the ledger process receives itself.
+        self._router = Router(self.activity)
+        self._pool: WorkerPool | None = None
+
+    def start_listening(
+        self,
+        replica: Replica,
+        store: ExtentStore,
+        peer_server: PeerServer | None,
+        stack: AsyncExitStack,
+        group: asyncio.TaskGroup,
+    ) -> None:
+        config, metadata, shared = self._config, replica.state.metadata, SharedValues()
+        listener = create_listener(config.get_bind_host(), config.get_own_member().port)
+        stack.enter_context(listener)
+        if self.fork_server is not None and self.worker_count:
+            stack.callback(os.close, descriptor := os.memfd_create("fedpace-shared"))
+            os.ftruncate(descriptor, ctypes.sizeof(SharedValues))
+            shared = SharedValues.from_buffer(mmap.mmap(descriptor, 0))
+            worker_config = WorkerConfig(
+                self._directory,
+                config,
+                metadata.model_name,
+                metadata.schema.tensors,
+                self.worker_count,
+            )
+            self._pool = WorkerPool(self.fork_server, worker_config, store, self.activity)
+            self._pool.add_handlers(self._add_worker_handlers)
+            group.create_task(self._pool.run(listener, descriptor))
+            if peer_server is not None:
+                peer_server.pass_replica_connection = self._pool.pass_replica_connection
+        else:
+            tls = TlsFiles(self._directory.credentials_directory)
+            group.create_task(
+                serve_http(
+                    self._router.handle_request,
+                    listener,
+                    tls=tls if config.is_tls_enabled() else None,
+                    max_discard_bytes=get_max_payload_length(metadata.schema),
+                )
+            )
+        self._view_writer = ViewWriter(replica, store, shared)
+        self._view_writer.add_handlers(self.channel)
+        self.reader = ViewReader(self.channel, shared)
+
+    def open_routes(self, routes: list[Route], admission: Admission) -> None:
+        admission.add_handlers(self.channel)
+        if self._pool is not None:
+            self._pool.add_handlers(admission.add_handlers)
+        self._router.open_routes(routes, lambda: self.reader.shared.is_limiting_requests)
+        self._view_writer.set_download_patterns(
+            [(route.name, route.pattern) for route in routes if route.is_immutable]
+        )
+
+    async def drain_requests(self) -> None:
+        """Send new requests elsewhere, and return when those in progress have been answered."""
+        async with asyncio.TaskGroup() as group:
+            group.create_task(self._router.drain_requests())
+            if self._pool is not None:
+                group.create_task(self._pool.drain_requests())
+
+    async def finish_responses(self) -> None:
+        if self._pool is not None:
+            await self._pool.finish_responses()
+
+    def _add_worker_handlers(self, channel: SocketChannel) -> None:
+        self._view_writer.add_handlers(channel)
+        ForwardingServer(channel, self._router)
+        channel.add_handler(COUNT_REQUEST, self.rate_limiter.count_request)

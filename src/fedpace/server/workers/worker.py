@@ -1,0 +1,196 @@
+"""A worker process: TLS, HTTP, downloads, uploads up to their segment, and peers' replicas.
+
+It holds no ledger state beyond the view, and gives no receipt, ledger refusal or check-in answer
+of its own. Killing it loses only requests that were not answered yet.
+"""
+
+import asyncio
+import mmap
+import os
+import socket
+from dataclasses import dataclass
+from multiprocessing.connection import Connection
+from typing import Any
+
+import msgspec
+import uvloop
+
+from fedpace.errors import InvariantError
+from fedpace.extents.store import ExtentStore
+from fedpace.model.encoding import get_max_payload_length
+from fedpace.model.schema import ModelSchema, TensorSpec
+from fedpace.runtime.allocator import release_memory_periodically
+from fedpace.server.activity import Activity
+from fedpace.server.authentication import Authenticator
+from fedpace.server.config import NodeConfig
+from fedpace.server.directory import NodeDirectory
+from fedpace.server.http.routing import Route, Router, get_model_prefix
+from fedpace.server.ingest.spool_files import SpoolFiles
+from fedpace.server.ingest.uploads import UPDATE_PATTERN, Ingest
+from fedpace.server.replica.view import SharedValues, View, ViewReader
+from fedpace.server.workers import calls
+from fedpace.server.workers.download_cache import DownloadCache
+from fedpace.server.workers.forwarding import Forwarder
+from fedpace.transport.channel import SocketChannel
+from fedpace.transport.http.messages import Request, Response
+from fedpace.transport.http.server import serve_http
+from fedpace.transport.peers import PeerClient, PeerServer
+from fedpace.transport.tls import TlsFiles
+
+# The ledger process, etcd and the sums then get a core first, so versions stay on time.
+_NICENESS = 3
+
+
+@dataclass(frozen=True)
+class WorkerConfig:
+    directory: NodeDirectory
+    node: NodeConfig
+    model_name: str
+    tensors: tuple[TensorSpec, ...]
+    worker_count: int
+
+
+def run_worker(
+    connection: Connection,
+    listener_descriptor: int,
+    replica_descriptor: int,
+    shared_descriptor: int,
+    config: WorkerConfig,
+) -> None:
+    """`replica_descriptor` delivers the connections on which peers write replicas."""
+    os.nice(_NICENESS)
+
+    async def run() -> None:
+        shared = SharedValues.from_buffer(mmap.mmap(shared_descriptor, 0))
+        await _Worker(config, shared).serve_connections(
+            socket.socket(fileno=os.dup(connection.fileno())),
+            socket.socket(fileno=listener_descriptor),
+            socket.socket(fileno=replica_descriptor),
+        )
+
+    uvloop.run(run())
+
+
+class _Worker:
+    def __init__(self, config: WorkerConfig, shared: SharedValues) -> None:
+        self._config, self._schema = config, ModelSchema(config.tensors)
+        node, directory = config.node, config.directory
+        self._tls, self._activity = TlsFiles(directory.credentials_directory), Activity()
+        self._ledger = ledger = SocketChannel()
+        self._reader = ViewReader(ledger, shared, self._apply_view)
+        self._peer_server = peer_client = None
+        if node.get_voters():
+            self._peer_server = PeerServer("", 0, self._tls)
+            peer_client = PeerClient(self._tls, writes_replicas=True)
+        self._store = ExtentStore(
+            directory.files_directory,
+            node_name=node.name,
+            members={member.name: member for member in node.members},
+            config=node.storage,
+            peer_server=self._peer_server,
+            peer_client=peer_client,
+        )
+        self._store.topology.disk.on_write = lambda *write: ledger.notify(calls.RECORD_WRITE, write)
+        authenticator = Authenticator(directory.credentials_directory)
+        memory_bytes = node.limits.upload_memory_bytes // config.worker_count
+        self._ingest = Ingest(
+            self._schema,
+            msgspec.structs.replace(node.limits, upload_memory_bytes=memory_bytes),
+            authenticator,
+            self._reader,
+            self._store,
+            SpoolFiles(directory.spool_directory),
+            ledger,
+        )
+        self._downloads = DownloadCache(
+            authenticator, self._reader, ledger, node.limits, config.worker_count
+        )
+        self._router, self._forwarder = Router(self._activity), Forwarder(ledger)
+        self._is_open, self._reported_error_count = False, 0
+        ledger.add_handler(calls.POLL_WORKER, self._build_report)
+        ledger.add_handler(calls.DRAIN_WORKER, self._drain_requests)
+        ledger.add_handler(calls.STOP_WORKER, self._finish_responses)
+
+    async def serve_connections(
+        self, ledger_socket: socket.socket, listener: socket.socket, replica_socket: socket.socket
+    ) -> None:
+        asyncio.get_running_loop().set_exception_handler(self._handle_loop_error)
+        async with asyncio.TaskGroup() as group:
+            self._http_task = group.create_task(self._serve_http(listener))
+            group.create_task(self._run_ingest())
+            group.create_task(release_memory_periodically())
+            await self._ledger.connect(ledger_socket)
+            if self._peer_server is not None:
+                self._peer_server.receive_replica_connections(replica_socket)
+            await self._ledger.closed
+            os._exit(0)
+
+    async def _run_ingest(self) -> None:
+        try:
+            await self._ingest.run()
+        except* InvariantError as errors:
+            await self._ledger.call(calls.STOP_NODE, str(errors.exceptions[0]))
+
+    async def _serve_http(self, listener: socket.socket) -> None:
+        await serve_http(
+            self._handle_request,
+            listener,
+            tls=self._tls if self._config.node.is_tls_enabled() else None,
+            max_discard_bytes=get_max_payload_length(self._schema),
+            process_count=self._config.worker_count,
+        )
+
+    async def _handle_request(self, request: Request) -> Response:
+        if not self._is_open:
+            await self._reader.read_view()
+        if self._router.has_endpoint(request):
+            return await self._router.handle_request(request)
+        return await self._forwarder.forward_request(request)
+
+    def _apply_view(self, view: View) -> None:
+        self._store.set_members(view.members)
+        allocator = self._store.writer.allocator
+        if view.incarnation and (allocator is None or allocator.incarnation != view.incarnation):
+            self._store.start_writing(view.incarnation).skip_numbers(view.minimum_file_number)
+        if view.download_patterns and not self._is_open:
+            self._is_open = True
+            pattern = get_model_prefix(self._config.model_name) + UPDATE_PATTERN
+            routes = [Route("update", pattern, {"PUT": self._ingest.handle_upload})]
+            for name, pattern in view.download_patterns:
+                routes.append(Route(name, pattern, {"GET": self._downloads.handle_download}))
+            self._router.open_routes(routes, lambda: self._reader.shared.is_limiting_requests)
+
+    async def _build_report(self, poll: tuple[int, int]) -> calls.WorkerReport:
+        await self._reader.read_view()
+        store, activity, allocator = self._store, self._activity, self._store.writer.allocator
+        if allocator is not None and allocator.incarnation == poll[0]:
+            allocator.skip_numbers(poll[1])
+        store.writer.probe_failing_nodes()
+        report = calls.WorkerReport(
+            incarnation=allocator.incarnation if allocator else 0,
+            closed_file_number=allocator.close_payload_files() if allocator else 0,
+            unused_file_number=allocator.unused_payload_number if allocator else 0,
+            failing_nodes=store.writer.list_failing_nodes(),
+            write_error_count=store.status.write_error_count - self._reported_error_count,
+            response_counts=[(*key, count) for key, count in activity.response_counts.items()],
+            refusal_counts=dict(activity.refusal_counts),
+        )
+        self._reported_error_count = store.status.write_error_count
+        activity.response_counts.clear()
+        activity.refusal_counts.clear()
+        return report
+
+    async def _drain_requests(self, _: None) -> None:
+        self._is_open = True  # No later view may open the routes.
+        await self._router.drain_requests()
+
+    async def _finish_responses(self, _: None) -> None:
+        self._http_task.cancel()
+        await asyncio.wait([self._http_task])
+        await self._store.writer.close()
+
+    def _handle_loop_error(self, loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
+        if isinstance(error := context.get("exception"), InvariantError):
+            self._ledger.notify(calls.STOP_NODE, str(error))
+        else:
+            loop.default_exception_handler(context)
