@@ -1,4 +1,4 @@
-"""`fedpace token`, `enroll`, `revoke` and `rotate-key`."""
+"""`fedpace token`, `enroll`, `revoke`, `rotate-key` and `link`."""
 
 import asyncio
 from pathlib import Path
@@ -39,6 +39,7 @@ def register_commands(app: typer.Typer) -> None:
     app.command("enroll")(enroll_devices)
     app.command("revoke")(revoke_credentials)
     app.command("rotate-key")(rotate_fleet_key)
+    app.command("link")(link_credentials)
 
 
 def print_token(
@@ -131,6 +132,26 @@ def rotate_fleet_key(
             f"Keys {state.minimum_key_id} to {state.current_key_id} are valid. Next: "
             "`fedpace enroll`, distribute the tokens, then `fedpace rotate-key --retire`."
         )
+
+
+def link_credentials(
+    directory: InstallationArgument,
+    other: Annotated[Path, typer.Argument(help="An installation with the same credentials.")],
+    remove: Annotated[bool, typer.Option("--remove", help="Unlink OTHER instead.")] = False,
+) -> None:
+    """Give two installations each other's revocations and key rotations, now and from now on."""
+    from fedpace.deployment.connection import load_connection
+    from fedpace.deployment.links import link_installations, unlink_installation
+    from fedpace.deployment.revocation import synchronize_token_state
+
+    connection = load_connection(directory)
+    if remove:
+        unlink_installation(connection, other)
+        typer.echo(f"Unlinked {other}. Its secrets can still issue tokens for {directory}.")
+    else:
+        link_installations(connection, load_connection(other))
+        asyncio.run(synchronize_token_state(connection))
+        typer.echo(f"{directory} and {other} have the same revocations and keys.")
 
 
 def _load_issuer(directory: Path, refresh: bool) -> "TokenIssuer":

@@ -58,6 +58,14 @@ def initialize_directory(
         typer.Option("--set", metavar="KEY=VALUE", help="Set a setting, such as max_staleness."),
     ] = None,
     node_assignments: NodeAssignmentsOption = None,
+    credentials_from: Annotated[
+        Path | None,
+        typer.Option(help="Share this installation's tokens, revocations and key rotations."),
+    ] = None,
+    weights_from: Annotated[
+        Path | None,
+        typer.Option(help="Copy the matching tensors of a running installation or a model file."),
+    ] = None,
 ) -> None:
     """Create an installation: configuration, credentials and version 0 of the model."""
     from fedpace.deployment.installation import create_zero_model, initialize_installation
@@ -69,11 +77,11 @@ def initialize_directory(
         raise InputError("pass only one of --model, --task, --parameter-count and --scenario")
     if roles and model is None:
         raise InputError(f"--role {roles[0]} needs --model")
-    settings = Settings()
+    settings, model_metadata = Settings(), None
     if model is not None:
-        from fedpace.model.files import load_model, parse_roles
+        from fedpace.model.files import parse_roles, read_model_file
 
-        schema, weights = load_model(model, roles=parse_roles(roles or []))
+        schema, weights, model_metadata = read_model_file(model, parse_roles(roles or []))
     elif parameter_count is not None:
         schema, weights = create_zero_model(parameter_count)
     else:
@@ -84,6 +92,12 @@ def initialize_directory(
         source = default_scenario if scenario is None else load_scenario(scenario)
         source_task, settings = create_task(source.task, source.seed), source.coordinator
         schema, weights = source_task.schema, source_task.create_weights()
+    if weights_from is not None:
+        from fedpace.deployment.model_export import load_served_model
+        from fedpace.model.transfer import copy_matching_tensors
+
+        source_model = load_served_model(weights_from)
+        weights, copied_names = copy_matching_tensors(schema, weights, *source_model)
     connection = initialize_installation(
         directory,
         layout=Layout(
@@ -98,8 +112,18 @@ def initialize_directory(
         weights=weights,
         settings=override_settings(settings, assignments or []),
         model_name=name,
+        model_metadata=model_metadata,
+        credentials_from=credentials_from,
     )
     typer.echo(f"Created model {name!r} with {schema.size:,} values in {directory}")
+    if weights_from is not None:
+        other_names = [item.name for item in schema.tensors if item.name not in copied_names]
+        typer.echo(
+            f"Copied {len(copied_names)} of {len(schema.tensors)} tensors from {weights_from}; "
+            f"not copied: {', '.join(other_names) or 'none'}"
+        )
+    if credentials_from is not None:
+        typer.echo(f"It accepts the tokens of {credentials_from}, and revocations reach both.")
     _print_urls(connection.node_urls)
     typer.echo(f"Keep {connection.admin_directory} private, and back it up: it holds every secret.")
     quoted_directory = shlex.quote(str(directory))

@@ -3,7 +3,7 @@
 import contextlib
 import re
 import shutil
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -13,6 +13,8 @@ from fedpace.deployment.certificates import create_authority, load_authority
 from fedpace.deployment.connection import ADMIN_DIRECTORY_NAME, Connection, load_connection
 from fedpace.deployment.credentials import create_credentials
 from fedpace.deployment.layout import Layout
+from fedpace.deployment.links import link_installations, load_group, validate_group
+from fedpace.deployment.model_metadata import read_model_metadata, save_model_metadata
 from fedpace.deployment.node_files import write_node_files
 from fedpace.errors import InputError
 from fedpace.ledger.records import Member
@@ -43,9 +45,19 @@ def initialize_installation(
     weights: Vector,
     settings: Settings,
     model_name: str = DEFAULT_MODEL_NAME,
+    model_metadata: Mapping[str, str] | None = None,
+    credentials_from: Path | None = None,
 ) -> Connection:
-    """Write a complete installation whose version 0 is `weights`."""
-    with create_installation(directory, model_name=model_name, layout=layout) as created:
+    """Write a complete installation whose version 0 is `weights`.
+
+    With `credentials_from`, it has that installation's tokens, and is linked to it.
+    """
+    group = [] if credentials_from is None else load_group(load_connection(credentials_from))
+    with create_installation(
+        directory, model_name=model_name, layout=layout, credentials_from=credentials_from
+    ) as created:
+        validate_group([*group, created.connection])
+        save_model_metadata(created.connection.admin_directory, model_metadata or {})
         write_initial_state(
             created.seed_directories,
             model_name=model_name,
@@ -53,7 +65,10 @@ def initialize_installation(
             weights=weights,
             settings=settings,
             members=created.members,
+            credentials=created.connection.issuer.state,
         )
+    if group:
+        link_installations(group[0], created.connection)
     return created.connection
 
 
@@ -83,6 +98,8 @@ def create_installation(
         authority = load_authority(source.admin_directory) if source else create_authority()
         authority.save_files(admin_directory)
         create_credentials(admin_directory, source.issuer if source else None)
+        if source and source.model_name == model_name:
+            save_model_metadata(admin_directory, read_model_metadata(source.admin_directory))
         seed_directories = []
         for member, config in zip(members, configs, strict=True):
             node_directory = NodeDirectory(directory / member.name)

@@ -15,7 +15,13 @@ from fedpace.history.checkpoints import write_weights
 from fedpace.history.reader import EncodedRecords
 from fedpace.history.sealing import build_manifest, capture_seal_contents, write_seal
 from fedpace.ledger.machine import add_seal
-from fedpace.ledger.records import Member, VersionEntry, decode_value, encode_value
+from fedpace.ledger.records import (
+    CredentialsRecord,
+    Member,
+    VersionEntry,
+    decode_value,
+    encode_value,
+)
 from fedpace.ledger.settings import Settings
 from fedpace.ledger.state import LedgerState, create_state
 from fedpace.log.ledger_log import LedgerLog, Manifest
@@ -35,6 +41,7 @@ def write_initial_state(
     weights: Vector,
     settings: Settings,
     members: list[Member],
+    credentials: CredentialsRecord | None = None,
 ) -> None:
     """Give the voters, or the embedded node, a ledger whose version 0 is `weights`."""
     pace = validate_settings(settings)
@@ -50,6 +57,10 @@ def write_initial_state(
                 members=members,
                 entry=VersionEntry(0, time.time(), stored, stored, None, pace),
             )
+            if credentials is not None:
+                state.metadata.current_key_id = credentials.current_key_id
+                state.metadata.minimum_key_id = credentials.minimum_key_id
+                state.metadata.minimum_generations = dict(credentials.minimum_generations)
             await write_bootstrap(directories, store, state, [])
 
     asyncio.run(write_state())

@@ -1,0 +1,144 @@
+"""A second installation with the first one's credentials and tensors."""
+
+import shutil
+import socket
+import subprocess
+from contextlib import ExitStack, suppress
+from dataclasses import replace
+
+import numpy as np
+import pytest
+import safetensors.numpy
+
+from fedpace.deployment.connection import load_connection
+from fedpace.deployment.launcher import LocalCluster
+from fedpace.deployment.ports import find_free_ports
+from fedpace.model.files import read_model_file
+from fedpace.protocol.tokens import Role
+from tests.support.installations import create_test_installation, run_fedpace
+from tests.support.protocol_vectors import REPOSITORY_DIRECTORY
+from tests.support.raw_device import IMMEDIATE_PUBLICATION, RawDevice, create_payload
+from tests.support.waiting import wait_until
+
+
+@pytest.fixture
+def clusters(start_cluster, tmp_path):
+    """The second starts after one version and one revocation of the first."""
+    first = start_cluster(settings=IMMEDIATE_PUBLICATION)
+    RawDevice(first.connection).publish_update(create_payload(3))
+    run_fedpace("revoke", first.directory, "early", "--yes")
+    arrays = {"head": np.ones(2, np.float32), "weights": np.zeros(64, np.float32)}
+    safetensors.numpy.save_file(arrays, path := tmp_path / "a.safetensors", {"license": "mit"})
+    output = run_fedpace(
+        *("init", tmp_path / "second", "--name=second", "--base-port=0", "--model", path),
+        *("--credentials-from", first.directory, "--weights-from", first.directory),
+    ).stdout
+    assert "Copied 1 of 2 tensors" in output
+    with LocalCluster(tmp_path / "second") as second:
+        yield first, second
+
+
+def get_statuses(clusters, device_id, token):
+    devices = [RawDevice(cluster.connection, device_id) for cluster in clusters]
+    for device in devices:
+        device.token = token
+    return [device.send_request(f"check-in/{device_id}").status for device in devices]
+
+
+def issue_token(cluster, device_id):
+    return load_connection(cluster.directory).get_device_token(device_id)
+
+
+def test_second_model_has_the_served_tensors_and_its_own_metadata(clusters, tmp_path):
+    run_fedpace("model", "export", clusters[1].directory, path := tmp_path / "b.safetensors")
+    model = read_model_file(path)
+    assert model.weights.tolist() == [1, 1, *[3] * 64]
+    assert model.metadata == {"format": "pt", "license": "mit"}
+
+
+def test_revocations_and_rotations_reach_both(clusters):
+    first, second = clusters
+    early_token = first.connection.issuer.issue_token(Role.DEVICE, "early", 0)
+    assert get_statuses(clusters, "early", early_token) == [401, 401]
+    for cluster, other in (clusters, (second, first)):
+        token = issue_token(other, "meter")
+        assert get_statuses(clusters, "meter", token) == [200, 200]
+        run_fedpace("revoke", cluster.directory, "meter", "--yes")
+        assert get_statuses(clusters, "meter", token) == [401, 401]
+    run_fedpace("revoke", first.directory, "default", "--role=administrator", "--yes")
+    old_token = issue_token(first, "meter")
+    run_fedpace("rotate-key", second.directory)
+    run_fedpace("rotate-key", first.directory, "--retire", "--yes")
+    assert get_statuses(clusters, "meter", old_token) == [401, 401]
+    assert get_statuses(clusters, "meter", issue_token(first, "meter")) == [200, 200]
+
+
+def test_revocation_that_misses_an_installation_fails_until_it_is_finished(clusters, tmp_path):
+    first, second = clusters
+    token = issue_token(first, "meter")
+    (second.directory / "admin").rename(tmp_path / "moved")
+    result = run_fedpace("revoke", first.directory, "meter", "--yes", expected_status=1)
+    assert "fedpace link" in result.stderr
+    (tmp_path / "moved").rename(second.directory / "admin")
+    assert get_statuses(clusters, "meter", token) == [401, 200]
+    run_fedpace("link", first.directory, second.directory)
+    assert get_statuses(clusters, "meter", token) == [401, 401]
+    run_fedpace("link", first.directory, second.directory, "--remove")
+    token = issue_token(first, "meter")
+    run_fedpace("revoke", second.directory, "meter", "--yes")
+    assert get_statuses(clusters, "meter", token) == [200, 401]
+
+
+def test_unusable_sources_are_refused_before_anything_is_created(tmp_path):
+    first, other, second = (tmp_path / name for name in ("first", "other", "second"))
+    run_fedpace("init", first, "--parameter-count=4")
+    np.savez(tmp_path / "a.npz", weights=np.ones(5))
+    for options, expected in [
+        (["--credentials-from", first, "--base-port=0"], "already has the model name 'default'"),
+        (["--credentials-from", first, "--name=second"], "already has http://"),
+        (["--weights-from", tmp_path / "a.npz"], "no tensor has the same name and shape"),
+    ]:
+        result = run_fedpace("init", second, "--parameter-count=4", *options, expected_status=1)
+        assert expected in result.stderr
+        assert not list(second.glob("*"))
+    create_test_installation(other)
+    assert "other credentials" in run_fedpace("link", first, other, expected_status=1).stderr
+
+
+@pytest.mark.external
+def test_proxy_example_routes_by_model_name(clusters, tmp_path):
+    [port], credentials = find_free_ports(1), clusters[0].directory / "node1" / "credentials"
+    config = (REPOSITORY_DIRECTORY / "deploy" / "nginx.conf").read_text()
+    for cluster, example_port in zip(clusters, (8700, 8800), strict=True):
+        for host in "abc":
+            address = cluster.connection.urls[0].removeprefix("http://")
+            config = config.replace(f"{host}.example:{example_port}", address)
+    for example, actual in {
+        "listen 443": f"listen 127.0.0.1:{port}",
+        "/etc/ssl/fedpace": credentials / "node",
+        "/var/cache/nginx": tmp_path,
+    }.items():
+        config = config.replace(example, str(actual))
+    paths = "".join(
+        f"{name}_temp_path {tmp_path}/{name};"
+        for name in ("client_body", "proxy", "fastcgi", "uwsgi", "scgi")
+    )
+    (path := tmp_path / "nginx.conf").write_text(
+        f"daemon off; master_process off; pid {tmp_path}/pid; events {{}} "
+        f"http {{ access_log off; {paths} {config} }}"
+    )
+
+    def is_listening():
+        with suppress(OSError), socket.create_connection(("127.0.0.1", port)):
+            return True
+
+    with ExitStack() as stack:
+        command = [shutil.which("nginx") or "/usr/sbin/nginx", "-e", "stderr", "-c", path]
+        stack.callback(stack.enter_context(subprocess.Popen(command)).kill)
+        wait_until(is_listening, 20)
+        token = issue_token(clusters[0], "a/b c")
+        for cluster, value_count in zip(clusters, (64, 66), strict=True):
+            proxied = replace(cluster.connection, node_urls={"node1": f"https://127.0.0.1:{port}"})
+            device = RawDevice(proxied, "a/b c")
+            device.token = token
+            assert device.submit_update(create_payload(1, value_count))["length"] == 4 * value_count
