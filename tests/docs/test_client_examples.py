@@ -1,4 +1,4 @@
-"""Runs the Python example of docs/clients.md, and the PyTorch example."""
+"""Runs the Python examples of docs/clients.md, and the PyTorch example."""
 
 import re
 import subprocess
@@ -9,6 +9,7 @@ import pytest
 from fedpace.model.files import load_model
 from tests.support.installations import run_fedpace
 from tests.support.protocol_vectors import REPOSITORY_DIRECTORY
+from tests.support.traffic import FAST_SETTINGS, open_device
 
 
 def run_python(*arguments, directory=None):
@@ -20,7 +21,18 @@ def test_documented_device_gets_a_receipt(start_cluster, tmp_path):
     page = (REPOSITORY_DIRECTORY / "docs" / "clients.md").read_text(encoding="utf-8")
     (tmp_path / "installation").symlink_to(start_cluster().directory)
     source = re.search(r"```python\n(.*?)```", page, re.DOTALL)[1]
-    assert run_python("-c", source, directory=tmp_path).strip() in ("pending", "applied")
+    assert run_python("-c", source, directory=tmp_path).startswith("DeviceSummary(update_count=1,")
+
+
+def test_documented_calls_upload_an_update(start_cluster):
+    page = (REPOSITORY_DIRECTORY / "docs" / "clients.md").read_text(encoding="utf-8")
+    exec(re.findall(r"```python\n(.*?)```", page, re.DOTALL)[1], namespace := {})
+    connection = start_cluster(settings=FAST_SETTINGS).connection
+    results = iter([(96, 0.5)])
+    with open_device(connection, "meter") as client:
+        with pytest.raises(StopIteration):  # The second job ends the loop.
+            namespace["run_cycles"](client, lambda tensors: next(results))
+        assert client.get_receipt(0).status == "applied"
 
 
 @pytest.mark.external
