@@ -25,7 +25,7 @@ def create_validators(count, name="meter", **options):
 
 
 class GateDriver:
-    """`get_loss(validator, version)` is a true loss. Reports add 20% of it per device, and noise."""
+    """`get_loss(validator, version)` is a true loss. Reports add row and model noise."""
 
     def __init__(self, validators, get_loss, *, noise=0.02, seed=0, settings=None, **options):
         settings = settings or Settings(

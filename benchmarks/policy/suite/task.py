@@ -96,6 +96,7 @@ class SuiteTask:
 
     classes = CLASSES
     supports_deadlines = True
+    validation_sample_count = VALIDATION_ROW_COUNT
 
     def __init__(
         self,
@@ -133,7 +134,10 @@ class SuiteTask:
             )
             weights = np.array([job.weights for job in batch])
             with np.errstate(all="ignore"):
-                losses += self.model.compute_losses(weights, inputs, targets).mean(1).tolist()
+                row_losses = self.model.compute_losses(weights, inputs, targets)
+                for job, values in zip(batch, row_losses, strict=True):
+                    row_count = max(1, round(job.work_fraction * VALIDATION_ROW_COUNT))
+                    losses.append(float(values[:row_count].mean()))
         return losses
 
     def evaluate(self, weights: Vector, drift: float = 0.0) -> Evaluation:

@@ -9,13 +9,16 @@ not. Its slots, offline days and job durations therefore do not depend on the po
 """
 
 import math
-from collections.abc import Iterable, Sequence
+import random
+from collections.abc import Collection, Iterable, Sequence
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from fedpace.errors import InputError
+from fedpace.protocol.messages import Feature
+from fedpace.protocol.validation import is_valid_cohort
 from fedpace.simulation.scenario import Cohort, Interruption, Scenario, compute_quantile
 from fedpace.simulation.tasks.interface import DataClass, Task, get_job_sample_count
 
@@ -23,6 +26,11 @@ _DAY_SECONDS = 86400
 _INTERVAL_JITTER = 0.1
 _TRAINING_JITTER = 0.2
 _DEVICE_STREAM = 1
+# Validation takes two forward passes per row, and training one forward and one backward pass.
+_VALIDATION_COST_RATIO = 2 / 3
+_VALIDATION_LIMIT_SECONDS, _MINIMUM_VALIDATION_COUNT = 60.0, 4
+_ASSUMED_VALIDATION_COUNT, _ASSUMED_JOB_COUNT = 16, 64  # If the task does not say.
+_GOLDEN_RATIO = 0.6180339887498949
 
 
 class JobOrder(NamedTuple):
@@ -32,6 +40,7 @@ class JobOrder(NamedTuple):
     upload_bytes: int
     deadline_seconds: float = 0.0  # In fleet seconds. 0: none.
     minimum_sample_count: int = 1
+    validation_seconds: float = 0.0  # The job starts after the device has validated.
 
 
 class JobPlan(NamedTuple):
@@ -39,6 +48,14 @@ class JobPlan(NamedTuple):
     is_lost: bool
     seed: int  # For `TrainingJob.seed`.
     work_fraction: float = 1.0
+
+
+class ValidationPlan(NamedTuple):
+    duration_seconds: float  # Of the downloads and the computation.
+    report_seconds: float | None  # When the report arrives. None: it is lost.
+    sample_count: int
+    work_fraction: float
+    seed: int
 
 
 # The time of a check-in slot and of the next one, then four uniform draws that decide its job: the
@@ -78,6 +95,7 @@ class DeviceModel:
         self._duration_seconds = scenario.duration_seconds
         self._day_end_seconds, self._is_offline = (day - 1) * _DAY_SECONDS, False
         self._next_slot_seconds: float = phase * self.interval_seconds
+        self.can_validate = can_validate(scenario, device_index, cohort.features)
         self.slot: Slot = (0.0, 0.0, 0.0, 0.0, 0.0, 0.0)
 
     def advance_to_check_in(self, not_before_seconds: float) -> float:
@@ -109,7 +127,9 @@ class DeviceModel:
         training_seconds = self.training_seconds * (1 + _TRAINING_JITTER * (2 * training - 1))
         if (work_fraction := self._compute_work_fraction(order, training_seconds)) < 1:
             training_seconds *= 1 - (1 - cohort.fixed_time_share) * (1 - work_fraction)
-        end = start + 8 * order.download_bytes / self._link_bits_per_second
+        end = (
+            start + order.validation_seconds + 8 * order.download_bytes / self._link_bits_per_second
+        )
         if is_lost := dropout < cohort.dropout_probability:
             end += training_seconds * dropout / cohort.dropout_probability
         else:
@@ -129,6 +149,33 @@ class DeviceModel:
             if start < reboot.start_seconds < end:
                 end, is_lost = reboot.start_seconds, True
         return JobPlan(end, is_lost, int(seed * (1 << 32)), work_fraction)
+
+    def plan_validation(
+        self, download_bytes: int, sample_count: int, slot: Slot | None = None
+    ) -> ValidationPlan:
+        """Return the fate of a validation of `sample_count` rows; 0 means that none can be omitted.
+
+        The report is delayed and lost like an upload, but independently of the slot's job.
+        """
+        start, *_, seed = slot or self.slot
+        cohort, generator = self._cohort, random.Random(seed)
+        count = total_count = sample_count or _ASSUMED_VALIDATION_COUNT
+        job_count = self._job_sample_count or _ASSUMED_JOB_COUNT
+        seconds = _VALIDATION_COST_RATIO * self.training_seconds * total_count / job_count
+        if sample_count and seconds > _VALIDATION_LIMIT_SECONDS:
+            count = math.floor(total_count * _VALIDATION_LIMIT_SECONDS / seconds)
+            count = min(max(count, _MINIMUM_VALIDATION_COUNT), total_count)
+            seconds *= 1 - (1 - cohort.fixed_time_share) * (1 - count / total_count)
+        seconds += 8 * download_bytes / self._link_bits_per_second
+        end = start + seconds + compute_quantile(cohort.upload_delay_seconds, generator.random())
+        if period_seconds := cohort.radio_period_seconds:
+            end += (self._radio_offset_seconds - start - seconds) % period_seconds
+        is_lost = generator.random() < cohort.dropout_probability or any(
+            start < item.start_seconds <= end for item in self._disconnections
+        )
+        return ValidationPlan(
+            seconds, None if is_lost else end, count, count / total_count, generator.getrandbits(32)
+        )
 
     def _compute_work_fraction(self, order: JobOrder, training_seconds: float) -> float:
         """Return the part of the job that the deadline allows, in whole samples."""
@@ -155,6 +202,19 @@ class DeviceModel:
 
 def format_device_id(device_index: int) -> str:
     return f"meter-{device_index:07d}"
+
+
+def can_validate(scenario: Scenario, device_index: int, features: Collection[Feature]) -> bool:
+    """The validating devices are spread evenly over the indexes, and so over the cohorts."""
+    position = device_index * _GOLDEN_RATIO % 1
+    return position < scenario.validation_share and Feature.VALIDATION in features
+
+
+def format_cohort_name(scenario: Scenario, cohort: Cohort) -> str:
+    """Return what the cohort's devices declare at check-in."""
+    if is_valid_cohort(cohort.name):
+        return cohort.name
+    return f"cohort-{scenario.cohorts.index(cohort) + 1}"
 
 
 class DeviceFactory:

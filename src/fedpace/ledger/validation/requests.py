@@ -1,10 +1,13 @@
 """Which check-ins are asked to validate. Nothing here changes the state.
 
-A node calls `should_log_request`, commits a ValidationRequestRecord if so, and then answers with
+A node calls `should_ask_device`, commits a ValidationRequestRecord if so, and then answers with
 `find_requested_trial`. Nodes may race; the state machine repeats the checks in the log's order.
 """
 
-from fedpace.ledger.state import Metadata
+from collections.abc import Set
+
+from fedpace.ledger.check_in import compute_cap_wait, get_offered_encoding
+from fedpace.ledger.state import LedgerState, Metadata
 from fedpace.ledger.validation.review import MAX_REQUEST_COUNT, list_outstanding_requests
 from fedpace.ledger.validation.state import (
     COHORT_PREFIX,
@@ -14,6 +17,8 @@ from fedpace.ledger.validation.state import (
     Gate,
     Trial,
 )
+from fedpace.model.encoding import get_payload_length
+from fedpace.protocol.messages import Feature
 
 MAX_REPEAT_COUNT = 3  # Per device and trial, so that one frequent device cannot end a trial.
 _MAX_OPEN_TRIAL_COUNT = 3
@@ -25,6 +30,20 @@ def is_accepting_validation(metadata: Metadata) -> bool:
     """A pause stops decisions too, so that an export has the last inference version."""
     mode = metadata.settings.validation.mode
     return metadata.format_version >= 2 and mode != "off" and not metadata.is_paused
+
+
+def should_ask_device(
+    state: LedgerState, device_id: str, cohort: str, features: Set[Feature], now_seconds: float
+) -> bool:
+    """As `should_log_request`, if the data cap also allows the device two downloads."""
+    metadata = state.metadata
+    if not should_log_request(metadata, device_id, cohort, now_seconds):
+        return False
+    encoding = get_offered_encoding(metadata, state.get_current_entry().inference, features)
+    length, device = get_payload_length(metadata.schema, encoding), state.find_device(device_id)
+    return not metadata.validation.is_active or not compute_cap_wait(
+        metadata, device, now_seconds, upload_bytes=0, download_bytes=2 * length
+    )
 
 
 def should_log_request(metadata: Metadata, device_id: str, cohort: str, now_seconds: float) -> bool:

@@ -19,6 +19,7 @@ from fedpace.simulation.tasks.networks import (
     differentiate_cross_entropy,
 )
 from fedpace.simulation.tasks.supervised import (
+    VALIDATION_ROW_COUNT,
     Scale,
     Size,
     SupervisedTask,
@@ -78,14 +79,27 @@ class FashionDataset:
         self._held_out_rows = np.concatenate(
             [rows[:_HELD_OUT_IMAGES_PER_LABEL] for rows in test_rows]
         )
+        self._validation_rows = [rows[_HELD_OUT_IMAGES_PER_LABEL:] for rows in test_rows]
 
     def create_device_rows(self, class_index: int, generator: np.random.Generator) -> Array:
+        return self._draw_rows(
+            self._training_rows, _DEVICE_IMAGES_PER_LABEL, class_index, generator
+        )
+
+    def create_validation_rows(self, class_index: int, generator: np.random.Generator) -> Array:
+        """Return test images that `score_model` does not use."""
+        count = VALIDATION_ROW_COUNT // 2
+        return self._draw_rows(self._validation_rows, count, class_index, generator)
+
+    def _draw_rows(
+        self, source: list[Array], count: int, class_index: int, generator: np.random.Generator
+    ) -> Array:
         """The second label comes from the same group, so that a group's data stays exclusive."""
         group = self.classes[class_index].group
         labels = [label for label, item in enumerate(self.classes) if item.group == group]
         labels.remove(class_index)
         shards = [
-            generator.choice(self._training_rows[label], _DEVICE_IMAGES_PER_LABEL)
+            generator.choice(source[label], count)
             for label in (class_index, generator.choice(labels))
         ]
         return generator.permutation(np.concatenate(shards))

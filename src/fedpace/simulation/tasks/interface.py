@@ -83,3 +83,26 @@ def get_job_sample_count(task: Task) -> int:
     if not getattr(task, "supports_deadlines", False):
         return 0
     return cast(DeadlineTask, task).job_sample_count
+
+
+class ValidationTask(Task, Protocol):
+    """A task whose devices can take part in the validation gate.
+
+    If it has the attribute `validation_sample_count`, `validate` scores that many rows times
+    `TrainingJob.work_fraction`, so that a slow device can report sooner.
+    """
+
+    def validate(self, jobs: Sequence[TrainingJob]) -> Sequence[float]:
+        """Return the loss of each job's weights on rows that its device never trains on.
+
+        Jobs that differ only in their weights must select the same rows.
+        """
+
+
+def supports_validation(task: Task) -> bool:
+    return callable(getattr(task, "validate", None))
+
+
+def get_validation_sample_count(task: Task) -> int:
+    """Return the rows of a whole validation, or 0 if `task` cannot score fewer."""
+    return int(getattr(task, "validation_sample_count", 0))

@@ -10,7 +10,7 @@ import numpy as np
 
 from fedpace.simulation.tasks.interface import MINORITY, DataClass
 from fedpace.simulation.tasks.networks import Array
-from fedpace.simulation.tasks.supervised import RandomStream, create_generator
+from fedpace.simulation.tasks.supervised import VALIDATION_ROW_COUNT, RandomStream, create_generator
 
 READINGS_PER_DAY = 96
 NOISE_DEVIATION = 0.05
@@ -50,20 +50,35 @@ class SyntheticProfiles:
         self._seed = seed
 
     def create_device_rows(self, class_index: int, generator: np.random.Generator) -> Array:
-        day_count = min(max(round(generator.lognormal(np.log(45), 0.6)), 16), 200)
-        return _generate_profiles(class_index, 1, day_count, generator)
+        day_factors, household_factors = _draw_device_factors(generator)
+        return _generate_profiles(class_index, day_factors + household_factors, generator)
+
+    def create_validation_rows(self, class_index: int, generator: np.random.Generator) -> Array:
+        """Return further days of the same household."""
+        _, household_factors = _draw_device_factors(generator)
+        (generator,) = generator.spawn(1)
+        factors = _draw_factors(VALIDATION_ROW_COUNT, generator) + household_factors
+        return _generate_profiles(class_index, factors, generator)
 
     def get_held_out_rows(self, class_index: int) -> Array:
         generator = create_generator(self._seed, RandomStream.HELD_OUT, class_index)
-        return _generate_profiles(class_index, _HELD_OUT_ROW_COUNT, _HELD_OUT_ROW_COUNT, generator)
+        factors = _draw_factors(_HELD_OUT_ROW_COUNT, generator)
+        factors += _draw_factors(_HELD_OUT_ROW_COUNT, generator)  # Each of another household.
+        return _generate_profiles(class_index, factors, generator)
 
 
-def _generate_profiles(
-    class_index: int, household_count: int, row_count: int, generator: np.random.Generator
-) -> Array:
-    """Return `row_count` days of one household, or one day each of `row_count` households."""
-    factors = generator.standard_normal((row_count, *_FACTOR_SHAPE), np.float32)
-    factors += generator.standard_normal((household_count, *_FACTOR_SHAPE), np.float32)
+def _draw_factors(count: int, generator: np.random.Generator) -> Array:
+    return generator.standard_normal((count, *_FACTOR_SHAPE), np.float32)
+
+
+def _draw_device_factors(generator: np.random.Generator) -> tuple[Array, Array]:
+    """Return the factors of each of a device's training days, and those of its household."""
+    day_count = min(max(round(generator.lognormal(np.log(45), 0.6)), 16), 200)
+    return _draw_factors(day_count, generator), _draw_factors(1, generator)
+
+
+def _generate_profiles(class_index: int, factors: Array, generator: np.random.Generator) -> Array:
+    """Return one day for each row of `factors`."""
     height_factor, hour_factor, width_factor = np.tanh(0.5 * factors).swapaxes(0, 1)
     height, hour, width, hour_range, cycles, flatness = _BUMPS[class_index].T[..., None]
     phase = (_HOURS - (hour + hour_range * hour_factor)) * (cycles / 24)

@@ -40,6 +40,8 @@ class ProfileSource(Protocol):
 
     def create_device_rows(self, class_index: int, generator: np.random.Generator) -> Array: ...
 
+    def create_validation_rows(self, class_index: int, generator: np.random.Generator) -> Array: ...
+
     def get_held_out_rows(self, class_index: int) -> Array: ...
 
 
@@ -93,6 +95,9 @@ class ProfileDataset:
 
     def create_device_rows(self, class_index: int, generator: np.random.Generator) -> Array:
         return self._source.create_device_rows(class_index, generator)
+
+    def create_validation_rows(self, class_index: int, generator: np.random.Generator) -> Array:
+        return self._source.create_validation_rows(class_index, generator)
 
     def create_examples(self, rows: Array, drift: float) -> tuple[Array, Array]:
         if drift:

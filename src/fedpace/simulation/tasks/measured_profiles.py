@@ -7,19 +7,20 @@ import numpy as np
 from fedpace.errors import InputError
 from fedpace.simulation.tasks.interface import MINORITY, DataClass
 from fedpace.simulation.tasks.networks import Array
-from fedpace.simulation.tasks.supervised import RandomStream, create_generator
+from fedpace.simulation.tasks.supervised import VALIDATION_ROW_COUNT, RandomStream, create_generator
 
 MINIMUM_METER_COUNT = 6
 _HELD_OUT_SHARE = 0.2
 _MAX_HELD_OUT_DAY_COUNT = 768
 _MAX_DEVICE_DAY_COUNT = 28
+_VALIDATION_DAYS = np.s_[1::8]
 
 
 class MeasuredProfiles:
     """The meters with the highest share of load between 00:00 and 06:00 form the minority class.
 
     A fifth of each class's meters are held out. A device holds random days of one other meter, so
-    a fleet may be larger than the file.
+    a fleet may be larger than the file. Every eighth day of a meter is only for validation.
     """
 
     classes = (DataClass("day_load", 0.7), DataClass("night_load", 0.3, MINORITY))
@@ -48,10 +49,21 @@ class MeasuredProfiles:
             self._training_meters.append(shuffled[count:])
 
     def create_device_rows(self, class_index: int, generator: np.random.Generator) -> Array:
-        meters = self._training_meters[class_index]
-        days = meters[generator.integers(len(meters))]
+        days = np.delete(self._draw_meter(class_index, generator), _VALIDATION_DAYS, axis=0)
         rows: Array = days[generator.permutation(len(days))[:_MAX_DEVICE_DAY_COUNT]]
+        return rows
+
+    def create_validation_rows(self, class_index: int, generator: np.random.Generator) -> Array:
+        days = self._draw_meter(class_index, generator)[_VALIDATION_DAYS]
+        if len(days) == 0:  # The meter has one day, which it trains on.
+            days = self._held_out_rows[class_index]
+        rows: Array = days[generator.permutation(len(days))[:VALIDATION_ROW_COUNT]]
         return rows
 
     def get_held_out_rows(self, class_index: int) -> Array:
         return self._held_out_rows[class_index]
+
+    def _draw_meter(self, class_index: int, generator: np.random.Generator) -> Array:
+        meters = self._training_meters[class_index]
+        days: Array = meters[generator.integers(len(meters))]
+        return days

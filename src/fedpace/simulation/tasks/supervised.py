@@ -14,6 +14,7 @@ from fedpace.simulation.tasks.interface import DataClass, Evaluation, LocalUpdat
 from fedpace.simulation.tasks.networks import Array, Network, initialize_tensor
 
 FALSE_ALARM_RATE = 0.05
+VALIDATION_ROW_COUNT = 32  # That a device sets aside.
 MAX_PARAMETER_COUNT = 100_000_000
 # Stacks of this many weights measured fastest; see journal/simulator-speed.md.
 _STACK_VALUE_COUNT = 200_000
@@ -56,6 +57,9 @@ class Dataset(Protocol):
     def create_device_rows(self, class_index: int, generator: np.random.Generator) -> Array:
         """Return a device's samples, one per row, in random order."""
 
+    def create_validation_rows(self, class_index: int, generator: np.random.Generator) -> Array:
+        """Return samples that no device trains on, of the device that an equal `generator` gave."""
+
     def create_examples(self, rows: Array, drift: float) -> tuple[Array, Array]:
         """Return the inputs and targets of rows, which may have several leading axes."""
 
@@ -72,6 +76,7 @@ def compute_recall(negative_scores: Array, positive_scores: Array) -> float:
 
 class SupervisedTask:
     supports_deadlines = True
+    validation_sample_count = 16
 
     def __init__(self, options: TaskOptions, network: Network, dataset: Dataset, seed: int) -> None:
         self.options, self.network, self.dataset, self._seed = options, network, dataset, seed
@@ -83,6 +88,7 @@ class SupervisedTask:
         self._stack_size = max(1, _STACK_VALUE_COUNT // self.schema.size)
         self.job_sample_count = options.local_steps * options.batch_size
         self._device_rows: dict[tuple[int, int], Array] = {}
+        self._validation_rows: tuple[tuple[int, int], Array] | None = None  # Of the last device.
 
     def create_weights(self) -> Vector:
         generator = create_generator(self._seed, RandomStream.WEIGHTS)
@@ -99,6 +105,13 @@ class SupervisedTask:
             self._device_rows[device_index, class_index] = rows
         return rows
 
+    def get_validation_rows(self, device_index: int, class_index: int) -> Array:
+        key = (device_index, class_index)
+        if self._validation_rows is None or self._validation_rows[0] != key:
+            generator = create_generator(self._seed, RandomStream.DEVICE_DATA, device_index)
+            self._validation_rows = key, self.dataset.create_validation_rows(class_index, generator)
+        return self._validation_rows[1]
+
     def train(self, jobs: Sequence[TrainingJob]) -> list[LocalUpdate]:
         indexes_by_row_count = defaultdict(list)
         for index, job in enumerate(jobs):
@@ -113,6 +126,21 @@ class SupervisedTask:
                     results = self._train_stack([jobs[index] for index in stack], row_count)
                     updates.update(zip(stack, results, strict=True))
         return [updates[index] for index in range(len(jobs))]
+
+    def validate(self, jobs: Sequence[TrainingJob]) -> list[float]:
+        losses, scale = [], np.float32(self.options.weight_scale)
+        for job in jobs:
+            rows = self.get_validation_rows(job.device_index, job.class_index)
+            indexes = np.arange(max(1, round(job.work_fraction * self.validation_sample_count)))
+            rows = rows.take(indexes + job.seed % len(rows), axis=0, mode="wrap")
+            inputs, targets = self.dataset.create_examples(rows[None], job.drift)
+            weights = job.weights[None] / scale
+            with np.errstate(all="ignore"):
+                loss = self.network.compute_gradients(
+                    weights, inputs, targets, 1.0, np.empty_like(weights)
+                )
+            losses.append(float(loss[0]))
+        return losses
 
     def evaluate(self, weights: Vector, drift: float = 0.0) -> Evaluation:
         with np.errstate(all="ignore"):

@@ -1,12 +1,21 @@
 """Isolates the engines from mistakes in a task that a user supplies by import path."""
 
 from collections.abc import Sequence
+from typing import cast
 
 import numpy as np
 
 from fedpace.errors import InputError
 from fedpace.model.schema import Vector
-from fedpace.simulation.tasks.interface import Evaluation, LocalUpdate, Task, TrainingJob
+from fedpace.simulation.tasks.interface import (
+    Evaluation,
+    LocalUpdate,
+    Task,
+    TrainingJob,
+    ValidationTask,
+    get_validation_sample_count,
+    supports_validation,
+)
 
 _TASK_MEMBERS = ("schema", "classes", "create_weights", "train", "evaluate")
 
@@ -30,6 +39,9 @@ class UserTask:
                 f"task {name!r} has supports_deadlines=True, so it needs a job_sample_count of at "
                 f"least 1, got {self.job_sample_count!r}"
             )
+        if supports_validation(task):
+            self.validate = self._validate_jobs
+            self.validation_sample_count = get_validation_sample_count(task)
 
     def create_weights(self) -> Vector:
         return self._convert_vector(self._task.create_weights(), "create_weights()")
@@ -57,6 +69,17 @@ class UserTask:
                 f"{len(self.classes)} values, got {len(losses)} and {len(recalls)}"
             )
         return Evaluation(float(result.loss), losses, recalls)
+
+    def _validate_jobs(self, jobs: Sequence[TrainingJob]) -> list[float]:
+        copies = [job._replace(weights=job.weights.copy()) for job in jobs]
+        result = cast(ValidationTask, self._task).validate(copies)
+        try:
+            return [float(loss) for loss, _ in zip(result, jobs, strict=True)]
+        except (TypeError, ValueError):
+            raise InputError(
+                f"validate() of task {self._name!r} must return a number per job, "
+                f"got {result!r:.80}"
+            ) from None
 
     def _convert_vector(self, values: Vector, source: str) -> Vector:
         """Return a copy, because the task may reuse its buffer."""

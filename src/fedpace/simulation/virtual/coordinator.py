@@ -8,6 +8,7 @@ that version, where a real node refuses it on arrival.
 from collections.abc import Iterable, Set
 from dataclasses import replace
 
+import msgspec
 import numpy as np
 
 from fedpace.aggregation.checkpoint import Checkpoint
@@ -20,6 +21,8 @@ from fedpace.ledger.machine import apply_record, discard_history
 from fedpace.ledger.settings import Settings
 from fedpace.ledger.state import create_state
 from fedpace.ledger.updates import Outcome
+from fedpace.ledger.validation.requests import find_requested_trial, should_ask_device
+from fedpace.ledger.validation.state import Trial
 from fedpace.model.compact import round_weights
 from fedpace.model.encoding import Encoding
 from fedpace.model.schema import ModelSchema, Vector
@@ -57,7 +60,9 @@ class VirtualCoordinator:
             entry=records.VersionEntry(0, -idle_seconds, _NO_WEIGHTS, _NO_WEIGHTS, None, pace),
         )
         self.checkpoint = Checkpoint(weights, weights)
-        self._rounded_training = self._rounded_inference = weights
+        self._rounded_training = weights
+        # By version that is or may be served: its inference weights, and their compact form.
+        self._live_weights = {0: (weights, weights)}
         self._admission = JobAdmission()
         self.failed_step_count = 0
         self.first_step_error: str | None = None
@@ -76,7 +81,27 @@ class VirtualCoordinator:
 
     def get_inference_weights(self) -> Vector:
         """Return what a device with compact transfers predicts with."""
-        return self._rounded_inference
+        return self._live_weights[self.state.metadata.inference_version][1]
+
+    def get_served_weights(self) -> Vector:
+        return self.get_live_weights(self.state.metadata.inference_version, Encoding.FLOAT32)
+
+    def get_live_weights(self, version: int, encoding: int) -> Vector:
+        """Return what a device decodes from the served or a candidate version in `encoding`."""
+        return self._live_weights[version][encoding != Encoding.FLOAT32]
+
+    def request_validation(
+        self, device_id: str, cohort: str, features: Set[Feature], now_seconds: float
+    ) -> Trial | None:
+        """Return the trial on which a device that checks in should report."""
+        if not should_ask_device(self.state, device_id, cohort, features, now_seconds):
+            return None
+        self._append_record(records.ValidationRequestRecord(now_seconds, device_id, cohort))
+        return find_requested_trial(self.state.metadata.validation, device_id, now_seconds)
+
+    def report_validation(self, record: records.ValidationReportRecord) -> None:
+        """The ledger ignores the report if its trial has expired."""
+        apply_record(self.state, self.state.metadata.sequence + 1, record)
 
     def upload_update(
         self,
@@ -116,24 +141,28 @@ class VirtualCoordinator:
         publication = self._compute_publication(selection, upcoming_jobs)
         checkpoint, tolerance = publication.checkpoint, publication.rounding_tolerance
         training, self._rounded_training = self._round_weights(checkpoint.training, tolerance)
-        inference, self._rounded_inference = training, self._rounded_training
+        inference, rounded_inference = training, self._rounded_training
         if checkpoint.inference is not checkpoint.training:
-            inference, self._rounded_inference = self._round_weights(
-                checkpoint.inference, tolerance
-            )
+            inference, rounded_inference = self._round_weights(checkpoint.inference, tolerance)
+        metadata = self.state.metadata
+        version, digest = metadata.version + 1, metadata.inference.digest
+        # The gate uses digests only to skip a copy of the served weights.
+        if not np.array_equal(checkpoint.inference, self.get_served_weights()):
+            digest = version.to_bytes(len(_NO_DIGEST))
         self._append_record(
             publication.build_record(
                 node=_NODE,
                 incarnation=self._incarnation,
                 training=training,
-                inference=inference,
+                inference=msgspec.structs.replace(inference, digest=digest),
                 policy_state=None,
             )
         )
         self.checkpoint = checkpoint
+        weights = self._live_weights | {version: (checkpoint.inference, rounded_inference)}
+        self._live_weights = {number: weights[number] for number in metadata.list_live_inference()}
         updates = self.state.updates
         if updates.first_pending_number - updates.first_number > _DISCARD_UPDATE_COUNT:
-            version = self.state.metadata.version
             discard_history(self.state, update_count=updates.first_pending_number, version=version)
         return publication
 

@@ -12,6 +12,7 @@ import numpy as np
 from threadpoolctl import threadpool_limits
 
 from fedpace.errors import InputError
+from fedpace.ledger.validation.history import list_trial_summaries
 from fedpace.model.encoding import compute_digest
 from fedpace.model.schema import Vector
 from fedpace.simulation.scenario import Scenario
@@ -27,7 +28,7 @@ from fedpace.simulation.virtual.schedule import generate_slots
 from fedpace.simulation.virtual.trainer import LocalTrainer, Trainer
 from fedpace.simulation.virtual.worker_pool import start_worker_pool
 
-# Receives each sample and the inference weights. Returning True ends the simulation.
+# Receives each sample and the served inference weights. Returning True ends the simulation.
 Observer = Callable[[Sample, Vector], bool | None]
 
 
@@ -68,15 +69,16 @@ def run_simulation(
         ]
         for time_seconds in run_events(fleet, batches, times):
             samples.append(_take_sample(scenario, task, fleet, time_seconds, evaluate_training))
-            if observer and observer(samples[-1], coordinator.checkpoint.inference):
+            if observer and observer(samples[-1], coordinator.get_served_weights()):
                 break
-    digest = compute_digest(coordinator.checkpoint.inference.tobytes()).hex()
+    digest = compute_digest(coordinator.get_served_weights().tobytes()).hex()
     return SimulationResult(
         list(task.classes),
         samples,
         coordinator.failed_step_count,
         digest,
         coordinator.first_step_error,
+        list_trial_summaries(coordinator.state.metadata.validation),
     )
 
 
@@ -90,9 +92,9 @@ def _take_sample(
     coordinator, drift = fleet.coordinator, scenario.get_drift(time_seconds)
     served, checkpoint = coordinator.get_inference_weights(), coordinator.checkpoint
     inference, training = task.evaluate(served, drift), None
-    if checkpoint.training is checkpoint.inference:
+    if checkpoint.training is coordinator.get_served_weights():
         training = inference
-    elif evaluate_training:
+    elif evaluate_training or checkpoint.training is checkpoint.inference:
         training = task.evaluate(checkpoint.training, drift)
     pace = coordinator.state.get_pace()
     return Sample(
@@ -103,6 +105,8 @@ def _take_sample(
         uploaded_bytes=fleet.traffic.uploaded_bytes,
         cohorts=fleet.copy_totals(),
         traffic=fleet.traffic.summarize_traffic(),
+        inference_version=coordinator.state.metadata.inference_version,
+        validation_request_count=fleet.validators.request_count,
         job_rate_per_second=pace.job_rate_per_second / scenario.time_scale,
         deadline_seconds=pace.deadline_seconds * scenario.time_scale,
     )

@@ -1,7 +1,7 @@
-"""Merges the check-in slots, the ends of jobs and the publications into one order.
+"""Merges the check-in slots, the ends of jobs, the reports and the publications into one order.
 
-At equal times a publication comes first, then devices by index; a device ends its job before it
-checks in again.
+At equal times a publication comes first, then a validation report, then devices by index; a device
+ends its job before it checks in again.
 """
 
 from collections.abc import Iterable, Iterator
@@ -19,7 +19,7 @@ def run_events(
 ) -> Iterator[float]:
     """Yield each of the increasing `stop_times` once every event up to it has been handled."""
     slots, ready_seconds, job_ends = _convert_slots(batches), fleet.ready_seconds, fleet.job_ends
-    slot = next(slots)
+    slot, reports = next(slots), fleet.validators.reports
     for stop_seconds in stop_times:
         while True:
             index, now_seconds = slot[0], slot[2]
@@ -28,12 +28,16 @@ def run_events(
                 continue
             if is_job_end := job_ends and job_ends[0] <= (now_seconds, index):
                 now_seconds = job_ends[0][0]
+            if is_report := reports and reports[0][0] <= now_seconds:
+                now_seconds = reports[0][0]
             if (due_seconds := fleet.publication_seconds) <= now_seconds:
                 if due_seconds > stop_seconds:
                     break
                 fleet.publish_version()
             elif now_seconds > stop_seconds:
                 break
+            elif is_report:
+                fleet.validators.deliver_report()
             elif is_job_end:
                 fleet.end_job()
             else:

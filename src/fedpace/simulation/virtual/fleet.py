@@ -21,6 +21,7 @@ from fedpace.simulation.virtual.coordinator import VirtualCoordinator
 from fedpace.simulation.virtual.results import CohortTotals
 from fedpace.simulation.virtual.schedule import SlotFields
 from fedpace.simulation.virtual.traffic import TrafficMeter
+from fedpace.simulation.virtual.validators import Validators
 
 # Workers train the uploads of this many times the interval between the last two versions.
 _LOOKAHEAD_RATIO = 1.25
@@ -42,6 +43,7 @@ class VirtualFleet:
         self._get_device = functools.cache(DeviceFactory(scenario, task).create_device)
         self._features = [frozenset(cohort.features) for cohort in scenario.cohorts]
         self.traffic = TrafficMeter(scenario.device_count)
+        self.validators = Validators(scenario, task, coordinator, self.traffic, self._get_device)
         # By device: the end of its last job or wait.
         self.ready_seconds = array("d", [0.0]) * scenario.device_count
         self.job_ends: list[tuple[float, int]] = []  # A heap of times and device indexes.
@@ -72,13 +74,18 @@ class VirtualFleet:
         self.traffic.add_check_in(index)
         if now_seconds >= self._inference_seconds[index]:
             self._download_inference_weights(index, cohort_index, now_seconds)
+        validation_seconds = self.validators.start_validation(
+            slot, self._features[cohort_index], self._inference_versions
+        )
         wait_seconds = self.coordinator.check_in(
             format_device_id(index), self._features[cohort_index], now_seconds / time_scale
         )
         if wait_seconds or self._running_count >= self._policy.concurrency_limit:
-            self.ready_seconds[index] = now_seconds + wait_seconds * time_scale
+            self.ready_seconds[index] = now_seconds + max(
+                wait_seconds * time_scale, validation_seconds
+            )
         else:
-            self._start_job(slot)
+            self._start_job(slot, validation_seconds)
 
     def end_job(self) -> None:
         """End the first job of `job_ends`."""
@@ -134,7 +141,7 @@ class VirtualFleet:
                 totals.rejected_count += 1
         self._pending_cohorts.clear()
 
-    def _start_job(self, slot: SlotFields) -> None:
+    def _start_job(self, slot: SlotFields, validation_seconds: float) -> None:
         index, cohort_index, now_seconds = slot[:3]
         scenario, version, device = self._scenario, self._metadata.version, self._get_device(index)
         terms = get_job_terms(self.coordinator.state, self._features[cohort_index])
@@ -143,6 +150,7 @@ class VirtualFleet:
             self._get_length(terms.upload_encoding),
             terms.deadline_seconds * scenario.time_scale,
             self._metadata.settings.scheduling.minimum_sample_count,
+            validation_seconds,
         )
         self.traffic.add_download(index, order.download_bytes)
         plan, job = device.plan_job(order, slot[2:]), None

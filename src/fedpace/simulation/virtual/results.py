@@ -5,6 +5,7 @@ from typing import Literal
 import msgspec
 import numpy as np
 
+from fedpace.ledger.validation.state import TrialSummary
 from fedpace.model.arithmetic import Float64Array
 from fedpace.simulation.tasks.interface import DataClass, Evaluation
 
@@ -50,6 +51,8 @@ class Sample(msgspec.Struct, frozen=True):
     # The schedule in force, in fleet seconds. 0: no limit.
     job_rate_per_second: float = 0.0
     deadline_seconds: float = 0.0
+    inference_version: int = 0  # The served version, which `inference` evaluates.
+    validation_request_count: int = 0  # Since the start.
 
     def sum_cohorts(self) -> CohortTotals:
         columns = zip(*map(msgspec.structs.astuple, self.cohorts.values()), strict=True)
@@ -64,8 +67,9 @@ class SimulationResult(msgspec.Struct, frozen=True):
     classes: list[DataClass]
     samples: list[Sample]  # At time 0, after each evaluation interval, and at the end.
     failed_step_count: int
-    inference_digest: str  # The SHA-256 of the last inference weights.
+    inference_digest: str  # The SHA-256 of the last served weights.
     first_step_error: str | None = None
+    trials: list[TrialSummary] = []  # The validation gate's latest decisions.
 
     def get_times(self) -> Float64Array:
         return np.array([sample.time_seconds for sample in self.samples])
