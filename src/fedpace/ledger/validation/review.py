@@ -20,6 +20,7 @@ MINIMUM_REPORT_COUNT = 12
 _CAUTIOUS_REPORT_COUNT = 48
 SMALL_TRIAL_COUNT = 64
 _GROUP_REPORT_COUNT = 6
+_FEW_REPORT_COUNT = 8
 # Shares of the gate's age. Waiting for the first costs little; after the second, a newer
 # candidate is more promising than further reports.
 _FREE_WAIT_RATIO = 0.03
@@ -174,7 +175,7 @@ class _Reviewer:
             return False
         if self._is_complete and (estimate.worse_count == 0 or estimate.difference + 2 * error < 0):
             # Five devices pass that test by chance in one of 15 trials, and the errors add up.
-            if count >= MINIMUM_REPORT_COUNT or _is_improving(self._gate.overall_trend, 2.5):
+            if count >= _FEW_REPORT_COUNT or _is_improving(self._gate.overall_trend, 2.5):
                 return True
             if estimate.worse_count == 0 and estimate.median_difference < -_CLEAR_RATIO * scale:
                 return True

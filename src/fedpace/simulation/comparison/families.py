@@ -78,7 +78,10 @@ class Family:
             minimum_interval_seconds=min(minimum_seconds, _MAX_INTERVAL_SECONDS),
             maximum_interval_seconds=_MAX_INTERVAL_SECONDS,
         )
-        return msgspec.structs.replace(scenario, coordinator=settings, time_scale=1.0)
+        # The published policies have no validation gate.
+        return msgspec.structs.replace(
+            scenario, coordinator=settings, time_scale=1.0, validation_share=0.0
+        )
 
 
 def _create_start(learning_rate: float, buffer_size: int, **others: float) -> Point:
