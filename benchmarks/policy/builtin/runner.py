@@ -10,6 +10,7 @@ from benchmarks.policy.builtin.pretraining import Pretraining, pretrain_model
 from benchmarks.policy.cache import compute_fingerprint, compute_key, write_result
 from benchmarks.policy.features import Features, Reporting, Scheduling, configure_baseline
 from fedpace.errors import InputError
+from fedpace.policy.interface import PolicySpec
 from fedpace.simulation.scenario import Scenario
 from fedpace.simulation.tasks.registry import create_task
 from fedpace.simulation.virtual.engine import run_simulation
@@ -41,7 +42,7 @@ class Runner:
         self._futures: dict[str, Future[SimulationResult]] = {}
 
     def submit_run(self, run: Run) -> Future[SimulationResult]:
-        if run.scenario.coordinator.policy.name == "fedpace":
+        if run.scenario.coordinator.policy.name == PolicySpec().name:
             scenario = self._features.configure_policy(run.scenario, self._reporting)
             directory = None
         else:
