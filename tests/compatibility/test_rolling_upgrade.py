@@ -4,19 +4,12 @@ The old nodes and commands run the source of that release, taken from the reposi
 """
 
 import contextlib
-import io
 import json
-import subprocess
-import sys
-import tarfile
 import threading
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 import numpy as np
-import pytest
 
-from fedpace.deployment.launcher import LocalCluster
 from fedpace.policy.registry import upgrade_policy_spec
 from fedpace.protocol.reasons import Reason, RefusedError
 from fedpace.server.publication.upgrader import MAX_FORMAT_VARIABLE
@@ -24,63 +17,7 @@ from tests.support.installations import run_fedpace, send_request
 from tests.support.traffic import call_admin, open_device, run_json, upload_and_resolve
 from tests.support.waiting import wait_until
 
-RELEASE_COMMIT = "101c4f5"
 DEVICE_COUNT = 4
-CREATE_INSTALLATION = """
-import pathlib, sys, numpy
-from tests.compatibility.create_fixture import SCHEMA
-from tests.support.installations import create_test_installation
-create_test_installation(
-    pathlib.Path(sys.argv[1]),
-    node_count=int(sys.argv[2]),
-    model=(SCHEMA, numpy.full(SCHEMA.size, 0.5, numpy.float32)),
-    settings=["minimum_interval_seconds=0.1", "maximum_interval_seconds=0.2", "seal_bytes=8192"],
-)
-"""
-
-
-class OldRelease:
-    def __init__(self, directory):
-        self.directory = directory
-        self.environment = {"PYTHONPATH": str(directory / "src")}
-
-    def run_python(self, *arguments):
-        command = [sys.executable, *map(str, arguments)]
-        result = subprocess.run(
-            command, cwd=self.directory, env=self.environment, capture_output=True, text=True
-        )
-        assert result.returncode == 0, result.stdout + result.stderr
-        return result.stdout
-
-    def run_fedpace(self, *arguments):
-        return self.run_python("-m", "fedpace", *arguments)
-
-    @contextlib.contextmanager
-    def start_cluster(self, directory, node_count):
-        self.run_python("-c", CREATE_INSTALLATION, directory, node_count)
-        cluster = LocalCluster(directory)
-        try:
-            for name in cluster.connection.node_urls:
-                cluster.start_node(name, self.environment)
-            cluster.wait_until_ready()
-            yield cluster
-        finally:
-            cluster.stop_nodes(timeout_seconds=0)
-
-
-@pytest.fixture(scope="module")
-def old_release(tmp_path_factory):
-    result = subprocess.run(
-        ["git", "archive", RELEASE_COMMIT, "src", "tests"],
-        cwd=Path(__file__).parents[2],
-        capture_output=True,
-    )
-    if result.returncode:
-        pytest.skip(f"release 0.1.0 (commit {RELEASE_COMMIT}) is not in this checkout's history")
-    directory = tmp_path_factory.mktemp("release")
-    with tarfile.open(fileobj=io.BytesIO(result.stdout)) as archive:
-        archive.extractall(directory, filter="data")
-    return OldRelease(directory)
 
 
 def restart_node(cluster, name, environment=None):
