@@ -1,10 +1,15 @@
+import contextlib
 import math
+import subprocess
+import sys
 from pathlib import Path
 
 import numpy as np
+import psutil
 import pytest
 
 from fedpace.ledger.settings import Settings
+from fedpace.log.etcd.process import has_terminated
 from fedpace.simulation.comparison.families import FAMILIES
 from fedpace.simulation.comparison.metrics import (
     Horizon,
@@ -19,6 +24,7 @@ from fedpace.simulation.scenario import load_scenario
 from fedpace.simulation.tasks.interface import Evaluation
 from fedpace.simulation.virtual.results import CohortTotals, Sample, SimulationResult
 from tests.support.simulations import MeanTask, load_small_scenario
+from tests.support.waiting import wait_until
 
 TIMES = np.arange(8.0)
 HORIZON = Horizon("final", start_seconds=0, time_seconds=5, hold_seconds=2)
@@ -127,3 +133,22 @@ def test_cache_serves_repeated_trials_of_the_same_task_only(tmp_path: Path) -> N
     for path in tmp_path.iterdir():
         path.write_bytes(b"truncated")
     assert is_simulated(MeanTask(), 3000)
+
+
+def test_workers_end_after_sigkill_of_the_command(tmp_path):
+    command = [sys.executable, "-m", "fedpace", "compare", "correlated", "--processes=2"]
+    children = []
+    with subprocess.Popen(command, cwd=tmp_path, stderr=subprocess.DEVNULL) as process:
+        try:
+            # Two workers, and the resource tracker.
+            wait_until(lambda: len(psutil.Process(process.pid).children()) >= 3)
+            children = psutil.Process(process.pid).children()
+            # A worker that has not started yet would end on its closed pipe anyway.
+            wait_until(lambda: sum(sum(item.cpu_times()[:2]) > 2 for item in children) >= 2)
+            process.kill()
+            wait_until(lambda: all(map(has_terminated, children)))
+        finally:
+            process.kill()
+            for child in children:
+                with contextlib.suppress(psutil.NoSuchProcess):
+                    child.kill()

@@ -225,3 +225,17 @@ def test_day_rows_of_a_second_channel_are_refused(tmp_path, columns):
 def test_repeated_day_rows_count_once(tmp_path):
     rows = LAYOUTS["day_per_row"]
     assert read_text(tmp_path, format_rows([*rows, *rows[1:]])) == SERIES
+
+
+@pytest.mark.parametrize("time_format", ["%H:%M", "%I:%M %p"])
+@pytest.mark.parametrize(
+    ("hours", "expected"),
+    [
+        (range(23, -1, -1), range(24)),
+        (sorted(range(24), key=str), range(24)),
+        ([*range(1, 24), 0], [*range(1, 24), 0]),
+    ],
+)
+def test_clock_columns_are_read_in_order_of_time(tmp_path, time_format, hours, expected):
+    rows = [["id", *(TIMES[hour].strftime(time_format) for hour in hours)], ["a", *hours]]
+    assert read_text(tmp_path, format_rows(rows)) == {"a": list(expected)}

@@ -126,12 +126,18 @@ def run_child(name: str, function: Callable[..., None], *arguments: object) -> N
         function(*arguments)
 
 
-def _run_with_parent(name: str, function: Callable[..., None], *arguments: object) -> None:
-    def exit_with_parent() -> None:
+def exit_with_parent() -> None:
+    """End this `multiprocessing` child as soon as its parent has ended, even by SIGKILL."""
+
+    def wait_for_parent() -> None:
         if (parent := multiprocessing.parent_process()) is not None:
             parent.join()
             os._exit(1)
 
-    threading.Thread(target=exit_with_parent, daemon=True).start()
+    threading.Thread(target=wait_for_parent, daemon=True).start()
+
+
+def _run_with_parent(name: str, function: Callable[..., None], *arguments: object) -> None:
+    exit_with_parent()
     multiprocessing.current_process().daemon = False  # A user's code may start processes.
     run_child(name, function, *arguments)

@@ -14,7 +14,7 @@ import msgspec
 from fedpace.errors import InputError
 from fedpace.ledger.settings import Settings
 from fedpace.policy.registry import create_policy
-from fedpace.runtime.child_process import ChildExitedError
+from fedpace.runtime.child_process import ChildExitedError, exit_with_parent
 from fedpace.simulation.comparison.families import FAMILIES
 from fedpace.simulation.comparison.metrics import Horizon, RunScore, get_horizons, score_run
 from fedpace.simulation.comparison.tuning import TunedBaseline, tune_family
@@ -163,8 +163,7 @@ def _start_executor(process_count: int) -> Iterator[Executor]:
         multiprocessing.get_context("spawn"),
         multiprocessing.active_children(),
     )
-    ignore_interrupt = partial(signal.signal, signal.SIGINT, signal.SIG_IGN)
-    with ProcessPoolExecutor(process_count, context, ignore_interrupt) as executor:
+    with ProcessPoolExecutor(process_count, context, _initialize_worker) as executor:
         try:
             yield executor
         except BrokenExecutor as error:
@@ -173,6 +172,11 @@ def _start_executor(process_count: int) -> Iterator[Executor]:
             for process in set(multiprocessing.active_children()) - set(other_children):
                 process.terminate()
             raise
+
+
+def _initialize_worker() -> None:
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    exit_with_parent()
 
 
 def _configure_baseline(scenario: Scenario, baseline: TunedBaseline) -> Scenario:

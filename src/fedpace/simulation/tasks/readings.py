@@ -12,6 +12,7 @@ from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from datetime import datetime
 from functools import lru_cache
+from itertools import pairwise
 from pathlib import Path
 from typing import Annotated
 
@@ -39,7 +40,8 @@ _CHANNEL_COLUMNS = ("channel", "consumption_category", "direction", "register", 
 _VALUE_COLUMNS = ("value", "kwh", "reading", "consumption", "energy", "load", "power")
 _CLOCK_TIME = r"\d{1,2}:\d{2}(?::\d{2})?(?:_?[ap]m)?"
 _READING_COLUMN = re.compile(
-    rf"[a-z_]*(?P<number>\d{{1,9}})|{_CLOCK_TIME}(?:(?:_|_to_|_?\u2013_?){_CLOCK_TIME})?"
+    rf"[a-z_]*(?P<number>\d{{1,9}})"
+    rf"|(?P<start>{_CLOCK_TIME})(?:(?:_|_to_|_?\u2013_?){_CLOCK_TIME})?"
 )
 _TIME_WITHOUT_DATE = re.compile(r"\d{1,2}:\d{2}(?:[:.\d]*)(?: ?[ap]m|z|[+-][\d:]+)?", re.IGNORECASE)
 # Its header record, or the records of a meter and of a day.
@@ -107,12 +109,7 @@ def read_readings(options: ReadingsOptions) -> dict[str, Array]:
 class _ReadingsReader:
     def __init__(self, table: CsvTable, options: ReadingsOptions) -> None:
         self._table, self._options = table, options
-        # Columns are sorted by number. Clock times and repeated numbers keep the file's order.
-        matches = enumerate(map(_READING_COLUMN.fullmatch, table.columns))
-        numbers = {index: int(match["number"] or 0) for index, match in matches if match}
-        self._reading_indexes = sorted(numbers, key=numbers.__getitem__)
-        if len(set(numbers.values())) < len(numbers):
-            self._reading_indexes = list(numbers)
+        self._reading_indexes = _order_reading_columns(table.columns)
         self._numbers = NumberParser(options.decimal_separator, table.delimiter)
         # A long file repeats each time for every meter.
         self._parse_time = lru_cache(maxsize=1 << 17)(self._compute_seconds)
@@ -327,6 +324,31 @@ class _ReadingsReader:
 
     def _create_error(self, line_number: int, message: str) -> InputError:
         return InputError(f"{self._options.path}, line {line_number}: {message}")
+
+
+def _order_reading_columns(columns: Sequence[str]) -> list[int]:
+    """Return the indexes of the reading columns, by number or time of day.
+
+    The file's order stays if these repeat, or if the day only starts later, as in 0:30 ... 0:00.
+    """
+    positions = {
+        index: int(match["number"]) if match["number"] else _parse_clock_seconds(match["start"])
+        for index, match in enumerate(map(_READING_COLUMN.fullmatch, columns))
+        if match
+    }
+    values = list(positions.values())
+    descent_count = sum(first > second for first, second in pairwise([*values, *values[:1]]))
+    is_rotated_day = descent_count == 1 and any(":" in columns[index] for index in positions)
+    if is_rotated_day or len(set(values)) < len(values):
+        return list(positions)
+    return sorted(positions, key=positions.__getitem__)
+
+
+def _parse_clock_seconds(text: str) -> int:
+    hour, minute, second, *_ = *map(int, re.findall(r"\d+", text)), 0
+    if text.endswith("m"):
+        hour = hour % 12 + 12 * text.endswith("pm")
+    return 3600 * hour + 60 * minute + second
 
 
 def _join_time(cells: list[str], time_indexes: list[int]) -> str:
