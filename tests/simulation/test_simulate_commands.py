@@ -8,7 +8,7 @@ from tests.support.installations import run_fedpace
 SCENARIO = r"""
 name = "<b>pilot</b>"
 device_count = 20
-duration_seconds = 7000
+duration_seconds = 11000
 task = { name = "forecaster", options = { hidden_size = 8 } }
 cohorts = [{ name = '$\undefined$ <i>', training_seconds = 60 }]
 """
