@@ -3,7 +3,7 @@ import numpy as np
 import pytest
 
 from fedpace.errors import CorruptionError
-from fedpace.ledger import devices, records
+from fedpace.ledger import key_index, records
 from fedpace.ledger.settings import EvaluationSettings, Settings
 from fedpace.ledger.snapshot import decode_snapshot, encode_snapshot
 from fedpace.ledger.updates import Outcome
@@ -149,7 +149,7 @@ def test_device_that_contributed_to_the_current_version_waits(coordinator):
 
 
 def test_devices_are_found_across_index_merges_and_a_snapshot(coordinator, monkeypatch):
-    monkeypatch.setattr(devices, "_MINIMUM_MERGE_COUNT", 300)
+    monkeypatch.setattr(key_index, "_MINIMUM_MERGE_COUNT", 300)
     device_ids = [f"meter-{index}" for index in range(2000)]
     coordinator.upload_updates(*((device_id, 0, 0.0) for device_id in device_ids))
     restored = decode_snapshot(b"".join(encode_snapshot(coordinator.state)))

@@ -158,7 +158,9 @@ class MemoryCoordinator:
     def get_update(self, device_id, base_version):
         device = self.state.find_device(device_id)
         chain = self.state.updates.get_chain(device.last_update, base_version) if device else []
-        return chain[-1] if chain and chain[-1]["base_version"] == base_version else None
+        if chain and chain[-1]["base_version"] == base_version:
+            return chain[-1]
+        return device and self.state.updates.find_retained_row(device.device_index, base_version)
 
     def get_outcome(self, device_id, base_version):
         row = self.get_update(device_id, base_version)

@@ -39,27 +39,29 @@ def verify_directory(
     from_version: Annotated[
         int, typer.Option(min=0, help="Start at the last snapshot at or before this version.")
     ] = 0,
+    process_count: Annotated[
+        int | None,
+        typer.Option("--processes", min=1, help="Default: one per core, as far as memory allows."),
+    ] = None,
     as_json: JsonOption = False,
 ) -> None:
     """Recompute every version from the logged updates, and compare the digests."""
     import msgspec
 
-    from fedpace.deployment.sources import open_history
-    from fedpace.history.verification import VerificationReport, verify_history
-
-    async def verify_source() -> VerificationReport:
-        async with open_history(directory) as source:
-            with Console(stderr=True).status("Reading the ledger") as status:
-                return await verify_history(
-                    source,
-                    from_version=from_version,
-                    on_progress=lambda report: status.update(
-                        f"Verified version {report.last_version} of {source.history.version}"
-                    ),
-                )
+    from fedpace.deployment.parallel_verification import verify_in_parallel
 
     start_time = time.monotonic()
-    report = asyncio.run(verify_source())
+    with Console(stderr=True).status("Reading the ledger") as status:
+        report = asyncio.run(
+            verify_in_parallel(
+                directory,
+                from_version=from_version,
+                process_count=process_count,
+                on_progress=lambda version, last_version: status.update(
+                    f"Verified version {version} of {last_version}"
+                ),
+            )
+        )
     duration_seconds = round(time.monotonic() - start_time, 3)
     if as_json:
         typer.echo(json.dumps(msgspec.to_builtins(report) | {"duration_seconds": duration_seconds}))
@@ -79,6 +81,13 @@ def export_directory(
             "--offline", help="Read one stopped node's own directory, when no quorum is left."
         ),
     ] = False,
+    without_payloads: Annotated[
+        bool,
+        typer.Option(
+            "--without-payloads",
+            help="Omit resolved updates and earlier models. It can be imported, but not verified.",
+        ),
+    ] = False,
     as_json: JsonOption = False,
 ) -> None:
     """Copy the ledger, payloads and models into a directory that needs no coordinator."""
@@ -96,6 +105,7 @@ def export_directory(
                     lambda report: status.update(
                         f"Copied version {report.version} of {source.history.version}"
                     ),
+                    has_payloads=not without_payloads,
                 )
 
     report = asyncio.run(export_source())
@@ -136,6 +146,19 @@ def import_directory(
             "--keep-version", help="The old installation has stayed paused since the export."
         ),
     ] = False,
+    keep_archive: Annotated[
+        bool,
+        typer.Option(
+            "--keep-archive",
+            help="Write to the old installation's archive. Only if that will never run again.",
+        ),
+    ] = False,
+    allow_missing: Annotated[
+        bool,
+        typer.Option(
+            "--allow-missing", help="Continue if the export has lost payloads or earlier models."
+        ),
+    ] = False,
     node_assignments: NodeAssignmentsOption = None,
 ) -> None:
     """Create an installation that continues an export's history."""
@@ -151,15 +174,22 @@ def import_directory(
         node_assignments=node_assignments or [],
     )
     with Console(stderr=True).status("Copying the history"):
-        import_installation(
+        notices = import_installation(
             export,
             directory,
             layout=layout,
             next_version=next_version,
             keep_version=keep_version,
             credentials_from=credentials_from,
+            keep_archive=keep_archive,
+            allow_missing=allow_missing,
         )
-    typer.echo(f"Imported {export} into {directory}. Never start the old installation again.")
+    typer.echo(
+        f"Imported {export} into {directory}. Once devices use it, never start the old "
+        "installation again."
+    )
+    for notice in notices:
+        typer.echo(notice)
     if credentials_from is None:
         typer.echo("The credentials are new, so every device needs a new token.")
     typer.echo(

@@ -159,8 +159,10 @@ class AdminClient:
             )
         return result.version
 
-    async def open_history(self) -> HistorySource:
-        history = decode_value(await self._request_bytes("GET", "history"), History)
+    async def open_history(self, history: History | None = None) -> HistorySource:
+        """Fetch the history, unless it is given."""
+        if history is None:
+            history = decode_value(await self._request_bytes("GET", "history"), History)
         return HistorySource(history, self._read_extents)
 
     async def _read_current_status(self, url: str) -> ClusterStatus:

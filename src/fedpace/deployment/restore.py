@@ -5,14 +5,21 @@ import shutil
 import time
 from pathlib import Path
 
-from fedpace.deployment.connection import Connection
+import msgspec
+
 from fedpace.deployment.installation import create_installation
 from fedpace.deployment.layout import Layout
-from fedpace.errors import InputError
+from fedpace.errors import InputError, InvariantError
 from fedpace.history.export import FILES_DIRECTORY_NAME, open_export
-from fedpace.history.reader import HistorySource
+from fedpace.history.export_contents import check_export, read_importable_state
 from fedpace.ledger.machine import apply_record
-from fedpace.ledger.records import FORMAT_VERSION, Extent, Record, RestoreRecord, encode_value
+from fedpace.ledger.records import (
+    FORMAT_VERSION,
+    Record,
+    RestoreRecord,
+    SettingsRecord,
+    encode_value,
+)
 from fedpace.ledger.state import LedgerState, Metadata
 from fedpace.server.bootstrap import open_offline_store, write_bootstrap
 from fedpace.server.old_copy.next_version import MAX_VERSION, compute_unreachable_version
@@ -27,43 +34,61 @@ def import_installation(
     next_version: int | None,
     keep_version: bool,
     credentials_from: Path | None,
-) -> Connection:
-    """With `next_version`, the model is republished under that number and the buffer rejected.
+    keep_archive: bool = False,
+    allow_missing: bool = False,
+) -> list[str]:
+    """Return notices for the operator. Every check precedes the first write.
 
+    With `next_version`, the served model is republished under that number and the buffer rejected.
     `keep_version` is the operator's statement that nothing was published after the export.
     """
     source = open_export(export_directory)
-    state = asyncio.run(source.read_final_state())
+    state = asyncio.run(read_importable_state(source))
     _check_next_version(state, next_version, keep_version)
     if len(state.metadata.members) > 1 and layout.node_count is None and not layout.hosts:
         raise InputError(
             f"the export is from a cluster of {len(state.metadata.members)} nodes; pass --hosts, "
             "or --nodes 1 for an embedded node, which does not survive the loss of its disk"
         )
+    has_policy_state = asyncio.run(check_export(source, state, allow_missing=allow_missing))
+    records, notices = list(source.history.records), []
+
+    def append_record(record: Record) -> None:
+        if not apply_record(state, state.metadata.sequence + 1, record):
+            raise InvariantError(f"the import's {record!r} is invalid")
+        records.append((state.metadata.sequence, encode_value(record)))
+
+    if state.metadata.format_version < FORMAT_VERSION:
+        append_record(build_upgrade_record(state.metadata))
+    retention = state.metadata.settings.retention
+    if retention.archive_url and not keep_archive:
+        append_record(_build_archive_removal(state.metadata))
+        notices.append(
+            "The new installation has no archive, and does not prune by version. The old one had "
+            f"retention.archive_url={retention.archive_url} and "
+            f"retention.prune_after_versions={retention.prune_after_versions}; "
+            "set your own with `fedpace config set`."
+        )
+    if not source.history.has_payloads:
+        notices.append("The export has no payloads, so earlier versions count as pruned.")
     with create_installation(
         directory,
         model_name=state.metadata.model_name,
         layout=layout,
         credentials_from=credentials_from,
     ) as created:
-        records = list(source.history.records)
-        has_policy_state = asyncio.run(_is_readable(source, source.history.policy_state))
-        is_outdated = state.metadata.format_version < FORMAT_VERSION
-        new_records: list[Record] = [
-            *([build_upgrade_record(state.metadata)] if is_outdated else []),
+        # Revocations and key rotations that came after the export.
+        append_record(created.connection.issuer.state)
+        append_record(
             RestoreRecord(
                 time.time(),
                 created.members,
                 next_version,
                 has_new_credentials=credentials_from is None,
                 keeps_policy_state=has_policy_state,
-            ),
-            # Revocations and key rotations that came after the export.
-            created.connection.issuer.state,
-        ]
-        for record in new_records:
-            apply_record(state, state.metadata.sequence + 1, record)
-            records.append((state.metadata.sequence, encode_value(record)))
+                prunes_history=not source.history.has_payloads,
+            )
+        )
         first_directory = created.seed_directories[0]
         shutil.copytree(export_directory / FILES_DIRECTORY_NAME, first_directory.files_directory)
 
@@ -72,11 +97,16 @@ def import_installation(
                 await write_bootstrap(created.seed_directories, store, state, records)
 
         asyncio.run(write_state())
-    return created.connection
+    return notices
 
 
-async def _is_readable(source: HistorySource, extent: Extent | None) -> bool:
-    return extent is not None and (await source.read_extents([extent]))[0] is not None
+def _build_archive_removal(metadata: Metadata) -> SettingsRecord:
+    """Pruning waits for the archive; without one, it would delete the only copies."""
+    settings = metadata.settings
+    retention = msgspec.structs.replace(settings.retention, archive_url="", prune_after_versions=0)
+    return SettingsRecord(
+        metadata.control_epoch, msgspec.structs.replace(settings, retention=retention)
+    )
 
 
 def _check_next_version(state: LedgerState, next_version: int | None, keep_version: bool) -> None:

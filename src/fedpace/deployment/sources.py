@@ -13,7 +13,7 @@ from fedpace.client.retry import RetryPolicy
 from fedpace.deployment.connection import Connection, load_connection
 from fedpace.deployment.version_check import check_node_version
 from fedpace.history.export import is_export, open_export
-from fedpace.history.reader import HistorySource
+from fedpace.history.reader import History, HistorySource
 
 _Result = TypeVar("_Result")
 
@@ -69,9 +69,12 @@ def call_admin_api(
 
 
 @asynccontextmanager
-async def open_history(directory: Path) -> AsyncIterator[HistorySource]:
+async def open_history(
+    directory: Path, history: History | None = None
+) -> AsyncIterator[HistorySource]:
+    """`history` is that of an earlier call, whose extents another process reads."""
     if is_export(directory):
         yield open_export(directory)
         return
     async with create_admin_client(load_and_probe_connection(directory)) as client:
-        yield await client.open_history()
+        yield await client.open_history(history)

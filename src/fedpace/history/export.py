@@ -15,19 +15,16 @@ import msgspec
 
 from fedpace.errors import CorruptionError, InputError
 from fedpace.extents.local import LocalFiles
+from fedpace.history.export_contents import iterate_exported_extents, read_in_groups
 from fedpace.history.lineage import trace_lineage
-from fedpace.history.reader import History, HistorySource, group_extents, read_sealed_state
-from fedpace.ledger import records
-from fedpace.ledger.records import Extent, Record, Seal, decode_value, encode_value
-from fedpace.ledger.seal_pages import list_kept_extents
+from fedpace.history.reader import History, HistorySource
+from fedpace.ledger.records import Extent, decode_value, encode_value
 from fedpace.model.encoding import compute_digest
 from fedpace.runtime.durability import sync_path
 
 FILES_DIRECTORY_NAME = "files"
 _HISTORY_FILE_NAME = "history"
 _DIGEST_BYTES = 32
-_MAX_CONCURRENT_GROUPS = 8
-_EXTENTS_PER_COPY = 4096
 
 
 class ExportReport(msgspec.Struct):
@@ -65,46 +62,49 @@ async def write_export(
     source: HistorySource,
     directory: Path,
     on_progress: Callable[[ExportReport], None] | None = None,
+    *,
+    has_payloads: bool = True,
 ) -> ExportReport:
+    """Without payloads, only the pending ones and the current models are copied."""
     if directory.exists() and any(directory.iterdir()):
         raise InputError(f"{directory} is not empty; an export never overwrites data")
-    history, report = source.history, ExportReport()
+    history = msgspec.structs.replace(
+        source.history, has_payloads=has_payloads and source.history.has_payloads
+    )
+    source, report = source._replace(history=history), ExportReport()
     copier = _Copier(source, LocalFiles(directory / FILES_DIRECTORY_NAME))
     if history.policy_state is not None:
         # First, because the source deletes it soon after the next version. Without it, the policy
-        # of an imported installation starts afresh; nothing else needs it.
+        # of an imported installation initializes its state; nothing else needs it.
         await copier.copy_extents([history.policy_state])
-    start_seal = await source.find_start_seal()
-    extents = await _list_start_extents(source, start_seal)
-    async for entry in source.open_seal_index().iterate_entries(lambda _: True):
-        extents += list_kept_extents(entry, start_seal.sequence)
-        if len(extents) >= _EXTENTS_PER_COPY:
-            report.missing_extent_count += await copier.copy_extents(extents)
-            extents = []
+        history = msgspec.structs.replace(
+            history, policy_state=None if copier.missing_extents else history.policy_state
+        )
+        copier.missing_extents.clear()
+    async for version, extents in iterate_exported_extents(source):
+        await copier.copy_extents(extents)
+        report.version = version
+        if on_progress is not None:
+            on_progress(report)
     encoder = msgspec.json.Encoder()
     with ExitStack() as stack:
         records_file, versions_file, updates_file = (
             stack.enter_context(_create_private_file(directory / f"{name}.jsonl"))
             for name in ("records", "versions", "updates")
         )
-        async for step in trace_lineage(source, start_seal):
+        async for step in trace_lineage(source, await source.find_start_seal()):
             if step.record is not None:
                 line = {"sequence": step.sequence, "record": step.record}
                 records_file.write(encoder.encode_lines([line]))
-                extents += _list_record_extents(step.record)
             if step.version is not None:
                 versions_file.write(encoder.encode_lines([step.version]))
-                report.version = step.version.version
             updates_file.write(encoder.encode_lines(step.updates))
             report.update_count += len(step.updates)
-            if len(extents) >= _EXTENTS_PER_COPY:
-                report.missing_extent_count += await copier.copy_extents(extents)
-                extents = []
-                if on_progress is not None:
-                    on_progress(report)
-    report.missing_extent_count += await copier.copy_extents(extents)
-    report.byte_count = copier.byte_count
-    content = encode_value(history)
+    report.version, report.byte_count = history.version, copier.byte_count
+    report.missing_extent_count = len(copier.missing_extents)
+    content = encode_value(
+        msgspec.structs.replace(history, missing_extent_count=report.missing_extent_count)
+    )
     with _create_private_file(directory / _HISTORY_FILE_NAME) as history_file:
         history_file.write(content + compute_digest(content))
     for path in [*directory.iterdir(), directory]:
@@ -118,43 +118,15 @@ def _create_private_file(path: Path) -> BinaryIO:
     return path.open("wb")
 
 
-async def _list_start_extents(source: HistorySource, start_seal: Seal) -> list[Extent]:
-    """Return the extents that the state at `start_seal` refers to."""
-    state = await read_sealed_state(source.read_extent, start_seal)
-    entry = state.get_current_entry()
-    weights = [entry.training, entry.inference, *state.metadata.list_live_inference().values()]
-    return [*(item.extent for item in weights), *state.metadata.segments.values()]
-
-
-def _list_record_extents(record: Record) -> list[Extent]:
-    match record:
-        case records.SealRecord():
-            return []
-        case records.PublicationRecord(entry=entry):
-            return [entry.training.extent, entry.inference.extent]
-        case _:
-            return record.get_extents()
-
-
 class _Copier:
     def __init__(self, source: HistorySource, files: LocalFiles) -> None:
         self._source, self._files = source, files
         self.byte_count = 0
+        self.missing_extents: set[Extent] = set()
 
-    async def copy_extents(self, extents: Iterable[Extent]) -> int:
-        """Return the number of extents that have no intact copy."""
-        groups = group_extents(dict.fromkeys(extents), lambda extent: extent)
+    async def copy_extents(self, extents: Iterable[Extent]) -> None:
+        async def write_copies(copies: dict[Extent, bytes | memoryview]) -> None:
+            await asyncio.to_thread(self._files.write_extents, copies)
+            self.byte_count += sum(extent.length for extent in copies)
 
-        async def copy_remaining_groups() -> int:
-            missing_count = 0
-            for group in groups:
-                contents = await self._source.read_extents(group)
-                pairs = zip(group, contents, strict=True)
-                copies = {extent: content for extent, content in pairs if content is not None}
-                await asyncio.to_thread(self._files.write_extents, copies)
-                self.byte_count += sum(extent.length for extent in copies)
-                missing_count += len(group) - len(copies)
-            return missing_count
-
-        workers = (copy_remaining_groups() for _ in range(_MAX_CONCURRENT_GROUPS))
-        return sum(await asyncio.gather(*workers))
+        self.missing_extents |= await read_in_groups(self._source, extents, write_copies)

@@ -17,6 +17,7 @@ from fedpace.history.reader import (
 from fedpace.ledger import records
 from fedpace.ledger.machine import decode_resolutions
 from fedpace.ledger.records import Record, Seal, VersionEntry
+from fedpace.ledger.segments import get_record_sequence, list_segments
 from fedpace.ledger.state import LedgerState
 from fedpace.ledger.updates import Outcome, UpdateNumbers
 from fedpace.policy.interface import PolicySpec
@@ -66,7 +67,7 @@ class LineageStep(NamedTuple):
     updates: list[UpdateSummary]
 
 
-# The device identifier of each payload offset, by the segment's sequence number.
+# The device identifier of each payload offset, by the segment's identifier.
 _DeviceIds = dict[int, dict[int, str]]
 
 
@@ -79,8 +80,8 @@ async def trace_lineage(
     async for sequence, record in source.read_records(state):
         previous_version, numbers = state.metadata.version, np.empty(0, np.int64)
         match record:
-            case records.SegmentRecord():
-                device_ids[sequence] = _get_device_ids(record)
+            case records.SegmentRecord() | records.BatchRecord():
+                device_ids |= _get_device_ids(record, sequence)
             case records.PublicationRecord():
                 numbers = decode_resolutions(record)[0]
             case records.RollbackRecord() | records.RestoreRecord():
@@ -91,7 +92,7 @@ async def trace_lineage(
             continue
         updates = _summarize_updates(state, numbers, device_ids)
         yield LineageStep(sequence, record, _summarize_version(state), updates)
-        device_ids = {sequence: device_ids[sequence] for sequence in state.metadata.segments}
+        device_ids = {key: device_ids[key] for key in state.metadata.segments}
     pending = _summarize_updates(state, state.updates.get_pending_numbers(), device_ids)
     yield LineageStep(state.metadata.sequence, None, None, pending)
 
@@ -111,20 +112,28 @@ async def find_lineage(source: HistorySource, version: int) -> LineageStep:
 
 
 async def _read_pending_device_ids(source: HistorySource, state: LedgerState) -> _DeviceIds:
-    sequences, device_ids = state.metadata.segments, {}
+    sequences = set(map(get_record_sequence, state.metadata.segments))
+    device_ids: _DeviceIds = {}
     if not sequences:
         return {}
     async for seal in source.open_seal_index().iterate_seals_after(min(sequences) - 1):
         for sequence, record in await read_sealed_records(source.read_extent, seal):
-            if sequence in sequences and isinstance(record, records.SegmentRecord):
-                device_ids[sequence] = _get_device_ids(record)
+            if sequence in sequences and isinstance(
+                record, records.SegmentRecord | records.BatchRecord
+            ):
+                device_ids |= _get_device_ids(record, sequence)
         if seal.sequence >= state.metadata.sequence:
             break
     return device_ids
 
 
-def _get_device_ids(record: records.SegmentRecord) -> dict[int, str]:
-    return {header.offset: header.device_id for header in record.headers}
+def _get_device_ids(
+    record: records.SegmentRecord | records.BatchRecord, sequence: int
+) -> _DeviceIds:
+    return {
+        segment_id: {header.offset: header.device_id for header in headers}
+        for segment_id, (_, headers) in list_segments(record, sequence).items()
+    }
 
 
 def _summarize_version(state: LedgerState) -> VersionSummary:

@@ -1,5 +1,6 @@
 """Reading the whole history: the seals, then the records after the last of them."""
 
+import asyncio
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator, Sequence
 from typing import NamedTuple, Protocol, TypeVar
 
@@ -19,7 +20,7 @@ from fedpace.ledger.records import (
     decode_value,
 )
 from fedpace.ledger.seal_pages import get_last_seal
-from fedpace.ledger.snapshot import decode_snapshot
+from fedpace.ledger.snapshot import SnapshotDecoder
 from fedpace.ledger.state import LedgerState
 
 MAX_GROUP_SIZE = 256
@@ -61,6 +62,9 @@ class History(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     version: int
     policy_state: Extent | None  # Of `version`.
     pruned_sequence: int
+    # Only an export sets these two.
+    has_payloads: bool = True
+    missing_extent_count: int = 0
 
     async def find_start_seal(self, read_extent: ReadExtentFunction, version: int = 0) -> Seal:
         """Return the last seal at or before `version` from which replay can start, or the first."""
@@ -91,7 +95,9 @@ class HistorySource(NamedTuple):
     async def find_start_seal(self, version: int = 0) -> Seal:
         return await self.history.find_start_seal(self.read_extent, version)
 
-    async def read_records(self, state: LedgerState) -> AsyncIterator[tuple[int, Record]]:
+    async def read_records(
+        self, state: LedgerState, last_seal: Seal | None = None
+    ) -> AsyncIterator[tuple[int, Record]]:
         """Yield the valid records after a sealed `state`. Pass each to `replay_record`."""
         async for seal in self.open_seal_index().iterate_seals_after(state.metadata.sequence):
             for item in await read_sealed_records(self.read_extent, seal):
@@ -99,6 +105,8 @@ class HistorySource(NamedTuple):
             # An import adds its seal without a record, so seals are taken from the index.
             if not add_seal(state, seal):
                 raise CorruptionError(f"the seal at sequence={seal.sequence} is out of order")
+            if seal == last_seal:
+                return
         for item in decode_records(self.history.records):
             yield item
 
@@ -157,7 +165,11 @@ async def read_sealed_records(
 
 async def read_sealed_state(read_extent: ReadExtentFunction, seal: Seal) -> LedgerState:
     """Return the state after `seal.sequence`, with the seal itself added."""
-    state = decode_snapshot(await read_extent(seal.snapshot))
+    decoder = SnapshotDecoder(await read_extent(seal.snapshot))
+    for extent in seal.device_blocks:
+        decoder.add_device_block(await read_extent(extent))
+    # Indexing millions of devices takes seconds.
+    state = await asyncio.to_thread(decoder.build_state)
     add_seal(state, seal)
     return state
 

@@ -82,7 +82,7 @@ class Retention:
         if self._replay_start is None or self._replay_start[0] != history.pruned_sequence:
             seal = await history.find_start_seal(self._store.read)
             metadata = decode_snapshot_metadata(await self._store.read(seal.snapshot_metadata))
-            extents = _exclude_policy_states(list_live_extents(metadata))
+            extents = exclude_policy_states(list_live_extents(metadata))
             self._replay_start = history.pruned_sequence, [*seal.get_extents(), *extents]
         return self._replay_start[1]
 
@@ -122,8 +122,8 @@ async def iterate_history_extents(
 ) -> AsyncIterator[list[Extent]]:
     """Yield the payloads and models that the records refer to, in batches."""
     async for batch in iterate_extents(records):
-        yield _exclude_policy_states(extent for _, extent in batch)
+        yield exclude_policy_states(extent for _, extent in batch)
 
 
-def _exclude_policy_states(extents: Iterable[Extent]) -> list[Extent]:
+def exclude_policy_states(extents: Iterable[Extent]) -> list[Extent]:
     return [extent for extent in extents if not has_kind(extent.file_name, "state")]

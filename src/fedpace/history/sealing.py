@@ -15,7 +15,16 @@ from fedpace.extents.checksum import compute_checksum
 from fedpace.extents.store import ExtentStore
 from fedpace.history.reader import EncodedRecords
 from fedpace.history.seal_spans import encode_spans
-from fedpace.ledger.records import Member, Seal, SealEntry, SealPage, VersionEntry, encode_value
+from fedpace.ledger.devices import DeviceCapture
+from fedpace.ledger.records import (
+    Extent,
+    Member,
+    Seal,
+    SealEntry,
+    SealPage,
+    VersionEntry,
+    encode_value,
+)
 from fedpace.ledger.rows import Rows
 from fedpace.ledger.seal_pages import build_page, replace_with_page, select_page_entries
 from fedpace.ledger.snapshot import encode_snapshot
@@ -25,6 +34,8 @@ from fedpace.log.ledger_log import Manifest
 
 RECEIPT_DTYPE = np.dtype(RECEIPT_FIELDS)
 _RECEIPTS_PER_BUCKET = 1024
+# 28 MiB. A node copies, writes and reads one block at a time.
+DEVICE_BLOCK_ROW_COUNT = 1 << 19
 
 # The offset within the receipts extent, the length and the checksum of each bucket.
 BucketIndex = list[tuple[int, int, int]]
@@ -48,6 +59,7 @@ def build_manifest(state: LedgerState) -> Manifest:
 class SealContents:
     """A copy of what the next seal holds, taken between two records."""
 
+    format_version: int
     previous_sequence: int
     sequence: int
     update_count: int
@@ -56,6 +68,7 @@ class SealContents:
     updates: Rows
     versions: list[VersionEntry]
     snapshot: list[bytes]
+    later_devices: DeviceCapture | None  # None if `snapshot` has every device.
     earlier_seals: list[SealEntry]
 
 
@@ -63,15 +76,19 @@ def capture_seal_contents(state: LedgerState, records: EncodedRecords) -> SealCo
     metadata, updates = state.metadata, state.updates
     previous = metadata.seals[-1] if metadata.seals else None
     sealed_version = previous.version if previous else -1
+    update_count = state.get_sealed_update_count()
+    has_blocks = metadata.format_version >= 2 and len(state.devices) > DEVICE_BLOCK_ROW_COUNT
     return SealContents(
+        format_version=metadata.format_version,
         previous_sequence=previous.sequence if previous else 0,
         sequence=metadata.sequence,
-        update_count=updates.first_pending_number,
+        update_count=update_count,
         current_entry=state.get_current_entry(),
         records=records,
-        updates=updates.copy_rows(np.arange(updates.first_number, updates.first_pending_number)),
+        updates=updates.copy_resolved_rows(update_count),
         versions=[entry for entry in metadata.versions.values() if entry.version > sealed_version],
-        snapshot=encode_snapshot(state),
+        snapshot=encode_snapshot(state, DEVICE_BLOCK_ROW_COUNT if has_blocks else None),
+        later_devices=state.devices.capture_rows() if has_blocks else None,
         earlier_seals=list(metadata.seals),
     )
 
@@ -86,6 +103,8 @@ async def write_seal(
     receipts, index = await asyncio.to_thread(_encode_receipts, contents.updates)
     spans = await encode_spans(contents.records)
     base_versions = contents.updates["base_version"]
+    # Before the snapshot, whose file number tells garbage collection that earlier files are closed.
+    device_blocks = await _write_device_blocks(contents.later_devices, store)
     snapshot, metadata = await store.append("snapshot", contents.snapshot), contents.snapshot[0]
     return Seal(
         previous_sequence=contents.previous_sequence,
@@ -95,18 +114,35 @@ async def write_seal(
         base_version_range=(
             (int(base_versions.min()), int(base_versions.max())) if len(base_versions) else (0, -1)
         ),
-        records=await store.append("ledger", [encode_value(contents.records)]),
+        records=await store.append(
+            "ledger", [encode_value(contents.records, contents.format_version)]
+        ),
         pages=await _write_pages(list(contents.earlier_seals), store),
         spans=await store.append("ledger", [spans]),
         receipts=await store.append("ledger", [receipts]),
         index=await store.append("ledger", [encode_value(index)]),
-        versions=await store.append("ledger", [encode_value(contents.versions)]),
+        versions=await store.append(
+            "ledger", [encode_value(contents.versions, contents.format_version)]
+        ),
         snapshot=snapshot,
         snapshot_metadata=msgspec.structs.replace(
             snapshot, length=len(metadata), checksum=compute_checksum(metadata)
         ),
         policy_state=await store.append("snapshot", [policy_state]) if policy_state else None,
+        device_blocks=device_blocks,
     )
+
+
+async def _write_device_blocks(
+    devices: DeviceCapture | None, store: ExtentStore
+) -> tuple[Extent, ...]:
+    if devices is None:
+        return ()
+    extents = []
+    for start in range(DEVICE_BLOCK_ROW_COUNT, devices.count, DEVICE_BLOCK_ROW_COUNT):
+        rows = devices.copy_rows(start, start + DEVICE_BLOCK_ROW_COUNT)
+        extents.append(await store.append("snapshot", [rows.view(np.uint8).data]))
+    return tuple(extents)
 
 
 async def _write_pages(entries: list[SealEntry], store: ExtentStore) -> tuple[SealPage, ...]:

@@ -14,13 +14,13 @@ from typing import Any, NamedTuple, TypeVar
 import msgspec
 import numpy as np
 
-from fedpace.aggregation.checkpoint import Checkpoint
+from fedpace.aggregation.checkpoint import Checkpoint, decode_policy, encode_policy
 from fedpace.aggregation.replay import replay_publication, select_logged_updates
 from fedpace.aggregation.segments import build_segment_tasks, slice_payload, sum_segments
 from fedpace.aggregation.selection import Selection
 from fedpace.aggregation.step import StepPlan
 from fedpace.aggregation.sums import IntegerArray
-from fedpace.errors import CorruptionError
+from fedpace.errors import CorruptionError, InputError
 from fedpace.history.checkpoints import read_checkpoint
 from fedpace.history.reader import (
     HistorySource,
@@ -29,7 +29,8 @@ from fedpace.history.reader import (
     replay_record,
     require_content,
 )
-from fedpace.ledger.records import Extent, PublicationRecord, VersionEntry
+from fedpace.ledger.records import Extent, PublicationRecord, Seal, VersionEntry
+from fedpace.ledger.snapshot import are_states_equal
 from fedpace.ledger.state import LedgerState
 from fedpace.model.encoding import ByteBuffer, compute_digest
 from fedpace.model.schema import ModelSchema
@@ -54,6 +55,13 @@ class VerificationReport(msgspec.Struct):
     verified_version_count: int = 1
     update_count: int = 0
 
+    def add_range(self, following: "VerificationReport") -> None:
+        """`following` starts at this report's `last_version`."""
+        self.last_version = following.last_version
+        self.version_count += following.version_count - 1
+        self.verified_version_count += following.verified_version_count - 1
+        self.update_count += following.update_count
+
 
 class _Version(NamedTuple):
     """`group_count` reads of segments follow it in the queue, and then the stored weights."""
@@ -66,11 +74,11 @@ class _Version(NamedTuple):
 class _ReadAhead:
     """A queue of running tasks, in the order in which replay needs their results."""
 
-    def __init__(self, source: HistorySource, state: LedgerState) -> None:
+    def __init__(self, source: HistorySource, state: LedgerState, last_seal: Seal | None) -> None:
         self._source = source
         self._queue: asyncio.Queue[Any] = asyncio.Queue(_MAX_READ_AHEAD_COUNT)
         self._tasks: set[asyncio.Task[Any]] = set()
-        self.start_task(self._produce_items(state))
+        self.start_task(self._produce_items(state, last_seal))
 
     def start_task(self, coroutine: Coroutine[Any, Any, _Result]) -> asyncio.Task[_Result]:
         self._tasks.add(task := asyncio.create_task(coroutine))
@@ -92,9 +100,9 @@ class _ReadAhead:
             task.cancel()
         await asyncio.gather(*self._tasks, return_exceptions=True)
 
-    async def _produce_items(self, state: LedgerState) -> None:
+    async def _produce_items(self, state: LedgerState, last_seal: Seal | None) -> None:
         try:
-            async for sequence, record in self._source.read_records(state):
+            async for sequence, record in self._source.read_records(state, last_seal):
                 publication, version = None, state.metadata.version
                 if isinstance(record, PublicationRecord):
                     publication = select_logged_updates(state, record), record
@@ -154,14 +162,34 @@ async def verify_history(
     on_progress: Callable[[VerificationReport], None] | None = None,
 ) -> VerificationReport:
     """Raise CorruptionError at the first missing payload or differing version."""
-    seal = await source.find_start_seal(from_version)
+    return await verify_range(
+        source, await find_replay_start(source, from_version), None, on_progress
+    )
+
+
+async def find_replay_start(source: HistorySource, from_version: int) -> Seal:
+    if not source.history.has_payloads:
+        raise InputError("an export that was written with --without-payloads cannot be replayed")
+    return await source.find_start_seal(from_version)
+
+
+async def verify_range(
+    source: HistorySource,
+    seal: Seal,
+    last_seal: Seal | None,
+    on_progress: Callable[[VerificationReport], None] | None = None,
+) -> VerificationReport:
+    """Replay from `seal` to `last_seal`, or to the end of the history.
+
+    The snapshot of `last_seal` must equal the replayed state, so the next range can trust it.
+    """
     state = await read_sealed_state(source.read_extent, seal)
     entry, schema = state.get_current_entry(), state.metadata.schema
     checkpoint = await read_checkpoint(
         source.read_extent, schema, entry.training, entry.inference, seal.policy_state
     )
     report = VerificationReport(entry.version, entry.version)
-    async with aclosing(_ReadAhead(source, state)) as items:
+    async with aclosing(_ReadAhead(source, state, last_seal)) as items:
         while (version := await items.get_item()) is not None:
             checkpoint = await _replay_version(items, version, checkpoint)
             report.last_version = version.entry.version
@@ -170,11 +198,29 @@ async def verify_history(
             report.update_count += version.entry.applied_count
             if on_progress is not None:
                 on_progress(report)
-    if report.last_version != source.history.version:
+    if last_seal is not None:
+        await _compare_seal(source, last_seal, state, checkpoint)
+    elif report.last_version != source.history.version:
         raise CorruptionError(
             f"the records end at version={report.last_version}, expected {source.history.version}"
         )
     return report
+
+
+async def _compare_seal(
+    source: HistorySource, seal: Seal, state: LedgerState, checkpoint: Checkpoint
+) -> None:
+    # Invalid records are not sealed, but they advance the sequence number.
+    state.metadata.sequence = seal.sequence
+    if not are_states_equal(state, await read_sealed_state(source.read_extent, seal)):
+        raise CorruptionError(f"the snapshot at sequence={seal.sequence} differs from the replay")
+    if seal.policy_state is None:
+        return  # The next range starts without a state, and fails if a step needs one.
+    stored = decode_policy(await source.read_extent(seal.policy_state))
+    if checkpoint.policy is None or encode_policy(stored) != encode_policy(checkpoint.policy):
+        raise CorruptionError(
+            f"the policy state at sequence={seal.sequence} differs from the replay"
+        )
 
 
 async def _replay_version(items: _ReadAhead, version: _Version, parent: Checkpoint) -> Checkpoint:

@@ -72,6 +72,16 @@ def add_job(usage: DataUsage, upload_bytes: int, download_bytes: int) -> DataUsa
     return DataUsage(min(usage[0] + sent, _MAX_KIBIBYTES), min(usage[1] + received, _MAX_KIBIBYTES))
 
 
+def add_jobs(
+    devices: Rows, month: Month, upload_bytes: NDArray[np.int64], download_bytes: NDArray[np.int64]
+) -> None:
+    """As `add_job`, in place, for device rows that still have their previous arrival time."""
+    is_current = devices["arrival_time_seconds"] >= month.start_seconds
+    amounts = compute_job_kibibytes(upload_bytes, download_bytes)
+    for name, amount in zip(DataUsage._fields, amounts, strict=True):
+        devices[name] = np.minimum(devices[name] * is_current + amount, _MAX_KIBIBYTES)
+
+
 def get_monthly_bytes(devices: Rows, now_seconds: float) -> tuple[NDArray[Any], NDArray[Any]]:
     """Return the uploaded and the downloaded bytes of each of the device table's rows."""
     factors = 1024 * (devices["arrival_time_seconds"] >= get_month(now_seconds).start_seconds)

@@ -1,14 +1,17 @@
-"""Per-device state as NumPy rows over a dense index: 68 bytes per device with its search index."""
+"""Per-device state as NumPy rows over a dense index: 64 bytes per device with its search index."""
 
+import array
 import functools
 import hashlib
 import struct
-from bisect import bisect_left
+import weakref
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
 
 from fedpace.ledger.data_usage import DataUsage, Month
+from fedpace.ledger.key_index import DeviceKey, IntegerColumn, KeyIndex
 from fedpace.ledger.rows import RowBuffer, Rows
 from fedpace.policy.budget import DeviceHistory
 
@@ -25,10 +28,7 @@ DEVICE_DTYPE = np.dtype(
     ]
 )
 
-DeviceKey = tuple[int, int]
-
 _KEY_FORMAT = struct.Struct("<qq")
-_MINIMUM_MERGE_COUNT = 200_000
 
 
 class Device(NamedTuple):
@@ -46,57 +46,105 @@ class Device(NamedTuple):
 @functools.lru_cache(maxsize=4096)  # An upload needs its key three times.
 def compute_device_key(device_id: str) -> DeviceKey:
     """Return 128 bits of the identifier's BLAKE2b hash, which stand for it in the state."""
-    return _KEY_FORMAT.unpack(hashlib.blake2b(device_id.encode(), digest_size=16).digest())
+    return _KEY_FORMAT.unpack(_hash_device_id(device_id))
+
+
+def compute_device_keys(device_ids: Sequence[str]) -> IntegerColumn:
+    """Return one row of two values for each `compute_device_key`."""
+    return np.frombuffer(b"".join(map(_hash_device_id, device_ids)), "<i8").reshape(-1, 2)
+
+
+def _hash_device_id(device_id: str) -> bytes:
+    return hashlib.blake2b(device_id.encode(), digest_size=16).digest()
+
+
+class DeviceCapture:
+    """The table as of one moment, without a copy: it saves only the rows that change afterwards."""
+
+    def __init__(self, rows: RowBuffer) -> None:
+        self._rows, self.count = rows, rows.count
+        self._saved_rows = RowBuffer(np.empty(0, DEVICE_DTYPE))
+        self._saved_indexes = array.array("q")
+
+    def save_rows(self, indexes: IntegerColumn) -> None:
+        self._saved_rows.append_rows(self._rows.array.take(indexes))
+        self._saved_indexes.frombytes(indexes.tobytes())
+
+    def copy_rows(self, start: int, stop: int) -> Rows:
+        stop = min(stop, self.count)
+        rows = self._rows.array[start:stop].view(np.uint8).copy().view(DEVICE_DTYPE)
+        indexes = np.frombuffer(self._saved_indexes, np.int64)
+        positions = np.flatnonzero((start <= indexes) & (indexes < stop))
+        changed_indexes, first_positions = np.unique(indexes[positions], return_index=True)
+        rows[changed_indexes - start] = self._saved_rows.array[positions[first_positions]]
+        return rows
 
 
 class DeviceTable:
-    """New keys wait in a dictionary until there are enough to merge into a sorted array."""
-
-    def __init__(self, rows: Rows) -> None:
-        self._rows = RowBuffer(rows)
-        self._recent_indexes: dict[DeviceKey, int] = {}
-        self._sorted_indexes = np.argsort(rows["key_high"]).astype(np.uint32)
-        self._sorted_keys = rows["key_high"][self._sorted_indexes].astype(np.int64, copy=False)
+    def __init__(self, rows: Rows | RowBuffer) -> None:
+        """An array is copied, and a RowBuffer is taken over."""
+        self._rows = rows if isinstance(rows, RowBuffer) else RowBuffer(rows)
+        self._index = KeyIndex(self._rows)
+        self._captures: list[weakref.ref[DeviceCapture]] = []
 
     def __len__(self) -> int:
         return self._rows.count
 
     def get_rows(self) -> Rows:
+        """Return a view. While one exists, the table can grow only by copying all its rows."""
         return self._rows.get_rows()
 
+    def capture_rows(self) -> DeviceCapture:
+        capture = DeviceCapture(self._rows)
+        self._captures.append(weakref.ref(capture))
+        return capture
+
     def find_device(self, key: DeviceKey) -> Device | None:
-        index = self._recent_indexes.get(key)
-        if index is None and (index := self._search_sorted_keys(key)) is None:
+        if (index := self._index.find_index(key)) is None:
             return None
         row = self._rows.array.item(index)
         return Device(index, row[2], DeviceHistory(*row[3:6]), DataUsage(*row[6:]))
+
+    def find_indexes(self, keys: IntegerColumn) -> IntegerColumn:
+        """Return the index of each of `compute_device_keys`, or -1."""
+        return self._index.find_indexes(keys[:, 0], keys[:, 1])
+
+    def copy_rows(self, indexes: IntegerColumn, default_row: Rows) -> Rows:
+        """Return the rows at `indexes`, with `default_row` for -1."""
+        if not len(self):
+            return default_row.repeat(len(indexes))
+        rows = self._rows.get_rows().take(indexes)
+        np.putmask(rows, indexes < 0, default_row)
+        return rows
 
     def store_device(self, key: DeviceKey, device: Device) -> None:
         """Overwrite a device, or add one whose `device_index` is the table's length."""
         row = (*key, device.last_update, *device.history, *device.usage)
         if device.device_index < self._rows.count:
+            if self._captures:
+                self._save_rows(np.array([device.device_index], np.int64))
             self._rows.array[device.device_index] = row
-            return
-        self._rows.append_row(row)
-        self._recent_indexes[key] = device.device_index
-        if len(self._recent_indexes) >= _MINIMUM_MERGE_COUNT:
-            self._merge_recent_keys()
+        else:
+            self._rows.append_row(row)
+            self._index.add_keys([key])
 
-    def _search_sorted_keys(self, key: DeviceKey) -> int | None:
-        keys = self._sorted_keys.data
-        position = bisect_left(keys, key[0])
-        while position < len(keys) and keys[position] == key[0]:
-            index: int = self._sorted_indexes.item(position)
-            if self._rows.array.item(index)[1] == key[1]:
-                return index
-            position += 1
-        return None
+    def store_rows(self, indexes: IntegerColumn, rows: Rows) -> IntegerColumn:
+        """Overwrite distinct devices, and add those whose index is -1. Return all their indexes."""
+        is_new = indexes < 0
+        known_indexes, new_rows = indexes[~is_new], rows.compress(is_new)
+        self._save_rows(known_indexes)
+        self._rows.array.put(known_indexes, rows.compress(~is_new))
+        if not len(new_rows):
+            return indexes
+        indexes = np.where(is_new, len(self) - 1 + np.cumsum(is_new), indexes)
+        self._rows.append_rows(new_rows)
+        highs, lows = new_rows["key_high"].tolist(), new_rows["key_low"].tolist()
+        self._index.add_keys(list(zip(highs, lows, strict=True)))
+        return indexes
 
-    def _merge_recent_keys(self) -> None:
-        first_index = len(self._sorted_keys)
-        keys = self.get_rows()["key_high"][first_index:]
-        order = np.argsort(keys)
-        positions = np.searchsorted(self._sorted_keys, keys[order])
-        self._sorted_keys = np.insert(self._sorted_keys, positions, keys[order])
-        self._sorted_indexes = np.insert(self._sorted_indexes, positions, order + first_index)
-        self._recent_indexes.clear()
+    def _save_rows(self, indexes: IntegerColumn) -> None:
+        for reference in list(self._captures):
+            if (capture := reference()) is None:
+                self._captures.remove(reference)
+            else:
+                capture.save_rows(indexes)

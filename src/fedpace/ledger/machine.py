@@ -11,8 +11,7 @@ import numpy as np
 
 from fedpace.errors import InvariantError
 from fedpace.ledger import records
-from fedpace.ledger.data_usage import DataUsage, add_job, get_month
-from fedpace.ledger.devices import Device, compute_device_key
+from fedpace.ledger.arrivals import add_updates
 from fedpace.ledger.records import Record, Seal, VersionEntry
 from fedpace.ledger.rows import Rows
 from fedpace.ledger.seal_pages import replace_with_page
@@ -20,8 +19,6 @@ from fedpace.ledger.state import LedgerState, Metadata
 from fedpace.ledger.updates import RESOLUTION_DTYPE, Outcome, UpdateNumbers
 from fedpace.ledger.validation import machine as validation
 from fedpace.ledger.validation.state import Candidate
-from fedpace.model.encoding import Encoding, get_payload_length
-from fedpace.policy.budget import DeviceHistory
 
 # Enough for the dashboard's quality plot; older evaluations stay in the sealed records.
 MAX_EVALUATION_COUNT = 2000
@@ -42,11 +39,13 @@ def apply_record(state: LedgerState, sequence: int, record: Record) -> bool:
     ):
         return False
     match record:
-        case records.SegmentRecord():
+        case records.SegmentRecord() | records.BatchRecord():
             closed_number = metadata.closed_file_numbers.get(record.node)
-            if closed_number is not None and record.extent.file_number < closed_number:
+            if closed_number is not None and any(
+                extent.file_number < closed_number for extent in record.get_extents()
+            ):
                 return False
-            _apply_segment(state, record)
+            add_updates(state, record)
         case records.PublicationRecord():
             return _apply_publication(state, record)
         case (
@@ -79,9 +78,9 @@ def add_seal(state: LedgerState, seal: Seal) -> bool:
 
 
 def discard_history(state: LedgerState, *, update_count: int, version: int) -> None:
-    """Drop resolved updates below `update_count`, and unusable versions below `version`."""
+    """Drop the updates below `update_count` that were resolved by `version`, and old versions."""
     metadata = state.metadata
-    state.updates.discard_before(update_count)
+    state.updates.discard_resolved(update_count, version)
     first_version = min(version, metadata.minimum_base_version)
     metadata.versions = {
         number: entry for number, entry in metadata.versions.items() if number >= first_version
@@ -104,47 +103,6 @@ def decode_resolutions(record: records.PublicationRecord) -> tuple[UpdateNumbers
     return resolutions["offset"].astype(np.int64) + record.first_update, resolutions
 
 
-def _apply_segment(state: LedgerState, record: records.SegmentRecord) -> None:
-    metadata, devices, updates = state.metadata, state.devices, state.updates
-    now = metadata.time_seconds = max(metadata.time_seconds, record.time_seconds)
-    for header in record.headers:
-        key = compute_device_key(header.device_id)
-        device = devices.find_device(key)
-        if state.check_admission(device, header.base_version) is not None:
-            continue
-        base_time = metadata.versions[header.base_version].time_seconds
-        index, previous_update, previous, _ = device or (len(devices), -1, _NO_HISTORY, None)
-        history = DeviceHistory(header.base_version, base_time, now)
-        usage = _add_usage(metadata, device, header)
-        devices.store_device(key, Device(index, updates.next_number, history, usage))
-        loss = math.nan if header.training_loss is None else header.training_loss
-        gap_seconds = base_time - previous.base_time_seconds
-        # fmt: off
-        updates.append_update((
-            index, header.base_version, header.digest, Outcome.PENDING, -1, 0.0,
-            previous.base_version, previous_update, header.sample_count, header.norm, loss,
-            now, now - base_time, gap_seconds, metadata.sequence, header.offset, header.encoding,
-            header.work_fraction,
-        ))
-        # fmt: on
-        metadata.segments[metadata.sequence] = record.extent
-
-
-_NO_HISTORY = DeviceHistory(-1, math.nan, math.nan)
-
-
-def _add_usage(
-    metadata: Metadata, device: Device | None, header: records.UpdateHeader
-) -> DataUsage:
-    if metadata.format_version < 2:
-        return DataUsage()
-    return add_job(
-        device.get_usage(get_month(metadata.time_seconds)) if device else DataUsage(),
-        get_payload_length(metadata.schema, header.encoding),
-        header.downloaded_bytes or get_payload_length(metadata.schema, Encoding.FLOAT32),
-    )
-
-
 def _apply_publication(state: LedgerState, record: records.PublicationRecord) -> bool:
     metadata, updates = state.metadata, state.updates
     numbers, resolutions = decode_resolutions(record)
@@ -153,9 +111,8 @@ def _apply_publication(state: LedgerState, record: records.PublicationRecord) ->
         or record.entry.version != metadata.version + 1
         or record.control_epoch != metadata.control_epoch
         or len(numbers) == 0
-        or numbers[0] < updates.first_pending_number
-        or numbers[-1] >= updates.next_number
         or np.any(np.diff(numbers) <= 0)
+        or not updates.has_numbers(numbers)
     ):
         return False
     rows, outcomes = updates.copy_rows(numbers), resolutions["outcome"]
@@ -237,6 +194,8 @@ def _apply_restore(state: LedgerState, record: records.RestoreRecord) -> None:
                 entry, inference=metadata.inference, restored_version=metadata.inference_version
             )
         _restart_from_version(state, entry, keeps_policy_state=record.keeps_policy_state)
+    if record.prunes_history:
+        metadata.pruned_sequence, metadata.pruned_version = metadata.sequence, metadata.version
 
 
 def _apply_metadata_record(metadata: Metadata, record: Record) -> bool:
@@ -313,17 +272,22 @@ def _publish_version(
         if count:
             name = Outcome(outcome).name.lower()
             metadata.outcome_counts[name] = metadata.outcome_counts.get(name, 0) + count
-    pending = updates.get_range(updates.first_pending_number, updates.next_number)
-    first_segment = int(pending["segment"][0]) if len(pending) else metadata.sequence
-    metadata.segments = {
-        sequence: extent
-        for sequence, extent in metadata.segments.items()
-        if sequence >= first_segment
-    }
+    _discard_segments(state)
     metadata.versions[entry.version] = entry
     metadata.version = entry.version
     metadata.time_seconds = max(metadata.time_seconds, entry.time_seconds)
     _raise_minimum_base_version(metadata)
+
+
+def _discard_segments(state: LedgerState) -> None:
+    """Keep the segments with a pending update. Format 1 also keeps every later segment."""
+    metadata, pending_ids = state.metadata, state.updates.get_pending_segment_ids()
+    first_id = min(pending_ids, default=math.inf) if metadata.format_version < 2 else math.inf
+    metadata.segments = {
+        segment_id: extent
+        for segment_id, extent in metadata.segments.items()
+        if segment_id in pending_ids or segment_id >= first_id
+    }
 
 
 def _raise_minimum_base_version(metadata: Metadata) -> None:

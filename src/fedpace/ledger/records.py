@@ -129,10 +129,10 @@ class SealPage(NamedTuple):
 class Seal(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """Everything that replaces the records in (previous_sequence, sequence] once they are trimmed.
 
-    `snapshot` and `policy_state` are the state after `sequence`. `receipts` holds the updates
-    below `update_count` that no earlier seal holds, and `index` locates their buckets. `versions`
-    lists the versions up to `version` that no earlier seal lists. `pages` were written with this
-    seal, and replace earlier entries of the state's list of seals.
+    `snapshot` and `policy_state` are the state after `sequence`. `receipts` holds the resolved
+    updates below `update_count` that no earlier seal holds, and `index` locates their buckets.
+    `versions` lists the versions up to `version` that no earlier seal lists. `pages` were written
+    with this seal, and replace earlier entries of the state's list of seals.
     """
 
     previous_sequence: int
@@ -149,6 +149,7 @@ class Seal(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     policy_state: Extent | None
     pages: tuple[SealPage, ...]
     spans: Extent  # The byte ranges that `records` refer to.
+    device_blocks: tuple[Extent, ...] = ()  # The device rows after those in `snapshot`.
 
     @property
     def seal_count(self) -> int:
@@ -160,7 +161,7 @@ class Seal(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         return [self.records, self.receipts, self.index, self.versions, *pages, self.spans]
 
     def get_extents(self) -> list[Extent]:
-        extents = [*self.get_ledger_extents(), self.snapshot]
+        extents = [*self.get_ledger_extents(), self.snapshot, *self.device_blocks]
         return extents if self.policy_state is None else [*extents, self.policy_state]
 
 
@@ -217,6 +218,22 @@ class SegmentRecord(WriterRecord, frozen=True, tag="segment"):
 
     def get_extents(self) -> list[Extent]:
         return [self.extent]
+
+
+class BatchRecord(WriterRecord, frozen=True, tag="batch"):
+    """Several segments, or one large one; see `fedpace.ledger.segments`.
+
+    `device_ids` and `headers`, an array of HEADER_DTYPE, list each segment's updates in turn.
+    """
+
+    time_seconds: float
+    extents: list[Extent]
+    header_counts: list[int]
+    device_ids: list[str]
+    headers: bytes
+
+    def get_extents(self) -> list[Extent]:
+        return self.extents
 
 
 class CloseRecord(WriterRecord, frozen=True, tag="close"):
@@ -384,11 +401,13 @@ class RestoreRecord(_Record, frozen=True, tag="restore"):
     version: int | None
     has_new_credentials: bool = False
     keeps_policy_state: bool = False  # Whether the republished version inherits it.
+    prunes_history: bool = False  # Replay then starts at the import's seal, which this record ends.
 
 
 Record = (
     StartRecord
     | SegmentRecord
+    | BatchRecord
     | CloseRecord
     | ClaimRecord
     | PublicationRecord

@@ -1,5 +1,7 @@
 """A growable NumPy array of fixed-size rows."""
 
+import mmap
+from contextlib import suppress
 from typing import Any
 
 import numpy as np
@@ -8,6 +10,7 @@ from numpy.typing import NDArray
 Rows = NDArray[np.void]
 
 _MINIMUM_GROWTH = 1024
+_MINIMUM_MAPPING_BYTES = 32 << 20
 # The value of a column in rows that were stored without it, where that value is not 0.
 _COLUMN_DEFAULTS = {"work_fraction": 1}
 
@@ -16,17 +19,45 @@ class RowBuffer:
     """`array[:count]` holds the rows. Appending may replace `array`, so keep no view across it."""
 
     def __init__(self, rows: Rows) -> None:
-        self.array = _copy_rows(rows, len(rows))
-        self.count = len(rows)
+        self.array, self.count = np.empty(0, rows.dtype), 0
+        self._mapping: mmap.mmap | None = None
+        self.append_rows(rows)
 
     def get_rows(self) -> Rows:
         return self.array[: self.count]
 
     def append_row(self, row: tuple[Any, ...]) -> None:
         if self.count == len(self.array):
-            self.array = _copy_rows(self.array, self.count)
+            self._grow_array(self.count)
         self.array[self.count] = row
         self.count += 1
+
+    def append_rows(self, rows: Rows) -> None:
+        if (count := self.count + len(rows)) > len(self.array):
+            self._grow_array(count)
+        # Copying as bytes is several times faster than NumPy's field-by-field copy.
+        self.array[self.count : count].view(np.uint8)[:] = rows.view(np.uint8)
+        self.count = count
+
+    def _grow_array(self, count: int) -> None:
+        # Untouched pages of the spare capacity cost no resident memory.
+        dtype, capacity = self.array.dtype, count + max(_MINIMUM_GROWTH, count // 2)
+        byte_count = capacity * dtype.itemsize
+        if self._mapping is not None:
+            del self.array  # A mapping cannot be resized while an array refers to it.
+            # The kernel moves the pages, so the rows are never in memory twice.
+            with suppress(BufferError, SystemError):  # A view exists, or there is no mremap.
+                self._mapping.resize(byte_count)
+            self.array = np.frombuffer(self._mapping, dtype)
+            if len(self.array) == capacity:
+                return
+        previous_rows = self.get_rows()
+        if byte_count < _MINIMUM_MAPPING_BYTES:
+            self.array = np.empty(capacity, dtype)
+        else:
+            self._mapping = mmap.mmap(-1, byte_count, flags=mmap.MAP_PRIVATE)
+            self.array = np.frombuffer(self._mapping, dtype)
+        self.array[: self.count].view(np.uint8)[:] = previous_rows.view(np.uint8)
 
 
 def get_column_default(name: str) -> int:
@@ -42,11 +73,3 @@ def convert_rows(rows: Rows, dtype: np.dtype[np.void]) -> Rows:
         is_present = name in (rows.dtype.names or ())
         converted[name] = rows[name] if is_present else get_column_default(name)
     return converted
-
-
-def _copy_rows(rows: Rows, count: int) -> Rows:
-    # Untouched pages of the spare capacity cost no resident memory.
-    array = np.empty(count + max(_MINIMUM_GROWTH, count // 2), rows.dtype)
-    # Copying as bytes is several times faster than NumPy's field-by-field copy.
-    array[:count].view(np.uint8)[:] = rows.view(np.uint8)
-    return array

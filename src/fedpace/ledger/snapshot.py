@@ -1,4 +1,8 @@
-"""The stored form of the state: a length, the metadata, the unresolved updates, the devices."""
+"""The stored form of the state: a length, the metadata, the unsealed updates, the devices.
+
+Format 2 has only the pending updates, followed by their numbers. Format 1 has every update from
+the first pending one on. A large device table continues in further blocks of rows.
+"""
 
 import struct
 
@@ -8,31 +12,63 @@ import numpy as np
 from fedpace.ledger import format_1
 from fedpace.ledger.devices import DEVICE_DTYPE, DeviceTable
 from fedpace.ledger.records import decode_value, encode_value
-from fedpace.ledger.rows import convert_rows
+from fedpace.ledger.rows import RowBuffer, convert_rows
 from fedpace.ledger.state import LedgerState, Metadata
 from fedpace.ledger.updates import UPDATE_DTYPE, UpdateTable
 
 _LENGTH_FORMAT = struct.Struct("<Q")
+_COMPARED_ROW_COUNT = 1 << 16
 
 
 class SnapshotHeader(msgspec.Struct, forbid_unknown_fields=True):
     metadata: Metadata
-    first_update: int
+    first_update: int  # `UpdateTable.first_number`.
     update_count: int
 
 
-def encode_snapshot(state: LedgerState) -> list[bytes]:
-    """Return consecutive parts of a snapshot. It omits the updates before the first pending one."""
-    updates = state.updates
-    rows = updates.get_range(updates.first_pending_number, updates.next_number)
-    devices, format_version = state.devices.get_rows(), state.metadata.format_version
-    header = encode_value(
-        SnapshotHeader(state.metadata, updates.first_pending_number, len(rows)), format_version
-    )
+class SnapshotDecoder:
+    """Takes the snapshot, and then each further block of device rows."""
+
+    def __init__(self, data: bytes | memoryview) -> None:
+        header, offset = _decode_header(data)
+        self._metadata, count = header.metadata, header.update_count
+        update_dtype, device_dtype, number_count = UPDATE_DTYPE, DEVICE_DTYPE, count
+        if header.metadata.format_version == 1:
+            update_dtype, device_dtype, number_count = (
+                format_1.UPDATE_DTYPE,
+                format_1.DEVICE_DTYPE,
+                0,
+            )
+        rows = np.frombuffer(data, update_dtype, count, offset)
+        numbers = np.frombuffer(data, "<i8", number_count, offset + rows.nbytes)
+        self._updates = UpdateTable(convert_rows(rows, UPDATE_DTYPE), header.first_update, numbers)
+        devices = np.frombuffer(
+            memoryview(data)[offset + rows.nbytes + numbers.nbytes :], device_dtype
+        )
+        self._devices = RowBuffer(convert_rows(devices, DEVICE_DTYPE))
+
+    def add_device_block(self, data: bytes | memoryview) -> None:
+        self._devices.append_rows(np.frombuffer(data, DEVICE_DTYPE))
+
+    def build_state(self) -> LedgerState:
+        return LedgerState(self._metadata, DeviceTable(self._devices), self._updates)
+
+
+def encode_snapshot(state: LedgerState, device_count: int | None = None) -> list[bytes]:
+    """Return consecutive parts of a snapshot with the first `device_count` devices, or all."""
+    updates, format_version = state.updates, state.metadata.format_version
+    devices = state.devices.get_rows()[:device_count]
     if format_version == 1:
-        rows = format_1.remove_added_columns(rows, format_1.UPDATE_DTYPE)
+        rows = updates.get_range(updates.first_pending_number, updates.next_number)
+        rows, numbers = format_1.remove_added_columns(rows, format_1.UPDATE_DTYPE), b""
         devices = format_1.remove_added_columns(devices, format_1.DEVICE_DTYPE)
-    return [_LENGTH_FORMAT.pack(len(header)) + header, rows.tobytes(), devices.tobytes()]
+    else:
+        pending_numbers = updates.get_pending_numbers()
+        rows, numbers = updates.copy_rows(pending_numbers), pending_numbers.astype("<i8").tobytes()
+    header = encode_value(
+        SnapshotHeader(state.metadata, state.get_sealed_update_count(), len(rows)), format_version
+    )
+    return [_LENGTH_FORMAT.pack(len(header)) + header, rows.tobytes(), numbers, devices.tobytes()]
 
 
 def decode_snapshot_metadata(data: bytes | memoryview) -> Metadata:
@@ -41,17 +77,23 @@ def decode_snapshot_metadata(data: bytes | memoryview) -> Metadata:
 
 
 def decode_snapshot(data: bytes | memoryview) -> LedgerState:
-    header, offset = _decode_header(data)
-    update_dtype, device_dtype = UPDATE_DTYPE, DEVICE_DTYPE
-    if header.metadata.format_version == 1:
-        update_dtype, device_dtype = format_1.UPDATE_DTYPE, format_1.DEVICE_DTYPE
-    updates = np.frombuffer(data, update_dtype, header.update_count, offset)
-    devices = np.frombuffer(memoryview(data)[offset + updates.nbytes :], device_dtype)
-    return LedgerState(
-        header.metadata,
-        DeviceTable(convert_rows(devices, DEVICE_DTYPE)),
-        UpdateTable(convert_rows(updates, UPDATE_DTYPE), header.first_update),
+    return SnapshotDecoder(data).build_state()
+
+
+def are_states_equal(first: LedgerState, second: LedgerState) -> bool:
+    """Compare what the two snapshots would hold, bit for bit, without copying the device tables."""
+    return (
+        encode_snapshot(first, 0) == encode_snapshot(second, 0)
+        and len(first.devices) == len(second.devices)
+        and all(
+            _get_device_bytes(first, start) == _get_device_bytes(second, start)
+            for start in range(0, len(first.devices), _COMPARED_ROW_COUNT)
+        )
     )
+
+
+def _get_device_bytes(state: LedgerState, start: int) -> bytes:
+    return state.devices.get_rows()[start : start + _COMPARED_ROW_COUNT].tobytes()
 
 
 def _decode_header(data: bytes | memoryview) -> tuple[SnapshotHeader, int]:

@@ -9,8 +9,10 @@ from dataclasses import dataclass
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 from fedpace.ledger.devices import DEVICE_DTYPE, Device, DeviceTable, compute_device_key
+from fedpace.ledger.key_index import IntegerColumn
 from fedpace.ledger.records import (
     FORMAT_VERSION,
     EvaluationRecord,
@@ -53,7 +55,7 @@ class Metadata(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     is_paused: bool = False
     publisher: str | None = None
     incarnations: dict[str, int] = {}
-    segments: dict[int, Extent] = {}  # By sequence number, from the oldest with a pending update.
+    segments: dict[int, Extent] = {}  # Those with a pending update, by identifier.
     seals: list[SealEntry] = []  # Pages of the older seals, then the recent seals; oldest first.
     outcome_counts: dict[str, int] = {}
     current_key_id: int = 0
@@ -130,6 +132,31 @@ class LedgerState:
         if base_version > metadata.version:
             return Reason.UNKNOWN_BASE
         return Reason.PAUSED if metadata.is_paused else None
+
+    def compute_admissions(
+        self, previous_base_versions: IntegerColumn, base_versions: IntegerColumn
+    ) -> NDArray[np.bool_]:
+        """Return where `check_admission` gives None. A new device's previous version is -1."""
+        metadata = self.metadata
+        lower_bounds = np.maximum(previous_base_versions + 1, metadata.minimum_base_version)
+        upper_bound = -1 if metadata.is_paused else metadata.version
+        return (lower_bounds <= base_versions) & (base_versions <= upper_bound)
+
+    def get_sealed_update_count(self) -> int:
+        """Return `Seal.update_count` for this state. Format 1 ends at a pending update."""
+        updates = self.updates
+        return (
+            updates.first_pending_number
+            if self.metadata.format_version < 2
+            else updates.next_number
+        )
+
+    def count_sealable_updates(self) -> int:
+        """Return how many receipts a seal of this state would hold."""
+        updates = self.updates
+        if self.metadata.format_version < 2:
+            return updates.first_pending_number - updates.first_number
+        return len(updates) - updates.pending_count
 
     def compute_check_in_wait(self, device: Device | None, now_seconds: float) -> float:
         """Return the seconds that a device should wait before it trains; 0 means train now."""

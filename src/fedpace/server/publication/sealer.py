@@ -23,8 +23,8 @@ from fedpace.server.replica.replica import Replica
 # etcd's file keeps the size of the longest interval between two seals. _MAX_VERSION_COUNT versions
 # of one update each have about this size, so a small fleet's intervals are equal at any load.
 _SMALL_FLEET_SEAL_BYTES = 1 << 20
-# A snapshot is 48 bytes per device. The first value keeps that within half of the records that it
-# replaces. The second keeps it within five times, and overrides `seal_bytes`.
+# A snapshot is 56 bytes per device. The first value keeps that near half of the records that it
+# replaces. The second keeps it within six times, and overrides `seal_bytes`.
 _TARGET_SEAL_BYTES_PER_DEVICE = 100
 _MINIMUM_SEAL_BYTES_PER_DEVICE = 10
 # A snapshot also has up to `max_staleness` version entries, of about 620 bytes each.
@@ -120,7 +120,7 @@ class Sealer:
         ):
             return True
         # Only sealed payloads can be archived or pruned, and a full disk brings no more records.
-        resolved_count = state.updates.first_pending_number - metadata.get_last_seal().update_count
+        resolved_count = state.count_sealable_updates()
         if self._store.is_disk_space_low(resolved_count * get_max_payload_length(metadata.schema)):
             return True
         record_count = metadata.sequence - metadata.seals[-1].sequence

@@ -26,6 +26,8 @@ async def find_update(
             return chain[-1]
         if chain[-1]["previous_base_version"] < base_version:
             return None
+    if (row := updates.find_retained_row(device.device_index, base_version)) is not None:
+        return row
     seals = list(state.metadata.seals)
     return await seal_reader.find_receipt(seals, device.device_index, base_version)
 
