@@ -25,7 +25,7 @@ test: .venv/dev.stamp etcd ## Run the tests that need no program other than etcd
 
 test-external: .venv/external.stamp etcd ## Run the other tests; installs Debian packages
 	scripts/install_debian_packages.sh \
-		gcc libc6-dev gcc-arm-none-eabi libssl-dev curl chromium dataset-fashion-mnist
+		gcc libc6-dev gcc-arm-none-eabi libssl-dev curl chromium nginx-light dataset-fashion-mnist
 	scripts/install_conda_package.sh garage garage
 	$(PYTEST) -m external $(ARGS)
 

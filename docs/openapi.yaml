@@ -39,6 +39,8 @@ paths:
     get:
       operationId: checkIn
       summary: The current versions, and whether to train.
+      parameters:
+        - {name: Fedpace-Features, in: header, schema: {type: string}, example: "deadline, compact"}
       responses:
         "200":
           description: No version is lower than in any earlier answer.
@@ -55,12 +57,12 @@ paths:
     get:
       operationId: downloadWeights
       summary: An immutable version, as little-endian float32.
-      parameters:
+      parameters: &download_parameters
         - {name: Range, in: header, schema: {type: string}, example: bytes=0-2047}
         - {name: If-Range, in: header, schema: {type: string}}
         - {name: If-None-Match, in: header, schema: {type: string}}
         - {name: If-Match, in: header, schema: {type: string}}
-      responses:
+      responses: &download_responses
         "200":
           description: All bytes.
           headers:
@@ -80,6 +82,30 @@ paths:
           description: If-None-Match has the ETag.
           headers:
             ETag: {$ref: "#/components/headers/ETag"}
+        4XX: {$ref: "#/components/responses/Refusal"}
+        "503": {$ref: "#/components/responses/Refusal"}
+  /v1/models/{model_name}/weights/{version}/{digest}:
+    parameters:
+      - $ref: "#/components/parameters/ModelName"
+      - {name: version, in: path, required: true, schema: {$ref: "#/components/schemas/Version"}}
+      - {name: digest, in: path, required: true, schema: {$ref: "#/components/schemas/Digest"}}
+    get:
+      operationId: downloadWeightsByDigest
+      summary: The version's training or inference weights with this digest, float32 or compact.
+      parameters: *download_parameters
+      responses: *download_responses
+  /v1/models/{model_name}/authorization:
+    parameters:
+      - $ref: "#/components/parameters/ModelName"
+    get:
+      operationId: checkAuthorization
+      summary: Whether the token may download weights, for a caching proxy.
+      responses:
+        "200":
+          description: The token is valid.
+          content:
+            application/json:
+              schema: {type: object, required: [status], properties: {status: {const: ok}}}
         4XX: {$ref: "#/components/responses/Refusal"}
         "503": {$ref: "#/components/responses/Refusal"}
   /v1/models/{model_name}/updates/{base_version}/{device_id}:
@@ -112,6 +138,14 @@ paths:
         - name: Fedpace-Encoding
           in: header
           schema: {$ref: "#/components/schemas/Encoding"}
+        - name: Fedpace-Work-Fraction
+          in: header
+          description: The part of its usual job that the device did.
+          schema: {type: number, exclusiveMinimum: 0, maximum: 1, default: 1}
+        - name: Fedpace-Downloaded-Bytes
+          in: header
+          description: Weights received since the device's last acknowledged upload.
+          schema: {type: integer, minimum: 0, maximum: 1099511627776}
         - name: Content-Range
           in: header
           description: One part of the payload. With * and no body, asks for the offset.
@@ -190,7 +224,7 @@ components:
         name: {type: string}
         shape: {type: array, items: {type: integer, minimum: 1}}
         role: {enum: [parameter, statistic, variance, constant]}
-        dtype: {type: string, description: In model files. Downloads are always float32.}
+        dtype: {type: string, description: In model files. It does not affect transfers.}
     CheckIn:
       type: object
       required: [action, retry_after_seconds, version, digest, length, inference_version,

@@ -74,7 +74,7 @@ def test_node_gives_every_documented_response(start_cluster):
     device = RawDevice(start_cluster(settings=IMMEDIATE_PUBLICATION).connection)
     base, payload, observed = device.check_in(), create_payload(), set()
     parameters = {"model_name": device.connection.model_name, "device_id": device.path_segment}
-    parameters |= {"version": 0, "base_version": 0, "kind": "inference"}
+    parameters |= {"version": 0, "base_version": 0, "kind": "inference", "digest": base["digest"]}
 
     def call_operation(operation_id, expected_status, headers=None, body=None):
         method, path, operation = OPERATIONS[operation_id]
@@ -97,8 +97,9 @@ def test_node_gives_every_documented_response(start_cluster):
     call_operation("uploadUpdate", 202, upload_headers | {"content-range": "bytes */256"}, b"")
     call_operation("uploadUpdate", 200, upload_headers, payload)
     device.wait_for_outcome(base)
-    call_operation("downloadWeights", 206, {"range": "bytes=0-3"})
-    call_operation("downloadWeights", 304, {"if-none-match": "*"})
+    for operation_id in ("downloadWeights", "downloadWeightsByDigest"):
+        call_operation(operation_id, 206, {"range": "bytes=0-3"})
+        call_operation(operation_id, 304, {"if-none-match": "*"})
     for operation_id, (method, _, _) in OPERATIONS.items():
         if method == "GET":
             call_operation(operation_id, 200)

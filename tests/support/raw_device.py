@@ -103,8 +103,10 @@ class RawDevice:
             node_name=self.node_name,
         )
 
-    def check_in(self) -> dict:
-        response = self.send_request(f"check-in/{self.path_segment}")
+    def check_in(self, features: str | None = None) -> dict:
+        response = self.send_request(
+            f"check-in/{self.path_segment}", {"fedpace-features": features}
+        )
         assert response.status == 200, response.body
         return response.decode_json()
 

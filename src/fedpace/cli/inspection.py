@@ -11,6 +11,7 @@ from fedpace.cli.output import format_time, print_json, print_table
 if TYPE_CHECKING:
     from fedpace.history.lineage import LineageStep
     from fedpace.protocol.admin_messages import ClusterStatus
+    from fedpace.protocol.scheduling_status import SchedulingStatus
 
 _CountOption = Annotated[int, typer.Option(min=1, max=1000, help="The most rows to show.")]
 _DIGEST_DIGITS = 12
@@ -154,6 +155,24 @@ def show_lineage(
         typer.echo(f"Showing {count:,} of {len(ranked):,} updates; use --count or --json for more.")
 
 
+def _describe_scheduling(status: "SchedulingStatus") -> dict[str, str]:
+    def format_limit(value: float, unit: str) -> str:
+        return f"{value:,.4g} {unit}" if value else "none"
+
+    return {
+        "schedule": f"deadline {format_limit(status.deadline_seconds, 's')}, "
+        f"rate limit {format_limit(status.job_rate_per_second, 'jobs/s')}, "
+        f"{status.admission_share:.0%} admitted, "
+        f"data cap {format_limit(status.monthly_data_cap_bytes / 1e6, 'MB')}",
+        **{
+            direction: f"MB per device this month: mean {item.mean / 1e6:,.2f}, "
+            f"median {item.median / 1e6:,.2f}, p99 {item.percentile_99 / 1e6:,.2f}, "
+            f"max {item.maximum / 1e6:,.2f}"
+            for direction, item in status.monthly_bytes.items()
+        },
+    }
+
+
 def _print_status(status: "ClusterStatus") -> None:
     def format_counts(counts: "dict[str, int]") -> str:
         return ", ".join(f"{name} {count:,}" for name, count in counts.items()) or "none"
@@ -174,6 +193,8 @@ def _print_status(status: "ClusterStatus") -> None:
             {str(key): value for key, value in status.refusal_counts.items()}
         ),
     }
+    if status.scheduling is not None:
+        lines |= _describe_scheduling(status.scheduling)
     for label, text in lines.items():
         typer.echo(f"{label:<10} {text}")
     print_table(

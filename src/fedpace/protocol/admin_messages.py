@@ -4,6 +4,7 @@ import msgspec
 
 from fedpace.protocol.messages import Receipt
 from fedpace.protocol.reasons import Reason
+from fedpace.protocol.scheduling_status import SchedulingStatus
 from fedpace.protocol.storage_status import StorageStatus
 
 # Upper bounds of the delay from a base version's publication to the upload: a device's speed.
@@ -68,6 +69,7 @@ class ClusterStatus(msgspec.Struct, kw_only=True):
     outcome_counts: dict[str, int]
     refusal_counts: dict[Reason, int]  # Summed over the nodes that answered.
     nodes: dict[str, NodeStatus | None]  # None: the node did not answer.
+    scheduling: SchedulingStatus | None = None  # None: the node runs release 0.1.0.
 
 
 class RecentRefusal(msgspec.Struct, frozen=True, gc=False):

@@ -30,7 +30,7 @@ from fedpace.runtime.durability import sync_path
 from fedpace.runtime.retries import retry_until_available
 from fedpace.server.directory import NodeDirectory
 from fedpace.server.replica.replica import RETRY_SECONDS
-from fedpace.server.settings_check import validate_settings
+from fedpace.server.settings_check import validate_data_cap, validate_settings
 
 
 def write_initial_state(
@@ -45,6 +45,7 @@ def write_initial_state(
 ) -> None:
     """Give the voters, or the embedded node, a ledger whose version 0 is `weights`."""
     pace = validate_settings(settings)
+    validate_data_cap(settings, schema)
 
     async def write_state() -> None:
         async with open_offline_store(directories[0], members[0]) as store:

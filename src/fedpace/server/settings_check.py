@@ -5,7 +5,11 @@ import importlib.util
 from fedpace.aggregation.step import normalize_pace
 from fedpace.errors import InputError
 from fedpace.extents.archive import validate_archive_url
+from fedpace.ledger.data_usage import compute_minimum_cap
 from fedpace.ledger.settings import Settings
+from fedpace.model.compact import get_upload_encoding
+from fedpace.model.encoding import Encoding, get_payload_length
+from fedpace.model.schema import ModelSchema
 from fedpace.policy.interface import Pace, PolicySpec
 from fedpace.policy.registry import create_policy
 
@@ -24,6 +28,20 @@ def validate_settings(settings: Settings) -> Pace:
     if settings.retention.archive_url:
         validate_archive_url(settings.retention.archive_url)
     return validate_policy(settings.policy)
+
+
+def validate_data_cap(settings: Settings, schema: ModelSchema) -> None:
+    """Raise InputError for a cap under which the model could not be trained."""
+    cap_bytes, encoding = settings.scheduling.monthly_data_cap_bytes, Encoding.FLOAT32
+    download_bytes = get_payload_length(schema, encoding)  # A version may have no compact form.
+    if settings.scheduling.compact_transfers:
+        encoding = get_upload_encoding(schema)
+    minimum_bytes = compute_minimum_cap(get_payload_length(schema, encoding), download_bytes)
+    if 0 < cap_bytes < minimum_bytes:
+        raise InputError(
+            f"scheduling.monthly_data_cap_bytes must be 0 or at least {minimum_bytes} "
+            f"for this model, got {cap_bytes}"
+        )
 
 
 def validate_policy(spec: PolicySpec) -> Pace:

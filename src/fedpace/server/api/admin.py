@@ -16,7 +16,7 @@ from fedpace.policy.resumption import is_resumable_change
 from fedpace.server.config import validate_member
 from fedpace.server.http.routing import Route, get_model_prefix
 from fedpace.server.services import Services
-from fedpace.server.settings_check import validate_settings
+from fedpace.server.settings_check import validate_data_cap, validate_settings
 from fedpace.transport.http.messages import Request, Response, build_json_response, build_response
 
 _CONTROL_RECORD_TYPE: Any = (
@@ -68,6 +68,7 @@ class AdminApi:
         if isinstance(record, records.SettingsRecord):
             pace: Pace | None = validate_settings(record.settings)
             metadata = self._replica.state.metadata
+            validate_data_cap(record.settings, metadata.schema)
             if metadata.format_version >= 2 and is_resumable_change(
                 metadata.settings.policy, record.settings.policy
             ):

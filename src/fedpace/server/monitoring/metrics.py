@@ -10,6 +10,7 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metri
 from fedpace.ledger.updates import Outcome
 from fedpace.protocol.admin_messages import NodeStatus, Problem, StalenessSummary
 from fedpace.protocol.reasons import Reason
+from fedpace.server.monitoring.scheduling import build_scheduling_metrics, summarize_scheduling
 from fedpace.server.services import Services
 
 _PREFIX = "fedpace_"
@@ -32,6 +33,7 @@ def render_metrics(
     metrics = [
         *_build_gauges(services, node),
         *_build_labelled_metrics(services, problems, staleness),
+        *build_scheduling_metrics(summarize_scheduling(services)),
         CounterMetricFamily(
             _PREFIX + "backpressure_seconds",
             "Time for which this node slowed requests, for an overdue version or overload.",

@@ -9,6 +9,7 @@ import numpy as np
 from fedpace.errors import UnavailableError
 from fedpace.protocol.admin_messages import ClusterStatus, NodeStatus, Problem, StalenessSummary
 from fedpace.server.monitoring.problems import find_ledger_problems, find_storage_problems
+from fedpace.server.monitoring.scheduling import summarize_scheduling
 from fedpace.server.services import Services
 
 _QUORUM_TIMEOUT_SECONDS = 1.5
@@ -99,6 +100,7 @@ class StatusCollector:
             outcome_counts=dict(metadata.outcome_counts),
             refusal_counts=dict(refusal_counts),
             nodes=nodes,
+            scheduling=summarize_scheduling(self._services),
         )
 
     def summarize_staleness(self) -> StalenessSummary | None:

@@ -1,0 +1,145 @@
+"""How long devices should train, and how many jobs the fleet should start.
+
+The unit of time is the round trip: the delay of the slow updates, after which the model has heard
+from every kind of device. Progress is limited by the round trip where updates are plentiful, and
+by their number where they are scarce. The constants come from journal/deadlines.md and
+journal/admission.md.
+"""
+
+import math
+from typing import NamedTuple
+
+import numpy as np
+
+from fedpace.model.arithmetic import Float64Array, compute_dot, sum_values
+from fedpace.model.schema import Vector
+from fedpace.policy.interface import StepContext, UpdateBatch
+
+# The round trip is the mean of this quantile of each version's delays, over this many versions.
+_SLOW_QUANTILE, _VERSION_WINDOW = 0.9, 20
+# A burst or an idle period counts as at most this many times the current estimate.
+_MAX_JUMP_RATIO = 4.0
+_MIN_SECONDS = 1e-3
+
+# The deadline is this share of the round trip, and long enough for this many updates to arrive.
+# A delay that shorter training does not remove, such as a radio window, thus raises the deadline.
+_DEADLINE_SHARE, _DEADLINE_UPDATE_COUNT = 0.6, 100.0
+
+# The jobs per round trip are a multiple of the noise scale. The multiple keeps its first value for
+# _FULL_RATE_AGE round trips, and then falls in inverse proportion to the age.
+_MIN_NOISE_SCALE, _MAX_NOISE_SCALE = 32.0, 128.0
+_MAX_MULTIPLE, _MIN_MULTIPLE, _FULL_RATE_AGE = 300.0, 4.0, 4.0
+# The age restarts when the recent signal exceeds the settled one by this ratio. Their windows are
+# in round trips.
+_DRIFT_RATIO, _RECENT_WINDOW, _SETTLED_WINDOW = 3.0, 1.0, 8.0
+
+
+class Schedule(NamedTuple):
+    """The values of the fields of `Pace` with these names."""
+
+    job_rate_per_second: float
+    deadline_seconds: float
+
+
+# Before the first update nothing is known, so these two suit meters.
+INITIAL_SCHEDULE = Schedule(job_rate_per_second=15.0, deadline_seconds=120.0)
+
+
+class Signals(NamedTuple):
+    weights: Float64Array  # Non-negative; one per update of the batch.
+    weighted_sum: Vector  # Of the updates, with `weights`.
+
+
+class ScheduleState(NamedTuple):
+    """All zero at the start. Store it as one float64 array."""
+
+    version_count: float = 0.0
+    round_trip_seconds: float = 0.0
+    interval_seconds: float = 0.0
+    update_count: float = 0.0  # Per version.
+    age: float = 0.0  # Round trips since the start or the last drift.
+    # The signal is the squared norm of the expected update, and the power the expected squared
+    # norm. Their ratio is the noise scale: the number of updates whose mean is half noise
+    # (McCandlish et al., 2018).
+    recent_signal: float = 0.0
+    settled_signal: float = 0.0
+    settled_power: float = 0.0
+
+
+def advance_schedule(
+    state: ScheduleState, context: StepContext, batch: UpdateBatch, signals: Signals
+) -> tuple[ScheduleState, Schedule]:
+    """Return the state and the schedule after the version that applies `batch`."""
+    state, elapsed_seconds = _measure_timing(state, context, batch)
+    state = _measure_noise(state, batch, signals, elapsed_seconds / state.round_trip_seconds)
+    deadline_seconds = max(
+        _DEADLINE_SHARE * state.round_trip_seconds,
+        _DEADLINE_UPDATE_COUNT * state.interval_seconds / state.update_count,
+    )
+    multiple = max(_MIN_MULTIPLE, _MAX_MULTIPLE / max(1.0, state.age / _FULL_RATE_AGE))
+    job_count = multiple * get_noise_scale(state)
+    return state, Schedule(job_count / state.round_trip_seconds, deadline_seconds)
+
+
+def get_noise_scale(state: ScheduleState) -> float:
+    if state.settled_power >= _MAX_NOISE_SCALE * state.settled_signal:
+        return _MAX_NOISE_SCALE
+    return max(_MIN_NOISE_SCALE, state.settled_power / state.settled_signal)
+
+
+def _measure_timing(
+    state: ScheduleState, context: StepContext, batch: UpdateBatch
+) -> tuple[ScheduleState, float]:
+    """Return the state, and the time since the last version without any idle period."""
+    count, version_count = len(batch.delay_seconds), state.version_count + 1
+    rank = math.ceil(_SLOW_QUANTILE * (count - 1))
+    delay_seconds = max(float(np.partition(batch.delay_seconds, rank)[rank]), _MIN_SECONDS)
+    elapsed_seconds = max(context.elapsed_seconds, _MIN_SECONDS)
+    if state.version_count:
+        delay_seconds = min(delay_seconds, _MAX_JUMP_RATIO * state.round_trip_seconds)
+        elapsed_seconds = min(elapsed_seconds, _MAX_JUMP_RATIO * state.round_trip_seconds)
+    elif delay_seconds > _MAX_JUMP_RATIO * INITIAL_SCHEDULE.deadline_seconds:
+        # The first delays include the time for which version 0 waited for the fleet.
+        delay_seconds = elapsed_seconds = _MAX_JUMP_RATIO * INITIAL_SCHEDULE.deadline_seconds
+    share = 2 / (min(version_count, 2 * _VERSION_WINDOW - 1) + 1)
+    return state._replace(
+        version_count=version_count,
+        round_trip_seconds=_blend_values(state.round_trip_seconds, delay_seconds, share),
+        interval_seconds=_blend_values(state.interval_seconds, elapsed_seconds, share),
+        update_count=_blend_values(state.update_count, count, share),
+    ), elapsed_seconds
+
+
+def _measure_noise(
+    state: ScheduleState, batch: UpdateBatch, signals: Signals, round_trips: float
+) -> ScheduleState:
+    """The signal is the mean product of two different updates, which their noise does not bias."""
+    state = state._replace(age=state.age + round_trips)
+    lengths = signals.weights * batch.norm
+    total, square_total = sum_values(signals.weights), compute_dot(signals.weights, signals.weights)
+    if 2 * square_total > total * total or not lengths.any():
+        return state  # The version has less than the weight of two updates.
+    own_products = compute_dot(lengths, lengths)
+    all_products = compute_dot(signals.weighted_sum, signals.weighted_sum)
+    signal = (all_products - own_products) / (total * total - square_total)
+    # While the averages are young, they cover the last half of the age.
+    recent_share, settled_share = (
+        min(1.0, round_trips / min(window, state.age / 2))
+        for window in (_RECENT_WINDOW, _SETTLED_WINDOW)
+    )
+    state = state._replace(
+        recent_signal=_blend_values(state.recent_signal, signal, recent_share),
+        settled_signal=_blend_values(state.settled_signal, signal, settled_share),
+        settled_power=_blend_values(
+            state.settled_power, own_products / square_total, settled_share
+        ),
+    )
+    # A converged model's signal is lost in the noise of its estimate, so it has a lower bound.
+    usual_signal = max(state.settled_signal, state.settled_power / _MAX_NOISE_SCALE)
+    if state.recent_signal > _DRIFT_RATIO * usual_signal:
+        return state._replace(age=min(state.age, _RECENT_WINDOW))
+    return state
+
+
+def _blend_values(average: float, value: float, share: float) -> float:
+    return average + share * (value - average)

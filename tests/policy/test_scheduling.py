@@ -1,0 +1,60 @@
+import numpy as np
+import pytest
+
+from fedpace.policy.interface import StepContext, UpdateBatch
+from fedpace.policy.scheduling import ScheduleState, Signals, advance_schedule, get_noise_scale
+
+SIZE = 64
+
+
+class Driver:
+    """Each update is `signal` in every coordinate, plus standard normal noise."""
+
+    def __init__(self):
+        self.state, self._generator = ScheduleState(), np.random.default_rng(0)
+
+    def run_versions(self, version_count, *, signal=0.0, delay=100.0, interval=10.0, count=50):
+        for _ in range(version_count):
+            updates = signal + self._generator.standard_normal((count, SIZE))
+            ones, indexes = np.ones(count), np.arange(count)
+            norms = np.linalg.norm(updates, axis=1)
+            batch = UpdateBatch(indexes, indexes, indexes, norms, ones, delay * ones, ones, ones)
+            context = StepContext(0, interval, 100, ((SIZE,),), np.zeros(SIZE, np.float32))
+            signals = Signals(ones / count, updates.mean(axis=0).astype(np.float32))
+            self.state, schedule = advance_schedule(self.state, context, batch, signals)
+        return schedule
+
+
+def test_deadline_is_a_share_of_the_slow_delays():
+    delays = np.repeat([10.0, 400.0], [40, 10])
+    assert Driver().run_versions(5, delay=delays).deadline_seconds == pytest.approx(240)
+
+
+def test_deadline_lets_100_updates_arrive_in_a_small_fleet():
+    assert Driver().run_versions(5, count=2, interval=60).deadline_seconds == pytest.approx(3000)
+
+
+def test_noise_scale_is_the_ratio_of_power_to_signal():
+    driver = Driver()
+    driver.run_versions(300, signal=1 / 8)
+    assert get_noise_scale(driver.state) == pytest.approx(65, rel=0.1)
+
+
+def test_job_rate_falls_with_age_and_rises_after_drift():
+    driver = Driver()
+    assert driver.run_versions(20, signal=1).job_rate_per_second == pytest.approx(96)
+    assert driver.run_versions(4000).job_rate_per_second == pytest.approx(5.12)
+    assert driver.run_versions(10, signal=0.4).job_rate_per_second >= 96
+
+
+def test_idle_period_barely_changes_the_schedule():
+    driver = Driver()
+    before = driver.run_versions(100, signal=1)
+    after = driver.run_versions(1, signal=1, delay=1e7, interval=1e7)
+    assert after.job_rate_per_second > before.job_rate_per_second / 2
+    assert after.deadline_seconds < 2 * before.deadline_seconds
+
+
+@pytest.mark.parametrize("options", [{"count": 1}, {"delay": 0.0, "interval": 0.0}])
+def test_degenerate_versions_give_a_positive_finite_schedule(options):
+    assert all(0 < value < np.inf for value in Driver().run_versions(50, **options))
