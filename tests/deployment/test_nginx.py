@@ -10,7 +10,6 @@ import pytest
 
 from fedpace.ledger.records import CredentialsRecord
 from fedpace.protocol.tokens import Role, format_subject
-from tests.support.installations import send_request
 from tests.support.protocol_vectors import REPOSITORY_DIRECTORY
 from tests.support.raw_device import (
     IMMEDIATE_PUBLICATION,
@@ -43,7 +42,8 @@ def write_configuration(directory, node_url, port):
     path = directory / "nginx.conf"
     path.write_text(
         f"daemon off; master_process off; pid {directory}/pid; events {{}}\n"
-        f"http {{ access_log off; {temporary_paths}\n{example}}}"
+        f"http {{ access_log off; add_header Cache $upstream_cache_status; "
+        f"{temporary_paths}\n{example}}}"
     )
     return path
 
@@ -79,14 +79,8 @@ def publish_version(connection):
     return device, f"weights/{reply['version']}/{reply['compact_digest']}", reply["compact_digest"]
 
 
-def count_downloads(connection):
-    metrics = send_request(connection, "/metrics", token=connection.admin_token).body.decode()
-    return sum(map(float, re.findall(r'route="weights",status="20\d"} (\S+)', metrics)))
-
-
 def test_node_sends_weights_once_for_all_devices_and_ranges(connection):
     device, path, digest = publish_version(connection)
-    previous_count = count_downloads(connection)
     first = device.send_request(path, {"range": "bytes=0-9"})
     other_device = RawDevice(connection, node_name="proxy")
     rest = other_device.send_request(path, {"range": "bytes=10-", "if-range": f'"{digest}"'})
@@ -94,7 +88,7 @@ def test_node_sends_weights_once_for_all_devices_and_ranges(connection):
     assert (first.status, rest.status, whole.status) == (206, 206, 200)
     assert first.body + rest.body == whole.body
     assert hashlib.sha256(whole.body).hexdigest() == digest
-    assert count_downloads(connection) == previous_count + 1
+    assert [item.headers["cache"] for item in (first, rest, whole)] == ["MISS", "HIT", "HIT"]
 
 
 def test_cached_weights_need_a_valid_token(connection):

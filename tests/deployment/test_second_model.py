@@ -116,7 +116,7 @@ def test_proxy_example_routes_by_model_name(clusters, tmp_path):
     for example, actual in {
         "listen 443": f"listen 127.0.0.1:{port}",
         "/etc/ssl/fedpace": credentials / "node",
-        "/var/cache/nginx": tmp_path,
+        "/var/lib/nginx": tmp_path,
     }.items():
         config = config.replace(example, str(actual))
     paths = "".join(

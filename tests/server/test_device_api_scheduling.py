@@ -7,12 +7,13 @@ import pytest
 
 from fedpace.model.encoding import Encoding, decode_vector, encode_vector
 from fedpace.model.schema import ModelSchema, TensorSpec
-from tests.support.installations import run_fedpace
+from tests.support.installations import run_fedpace, send_request
 from tests.support.raw_device import (
     IMMEDIATE_PUBLICATION,
     RawDevice,
     assert_refusal,
     create_payload,
+    get_admin_json,
 )
 
 SCHEMA = ModelSchema((TensorSpec("kernel", (62,)), TensorSpec("variance", (2,), "variance")))
@@ -77,3 +78,23 @@ def test_invalid_work_fraction_is_refused(connection, text):
     headers = {"fedpace-work-fraction": text}
     response = device.upload_payload(device.check_in(), create_payload(), headers)
     assert "fedpace-work-fraction" in assert_refusal(response, "invalid_request")["message"]
+
+
+def test_device_over_its_cap_waits_and_appears_in_status_and_metrics(start_cluster):
+    settings = [*IMMEDIATE_PUBLICATION, "scheduling.monthly_data_cap_bytes=10000000"]
+    connection = start_cluster(settings=settings).connection
+    heavy, light = RawDevice(connection), RawDevice(connection)
+    publish_update(heavy, create_payload(), {"fedpace-downloaded-bytes": "6000000"})
+    publish_update(light, create_payload())
+    assert (heavy.check_in()["action"], light.check_in()["action"]) == ("wait", "train")
+
+    usage = get_admin_json(connection, "status")["scheduling"]["monthly_bytes"]
+    assert 6_000_000 < usage["downloaded"]["maximum"] < 6_400_000
+    assert 256 < usage["uploaded"]["maximum"] == usage["uploaded"]["median"] < 10_000
+    metrics = send_request(connection, "/metrics", token=connection.admin_token).body.decode()
+    assert 'fedpace_device_monthly_bytes{direction="uploaded",statistic="maximum"} 6144' in metrics
+
+    key = "scheduling.monthly_data_cap_bytes"
+    directory = connection.installation_directory
+    result = run_fedpace("config", "set", directory, f"{key}=50", expected_status=1)
+    assert f"{key} must be 0 or at least" in result.stderr
