@@ -5,9 +5,10 @@ import math
 import struct
 import time
 from collections import Counter
-from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager
+from collections.abc import AsyncIterator, Iterator
+from contextlib import asynccontextmanager, contextmanager
 from dataclasses import dataclass, field
+from typing import cast
 
 from fedpace.client.device import AsyncDeviceClient
 from fedpace.client.payloads import parse_encoding, select_offer
@@ -19,7 +20,13 @@ from fedpace.simulation.devices import DeviceModel, JobOrder, JobPlan
 from fedpace.simulation.fleet.model_cache import ModelCache
 from fedpace.simulation.fleet.reports import Activity
 from fedpace.simulation.scenario import Scenario
-from fedpace.simulation.tasks.interface import Task, TrainingJob
+from fedpace.simulation.tasks.interface import (
+    Task,
+    TrainingJob,
+    ValidationTask,
+    get_validation_sample_count,
+    supports_validation,
+)
 
 # Bounds a process's sockets and the weights in its memory during a burst.
 MAX_CONCURRENT_REQUESTS = 128
@@ -49,6 +56,8 @@ class DeviceHost:
     task: Task
     cache: ModelCache
     activity: Activity = field(default_factory=Activity)
+    # A validation report is delayed independently of its device's job.
+    report_tasks: asyncio.TaskGroup = field(default_factory=asyncio.TaskGroup)
     request_slots: asyncio.Semaphore = field(
         default_factory=lambda: asyncio.Semaphore(MAX_CONCURRENT_REQUESTS)
     )
@@ -58,21 +67,16 @@ class SimulatedDevice:
     def __init__(self, host: DeviceHost, model: DeviceModel, client: AsyncDeviceClient) -> None:
         self._host, self._model, self._client = host, model, client
         self._acknowledgements = bytearray()
-        features = host.scenario.cohorts[model.cohort_index].features
-        self._features = tuple(feature for feature in features if feature != Feature.VALIDATION)
+        self._features = host.scenario.cohorts[model.cohort_index].features
+        if not (model.can_validate and supports_validation(host.task)):
+            self._features = tuple(set(self._features) - {Feature.VALIDATION})
 
     async def run_schedule(self, clock: FleetClock) -> None:
-        """Run to the end of the scenario. A job that would end later is abandoned."""
+        """Run to the end of the scenario. A job or a report that would end later is abandoned."""
         not_before_seconds = 0.0
         while math.isfinite(start_seconds := self._model.advance_to_check_in(not_before_seconds)):
-            try:
+            with self._count_refusal():
                 not_before_seconds = await self._run_cycle(clock, start_seconds)
-            except RefusedError as error:
-                if error.reason in (Reason.UNAUTHENTICATED, Reason.FORBIDDEN):
-                    raise
-                self._host.activity.refusal_counts[error.reason.value] += 1
-            except UnavailableError:
-                self._host.activity.refusal_counts[Reason.UNAVAILABLE.value] += 1
             not_before_seconds = max(not_before_seconds, clock.get_time())
 
     async def check_receipts(self, outcome_counts: Counter[str]) -> None:
@@ -92,8 +96,13 @@ class SimulatedDevice:
         async with self._acquire_slot(clock, start_seconds):
             check_in = await self._client.check_in(self._features)
             host.activity.check_in_count += 1
+            validation_seconds = 0.0
+            if check_in.validation_trial is not None:
+                with self._count_refusal():
+                    validation_seconds = await self._validate(clock, check_in, start_seconds)
             if check_in.action == "wait":
-                return clock.get_time() + check_in.retry_after_seconds * clock.time_scale
+                wait_seconds = check_in.retry_after_seconds * clock.time_scale
+                return clock.get_time() + max(wait_seconds, validation_seconds)
             offer = select_offer(check_in, "training")
             host.cache.store_model(offer, (await self._client.download_model(check_in)).weights)
         upload_encoding = parse_encoding(check_in.upload_encoding or Encoding.FLOAT32)
@@ -102,6 +111,7 @@ class SimulatedDevice:
             get_payload_length(host.task.schema, upload_encoding),
             (check_in.deadline_seconds or 0.0) * clock.time_scale,
             check_in.minimum_sample_count or 1,
+            validation_seconds,
         )
         host.activity.downloaded_bytes += order.download_bytes
         plan = self._model.plan_job(order)
@@ -111,6 +121,38 @@ class SimulatedDevice:
             host.activity.uploaded_bytes += order.upload_bytes
             host.activity.shortened_job_count += plan.work_fraction < 1
         return plan.end_seconds
+
+    async def _validate(self, clock: FleetClock, check_in: CheckIn, start_seconds: float) -> float:
+        """Score both models and schedule the report. Return the fleet seconds that it took."""
+        host, model = self._host, self._model
+        served = await self._client.download_inference_model(check_in)
+        candidate = await self._client.download_candidate_model(check_in)
+        byte_count = select_offer(check_in, "inference").payload_length
+        byte_count += select_offer(check_in, "candidate").payload_length
+        host.activity.downloaded_bytes += byte_count
+        plan = model.plan_validation(byte_count, get_validation_sample_count(host.task))
+        report_seconds = plan.report_seconds
+        if report_seconds is None or report_seconds > host.scenario.duration_seconds:
+            return plan.duration_seconds
+        drift = host.scenario.get_drift(start_seconds)
+        jobs = [
+            TrainingJob(
+                weights, model.device_index, model.class_index, plan.seed, drift, plan.work_fraction
+            )
+            for weights in (served.weights, candidate.weights)
+        ]
+        served_loss, candidate_loss = cast(ValidationTask, host.task).validate(jobs)
+
+        async def send_report() -> None:
+            with self._count_refusal():
+                async with self._acquire_slot(clock, report_seconds):
+                    is_recorded = await self._client.report_validation(
+                        check_in, served_loss, candidate_loss, sample_count=plan.sample_count
+                    )
+                host.activity.validation_count += is_recorded
+
+        host.report_tasks.create_task(send_report())
+        return plan.duration_seconds
 
     async def _train_and_upload(
         self, check_in: CheckIn, plan: JobPlan, start_seconds: float
@@ -136,6 +178,18 @@ class SimulatedDevice:
         if staleness is None:
             staleness = receipt.current_version - receipt.base_version
         host.activity.staleness_counts[staleness] += 1
+
+    @contextmanager
+    def _count_refusal(self) -> Iterator[None]:
+        """Count and suppress a failed request, unless the fleet's credentials are at fault."""
+        try:
+            yield
+        except RefusedError as error:
+            if error.reason in (Reason.UNAUTHENTICATED, Reason.FORBIDDEN):
+                raise
+            self._host.activity.refusal_counts[error.reason.value] += 1
+        except UnavailableError:
+            self._host.activity.refusal_counts[Reason.UNAVAILABLE.value] += 1
 
     @asynccontextmanager
     async def _acquire_slot(self, clock: FleetClock, fleet_seconds: float) -> AsyncIterator[None]:

@@ -22,7 +22,7 @@ from fedpace.client.retry import RetryPolicy, TransientError
 from fedpace.client.transport import create_session
 from fedpace.deployment.connection import load_connection
 from fedpace.errors import FedpaceError
-from fedpace.simulation.devices import create_devices
+from fedpace.simulation.devices import create_devices, format_cohort_name
 from fedpace.simulation.fleet.device import DeviceHost, FleetClock, SimulatedDevice
 from fedpace.simulation.fleet.model_cache import ModelCache
 from fedpace.simulation.fleet.reports import Activity, WorkerFailure, WorkerResult
@@ -50,7 +50,10 @@ def run_worker(pipe: Pipe, config: WorkerConfig) -> None:
         try:
             pipe.send(uvloop.run(_run_devices(config, pipe)))
         except* (FedpaceError, OSError) as errors:
-            pipe.send(WorkerFailure(str(errors.exceptions[0])))
+            error: BaseException = errors
+            while isinstance(error, BaseExceptionGroup):
+                error = error.exceptions[0]
+            pipe.send(WorkerFailure(str(error)))
 
 
 def _report_loop_error(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
@@ -93,6 +96,7 @@ async def _run_devices(config: WorkerConfig, pipe: Pipe) -> WorkerResult:
                 retry_policy=RETRY_POLICY,
                 on_retry=count_retry,
                 schema=task.schema,
+                cohort=format_cohort_name(scenario, scenario.cohorts[model.cohort_index]),
             )
             devices.append(SimulatedDevice(host, model, client))
         pipe.send(None)
@@ -106,7 +110,10 @@ async def _run_devices(config: WorkerConfig, pipe: Pipe) -> WorkerResult:
 
         async with asyncio.TaskGroup() as group:
             reporter = group.create_task(send_reports())
-            await asyncio.wait([group.create_task(item.run_schedule(clock)) for item in devices])
+            async with host.report_tasks:
+                await asyncio.wait(
+                    [group.create_task(item.run_schedule(clock)) for item in devices]
+                )
             await clock.sleep_until(scenario.duration_seconds)
             send_activity()
             lookups = range(config.concurrent_lookup_count)
