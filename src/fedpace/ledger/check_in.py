@@ -10,6 +10,7 @@ from fedpace.ledger import data_usage
 from fedpace.ledger.devices import Device
 from fedpace.ledger.records import StoredWeights
 from fedpace.ledger.state import LedgerState, Metadata
+from fedpace.ledger.validation.state import Trial
 from fedpace.model.compact import get_upload_encoding
 from fedpace.model.encoding import Encoding, get_payload_length
 from fedpace.policy.admission import JobAdmission
@@ -106,13 +107,23 @@ def compute_wait_seconds(
     return wait_seconds
 
 
-def build_check_in(state: LedgerState, features: Set[Feature], wait_seconds: float) -> CheckIn:
-    """Return the reply to a device with `features`, given `compute_wait_seconds`."""
+def build_check_in(
+    state: LedgerState, features: Set[Feature], wait_seconds: float, trial: Trial | None = None
+) -> CheckIn:
+    """Return the reply to a device with `features`, given `compute_wait_seconds`.
+
+    `trial` is the one on which the device is asked to report.
+    """
     metadata, training = state.metadata, state.get_current_entry().training
     fields: dict[str, Any] = {}
     if Feature.COMPACT in features and metadata.format_version >= 2:
         fields["inference_interval_seconds"] = get_inference_interval(metadata, features)
         fields |= _describe_compact_form(metadata, metadata.inference, features, "inference_")
+    if trial is not None:
+        candidate = trial.candidate
+        fields |= {"validation_trial": trial.number, "candidate_version": candidate.version}
+        fields["candidate_digest"] = candidate.weights.digest.hex()
+        fields |= _describe_compact_form(metadata, candidate.weights, features, "candidate_")
     if features and not wait_seconds:
         terms = get_job_terms(state, features)
         if terms.deadline_seconds:

@@ -6,9 +6,10 @@ version or says that something does not exist.
 
 from fedpace.ledger.check_in import build_check_in, compute_wait_seconds
 from fedpace.ledger.records import StoredWeights
-from fedpace.protocol.messages import FEATURES_HEADER, parse_features, validate_device_id
+from fedpace.protocol.messages import FEATURES_HEADER, Feature, parse_features, validate_device_id
 from fedpace.protocol.reasons import Reason, RefusedError
 from fedpace.protocol.tokens import Role, format_subject
+from fedpace.server.api.validation import ValidationService, parse_cohort, parse_report
 from fedpace.server.http.downloads import build_download_response
 from fedpace.server.http.routing import Route, get_model_prefix
 from fedpace.server.ingest.uploads import UPDATE_PATTERN
@@ -23,6 +24,7 @@ class DeviceApi:
     def __init__(self, services: Services) -> None:
         self._services, self._replica = services, services.replica
         self._rate_limiter = services.rate_limiter
+        self._validation = ValidationService(services.replica)
 
     def get_routes(self) -> list[Route]:
         prefix = get_model_prefix(self._replica.state.metadata.model_name)
@@ -45,6 +47,7 @@ class DeviceApi:
                 {"GET": self._download_by_digest},
                 is_immutable=True,
             ),
+            Route("validation", f"{prefix}/validations/([^/]*)/(.*)", {"PUT": self._report_losses}),
             Route("authorization", f"{prefix}/authorization", {"GET": self._check_authorization}),
             Route("schema", f"{prefix}/schema", {"GET": self._get_schema}),
         ]
@@ -55,8 +58,11 @@ class DeviceApi:
             header = request.headers.get("fedpace-highest-version")
             guard.check_highest_version(subject, device_id, header)
         await self._replica.run_read_barrier()
+        features, trial = parse_features(request.headers.get(FEATURES_HEADER)), None
+        if Feature.VALIDATION in features:
+            cohort = parse_cohort(request.headers)
+            trial = await self._validation.request_validation(device_id, cohort, features)
         state = self._replica.state
-        features = parse_features(request.headers.get(FEATURES_HEADER))
         wait_seconds = compute_wait_seconds(
             state,
             self._services.activity.admission,
@@ -64,14 +70,18 @@ class DeviceApi:
             features,
             self._replica.clock.get_time(),
         )
-        return build_json_response(build_check_in(state, features, wait_seconds))
+        return build_json_response(build_check_in(state, features, wait_seconds, trial))
+
+    async def _report_losses(self, request: Request, trial_text: str, device_id: str) -> Response:
+        self._admit_request(request, device_id)
+        report = parse_report(trial_text, device_id, request.headers)
+        return build_json_response(await self._validation.accept_report(report))
 
     async def _download_weights(self, request: Request, version_text: str, kind: str) -> Response:
         self._admit_request(request, None)
         version, metadata = parse_integer("version", version_text), self._replica.state.metadata
-        if kind == "inference" and version == metadata.inference_version:
-            weights = metadata.inference
-        else:
+        weights = metadata.list_live_inference().get(version) if kind == "inference" else None
+        if weights is None:
             entry = await self._services.versions.get_entry(version)
             weights = entry.training if kind == "training" else entry.inference
         return await self._send_weights(request, version, weights, weights.digest)

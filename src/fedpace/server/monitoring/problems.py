@@ -41,6 +41,7 @@ def _is_inference_held_back(state: LedgerState) -> bool:
     metadata = state.metadata
     return bool(metadata.evaluations) and (
         metadata.evaluations[-1].version > metadata.inference_version
+        and not metadata.evaluations[-1].is_accepted
     )
 
 

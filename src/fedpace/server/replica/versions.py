@@ -125,7 +125,8 @@ class VersionCatalog:
     def _is_recent(self, version: int) -> bool:
         metadata = self._replica.state.metadata
         return (
-            version > metadata.version - self._cached_count or version == metadata.inference_version
+            version > metadata.version - self._cached_count
+            or version in metadata.list_live_inference()
         )
 
     async def _read_old_weights(self, form: _Form, is_sealed: bool) -> bytes:

@@ -1,0 +1,103 @@
+"""Logs validation requests and reports. `fedpace.ledger.validation` makes every decision."""
+
+from collections.abc import Mapping, Set
+
+import msgspec
+
+from fedpace.errors import FedpaceError
+from fedpace.ledger.records import ValidationReportRecord, ValidationRequestRecord
+from fedpace.ledger.validation import requests
+from fedpace.ledger.validation.state import Request, Trial
+from fedpace.ledger.validation.statistics import limit_loss
+from fedpace.protocol import messages, validation
+from fedpace.protocol.reasons import Reason, RefusedError
+from fedpace.server.replica.replica import Replica
+from fedpace.transport.http.messages import parse_integer, shorten_text
+
+# Until a request is applied, every other check-in of a burst would append one too.
+_MAX_CONCURRENT_REQUESTS = 16
+
+
+class ValidationReport(msgspec.Struct, frozen=True):
+    trial: int
+    device_id: str
+    served_loss: float
+    candidate_loss: float
+    sample_count: int
+
+
+def parse_cohort(headers: Mapping[str, str]) -> str:
+    """Return the cohort of a check-in, or "" if it has none."""
+    if cohort := headers.get(validation.COHORT_HEADER, ""):
+        validation.validate_cohort(cohort)
+    return cohort
+
+
+def parse_report(trial_text: str, device_id: str, headers: Mapping[str, str]) -> ValidationReport:
+    name = messages.SAMPLE_COUNT_HEADER
+    sample_count = parse_integer(name, headers.get(name), messages.MAX_SAMPLE_COUNT)
+    if sample_count == 0:
+        raise RefusedError(Reason.ZERO_SAMPLES, f"{name} must be at least 1, got 0")
+    return ValidationReport(
+        parse_integer("validation_trial", trial_text),
+        device_id,
+        _parse_loss(validation.SERVED_LOSS_HEADER, headers),
+        _parse_loss(validation.CANDIDATE_LOSS_HEADER, headers),
+        sample_count,
+    )
+
+
+def _parse_loss(name: str, headers: Mapping[str, str]) -> float:
+    try:
+        return limit_loss(float(headers.get(name, "")))
+    except ValueError:
+        raise RefusedError(
+            Reason.INVALID_REQUEST,
+            f"{name} must be a number, nan or inf, got {shorten_text(headers.get(name))}",
+        ) from None
+
+
+class ValidationService:
+    def __init__(self, replica: Replica) -> None:
+        self._replica = replica
+        self._request_count = 0
+
+    async def request_validation(
+        self, device_id: str, cohort: str, features: Set[messages.Feature]
+    ) -> Trial | None:
+        """Return the trial that the device should report on. Call it after the read barrier.
+
+        The trial compares with the served weights only until the caller awaits again.
+        """
+        replica, now_seconds = self._replica, self._replica.clock.get_time()
+        if self._request_count >= _MAX_CONCURRENT_REQUESTS or not requests.should_ask_device(
+            replica.state, device_id, cohort, features, now_seconds
+        ):
+            return None
+        self._request_count += 1
+        try:
+            await replica.commit_record(ValidationRequestRecord(now_seconds, device_id, cohort))
+        except FedpaceError:
+            return None  # The check-in is still valid. If the record was logged, it expires.
+        finally:
+            self._request_count -= 1
+        gate = replica.state.metadata.validation
+        return requests.find_requested_trial(gate, device_id, now_seconds)
+
+    async def accept_report(self, report: ValidationReport) -> validation.ValidationReceipt:
+        replica = self._replica
+        if self._find_request(report) is None:
+            await replica.run_read_barrier()  # Another node may have asked the device.
+        if (request := self._find_request(report)) is not None and request.report is None:
+            fields = msgspec.structs.asdict(report)
+            if await replica.commit_record(
+                ValidationReportRecord(time_seconds=replica.clock.get_time(), **fields)
+            ):
+                return validation.ValidationReceipt("recorded")
+            request = self._find_request(report)
+        is_recorded = request is not None and request.report is not None
+        return validation.ValidationReceipt("recorded" if is_recorded else "ignored")
+
+    def _find_request(self, report: ValidationReport) -> Request | None:
+        trial = self._replica.state.metadata.validation.find_trial(report.trial)
+        return None if trial is None else trial.requests.get(report.device_id)

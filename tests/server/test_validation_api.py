@@ -1,0 +1,121 @@
+"""The validation gate on real nodes. A device's loss is its distance from a target value."""
+
+import numpy as np
+import pytest
+
+from tests.support.raw_device import (
+    IMMEDIATE_PUBLICATION,
+    RawDevice,
+    assert_refusal,
+    change_settings,
+    create_payload,
+    get_admin_json,
+)
+
+
+class ValidatingDevice(RawDevice):
+    def check_in_to_validate(self, cohort=None):
+        headers = {"fedpace-features": "validation", "fedpace-cohort": cohort}
+        return self.send_request(f"check-in/{self.path_segment}", headers)
+
+    def send_report(self, trial, served_loss, candidate_loss, sample_count=16):
+        headers = {
+            "fedpace-served-loss": str(served_loss),
+            "fedpace-candidate-loss": str(candidate_loss),
+            "fedpace-sample-count": str(sample_count),
+        }
+        return self.send_request(f"validations/{trial}/{self.path_segment}", headers, "PUT", b"")
+
+    def validate_candidate(self, target):
+        reply = self.check_in_to_validate().decode_json()
+        if "validation_trial" in reply:
+            losses = [
+                np.abs(self.download_inference(reply[name]) - target).mean()
+                for name in ("inference_version", "candidate_version")
+            ]
+            response = self.send_report(reply["validation_trial"], *losses)
+            assert response.decode_json() == {"status": "recorded"}
+
+    def download_inference(self, version):
+        response = self.send_request(f"versions/{version}/inference")
+        assert response.status == 200, response.body
+        return np.frombuffer(response.body, "<f4")
+
+
+def get_gate(connection):
+    return get_admin_json(connection, "metadata")["validation"]
+
+
+def run_trial(connection, target):
+    """Return the reason of the next decision. Devices take turns among the nodes."""
+    count, names = get_gate(connection)["decision_count"], list(connection.node_urls)
+    for index in range(200):
+        device = ValidatingDevice(connection, f"validator-{index}", names[index % len(names)])
+        device.validate_candidate(target + index / 100)
+        if (gate := get_gate(connection))["decision_count"] > count:
+            return gate["decisions"][-1]["reason"]
+    raise AssertionError("200 validators did not decide the trial")
+
+
+@pytest.fixture
+def connection(start_cluster):
+    connection = start_cluster(settings=IMMEDIATE_PUBLICATION).connection
+    assert (
+        "validation_trial" not in ValidatingDevice(connection).check_in_to_validate().decode_json()
+    )
+    return connection
+
+
+@pytest.mark.parametrize("node_count", [1, 3])
+def test_only_a_better_candidate_is_served(start_cluster, node_count):
+    connection = start_cluster(node_count=node_count, settings=IMMEDIATE_PUBLICATION).connection
+    device = ValidatingDevice(connection)
+    device.check_in_to_validate()
+
+    device.publish_update(create_payload(-5))
+    assert run_trial(connection, target=10) == "worse"
+    assert device.check_in()["inference_version"] == 0
+
+    device.publish_update(create_payload(9))
+    assert run_trial(connection, target=10) == "accepted"
+    assert device.check_in()["inference_version"] == 2
+
+
+def test_device_without_the_feature_is_never_asked(connection):
+    device = RawDevice(connection)
+    device.publish_update(create_payload())
+    assert not {"validation_trial", "candidate_version"} & device.check_in().keys()
+    assert get_gate(connection)["trial_count"] == 0
+
+
+def test_only_the_first_report_of_an_asked_device_counts(connection):
+    device = ValidatingDevice(connection)
+    device.publish_update(create_payload())
+    trial = device.check_in_to_validate("tariff-a").decode_json()["validation_trial"]
+
+    for losses in [(2.0, "nan"), (2.0, "nan"), (2.0, 1.0)]:
+        assert device.send_report(trial, *losses).decode_json() == {"status": "recorded"}
+    assert device.send_report(trial + 1, 2, 1).decode_json() == {"status": "ignored"}
+    stranger = ValidatingDevice(connection)
+    assert stranger.send_report(trial, 2, 1).decode_json() == {"status": "ignored"}
+
+    ((_, group, report, _),) = get_gate(connection)["trials"][0]["requests"].values()
+    assert (group, report[:2]) == ("cohort:tariff-a", [2.0, 1e30])
+
+
+def test_malformed_requests_are_refused(connection):
+    device = ValidatingDevice(connection)
+    assert_refusal(device.check_in_to_validate("<b>"), "invalid_request")
+    assert_refusal(device.send_report("first", 1, 1), "invalid_request")
+    assert_refusal(device.send_report(0, "low", 1), "invalid_request")
+    assert_refusal(device.send_report(0, 1, 1, sample_count=0), "zero_samples")
+    device.token = connection.get_device_token("another-meter")
+    assert_refusal(device.send_report(0, 1, 1), "forbidden")
+
+
+def test_turning_the_gate_off_serves_the_latest_version(connection):
+    device = RawDevice(connection)
+    device.publish_update(create_payload())
+    assert device.check_in()["inference_version"] == 0
+    change_settings(connection, "validation.mode=off")
+    assert device.check_in()["inference_version"] == 1
