@@ -40,6 +40,9 @@ paths:
       operationId: checkIn
       summary: The current versions, and whether to train.
       parameters:
+        - {name: Fedpace-Features, in: header, schema: {type: string}, example: "validation, compact"}
+        - {name: Fedpace-Cohort, in: header, schema: {type: string, pattern: "^[A-Za-z0-9._-]{1,32}$"}}
+      parameters:
         - {name: Fedpace-Features, in: header, schema: {type: string}, example: "deadline, compact"}
       responses:
         "200":
@@ -169,6 +172,26 @@ paths:
         "200": {$ref: "#/components/responses/Receipt"}
         4XX: {$ref: "#/components/responses/Refusal"}
         "503": {$ref: "#/components/responses/Refusal"}
+  /v1/models/{model_name}/validations/{validation_trial}/{device_id}:
+    parameters:
+      - $ref: "#/components/parameters/ModelName"
+      - {name: validation_trial, in: path, required: true, schema: {type: integer, minimum: 0}}
+      - $ref: "#/components/parameters/DeviceId"
+    put:
+      operationId: reportValidation
+      summary: The losses of the served and the candidate weights on the same rows. No body.
+      parameters:
+        - {name: Fedpace-Served-Loss, in: header, required: true, schema: {type: string}, example: "0.25"}
+        - {name: Fedpace-Candidate-Loss, in: header, required: true, schema: {type: string}, example: nan}
+        - {name: Fedpace-Sample-Count, in: header, required: true, schema: {type: integer, minimum: 1}}
+      responses:
+        "200":
+          description: The device continues with either status.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/ValidationReceipt"}
+        4XX: {$ref: "#/components/responses/Refusal"}
+        "503": {$ref: "#/components/responses/Refusal"}
 components:
   securitySchemes:
     token: {type: http, scheme: bearer, description: A device or gateway token.}
@@ -253,6 +276,11 @@ components:
         candidate_compact_encoding: {$ref: "#/components/schemas/Encoding"}
         candidate_compact_digest: {$ref: "#/components/schemas/Digest"}
         candidate_compact_length: {type: integer, minimum: 2}
+    ValidationReceipt:
+      type: object
+      required: [status]
+      properties:
+        status: {enum: [recorded, ignored]}
     Receipt:
       type: object
       required: [status, base_version, digest, current_version, next_action]

@@ -7,7 +7,7 @@ import pytest
 import yaml
 
 from fedpace.model import schema
-from fedpace.protocol import messages
+from fedpace.protocol import messages, validation
 from fedpace.protocol.reasons import HTTP_STATUS, Reason
 from tests.support.protocol_vectors import REPOSITORY_DIRECTORY
 from tests.support.raw_device import (
@@ -59,7 +59,7 @@ def test_document_is_valid_openapi():
     "name", [name for name, definition in SCHEMAS.items() if "properties" in definition]
 )
 def test_schema_has_the_fields_of_its_wire_type(name):
-    wire_type = getattr(messages, name, None) or getattr(schema, name)
+    wire_type = (vars(schema) | vars(validation) | vars(messages))[name]
     fields = msgspec.structs.fields(wire_type)
     assert list(SCHEMAS[name]["properties"]) == [field.name for field in fields]
 
@@ -74,7 +74,13 @@ def test_node_gives_every_documented_response(start_cluster):
     device = RawDevice(start_cluster(settings=IMMEDIATE_PUBLICATION).connection)
     base, payload, observed = device.check_in(), create_payload(), set()
     parameters = {"model_name": device.connection.model_name, "device_id": device.path_segment}
-    parameters |= {"version": 0, "base_version": 0, "kind": "inference", "digest": base["digest"]}
+    parameters |= {
+        "version": 0,
+        "base_version": 0,
+        "kind": "inference",
+        "validation_trial": 0,
+        "digest": base["digest"],
+    }
 
     def call_operation(operation_id, expected_status, headers=None, body=None):
         method, path, operation = OPERATIONS[operation_id]
@@ -100,6 +106,11 @@ def test_node_gives_every_documented_response(start_cluster):
     for operation_id in ("downloadWeights", "downloadWeightsByDigest"):
         call_operation(operation_id, 206, {"range": "bytes=0-3"})
         call_operation(operation_id, 304, {"if-none-match": "*"})
+    report_parameters = OPERATIONS["reportValidation"][2]["parameters"]
+    report_headers = {header["name"]: "1" for header in report_parameters}
+    call_operation("reportValidation", 200, report_headers, b"")
+    for name in report_headers:
+        call_operation("reportValidation", 400, report_headers | {name: None}, b"")
     for operation_id, (method, _, _) in OPERATIONS.items():
         if method == "GET":
             call_operation(operation_id, 200)
