@@ -9,7 +9,7 @@ PYTEST := $(BIN)/python -m pytest --numprocesses auto --maxprocesses 8 --dist wo
 export PATH := $(CURDIR)/.tools/bin:$(PATH)
 
 .PHONY: help demo demo-cluster test test-external test-all lint format fault-test fuzz-etcd \
-	benchmark-throughput benchmark-burst benchmark-policy lock etcd
+	benchmark-throughput benchmark-burst benchmark-policy benchmark-scheduling lock etcd
 
 help: ## List the targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / {printf "  %-22s %s\n", $$1, $$2}' Makefile
@@ -57,6 +57,9 @@ benchmark-burst: .venv/dev.stamp etcd ## Measure a burst of uploads with the lea
 
 benchmark-policy: .venv/dev.stamp ## Compare the default policy with tuned baselines
 	@$(BIN)/python -m benchmarks.policy $(ARGS)
+
+benchmark-scheduling: .venv/dev.stamp ## Measure deadlines, admission and compact transfers
+	@$(BIN)/python -m benchmarks.scheduling $(ARGS)
 
 lock: .venv/dev.stamp ## Pin the dependencies; ARGS=--upgrade moves them to the newest releases
 	$(BIN)/uv pip compile --quiet --universal --python-version 3.11 --no-annotate \

@@ -1,13 +1,12 @@
 """Compares the default policy with tuned baselines, and prints the figures as a last JSON line."""
 
 import json
-import math
 import multiprocessing
 import sys
 from collections.abc import Callable, Sequence
 from concurrent.futures import Executor, ProcessPoolExecutor
 from pathlib import Path
-from typing import Annotated, Any
+from typing import Annotated
 
 import typer
 
@@ -16,6 +15,7 @@ from benchmarks.policy.builtin.cases import READINGS_VARIABLE, list_tasks
 from benchmarks.policy.builtin.runner import Runner
 from benchmarks.policy.cache import DEFAULT_CACHE_DIRECTORY
 from benchmarks.policy.features import Features, Reporting, Scheduling
+from benchmarks.policy.report import round_numbers
 from benchmarks.policy.suite.catalog import CASE_SETS, list_cases
 from benchmarks.policy.suite.comparison import Report, compare_cases
 from benchmarks.policy.suite.tables import format_tables
@@ -80,7 +80,7 @@ def run_benchmark(
             summary |= _run_builtin_parts(runner, builtin_parts, seeds)
     finally:
         executor.shutdown(cancel_futures=True)
-    print(json.dumps(_round_numbers(summary)))
+    print(json.dumps(round_numbers(summary)))
 
 
 def _run_case_set(
@@ -104,23 +104,12 @@ def _run_builtin_parts(runner: Runner, parts: Sequence[str], seeds: Sequence[int
         print(f"Skipped the task swiss: {READINGS_VARIABLE} names no file of real readings.")
     pending, summary = {part: _BUILTIN_PARTS[part](runner, seeds) for part in parts}, {}
     for part, collect_report in pending.items():
-        report = _round_numbers(collect_report())
+        report = round_numbers(collect_report())
         for name, value in report.items():
             print(part, name, json.dumps(value), flush=True)
         totals = {name: value for name, value in report.items() if not isinstance(value, dict)}
         summary[part] = totals or report
     return summary
-
-
-def _round_numbers(value: Any) -> Any:
-    """Return `value` with four significant digits, and None for what JSON cannot hold."""
-    if isinstance(value, dict):
-        return {name: _round_numbers(item) for name, item in value.items()}
-    if isinstance(value, list):
-        return list(map(_round_numbers, value))
-    if isinstance(value, float):
-        return float(f"{value:.4g}") if math.isfinite(value) else None
-    return value
 
 
 if __name__ == "__main__":

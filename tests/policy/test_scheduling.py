@@ -42,9 +42,10 @@ def test_noise_scale_is_the_ratio_of_power_to_signal():
 
 def test_job_rate_falls_with_age_and_rises_after_drift():
     driver = Driver()
-    assert driver.run_versions(20, signal=1).job_rate_per_second == pytest.approx(96)
+    assert driver.run_versions(20, signal=1).job_rate_per_second == 10
+    assert driver.run_versions(15, signal=1).job_rate_per_second == pytest.approx(64)
     assert driver.run_versions(4000).job_rate_per_second == pytest.approx(5.12)
-    assert driver.run_versions(10, signal=0.4).job_rate_per_second >= 96
+    assert driver.run_versions(10, signal=0.4).job_rate_per_second >= 64
 
 
 def test_idle_period_barely_changes_the_schedule():

@@ -169,7 +169,7 @@ def measure_minority(runner: Runner, seeds: Sequence[int]) -> PendingReport:
     def collect_task(results: dict[str, Results]) -> Report:
         losses, recalls = (
             {
-                name: median(_get_minority_mean(run.result(), field) for run in group)
+                name: median(get_minority_mean(run.result(), field) for run in group)
                 for name, group in results.items()
             }
             for field in ("class_losses", "class_recalls")
@@ -215,7 +215,7 @@ def _submit_baseline(
     return runner.submit_run(Run(scenario, end_seconds[baseline.horizon]))
 
 
-def _get_minority_mean(result: SimulationResult, field: str) -> float:
+def get_minority_mean(result: SimulationResult, field: str) -> float:
     rows = zip(result.classes, getattr(result.samples[-1].inference, field), strict=True)
     values, shares = zip(
         *((value, item.share) for item, value in rows if item.group == MINORITY), strict=True

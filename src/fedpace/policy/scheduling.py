@@ -26,9 +26,11 @@ _MIN_SECONDS = 1e-3
 _DEADLINE_SHARE, _DEADLINE_UPDATE_COUNT = 0.6, 100.0
 
 # The jobs per round trip are a multiple of the noise scale. The multiple keeps its first value for
-# _FULL_RATE_AGE round trips, and then falls in inverse proportion to the age.
+# _FULL_RATE_ROUND_TRIPS, and then falls in inverse proportion to the age.
 _MIN_NOISE_SCALE, _MAX_NOISE_SCALE = 32.0, 128.0
-_MAX_MULTIPLE, _MIN_MULTIPLE, _FULL_RATE_AGE = 300.0, 4.0, 4.0
+_MAX_MULTIPLE, _MIN_MULTIPLE, _FULL_RATE_ROUND_TRIPS = 200.0, 4.0, 4.0
+# Until then the slow updates may not have arrived, and the round trip is underestimated.
+_STARTUP_ROUND_TRIPS = 3.0
 # The age restarts when the recent signal exceeds the settled one by this ratio. Their windows are
 # in round trips.
 _DRIFT_RATIO, _RECENT_WINDOW, _SETTLED_WINDOW = 3.0, 1.0, 8.0
@@ -42,7 +44,7 @@ class Schedule(NamedTuple):
 
 
 # Before the first update nothing is known, so these two suit meters.
-INITIAL_SCHEDULE = Schedule(job_rate_per_second=15.0, deadline_seconds=120.0)
+INITIAL_SCHEDULE = Schedule(job_rate_per_second=10.0, deadline_seconds=120.0)
 
 
 class Signals(NamedTuple):
@@ -57,7 +59,8 @@ class ScheduleState(NamedTuple):
     round_trip_seconds: float = 0.0
     interval_seconds: float = 0.0
     update_count: float = 0.0  # Per version.
-    age: float = 0.0  # Round trips since the start or the last drift.
+    total_seconds: float = 0.0
+    age_seconds: float = 0.0  # Since the start or the last drift.
     # The signal is the squared norm of the expected update, and the power the expected squared
     # norm. Their ratio is the noise scale: the number of updates whose mean is half noise
     # (McCandlish et al., 2018).
@@ -71,14 +74,17 @@ def advance_schedule(
 ) -> tuple[ScheduleState, Schedule]:
     """Return the state and the schedule after the version that applies `batch`."""
     state, elapsed_seconds = _measure_timing(state, context, batch)
-    state = _measure_noise(state, batch, signals, elapsed_seconds / state.round_trip_seconds)
+    state = _measure_noise(state, batch, signals, elapsed_seconds)
     deadline_seconds = max(
         _DEADLINE_SHARE * state.round_trip_seconds,
         _DEADLINE_UPDATE_COUNT * state.interval_seconds / state.update_count,
     )
-    multiple = max(_MIN_MULTIPLE, _MAX_MULTIPLE / max(1.0, state.age / _FULL_RATE_AGE))
-    job_count = multiple * get_noise_scale(state)
-    return state, Schedule(job_count / state.round_trip_seconds, deadline_seconds)
+    decay = max(1.0, state.age_seconds / (_FULL_RATE_ROUND_TRIPS * state.round_trip_seconds))
+    job_count = max(_MIN_MULTIPLE, _MAX_MULTIPLE / decay) * get_noise_scale(state)
+    job_rate = job_count / state.round_trip_seconds
+    if state.total_seconds < _STARTUP_ROUND_TRIPS * state.round_trip_seconds:
+        job_rate = min(job_rate, INITIAL_SCHEDULE.job_rate_per_second)
+    return state, Schedule(job_rate, deadline_seconds)
 
 
 def get_noise_scale(state: ScheduleState) -> float:
@@ -104,6 +110,8 @@ def _measure_timing(
     share = 2 / (min(version_count, 2 * _VERSION_WINDOW - 1) + 1)
     return state._replace(
         version_count=version_count,
+        total_seconds=state.total_seconds + elapsed_seconds,
+        age_seconds=state.age_seconds + elapsed_seconds,
         round_trip_seconds=_blend_values(state.round_trip_seconds, delay_seconds, share),
         interval_seconds=_blend_values(state.interval_seconds, elapsed_seconds, share),
         update_count=_blend_values(state.update_count, count, share),
@@ -111,10 +119,9 @@ def _measure_timing(
 
 
 def _measure_noise(
-    state: ScheduleState, batch: UpdateBatch, signals: Signals, round_trips: float
+    state: ScheduleState, batch: UpdateBatch, signals: Signals, elapsed_seconds: float
 ) -> ScheduleState:
     """The signal is the mean product of two different updates, which their noise does not bias."""
-    state = state._replace(age=state.age + round_trips)
     lengths = signals.weights * batch.norm
     total, square_total = sum_values(signals.weights), compute_dot(signals.weights, signals.weights)
     if 2 * square_total > total * total or not lengths.any():
@@ -124,7 +131,7 @@ def _measure_noise(
     signal = (all_products - own_products) / (total * total - square_total)
     # While the averages are young, they cover the last half of the age.
     recent_share, settled_share = (
-        min(1.0, round_trips / min(window, state.age / 2))
+        min(1.0, elapsed_seconds / min(window * state.round_trip_seconds, state.age_seconds / 2))
         for window in (_RECENT_WINDOW, _SETTLED_WINDOW)
     )
     state = state._replace(
@@ -137,7 +144,9 @@ def _measure_noise(
     # A converged model's signal is lost in the noise of its estimate, so it has a lower bound.
     usual_signal = max(state.settled_signal, state.settled_power / _MAX_NOISE_SCALE)
     if state.recent_signal > _DRIFT_RATIO * usual_signal:
-        return state._replace(age=min(state.age, _RECENT_WINDOW))
+        return state._replace(
+            age_seconds=min(state.age_seconds, _RECENT_WINDOW * state.round_trip_seconds)
+        )
     return state
 
 

@@ -1,0 +1,1 @@
+"""What deadlines, admission and compact transfers gain, and what they cost."""
