@@ -11,6 +11,7 @@ import threading
 import time
 from collections.abc import Iterator
 from pathlib import Path
+from typing import Any
 
 import msgspec
 
@@ -36,6 +37,17 @@ REPLAY_ENVIRONMENTS = [
     },
 ]
 _MAX_STEP_COUNT = 500
+
+
+def read_settings(installation: Path, run: Run) -> dict[str, Any]:
+    """Return the running installation's settings, and store in `run` those that checks need."""
+    settings = json.loads(run_fedpace("config", "show", installation, "--json"))
+    scheduling = settings["scheduling"]
+    deadline_seconds = scheduling["deadline_seconds"]
+    run.job_deadline_seconds = 0 if deadline_seconds == "policy" else deadline_seconds
+    run.minimum_sample_count = scheduling["minimum_sample_count"]
+    run.data_cap_bytes = scheduling["monthly_data_cap_bytes"]
+    return dict(settings)
 
 
 @contextlib.contextmanager
@@ -122,9 +134,15 @@ async def _measure_step_errors(installation: Path, evidence: Evidence) -> None:
         client = RecordingClient(installation, output, generator, timeout_seconds=30)
         for version in generator.sample(versions, min(len(versions), _MAX_STEP_COUNT)):
             await client.load_schema()
+            # After a change of policy, a step starts from the parent's inference weights. Under
+            # FedBuff they equal its training weights.
             # One device for all versions would exceed its rate limit.
             models = {
-                number: (await client.download_model(f"observer-{version}", number))[1]
+                number: (
+                    await client.download_model(
+                        f"observer-{version}", number, is_inference=number < version
+                    )
+                )[1]
                 for number in (version - 1, version)
             }
             if not all(models.values()):

@@ -7,13 +7,16 @@ is revoked and key 0 retired at time 26, and version 0 is archived before versio
 """
 
 import copy
+import itertools
 import math
 
 from tests.faults.checks import CHECKS
 from tests.faults.history import (
     LIBRARY_NODE_INDEX,
+    METERED_PREFIX,
     Event,
     History,
+    LedgerDecision,
     LedgerEntry,
     LedgerPolicy,
     LedgerRecord,
@@ -21,6 +24,7 @@ from tests.faults.history import (
     LedgerUpdate,
     LedgerVersion,
     Replay,
+    Report,
     Request,
     RequestKind,
     ResourceSample,
@@ -29,9 +33,12 @@ from tests.faults.history import (
     Update,
 )
 from tests.faults.injection.evaluation_hook import compute_loss
+from tests.faults.recording.validation import MINORITY_COHORT, get_cohort, get_quality
 from tests.faults.scenario import (
     ARCHIVE_OUTAGE_GUARANTEE,
+    DATA_CAP_GUARANTEE,
     EVALUATION_GUARANTEE,
+    GATE_GUARANTEE,
     IMPORT_GUARANTEE,
     LIBRARY_GUARANTEE,
     PRUNING_GUARANTEE,
@@ -68,7 +75,11 @@ def _create_observations() -> list[Request]:
         digest = _MODEL_DIGESTS[version]
         for node_index in range(3):
             response = Response(
-                version=version, digest=digest, inference_version=version, inference_digest=digest
+                action="train",
+                version=version,
+                digest=digest,
+                inference_version=version,
+                inference_digest=digest,
             )
             requests.append(
                 Request("check_in", node_index, time, time + 0.1, "o", 0, 200, response)
@@ -79,11 +90,21 @@ def _create_observations() -> list[Request]:
 
 
 def _create_probes() -> list[Request]:
-    """A token before and after its revocation, an old download, and the first half of upload b."""
+    """A token before and after its revocation, an old and a compact download, and half of b."""
     refusal = Response("refused", "unauthenticated")
     update = Update("b", 0, "payload-b", sample_count=96)
     first_half = create_request("upload", 1, update, 202, Response("incomplete", offset=8))
     first_half.byte_range = 0, 8
+    offer = Response(
+        action="train",
+        version=0,
+        digest="model0",
+        inference_version=0,
+        inference_digest="model0",
+        compact_digest="half0",
+        deadline_seconds=30,
+        minimum_sample_count=16,
+    )
     return [
         Request("token_probe", 0, 20, 20.1, "r", 0, 200, Response(version=2)),
         Request("token_probe", 0, 29, 29.1, "r", 0, 401, refusal),
@@ -92,6 +113,21 @@ def _create_probes() -> list[Request]:
         Request("key_probe", 0, 30, 30.1, "k", 1, 200, Response(version=3)),
         Request(
             "inference_download", 0, 35, 35.1, "o", 0, 200, Response(digest="model0"), None, True
+        ),
+        Request("check_in", 0, 6, 6.1, "n", 0, 200, offer, features=("compact", "deadline")),
+        Request(
+            "download", 0, 6.2, 6.3, "n", 0, 200, Response(digest="model0", rounded_digest="half0")
+        ),
+        Request(
+            "digest_download",
+            0,
+            6.4,
+            6.5,
+            "n",
+            0,
+            200,
+            Response(digest="half0"),
+            requested_digest="half0",
         ),
         first_half,
     ]
@@ -157,7 +193,81 @@ def create_archive_outage_history() -> History:
     return history
 
 
+def create_gated_history() -> History:
+    """Six devices of the minority cohort validate version 1, which is better, and 2, which is not.
+
+    Version 3 gets no trial, so version 1 is served from time 20 until the rollback.
+    """
+    history = create_history()
+    history.records = [LedgerRecord("validation_request")]
+    for request in history.requests:
+        if request.response.inference_version in (1, 2, 3):
+            request.response.inference_version = int(request.start >= 20)
+    names = (f"v{index}" for index in itertools.count())
+    device_ids = list(
+        itertools.islice((name for name in names if get_cohort(name) == MINORITY_COHORT), 6)
+    )
+    for version, quality, reason in ((1, "better", "accepted"), (2, "worse", "worse")):
+        digest = history.versions[version].inference_digest = find_digest(quality)
+        for device_id in device_ids:
+            time, report = 10 * version + 5, Report(1, version - 0.5, 16)
+            offer = Response(
+                version=version,
+                inference_version=version - 1,
+                validation_trial=version,
+                candidate_version=version,
+                candidate_digest=digest,
+            )
+            history.requests += [
+                Request("check_in", 0, time, time + 0.1, device_id, 0, 200, offer),
+                Request(
+                    "validation_report",
+                    0,
+                    time + 1,
+                    time + 2,
+                    device_id,
+                    version,
+                    200,
+                    Response("recorded"),
+                    report=report,
+                ),
+            ]
+            history.records.append(
+                LedgerRecord(
+                    "validation_report",
+                    trial=version,
+                    device_id=device_id,
+                    candidate_loss=report.candidate_loss,
+                )
+            )
+        decisions = [LedgerDecision(version, version, reason, len(device_ids))]
+        history.records.append(
+            LedgerRecord("publication", entry=LedgerEntry(version + 1), decisions=decisions)
+        )
+    return history
+
+
+def find_digest(quality: str) -> str:
+    return next(str(number) for number in itertools.count() if get_quality(str(number)) == quality)
+
+
+def create_capped_history() -> History:
+    """On the first day of a month, a cap of 200,000 bytes allows jobs 30,000 bytes: two jobs."""
+    history = create_history()
+    history.run.data_cap_bytes = 200_000
+    for version, action in enumerate(["train", "train", "wait"]):
+        time, update = 10 * version + 5, Update(f"{METERED_PREFIX}1", version, "payload", 96)
+        history.requests.append(
+            create_request("check_in", time, update, 200, Response(action=action))
+        )
+        if action == "train":
+            history.requests.append(create_request("upload", time + 1, update, 200, Response()))
+    return history
+
+
 HISTORY_VARIANTS = {
+    GATE_GUARANTEE: create_gated_history,
+    DATA_CAP_GUARANTEE: create_capped_history,
     LIBRARY_GUARANTEE: create_library_history,
     ARCHIVE_OUTAGE_GUARANTEE: create_archive_outage_history,
     PRUNING_GUARANTEE: create_pruned_history,
@@ -220,6 +330,8 @@ def create_history() -> History:
         resolution_deadline_seconds=11,
         guarantees=[number for number in CHECKS if number not in HISTORY_VARIANTS],
         load_end=45,
+        job_deadline_seconds=30,
+        minimum_sample_count=16,
         events=[
             Event("partition_node", 10.5, 14, [2]),
             Event("set_max_staleness", 24, 25, [], 0),
@@ -232,7 +344,7 @@ def create_history() -> History:
         replays=[Replay(version_count=4, verified_version_count=4, update_count=5)],
         step_errors={1: 0.1, 2: 0.1},
         samples=[
-            ResourceSample(index, version, 1000, 1000, 1000)
+            ResourceSample(index, version, 1000, 1000, 1000, 1000)
             for index in range(3)
             for version in range(5)
         ],

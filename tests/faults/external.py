@@ -27,10 +27,10 @@ import msgspec
 
 from fedpace.deployment.connection import load_connection
 from tests.faults.checks.evidence import Evidence
-from tests.faults.collection import collect_evidence, record_load, run_operator
+from tests.faults.collection import collect_evidence, read_settings, record_load, run_operator
 from tests.faults.history import Event, Run, load_history, write_run
 from tests.faults.injection.evaluation_hook import HOOK_SETTINGS
-from tests.faults.injection.operator import Changes, Operator, run_fedpace
+from tests.faults.injection.operator import Changes, Operator
 from tests.faults.node_logs import find_log_errors
 from tests.faults.recording.devices import Workload
 from tests.faults.report import create_report, format_report
@@ -38,8 +38,10 @@ from tests.faults.scenario import (
     ARCHIVE_GUARANTEE,
     ARCHIVE_OUTAGE_GUARANTEE,
     COMMON_GUARANTEES,
+    COMPACT_GUARANTEE,
     DEADLINE_MARGIN_SECONDS,
     EVALUATION_GUARANTEE,
+    GATE_GUARANTEE,
     LIBRARY_GUARANTEE,
     OPERATOR_GUARANTEES,
     PARTITION_GUARANTEE,
@@ -50,14 +52,19 @@ from tests.faults.scenario import (
 
 def record_run(arguments: argparse.Namespace) -> int:
     installation, directory = arguments.installation, arguments.directory
-    settings = json.loads(run_fedpace("config", "show", installation, "--json"))
-    interval_seconds = arguments.maximum_interval_seconds or settings["maximum_interval_seconds"]
     run = Run(
         node_count=len(load_connection(installation).urls),
-        initial_max_staleness=settings["max_staleness"],
-        resolution_deadline_seconds=interval_seconds + DEADLINE_MARGIN_SECONDS,
-        guarantees=[*COMMON_GUARANTEES, RESUMPTION_GUARANTEE],
+        initial_max_staleness=0,
+        resolution_deadline_seconds=DEADLINE_MARGIN_SECONDS,
+        guarantees=[*COMMON_GUARANTEES, RESUMPTION_GUARANTEE, COMPACT_GUARANTEE],
     )
+    settings = read_settings(installation, run)
+    run.initial_max_staleness = settings["max_staleness"]
+    run.resolution_deadline_seconds += (
+        arguments.maximum_interval_seconds or settings["maximum_interval_seconds"]
+    )
+    if arguments.validator_fraction:
+        run.guarantees.append(GATE_GUARANTEE)
     if run.resolution_deadline_seconds > arguments.seconds / 2:
         sys.exit(
             f"a stall of resolution_deadline_seconds={run.resolution_deadline_seconds} could not "
@@ -79,6 +86,7 @@ def record_run(arguments: argparse.Namespace) -> int:
         tls_curve="",
         follows_credentials=True,
         library_fraction=arguments.library_fraction,
+        validator_fraction=arguments.validator_fraction,
     )
     workloads, seed = [workload] * arguments.processes, arguments.seed
     if arguments.old_source:
@@ -168,6 +176,7 @@ def main() -> int:
     record.add_argument(
         "--old-source", type=Path, help="`src` of an earlier release, whose client also runs"
     )
+    record.add_argument("--validator-fraction", type=float, default=0.03)
     record.add_argument("--processes", type=int, default=2)
     record.add_argument("--seed", type=int, default=1)
     record.add_argument("--operator", action=argparse.BooleanOptionalAction, default=True)

@@ -10,6 +10,9 @@ RequestKind = Literal[
     "check_in",
     "download",
     "inference_download",
+    # Of float32 or compact weights, by `requested_digest`.
+    "digest_download",
+    "validation_report",
     "upload",
     "receipt",
     "final_receipt",
@@ -22,6 +25,9 @@ _Row = TypeVar("_Row")
 
 # The status of a request without a response. The request may still have taken effect.
 INDETERMINATE = 0
+TEMPORARY_STATUSES = frozenset({INDETERMINATE, 202, 408, 429, 503})
+# Devices with this prefix train only when told to, and transfer float32 in both directions.
+METERED_PREFIX = "metered-"
 # The node index of a call of the shipped Python client, which chooses its nodes itself.
 LIBRARY_NODE_INDEX = -1
 MAX_FAILURE_FRACTION = 0.01
@@ -40,6 +46,15 @@ class Update(msgspec.Struct, frozen=True, repr_omit_defaults=True, array_like=Tr
     encoding: str = "float32"
     # The reason code with which the coordinator must refuse this update; empty if it is valid.
     defect: str = ""
+    work_fraction: float = 1.0
+
+
+class Report(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """A validation report. JSON stores a non-finite loss as None."""
+
+    served_loss: float
+    candidate_loss: float | None
+    sample_count: int
 
 
 class Response(msgspec.Struct, omit_defaults=True, repr_omit_defaults=True, gc=False):
@@ -55,11 +70,35 @@ class Response(msgspec.Struct, omit_defaults=True, repr_omit_defaults=True, gc=F
     staleness: int | None = None
     weight: float | None = None
     offset: int | None = None
+    action: str | None = None
+    deadline_seconds: float | None = None
+    minimum_sample_count: int | None = None
+    upload_encoding: str | None = None
+    compact_digest: str | None = None
+    inference_compact_digest: str | None = None
+    inference_interval_seconds: float | None = None
+    validation_trial: int | None = None
+    candidate_version: int | None = None
+    candidate_digest: str | None = None
+    candidate_compact_digest: str | None = None
+    # The length of a check-in's body.
+    byte_count: int = 0
     is_finite: bool = True
+    # For float32 weights, the digest that they have after the recorder rounds them to float16.
+    rounded_digest: str | None = None
+
+    def list_weights(self) -> list[tuple[int, str, str | None]]:
+        """Return the version, digest and compact digest of all weights that a check-in offers."""
+        offers = [
+            (self.version, self.digest, self.compact_digest),
+            (self.inference_version, self.inference_digest, self.inference_compact_digest),
+            (self.candidate_version, self.candidate_digest, self.candidate_compact_digest),
+        ]
+        return [(version or 0, digest, compact) for version, digest, compact in offers if digest]
 
 
 class Request(msgspec.Struct, array_like=True, gc=False):
-    """`version` is an upload's or receipt's base version, a download's version, or a key_id."""
+    """`version` is an update's base version, a download's version, a trial or a key_id."""
 
     kind: RequestKind
     node_index: int
@@ -76,6 +115,10 @@ class Request(msgspec.Struct, array_like=True, gc=False):
     byte_range: tuple[int, int] | None = None
     # The attempts that failed within a call of the shipped Python client.
     retry_count: int = 0
+    # What a check-in announced.
+    features: tuple[str, ...] = ()
+    requested_digest: str = ""
+    report: Report | None = None
 
     @property
     def identity(self) -> Identity:
@@ -114,6 +157,7 @@ class LedgerUpdate(msgspec.Struct, gc=False):
     staleness: int | None = None
     weight: float | None = None
     reason: str | None = None
+    work_fraction: float | None = None
 
 
 class LedgerPolicy(msgspec.Struct):
@@ -148,8 +192,15 @@ class LedgerEntry(msgspec.Struct):
     version: int
 
 
+class LedgerDecision(msgspec.Struct):
+    trial: int
+    candidate_version: int
+    reason: str
+    report_count: int
+
+
 class LedgerRecord(msgspec.Struct, gc=False):
-    """The fields of `seal`, `archive`, `publication` and `evaluation` records that are checked."""
+    """The fields of any record that are checked."""
 
     type: str
     node: str = ""
@@ -159,6 +210,10 @@ class LedgerRecord(msgspec.Struct, gc=False):
     version: int | None = None
     scores: dict[str, float] = {}
     is_accepted: bool = False
+    decisions: list[LedgerDecision] = []
+    trial: int = 0
+    device_id: str = ""
+    candidate_loss: float | None = None
     # The record's own position. `sequence` is that of the seal which it refers to.
     log_sequence: int = 0
 
@@ -184,6 +239,7 @@ class ResourceSample(msgspec.Struct):
     resident_bytes: int
     etcd_resident_bytes: int = 0
     etcd_database_bytes: int = 0
+    worker_resident_bytes: int = 0
 
 
 class Run(msgspec.Struct, kw_only=True):
@@ -200,6 +256,10 @@ class Run(msgspec.Struct, kw_only=True):
     # The share of each kind of request that may be refused or unanswered outside the faults.
     max_failure_fraction: float = MAX_FAILURE_FRACTION
     prune_after_versions: int = 0
+    # Settings of the `scheduling` section. A deadline of 0 is left to the policy.
+    job_deadline_seconds: float = 0.0
+    minimum_sample_count: int = 0
+    data_cap_bytes: int = 0
     parameter_count: int = 0
     load_start: float = 0.0
     load_end: float = 0.0

@@ -107,7 +107,12 @@ def create_report(name: str, evidence: Evidence) -> Report:
         stalls=measure_stalls(evidence),
         resources={
             field: [summarize_samples(evidence, index, field) for index in range(run.node_count)]
-            for field in ("resident_bytes", "etcd_resident_bytes", "etcd_database_bytes")
+            for field in (
+                "resident_bytes",
+                "worker_resident_bytes",
+                "etcd_resident_bytes",
+                "etcd_database_bytes",
+            )
             if run.samples
         },
     )

@@ -10,7 +10,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from tests.faults.collection import collect_evidence, record_load, run_operator
+from tests.faults.collection import collect_evidence, read_settings, record_load, run_operator
 from tests.faults.history import MAX_FAILURE_FRACTION, Run, write_run
 from tests.faults.injection import archive_faults
 from tests.faults.injection.cluster import Cluster
@@ -21,11 +21,12 @@ from tests.faults.recording.devices import Workload
 from tests.faults.report import Report, create_report
 
 # 14 needs a partition, and 17 a long run without restarts.
-COMMON_GUARANTEES = (*range(1, 14), 15, 16)
+COMMON_GUARANTEES = (*range(1, 14), 15, 16, 29)
 PARTITION_GUARANTEE, RESUMPTION_GUARANTEE, ARCHIVE_GUARANTEE, PRUNING_GUARANTEE = 14, 20, 21, 22
 OPERATOR_GUARANTEES = (18, 19)
 RETIREMENT_GUARANTEE, EVALUATION_GUARANTEE, IMPORT_GUARANTEE = 23, 24, 25
 LIBRARY_GUARANTEE, ARCHIVE_OUTAGE_GUARANTEE = 26, 27
+GATE_GUARANTEE, COMPACT_GUARANTEE, DATA_CAP_GUARANTEE = 28, 30, 31
 INITIAL_MAX_STALENESS = 20
 # The resolution deadline is maximum_interval_seconds plus this.
 DEADLINE_MARGIN_SECONDS = 15.0
@@ -43,6 +44,7 @@ class Scenario:
     # A node crashes here during the first start.
     first_failpoint: str = ""
     node_count: int = 3
+    worker_count: int = 2
     # Arguments of `fedpace init`.
     model_arguments: tuple[str, ...] = ("--parameter-count", "256")
     settings: tuple[str, ...] = ()
@@ -84,6 +86,7 @@ def run_scenario(
         else:
             cluster.start_nodes()
         cluster.wait_until_restored()
+        read_settings(installation, run)
         with contextlib.ExitStack() as stack:
             workloads = list(scenario.workloads)
             stack.enter_context(record_load(directory, installation, run, workloads, seed))
@@ -135,6 +138,7 @@ def create_cluster(scenario: Scenario, directory: Path, seed: int) -> Cluster:
         *("init", installation, "--nodes", scenario.node_count, *scenario.model_arguments),
         *(("--hosts", ",".join(network.hosts)) if network else ("--base-port", 0)),
         *(f"--set={setting}" for setting in settings),
+        f"--node-set=worker_count={scenario.worker_count}",
         *(f"--node-set={setting}" for setting in scenario.node_settings),
     )
     run = Run(
@@ -145,6 +149,9 @@ def create_cluster(scenario: Scenario, directory: Path, seed: int) -> Cluster:
         guarantees=list(scenario.guarantees),
         prune_after_versions=scenario.prune_after_versions,
     )
+    # A pruned export lacks the early decisions.
+    if any(item.validator_fraction for item in scenario.workloads) and not run.prune_after_versions:
+        run.guarantees.append(GATE_GUARANTEE)
     operator = Operator(installation, run, seed, scenario.status_timeout_seconds)
     cluster = Cluster(directory, run, operator, network, seed)
     if scenario.is_isolated:

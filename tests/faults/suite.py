@@ -4,6 +4,8 @@ import functools
 import signal
 from dataclasses import replace
 
+import msgspec
+
 from tests.faults.injection import (
     archive_faults,
     disk_faults,
@@ -12,6 +14,7 @@ from tests.faults.injection import (
     membership,
     sequences,
     unusable_voters,
+    workers,
 )
 from tests.faults.injection.cluster import Cluster
 from tests.faults.injection.evaluation_hook import HOOK_SETTINGS
@@ -23,6 +26,8 @@ from tests.faults.scenario import (
     ARCHIVE_GUARANTEE,
     ARCHIVE_OUTAGE_GUARANTEE,
     COMMON_GUARANTEES,
+    COMPACT_GUARANTEE,
+    DATA_CAP_GUARANTEE,
     EVALUATION_GUARANTEE,
     IMPORT_GUARANTEE,
     LIBRARY_GUARANTEE,
@@ -37,10 +42,21 @@ from tests.faults.scenario import (
 _FAILOVER_SECONDS, _PUBLICATION_MARGIN_SECONDS, _RESTART_SECONDS = 2.0, 5.0, 10.0
 _FAILOVER_FAULT_SECONDS = 8.0
 _INTERVAL_SECONDS = 1.0
-_WITHOUT_ARCHIVE = (*COMMON_GUARANTEES, *OPERATOR_GUARANTEES, RESUMPTION_GUARANTEE)
+_WITHOUT_ARCHIVE = (
+    *COMMON_GUARANTEES,
+    *OPERATOR_GUARANTEES,
+    RESUMPTION_GUARANTEE,
+    COMPACT_GUARANTEE,
+)
 _WITH_ARCHIVE = (*_WITHOUT_ARCHIVE, ARCHIVE_GUARANTEE)
-# Several versions per second, and a seal every few seconds.
-FAST_SETTINGS = ("minimum_interval_seconds=0.2", "seal_bytes=65536")
+# Several versions per second, a seal every few seconds, and a validation trial about every second.
+FAST_SETTINGS = (
+    "minimum_interval_seconds=0.2",
+    "seal_bytes=65536",
+    "scheduling.deadline_seconds=30",
+    "validation.report_timeout_seconds=3",
+    "validation.max_reports_per_hour=1e7",
+)
 _POLICIES = ("fedpace", "fedbuff")
 _FULL_SIZE_MODEL = ("--task", "autoencoder")
 # Up to 6,000 open sessions. With this timeout, a device waits in the nodes' queues.
@@ -119,6 +135,8 @@ _WRITE_FAILPOINTS = (
 _CRASHES = get_failpoint_faults(faults.crash_at_failpoint, *_WRITE_FAILPOINTS) + (
     get_failpoint_faults(faults.crash_during_cleanup, "archive.", "extent.after_delete")
 )
+_WORKLOAD = Workload(sessions_per_second=300, validator_fraction=0.15)
+_FOLLOWING_WORKLOAD = msgspec.structs.replace(_WORKLOAD, follows_credentials=True)
 _BASE = Scenario(
     faults=[],
     settings=FAST_SETTINGS,
@@ -127,7 +145,7 @@ _BASE = Scenario(
     policies=_POLICIES,
     has_archive=True,
     maximum_interval_seconds=_INTERVAL_SECONDS,
-    workloads=(Workload(sessions_per_second=300),),
+    workloads=(_WORKLOAD,),
     guarantees=_WITH_ARCHIVE,
 )
 _UNARCHIVED = replace(_BASE, has_archive=False, guarantees=_WITHOUT_ARCHIVE)
@@ -136,6 +154,24 @@ _EVALUATED = replace(
     settings=(*FAST_SETTINGS, *HOOK_SETTINGS),
     workloads=(Workload(sessions_per_second=300, follows_credentials=True),),
     guarantees=(*_WITH_ARCHIVE, RETIREMENT_GUARANTEE, EVALUATION_GUARANTEE),
+)
+# The export lacks the pruned history, so only the checks that need none of it apply.
+_PRUNING = replace(
+    _UNARCHIVED,
+    prune_after_versions=20,
+    faults=[faults.kill_node, faults.kill_all_nodes, *disk_faults.DATA_LOSS_FAULTS],
+    guarantees=(
+        3,
+        4,
+        10,
+        13,
+        15,
+        16,
+        19,
+        RESUMPTION_GUARANTEE,
+        PRUNING_GUARANTEE,
+        COMPACT_GUARANTEE,
+    ),
 )
 _FAILOVER = Scenario(
     faults=[
@@ -244,7 +280,7 @@ DEFAULT_SCENARIOS = {
     "full_size": replace(
         _BASE,
         model_arguments=_FULL_SIZE_MODEL,
-        workloads=(Workload(sessions_per_second=20, device_count=200),),
+        workloads=(Workload(sessions_per_second=20, device_count=200, validator_fraction=0.5),),
         waits_for_archive=True,
         faults=faults.PROCESS_FAULTS
         + faults.CLUSTER_PROCESS_FAULTS
@@ -259,16 +295,29 @@ DEFAULT_SCENARIOS = {
     # Every device soon has contributed to the current version, or had its update rejected.
     "small_fleet": replace(
         _BASE,
-        workloads=(Workload(sessions_per_second=100, device_count=3, new_device_fraction=0),),
+        workloads=(
+            Workload(
+                sessions_per_second=100,
+                device_count=3,
+                new_device_fraction=0,
+                validator_fraction=0.5,
+            ),
+        ),
         waits_for_archive=True,
         faults=[faults.kill_node, sequences.change_settings_during_publication],
     ),
-    # The export lacks the pruned history, so only the checks that need none of it apply.
-    "pruning": replace(
-        _UNARCHIVED,
-        prune_after_versions=20,
-        faults=[faults.kill_node, faults.kill_all_nodes, *disk_faults.DATA_LOSS_FAULTS],
-        guarantees=(3, 4, 10, 13, 15, 16, 19, RESUMPTION_GUARANTEE, PRUNING_GUARANTEE),
+    "pruning": _PRUNING,
+    "workers.cluster": replace(_BASE, faults=workers.FAULTS),
+    "workers.embedded": replace(_BASE, node_count=1, worker_count=3, faults=workers.FAULTS),
+    "workers.pruning": replace(
+        _PRUNING,
+        faults=workers.SIGNAL_FAULTS + get_failpoint_faults(faults.pause_at_failpoint, "upload."),
+    ),
+    # As on a machine with one or two cores.
+    "no_workers": replace(
+        _BASE,
+        worker_count=0,
+        faults=[*faults.PROCESS_FAULTS, *faults.CLUSTER_PROCESS_FAULTS, disk_faults.erase_disk],
     ),
     "evaluation": replace(
         _EVALUATED,
@@ -281,11 +330,31 @@ DEFAULT_SCENARIOS = {
         ],
     ),
     "import": replace(
-        _EVALUATED, faults=imports.IMPORTS, guarantees=(*_EVALUATED.guarantees, IMPORT_GUARANTEE)
+        _EVALUATED,
+        workloads=(_FOLLOWING_WORKLOAD,),
+        faults=imports.IMPORTS,
+        guarantees=(*_EVALUATED.guarantees, IMPORT_GUARANTEE),
+    ),
+    "data_cap": replace(
+        _BASE,
+        settings=(
+            *FAST_SETTINGS,
+            "scheduling.monthly_data_cap_bytes=300000",
+            "scheduling.job_rate_per_second=0",
+        ),
+        workloads=(Workload(sessions_per_second=300, metered_fraction=0.3),),
+        faults=[
+            faults.kill_node,
+            faults.kill_all_nodes,
+            faults.jump_clock,
+            disk_faults.erase_disk,
+            disk_faults.restore_old_disk,
+        ],
+        guarantees=(*_WITH_ARCHIVE, DATA_CAP_GUARANTEE),
     ),
     "moved_voters": replace(
         _UNARCHIVED,
-        workloads=(Workload(sessions_per_second=300, follows_credentials=True),),
+        workloads=(_FOLLOWING_WORKLOAD,),
         faults=[*[membership.move_voter] * 2, faults.kill_node, faults.kill_all_nodes],
     ),
     # Without the operator, whose pauses would lift the time limit of most slow calls.
@@ -357,4 +426,6 @@ ROTATING_SCENARIOS = (
     "import",
     "archive",
     "moved_voters",
+    "workers.cluster",
+    "data_cap",
 )

@@ -11,7 +11,12 @@ from tests.faults.__main__ import select_by_commit
 from tests.faults.checks import CHECKS, check_guarantees
 from tests.faults.checks.evidence import Evidence, subtract_intervals
 from tests.faults.checks.model_steps import compute_step_error
-from tests.faults.example_history import HISTORY_VARIANTS, create_history, create_request
+from tests.faults.example_history import (
+    HISTORY_VARIANTS,
+    create_history,
+    create_request,
+    find_digest,
+)
 from tests.faults.history import (
     Event,
     History,
@@ -111,6 +116,16 @@ def accept_regression(history: History) -> None:
     history.records[3:3] = [replace(history.records[3], is_accepted=False)]
 
 
+def change_candidate(quality: str) -> Change:
+    def change(history: History) -> None:
+        history.versions[1].inference_digest = find_digest(quality)
+        for request in history.requests:
+            if request.response.candidate_version == 1:
+                request.response.candidate_digest = find_digest(quality)
+
+    return change
+
+
 def use_policy_without_formula(history: History) -> None:
     history.versions[2].policy = replace(history.versions[2].policy, name="custom")
     get_row(history, "d").weight = 0.6
@@ -155,6 +170,8 @@ DOCTORED_HISTORIES: list[tuple[int, str, Change]] = [
     (7, "other bytes", change_response("download", 15, digest="other")),
     (7, "deleted version", change_response("download", 15, "o", 410, reason="pruned")),
     (7, "other inference weights", change_response("inference_download", 35, digest="other")),
+    (7, "other compact weights", change_response("digest_download", 6.4, "n", digest="other")),
+    (8, "other work fraction", change_row("a", work_fraction=0.5)),
     (8, "never submitted", change_row("a", digest="unsent")),
     (8, "other norm", change_row("a", norm=2.1)),
     (8, "other sample count", change_row("a", sample_count=97)),
@@ -200,6 +217,11 @@ DOCTORED_HISTORIES: list[tuple[int, str, Change]] = [
         "etcd growth",
         lambda history: set_fields(history.run.samples[-1], etcd_database_bytes=1500),
     ),
+    (
+        17,
+        "worker growth",
+        lambda history: set_fields(history.run.samples[-1], worker_resident_bytes=1101),
+    ),
     (17, "no samples", change_run(samples=[])),
     (18, "rollback not published", change_version(4, restored_version=None)),
     (18, "rollback repeated", change_version(3, restored_version=1)),
@@ -244,6 +266,38 @@ DOCTORED_HISTORIES: list[tuple[int, str, Change]] = [
         remove_requests(lambda item: item.kind == "download" and item.version > 0),
     ),
     (27, "never resumed", lambda history: history.records.pop(-2)),
+    (28, "worse version accepted", change_candidate("worse")),
+    (28, "non-finite version accepted", change_candidate("non_finite")),
+    (28, "cohort ignored", change_candidate("worse_for_cohort")),
+    (28, "withheld version offered", change_response("check_in", 35, inference_version=2)),
+    (28, "untested version offered", change_response("check_in", 35, inference_version=3)),
+    (28, "offered before any trial", lambda history: history.records[7].decisions.clear()),
+    (28, "accepted version withheld", change_response("check_in", 25, inference_version=0)),
+    (28, "rollback withheld", change_response("check_in", 42, inference_version=1)),
+    (28, "recorded report lost", lambda history: history.records.pop(1)),
+    (28, "report changed", lambda history: set_fields(history.records[1], candidate_loss=0.1)),
+    (
+        28,
+        "report counted twice",
+        lambda history: set_fields(history.records[7].decisions[0], report_count=7),
+    ),
+    (28, "uninvited report", lambda history: history.requests.pop(-2)),
+    (28, "asked twice", lambda history: history.requests.append(history.requests[-2])),
+    (
+        28,
+        "other candidate",
+        lambda history: set_fields(history.requests[-2].response, candidate_digest="other"),
+    ),
+    (29, "field without its feature", change_response("check_in", 15, validation_trial=0)),
+    (29, "deadline with wait", change_response("check_in", 6, "n", action="wait")),
+    (29, "long reply", change_response("check_in", 15, byte_count=2048)),
+    (29, "other deadline", change_run(job_deadline_seconds=60)),
+    (29, "lower minimum", change_response("check_in", 6, "n", minimum_sample_count=1)),
+    (29, "only old firmware", remove_requests(lambda item: item.device_id == "n")),
+    (30, "other rounding", change_response("download", 6.2, "n", rounded_digest="other")),
+    (30, "never downloaded", remove_requests(lambda item: item.kind == "digest_download")),
+    (31, "told to train", change_response("check_in", 25, "metered-1", action="train")),
+    (31, "cap out of reach", change_run(data_cap_bytes=10**9)),
 ]
 
 
@@ -251,7 +305,7 @@ def test_correct_history_passes_every_check() -> None:
     report = create_report("example", Evidence(create_history()))
     assert report.violations == []
     assert (report.fault_count, report.acknowledged_count) == (1, 5)
-    assert list(report.evidence_counts) == [*range(1, 22), 23]
+    assert list(report.evidence_counts) == [*range(1, 22), 23, 29, 30]
     for number, create_variant in HISTORY_VARIANTS.items():
         assert CHECKS[number](Evidence(create_variant())).violations == []
 
@@ -279,7 +333,12 @@ def test_empty_history_fails_every_check() -> None:
 
 @pytest.mark.parametrize(
     ("kind", "node_indexes", "is_excused"),
-    [("kill_node", [0], False), ("kill_node", [0, 1], True), ("archive_outage", [0, 1, 2], False)],
+    [
+        ("kill_node", [0], False),
+        ("pause_worker", [0, 1], False),
+        ("kill_node", [0, 1], True),
+        ("archive_outage", [0, 1, 2], False),
+    ],
 )
 def test_only_a_lost_quorum_extends_the_deadline(
     kind: str, node_indexes: list[int], is_excused: bool
@@ -311,6 +370,9 @@ def test_short_outages_do_not_restart_the_deadline(number: int) -> None:
         (22, 503, "unavailable", 2, False),
         (22, 503, "overloaded", 2, False),
         (22, 0, None, 2, False),
+        # The load ends at 45.
+        (46, 0, None, 2, True),
+        (46, 503, "unavailable", 2, False),
         # The partition lasts from 10.5 to 14, and its node serves again at once.
         (12, 503, "unavailable", 50, True),
         (15.5, 503, "unavailable", 50, True),

@@ -8,7 +8,9 @@ from tests.faults.checks import (
     evaluation,
     outcomes,
     retention,
+    scheduling,
     staleness,
+    validation,
     versions,
     weights,
 )
@@ -42,6 +44,10 @@ CHECKS: dict[int, Callable[[Evidence], Verdict]] = {
     25: retention.check_imports,
     26: availability.check_library_calls,
     27: retention.check_archive_outages,
+    28: validation.check_validation_gate,
+    29: scheduling.check_optional_fields,
+    30: scheduling.check_compact_weights,
+    31: scheduling.check_data_cap,
 }
 
 

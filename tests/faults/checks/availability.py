@@ -10,7 +10,7 @@ from tests.faults.history import LIBRARY_NODE_INDEX
 
 RECOVERY_DEADLINE_SECONDS = 60.0
 # A database that grew with the history would triple between the two fifths that are compared.
-MAX_GROWTH = {"resident_bytes": 0.10, "etcd_database_bytes": 0.50}
+MAX_GROWTH = {"resident_bytes": 0.10, "worker_resident_bytes": 0.10, "etcd_database_bytes": 0.50}
 _FINAL_STATUSES = (200, 409, 410)
 
 

@@ -5,6 +5,7 @@ import itertools
 import math
 
 from tests.faults.checks.evidence import Evidence, Verdict, measure_remainder
+from tests.faults.checks.validation import find_last_ungated_version
 from tests.faults.history import LedgerRecord
 from tests.faults.injection.evaluation_hook import MAX_REGRESSION_RATIO, compute_loss
 
@@ -26,13 +27,13 @@ def check_evaluations(evidence: Evidence) -> Verdict:
     _check_decisions(evidence, verdict, evaluations, initial_versions)
     accepted_versions = {record.version for record in evaluations if record.is_accepted}
     offered_versions = accepted_versions.union(initial_versions)
-    # The ledger's order gives a lower bound on the offer at each version.
+    # The ledger's order gives a lower bound on each offer, until the devices' gate takes over.
     minimum_offers = {version: version for version in initial_versions}
-    last_offer = 0
+    last_offer, last_ungated_version = 0, find_last_ungated_version(evidence)
     for record in evidence.history.records:
         if record.is_accepted and record.version is not None:
             last_offer = record.version
-        elif record.entry:
+        elif record.entry and record.entry.version <= last_ungated_version:
             minimum_offers[record.entry.version] = last_offer
     for request in evidence.requests:
         version, offer = request.response.version or 0, request.response.inference_version

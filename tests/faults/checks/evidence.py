@@ -24,6 +24,8 @@ Interval = tuple[float, float]
 VOTER_COUNT = 3
 # These never excuse a node from serving.
 HARMLESS_FAULTS = ("clock_jump", "archive_outage")
+# Requests on the worker's connections may fail, but the node must continue.
+_WORKER_FAULTS = ("kill_worker", "pause_worker", "crash_worker_at")
 # Messages abbreviate digests.
 _DIGEST_PATTERN = re.compile(r"([0-9a-f]{8})[0-9a-f]{56}")
 
@@ -155,6 +157,8 @@ class Evidence:
                     yield self.versions[version], value
 
     def get_expected_digest(self, download: Request) -> str | None:
+        if download.requested_digest:
+            return download.requested_digest
         if (row := self.versions.get(download.version)) is None:
             return None
         return row.served_digest if download.kind == "inference_download" else row.digest
@@ -198,7 +202,7 @@ class Evidence:
             (index, fault.start, self.get_recovery_time(fault, index))
             for fault in self.faults
             for index in fault.node_indexes
-            if index < VOTER_COUNT and fault.kind not in HARMLESS_FAULTS
+            if index < VOTER_COUNT and not fault.kind.startswith(HARMLESS_FAULTS + _WORKER_FAULTS)
         ]
         if self.run.node_count == 1:
             return sorted((start, end) for _, start, end in impairments)

@@ -15,16 +15,17 @@ UNCONDITIONAL_REASONS = ("unavailable", "overloaded")
 
 def check_failure_rates(evidence: Evidence, verdict: Verdict) -> None:
     """Bound the share of each kind of request that fails outside the faults."""
-    faults = _list_disturbed_intervals(evidence)
+    faults, load_end = _list_disturbed_intervals(evidence), evidence.run.load_end
     starts = [start for start, _ in faults]
     latest_ends = [-math.inf, *itertools.accumulate((end for _, end in faults), max)]
     request_counts, failure_counts, examples = Counter[str](), Counter[str](), {}
     for request in evidence.requests:
         if latest_ends[bisect.bisect(starts, request.end)] < request.start:
-            request_counts[request.kind] += 1
-            if _has_failed(request):
-                failure_counts[request.kind] += 1
-                examples.setdefault(request.kind, request)
+            kind = request.kind if request.end < load_end else f"{request.kind} after the load"
+            request_counts[kind] += 1
+            if _has_failed(request, load_end):
+                failure_counts[kind] += 1
+                examples.setdefault(kind, request)
     verdict.require(request_counts["upload"], "no upload was sent outside the faults")
     max_fraction = evidence.run.max_failure_fraction
     for kind, request_count in request_counts.items():
@@ -49,8 +50,10 @@ def _list_disturbed_intervals(evidence: Evidence) -> list[Interval]:
     )
 
 
-def _has_failed(request: Request) -> bool:
-    if request.http_status == INDETERMINATE:
+def _has_failed(request: Request, load_end: float) -> bool:
+    """After `load_end`, only a refusal counts. The recorder then saturates the lookups in sealed
+    history, which serve the newest request first, and guarantee 15 requires the answers."""
+    if request.http_status == INDETERMINATE and request.end < load_end:
         # The recorder itself drops the connection of some uploads, and retries none of those.
         return request.kind != "upload" or request.is_retried
     return request.response.reason in UNCONDITIONAL_REASONS

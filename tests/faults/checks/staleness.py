@@ -105,7 +105,9 @@ class _ReasonOracle:
             starts = self._request_starts[request.device_id]
             first = bisect.bisect(starts, request.start - _RATE_LIMIT_WINDOW_SECONDS)
             return bisect.bisect(starts, request.end) - first >= _RATE_LIMIT_REQUEST_COUNT
-        if request.kind == "token_probe":
+        if request.kind == "token_probe" or (
+            request.kind == "download" and request.http_status == 401
+        ):
             return reason == "unauthenticated" and any(
                 event.value == request.device_id and event.start < request.end
                 for event in evidence.get_events("revoke")
@@ -124,7 +126,7 @@ class _ReasonOracle:
             )
         if not update:
             # Guarantees 3 and 7 decide whether a receipt or version should have been found.
-            return reason == "not_found" and request.kind != "check_in"
+            return reason == "not_found" and request.kind not in ("check_in", "validation_report")
         if reason == "too_stale":
             current_version = evidence.get_version_limit(request.end)
             return self.is_too_stale(update.base_version, current_version, request.end)

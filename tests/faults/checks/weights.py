@@ -51,7 +51,13 @@ def check_weights(evidence: Evidence) -> Verdict:
         groups = defaultdict(list)
         for row in rows:
             if first_base_versions[row.device_id] == row.base_version:
-                groups[row.sample_count, f"{row.norm:.6g}"].append(row)
+                key = (row.device_id, row.base_version), row.digest
+                work_fraction = (
+                    evidence.submissions[key][1].work_fraction
+                    if key in evidence.submissions
+                    else None
+                )
+                groups[row.sample_count, work_fraction, f"{row.norm:.6g}"].append(row)
         for group in groups.values():
             group.sort(key=lambda row: (row.staleness, -(row.weight or 0)))
             for fresher, staler in itertools.pairwise(group):

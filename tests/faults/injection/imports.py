@@ -36,7 +36,7 @@ def import_installation(cluster: Cluster, *, is_recovery: bool) -> None:
             run_fedpace(
                 *("import", export_directory, new_directory, *version_options),
                 *("--nodes", len(cluster.nodes), "--base-port", 0),
-                *("--credentials-from", installation),
+                *("--credentials-from", installation, "--keep-archive"),
             )
             installation.rename(old_directory := installation.with_name("old-installation"))
             new_directory.rename(installation)

@@ -1,4 +1,4 @@
-"""One node's processes: the server, its etcd member, and children that sum or run the hook."""
+"""One node's processes: the server, its etcd member, its workers, the sums and the hook."""
 
 import contextlib
 import os
@@ -17,16 +17,15 @@ from fedpace.log.etcd.directory import MemberDirectory
 from fedpace.log.etcd.process import has_terminated
 from fedpace.log.etcd.wal import read_wal_state
 from fedpace.server.directory import NodeDirectory
-from fedpace.server.publication import sum_process
 from tests.faults.injection.isolation import Disk
 from tests.faults.injection.operator import prepend_python_path
 
-Part = Literal["server", "etcd", "sum_process", "hook", "all"]
-# The start of a command-line argument that only this child has.
-_CHILD_ARGUMENTS = {
-    "etcd": "--data-dir",
-    "sum_process": sum_process.__name__,
-    "hook": "--multiprocessing-fork",
+Part = Literal["server", "etcd", "worker", "sum_process", "hook", "all"]
+_CHILD_NAMES = {
+    "etcd": "etcd",
+    "worker": "fedpace-worker",
+    "sum_process": "fedpace-sum",
+    "hook": "fedpace-hook",
 }
 # The last record of etcd's log can end in zero bytes.
 _WAL_MARGIN_BYTES = 4096
@@ -82,8 +81,8 @@ class Node:
             children = server.children(recursive=True)
         except psutil.NoSuchProcess:
             return []
-        if part in _CHILD_ARGUMENTS:
-            return [child for child in children if _has_argument(child, _CHILD_ARGUMENTS[part])]
+        if part in _CHILD_NAMES:
+            return [child for child in children if _is_running_as(child, _CHILD_NAMES[part])]
         return [server] if part == "server" else [server, *children]
 
     def send_signal(self, signal_number: signal.Signals, part: Part = "all") -> None:
@@ -160,9 +159,9 @@ class Node:
         _copy_directory(self._backup_directory, self.data_directory)
 
 
-def _has_argument(process: psutil.Process, argument: str) -> bool:
+def _is_running_as(process: psutil.Process, name: str) -> bool:
     with contextlib.suppress(psutil.NoSuchProcess):
-        return any(item.startswith(argument) for item in process.cmdline())
+        return process.name() == name and process.status() != psutil.STATUS_ZOMBIE
     return False
 
 

@@ -121,6 +121,10 @@ class Operator:
             with self._lock:
                 self._record_command("rollback", target, ["rollback"], [str(target)])
 
+    def revoke_device(self, device_id: str) -> None:
+        """The caller holds `credentials_lock`."""
+        self._record_command("revoke", device_id, ["revoke"], [device_id])
+
     def pause_uploads(self) -> None:
         start = time.monotonic()
         is_confirmed = self._try_command(["pause"], ["--yes"])
@@ -170,7 +174,7 @@ class Operator:
             if stop.wait(10 if index else 1):
                 return
             with self.credentials_lock:
-                self._record_command("revoke", device_id, ["revoke"], [device_id])
+                self.revoke_device(device_id)
                 if index % 4 == 1:
                     is_rotated = self._record_command("rotate_key", None, ["rotate-key"], [])
                 elif is_rotated and changes.retires_keys:

@@ -5,6 +5,11 @@ import time
 from tests.faults.history import ResourceSample
 from tests.faults.injection.cluster import Cluster
 from tests.faults.injection.faults import restart_nodes
+from tests.faults.injection.node import Node, Part
+
+
+def measure_memory(node: Node, part: Part) -> int:
+    return sum(process.memory_info().rss for process in node.get_processes(part))
 
 
 def accumulate_versions(cluster: Cluster, version_count: int) -> None:
@@ -16,12 +21,13 @@ def accumulate_versions(cluster: Cluster, version_count: int) -> None:
             sample = ResourceSample(
                 node.index,
                 version,
-                sum(process.memory_info().rss for process in node.get_processes("server")),
-                sum(process.memory_info().rss for process in node.get_processes("etcd")),
+                measure_memory(node, "server"),
+                measure_memory(node, "etcd"),
                 sum(
                     path.stat().st_size
                     for path in node.data_directory.glob("etcd/*/member/snap/db")
                 ),
+                measure_memory(node, "worker"),
             )
             cluster.run.samples.append(sample)
     for node in cluster.nodes:

@@ -15,7 +15,7 @@ import numpy as np
 
 from fedpace.deployment.connection import load_connection
 from fedpace.protocol.tokens import Claims, Role, create_token
-from tests.faults.history import INDETERMINATE, Request, RequestKind, Response, Update
+from tests.faults.history import INDETERMINATE, Report, Request, RequestKind, Response, Update
 from tests.faults.recording.payloads import encode_payload
 from tests.faults.recording.transport import Delivery, Endpoint
 
@@ -43,6 +43,7 @@ class RecordingClient:
         self.tensor_sizes: list[int] = []
         # The digest of every version that a check-in has returned.
         self.digests: dict[int, str] = {}
+        self._highest_version = 0
 
     def reload_connection(self) -> None:
         """Read the current key and URLs. Requests in progress keep their connections."""
@@ -74,14 +75,39 @@ class RecordingClient:
         return self._generator.randrange(self.node_count)
 
     async def check_in(
-        self, device_id: str, node_index: int, kind: RequestKind = "check_in"
+        self,
+        device_id: str,
+        node_index: int,
+        kind: RequestKind = "check_in",
+        *,
+        features: tuple[str, ...] = (),
+        cohort: str = "",
     ) -> Request:
-        path = f"/check-in/{quote(device_id, safe='')}"
-        request = await self._get_json(kind, node_index, path, device_id, 0)
-        response = request.response
+        path, headers = f"/check-in/{quote(device_id, safe='')}", {}
+        if features:
+            headers["fedpace-features"] = ", ".join(features)
+            headers["fedpace-highest-version"] = str(self._highest_version)
+        if cohort:
+            headers["fedpace-cohort"] = cohort
+        request = await self._call(kind, node_index, path, device_id, 0, headers)
+        request.features, response = features, request.response
         if request.http_status == 200 and response.version is not None and response.digest:
             self.digests[response.version] = response.digest
-        return request
+            self._highest_version = max(self._highest_version, response.version)
+        return self.record_request(request)
+
+    async def send_report(self, device_id: str, trial: int, report: Report) -> Request:
+        path = f"/validations/{trial}/{quote(device_id, safe='')}"
+        headers = {
+            "fedpace-served-loss": str(report.served_loss),
+            "fedpace-candidate-loss": str(report.candidate_loss),
+            "fedpace-sample-count": str(report.sample_count),
+        }
+        request = await self._call(
+            "validation_report", self.choose_node(), path, device_id, trial, headers, "PUT"
+        )
+        request.report = report
+        return self.record_request(request)
 
     async def probe_key(self, role: Role) -> Request:
         """Check in with a token of the current key, or of any earlier one."""
@@ -91,37 +117,51 @@ class RecordingClient:
         )
         token = create_token(self._issuer.root_secret, Claims(role, device_id, key_id, 0))
         path = f"/check-in/{device_id}"
-        return await self._get_json("key_probe", self.choose_node(), path, device_id, key_id, token)
+        headers = {"authorization": f"Bearer {token}"}
+        return self.record_request(
+            await self._call("key_probe", self.choose_node(), path, device_id, key_id, headers)
+        )
 
     async def get_receipt(self, device_id: str, base_version: int, kind: RequestKind) -> Request:
         path = f"/updates/{base_version}/{quote(device_id, safe='')}"
-        return await self._get_json(kind, self.choose_node(), path, device_id, base_version)
+        return self.record_request(
+            await self._call(kind, self.choose_node(), path, device_id, base_version, {})
+        )
 
     async def download_model(
-        self, device_id: str, version: int, *, is_inference: bool = False, is_retried: bool = False
+        self,
+        device_id: str,
+        version: int,
+        *,
+        is_inference: bool = False,
+        is_retried: bool = False,
+        digest: str = "",
+        node_index: int | None = None,
     ) -> tuple[Request, bytes]:
         """Download weights, in half of the cases as two ranges from any two nodes.
 
-        The bytes are empty unless the request's status is 200.
+        `digest` selects the path that takes one. The bytes are empty unless the status is 200.
         """
         kind: RequestKind = "inference_download" if is_inference else "download"
         path = f"/versions/{version}/{'inference' if is_inference else 'training'}"
+        if digest:
+            kind, path = "digest_download", f"/weights/{version}/{digest}"
         start, model = time.monotonic(), b""
-        middle = self._generator.randrange(1, 4 * sum(self.tensor_sizes))
+        middle = self._generator.randrange(1, (2 if digest else 4) * sum(self.tensor_sizes))
         ranges = [{"range": f"bytes=0-{middle - 1}"}, {"range": f"bytes={middle}-"}]
         for headers in ranges if self._generator.random() < 0.5 else [{}]:
-            node_index = self.choose_node()
-            status, body = await self._send(node_index, "GET", path, device_id, headers)
+            index = self.choose_node() if node_index is None else node_index
+            status, body = await self._send(index, "GET", path, device_id, headers)
             if status != (206 if headers else 200):
                 response, model = _parse_response(body), b""
                 break
             model += body
         else:
-            status, response = 200, describe_model(model)
+            status, response = 200, describe_model(model, sum(self.tensor_sizes))
         request = Request(
-            kind, node_index, start, time.monotonic(), device_id, version, status, response
+            kind, index, start, time.monotonic(), device_id, version, status, response
         )
-        request.is_retried = is_retried
+        request.is_retried, request.requested_digest = is_retried, digest
         return self.record_request(request), model
 
     async def upload_update(
@@ -142,6 +182,8 @@ class RecordingClient:
             "fedpace-sample-count": str(update.sample_count),
             "fedpace-encoding": update.encoding,
         }
+        if update.work_fraction < 1:
+            headers["fedpace-work-fraction"] = str(update.work_fraction)
         if byte_range is not None:
             span = f"{byte_range.start}-{byte_range.stop - 1}" if byte_range else "*"
             headers["content-range"] = f"bytes {span}/{len(body)}"
@@ -180,21 +222,22 @@ class RecordingClient:
         """Return a token of the first generation, which a revocation invalidates."""
         return self._issuer.issue_token(Role.DEVICE, device_id, generation=0)
 
-    async def _get_json(
+    async def _call(
         self,
         kind: RequestKind,
         node_index: int,
         path: str,
         device_id: str,
         version: int,
-        token: str = "",
+        headers: dict[str, str],
+        method: str = "GET",
     ) -> Request:
-        start, headers = time.monotonic(), {"authorization": f"Bearer {token}"} if token else {}
-        status, body = await self._send(node_index, "GET", path, device_id, headers)
+        """Send a request without a body. The caller records it."""
+        start = time.monotonic()
+        status, body = await self._send(node_index, method, path, device_id, headers)
         end, response = time.monotonic(), _parse_response(body)
-        return self.record_request(
-            Request(kind, node_index, start, end, device_id, version, status, response)
-        )
+        response.byte_count = len(body) if response.action else 0
+        return Request(kind, node_index, start, end, device_id, version, status, response)
 
     async def _send(
         self,
@@ -220,9 +263,16 @@ class RecordingClient:
         return status, content
 
 
-def describe_model(model: bytes) -> Response:
-    is_finite = len(model) % 4 == 0 and bool(np.isfinite(np.frombuffer(model, "<f4")).all())
-    return Response(digest=hashlib.sha256(model).hexdigest(), is_finite=is_finite)
+def describe_model(model: bytes, value_count: int) -> Response:
+    """`model` is in float32 or float16. The scenarios' models have only parameters."""
+    response = Response(digest=hashlib.sha256(model).hexdigest(), is_finite=False)
+    if dtype := {4 * value_count: "<f4", 2 * value_count: "<f2"}.get(len(model)):
+        values = np.frombuffer(model, dtype)
+        response.is_finite = bool(np.isfinite(values).all())
+        if dtype == "<f4":
+            with np.errstate(over="ignore"):
+                response.rounded_digest = hashlib.sha256(values.astype("<f2").tobytes()).hexdigest()
+    return response
 
 
 def _parse_response(body: bytes) -> Response:

@@ -7,12 +7,20 @@ import random
 
 import msgspec
 
-from tests.faults.history import INDETERMINATE, Identity, Request, RequestKind, Response, Update
+from tests.faults.history import (
+    METERED_PREFIX,
+    TEMPORARY_STATUSES,
+    Identity,
+    Request,
+    RequestKind,
+    Response,
+    Update,
+)
 from tests.faults.recording.client import RecordingClient
 from tests.faults.recording.library import LibrarySession
 from tests.faults.recording.payloads import DEFAULT_MAGNITUDE, encode_payload
+from tests.faults.recording.validation import get_cohort, validate_candidate
 
-TEMPORARY_STATUSES = frozenset({INDETERMINATE, 202, 408, 429, 503})
 DEFECTS = (
     "wrong_length",
     "digest_mismatch",
@@ -25,6 +33,8 @@ DEFECTS = (
 )
 # Valid extremes: the first underflows a float32 norm, the second is an outlier below the bound.
 _EXTREME_MAGNITUDES = (2.0**-83, 2.0**9)
+# A device without features is one with the firmware of release 0.1.0.
+_FEATURE_SETS = ((), ("compact", "deadline"), ("compact", "deadline"), ("compact",), ("deadline",))
 _RETRY_SAMPLE_SIZE = 5000
 _REQUIRED_SESSIONS_TIMEOUT_SECONDS = 90.0
 
@@ -51,6 +61,10 @@ class Workload(msgspec.Struct, frozen=True, kw_only=True):
     library_fraction: float = 0.0
     # The `src` directory of another release, from which the recorder imports that client.
     source_directory: str = ""
+    # Sessions that announce the feature `validation`.
+    validator_fraction: float = 0.0
+    # Sessions of devices that obey `wait`. Each of them soon reaches its data cap.
+    metered_fraction: float = 0.0
 
 
 async def query_outcome(client: RecordingClient, identity: Identity, kind: RequestKind) -> Response:
@@ -72,6 +86,8 @@ class Fleet:
         self._last_base_versions: dict[str, int] = {}
         self._earlier_updates: list[Update] = []
         self.identities: set[Identity] = set()
+        self._downloaded_digests: set[str] = set()
+        self._metered_count, self._idle_metered_ids = 0, list[str]()
         self._behaviours = {
             self.upload_until_final: 80,
             self._send_concurrent_duplicates: 4,
@@ -131,17 +147,24 @@ class Fleet:
     async def run_session(self) -> None:
         """Check in as one device, and upload one update with a random behaviour."""
         generator, workload = self._generator, self._workload
+        features = () if workload.source_directory else generator.choice(_FEATURE_SETS)
         if workload.library_fraction and generator.random() < workload.library_fraction:
             device_id = f"{self._name}/library é {generator.getrandbits(48):x}"
-            await LibrarySession(self._client, device_id, generator).run_cycle(self._create_update)
+            session = LibrarySession(self._client, device_id, generator, features)
+            await session.run_cycle(self._create_update)
             return
+        if generator.random() < workload.metered_fraction:
+            await self._run_metered_job()
+            return
+        if generator.random() < workload.validator_fraction:
+            features = (*features, "validation")
         if self._earlier_updates and generator.random() < 0.04:
             await self.upload_until_final(generator.choice(self._earlier_updates))
         if generator.random() < workload.new_device_fraction:
             device_id = self._create_device_id()
         else:
             device_id = f"{self._name}-{generator.randrange(workload.device_count)}"
-        if (base_version := await self._check_in(device_id)) is None:
+        if (base_version := await self._check_in(device_id, features)) is None:
             return
         if not self._versions or base_version > self._versions[-1]:
             self._versions.append(base_version)
@@ -155,6 +178,8 @@ class Fleet:
             return
         self._last_base_versions[device_id] = max(base_version, last_base_version)
         update = self._create_update(device_id, base_version)
+        if "deadline" in features:
+            update = msgspec.structs.replace(update, work_fraction=generator.choice([0.25, 1, 1]))
         [behaviour] = generator.choices(list(self._behaviours), list(self._behaviours.values()))
         await behaviour(update)
         self._sample_update(update)
@@ -176,10 +201,42 @@ class Fleet:
             await asyncio.sleep(self._generator.uniform(0, delay_seconds))
             node_index, delay_seconds = None, min(2 * delay_seconds, 2.0)
 
-    async def _check_in(self, device_id: str) -> int | None:
-        """Return the current version, or None if the request failed."""
-        request = await self._client.check_in(device_id, self._client.choose_node())
-        return request.response.version if request.http_status == 200 else None
+    async def _check_in(self, device_id: str, features: tuple[str, ...] = ()) -> int | None:
+        """Return the current version, or None if the request failed. Validate if asked to."""
+        cohort = get_cohort(device_id) if features else ""
+        request = await self._client.check_in(
+            device_id, self._client.choose_node(), features=features, cohort=cohort
+        )
+        if request.http_status != 200:
+            return None
+        if features:
+            await self._download_new_weights(request)
+        if request.response.validation_trial is not None:
+            await validate_candidate(self._client, request, self._generator)
+        return request.response.version
+
+    async def _download_new_weights(self, check_in: Request) -> None:
+        """Download, by digest, both forms of all offered weights that no session has had yet."""
+        for version, *digests in check_in.response.list_weights():
+            for digest in digests:
+                if digest and digest not in self._downloaded_digests:
+                    self._downloaded_digests.add(digest)
+                    await self._client.download_model(check_in.device_id, version, digest=digest)
+
+    async def _run_metered_job(self) -> None:
+        """No device has two jobs at once. New ones keep reaching the cap during every fault."""
+        if not self._idle_metered_ids or self._generator.random() < 0.02:
+            self._metered_count += 1
+            self._idle_metered_ids.append(f"{METERED_PREFIX}{self._name}-{self._metered_count}")
+        device_id = self._idle_metered_ids.pop(
+            self._generator.randrange(len(self._idle_metered_ids))
+        )
+        reply = (await self._client.check_in(device_id, self._client.choose_node())).response
+        if reply.action == "train" and reply.version is not None:
+            await self.upload_until_final(
+                self._create_update(device_id, reply.version, is_plain=True)
+            )
+        self._idle_metered_ids.append(device_id)
 
     def _create_device_id(self) -> str:
         return f"{self._name}/new é {self._generator.getrandbits(48):x}"
@@ -187,13 +244,13 @@ class Fleet:
     def _create_update(
         self, device_id: str, base_version: int, defect: str = "", *, is_plain: bool = False
     ) -> Update:
-        """All updates with `is_plain` have the same norm and sample count."""
+        """All updates with `is_plain` are float32, and have the same norm and sample count."""
         generator = self._generator
         magnitude = DEFAULT_MAGNITUDE
         [encoding] = generator.choices(["float32", "float16", "int8"], [8, 1, 1])
-        if defect:
+        if defect or is_plain:
             magnitude, encoding = 1e18 if defect == "norm_too_large" else magnitude, "float32"
-        elif generator.random() < 0.001 and not is_plain:
+        elif generator.random() < 0.001:
             magnitude, encoding = generator.choice(_EXTREME_MAGNITUDES), "float32"
         sample_counts = [96] if is_plain else [96, 96, 672]
         sample_count = 0 if defect == "zero_samples" else generator.choice(sample_counts)

@@ -32,7 +32,14 @@ _Result = TypeVar("_Result")
 class LibrarySession:
     """One device that has just started. Any exception but a refusal ends the recorder."""
 
-    def __init__(self, recorder: RecordingClient, device_id: str, generator: random.Random) -> None:
+    def __init__(
+        self,
+        recorder: RecordingClient,
+        device_id: str,
+        generator: random.Random,
+        features: tuple[str, ...],
+    ) -> None:
+        self._features = features
         self._recorder, self._device_id = recorder, device_id
         self._chunk_bytes = generator.choice([None, sum(recorder.tensor_sizes)])
         self._retry_count = 0
@@ -43,7 +50,10 @@ class LibrarySession:
             if (check_in := await self._record_call("check_in", 0, self._check_in)) is None:
                 return
             model = await self._record_call(
-                "download", check_in.version, lambda: self._client.download_model(check_in)
+                "download",
+                check_in.version,
+                lambda: self._client.download_model(check_in),
+                compact_digest=getattr(check_in, "compact_digest", None),
             )
             if model is not None:
                 await self._upload_update(model, create_update(self._device_id, model.version))
@@ -67,7 +77,8 @@ class LibrarySession:
         self._retry_count += 1
 
     async def _check_in(self) -> CheckIn:
-        check_in = await self._client.check_in()
+        # The client of release 0.1.0 takes no argument.
+        check_in = await self._client.check_in(*filter(None, [self._features]))
         self._recorder.digests[check_in.version] = check_in.digest
         return check_in
 
@@ -89,13 +100,14 @@ class LibrarySession:
         version: int,
         call: Callable[[], Awaitable[_Result]],
         update: Update | None = None,
+        compact_digest: str | None = None,
     ) -> _Result | None:
         """Return None after a refusal. A call that is cancelled is recorded as indeterminate."""
         start, self._retry_count = time.monotonic(), 0
         status, response = INDETERMINATE, Response()
         try:
             result = await self._call_with_current_token(call)
-            status, response = 200, _convert_result(result)
+            status, response = 200, _convert_result(result, "<f2" if compact_digest else "<f4")
             return result
         except RefusedError as error:
             status = HTTP_STATUS[error.reason]
@@ -107,6 +119,9 @@ class LibrarySession:
                 kind, LIBRARY_NODE_INDEX, start, end, device_id, version, status, response, update
             )
             request.is_retried, request.retry_count = True, self._retry_count
+            request.features = self._features
+            if compact_digest:
+                request.kind, request.requested_digest = "digest_download", compact_digest
             self._recorder.record_request(request)
 
     async def _call_with_current_token(self, call: Callable[[], Awaitable[_Result]]) -> _Result:
@@ -122,7 +137,7 @@ class LibrarySession:
             self._create_client()
 
 
-def _convert_result(result: object) -> Response:
+def _convert_result(result: object, dtype: str) -> Response:
     if isinstance(result, Model):
-        return describe_model(result.weights.tobytes())
+        return describe_model(result.weights.astype(dtype).tobytes(), result.weights.size)
     return msgspec.convert(msgspec.to_builtins(result), Response)

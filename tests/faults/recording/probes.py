@@ -4,9 +4,8 @@ import asyncio
 import random
 
 from fedpace.protocol.tokens import Role
-from tests.faults.history import REVOCABLE_DEVICE_IDS
+from tests.faults.history import REVOCABLE_DEVICE_IDS, TEMPORARY_STATUSES
 from tests.faults.recording.client import RecordingClient
-from tests.faults.recording.devices import TEMPORARY_STATUSES
 
 
 class Probes:

@@ -23,11 +23,7 @@ def map_float(path: str) -> "memoryview[float]":
 
 
 def install_disk_delay(path: str) -> None:
-    """Serialize the node's reads and fsyncs, each for the float64 seconds in `path`.
-
-    A write waits in its fsync. Delaying the spool's buffered writes would block the event loop, and
-    the failed heartbeats would make this fault an ordinary pause.
-    """
+    """Serialize the node's reads, writes and fsyncs, each for the float64 seconds in `path`."""
     delay_seconds = map_float(path)
 
     def add_delay(operation: Callable[..., object]) -> Callable[..., object]:
@@ -42,7 +38,7 @@ def install_disk_delay(path: str) -> None:
 
         return call_after_delay
 
-    for name in ("preadv", "fsync", "fdatasync"):
+    for name in ("preadv", "pwrite", "pwritev", "fsync", "fdatasync"):
         if hasattr(os, name):
             setattr(os, name, add_delay(getattr(os, name)))
 
