@@ -13,6 +13,7 @@ from fedpace.errors import UnavailableError
 from fedpace.extents.archive import Archive
 from fedpace.extents.checksum import compute_checksum
 from fedpace.ledger.records import Extent
+from tests.extents.test_erasure import check_erasure
 from tests.support.maintained_cluster import StartMaintained
 from tests.support.waiting import wait_until
 
@@ -102,3 +103,9 @@ async def test_listing_continues_past_its_first_page_of_1000(archive_url: str) -
     for offset in range(1001):
         await archive.write_range("file-1", offset, memoryview(b"x"))
     assert await archive.read_extent(Extent("file-1", 1000, 1, compute_checksum(b"x"), ())) == b"x"
+
+
+async def test_expired_objects_are_deleted(
+    start_maintained: StartMaintained, archive_url: str
+) -> None:
+    await check_erasure(await start_maintained(max_file_bytes=1), archive_url)

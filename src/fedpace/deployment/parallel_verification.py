@@ -5,12 +5,10 @@ A range starts from a seal's snapshot, which the previous range compares with it
 
 import asyncio
 import math
-import multiprocessing
-import signal
 from collections.abc import Callable
-from concurrent.futures import ProcessPoolExecutor
-from concurrent.futures.process import BrokenProcessPool
+from contextlib import ExitStack
 from itertools import pairwise
+from multiprocessing.connection import Connection
 from pathlib import Path
 
 import msgspec
@@ -23,6 +21,7 @@ from fedpace.history.reader import History, HistorySource
 from fedpace.history.verification import VerificationReport, find_replay_start, verify_range
 from fedpace.ledger.records import Seal
 from fedpace.runtime.allocator import configure_allocator
+from fedpace.runtime.child_process import ChildExitedError, ChildProcess, serve_calls, start_process
 from fedpace.runtime.cores import get_core_count
 
 # Every range reads two snapshots. With fewer ranges, the slowest one would leave cores idle.
@@ -54,27 +53,35 @@ async def verify_in_parallel(
                 None,
                 lambda item: on_progress(item.last_version, history.version),
             )
-    earlier_children = set(multiprocessing.active_children())
-    context, loop = multiprocessing.get_context("spawn"), asyncio.get_running_loop()
     sealed_history = msgspec.structs.replace(history, records=[])
     ranges = [*((sealed_history, *pair) for pair in pairwise(seals)), (history, seals[-1], None)]
     total = VerificationReport(first_seal.version, first_seal.version)
-    with ProcessPoolExecutor(process_count, context, _prepare_process) as executor:
-        futures = [loop.run_in_executor(executor, _run_range, directory, *item) for item in ranges]
+    idle_processes: asyncio.Queue[ChildProcess] = asyncio.Queue()
+
+    async def run_range(*arguments: object) -> VerificationReport:
+        process = await idle_processes.get()
         try:
-            for future in futures:
-                total.add_range(await future)
+            report: VerificationReport = await process.call(directory, *arguments)
+        finally:
+            idle_processes.put_nowait(process)
+        return report
+
+    with ExitStack() as stack:
+        for _ in range(min(process_count, len(ranges))):
+            process = start_process("fedpace-verify", _serve_ranges)
+            stack.callback(process.close)
+            idle_processes.put_nowait(process)
+        tasks = [asyncio.create_task(run_range(*item)) for item in ranges]
+        try:
+            for task in tasks:
+                total.add_range(await task)
                 on_progress(total.last_version, history.version)
-        except BaseException as error:
-            for process in set(multiprocessing.active_children()) - earlier_children:
-                process.terminate()
-            await asyncio.gather(*futures, return_exceptions=True)
-            if isinstance(error, BrokenProcessPool):
-                raise FedpaceError(
-                    f"one of process_count={process_count} processes was killed, perhaps for lack "
-                    "of memory; lower --processes"
-                ) from error
-            raise
+        except ChildExitedError as error:
+            raise FedpaceError(f"{error}; if memory ran out, lower --processes") from error
+        finally:
+            for task in tasks:
+                task.cancel()
+            await asyncio.gather(*tasks, return_exceptions=True)
     return total
 
 
@@ -96,10 +103,10 @@ async def _choose_boundaries(source: HistorySource, first_seal: Seal, count: int
     return seals
 
 
-def _prepare_process() -> None:
-    signal.signal(signal.SIGINT, signal.SIG_IGN)  # The parent ends its children.
+def _serve_ranges(connection: Connection) -> None:
     configure_allocator()
-    threadpool_limits(1)
+    with threadpool_limits(1):
+        serve_calls(connection, _run_range)
 
 
 def _run_range(

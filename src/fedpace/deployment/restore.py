@@ -7,8 +7,10 @@ from pathlib import Path
 
 import msgspec
 
+from fedpace.deployment.connection import load_connection
 from fedpace.deployment.installation import create_installation
 from fedpace.deployment.layout import Layout
+from fedpace.deployment.links import list_linked_directories
 from fedpace.errors import InputError, InvariantError
 from fedpace.history.export import FILES_DIRECTORY_NAME, open_export
 from fedpace.history.export_contents import check_export, read_importable_state
@@ -71,6 +73,13 @@ def import_installation(
         )
     if not source.history.has_payloads:
         notices.append("The export has no payloads, so earlier versions count as pruned.")
+    if credentials_from is not None:
+        notices += [
+            f"If this replaces {credentials_from}, revocations no longer reach {path} until "
+            f"`fedpace link {path} {credentials_from} --remove` and "
+            f"`fedpace link {path} {directory}`."
+            for path in list_linked_directories(load_connection(credentials_from).admin_directory)
+        ]
     with create_installation(
         directory,
         model_name=state.metadata.model_name,

@@ -31,6 +31,8 @@ _Result = TypeVar("_Result")
 _Verifier = Callable[[memoryview], Awaitable[bool]]
 
 _OBJECT_PATTERN = re.compile(r"[^/]+/([0-9]+)-[0-9]+-[0-9a-f]+")
+# An object's name, or that of the temporary file of an interrupted `_replace_file`.
+_DELETABLE_PATTERN = re.compile(r"\.?([0-9]+)-([0-9]+)-[0-9a-f]+(\.[0-9a-f]+)?")
 _BUCKET_PATTERN = re.compile(r"[A-Za-z0-9._-]+")
 _PREFIX_PATTERN = re.compile(r"(/[A-Za-z0-9_=-][A-Za-z0-9._=-]*)*/?")
 _PARAMETER_PATTERNS = {
@@ -95,6 +97,23 @@ class Archive:
             stored = await (await store.get_async(path)).bytes_async()
         if await self._run_blocking(compute_checksum, memoryview(stored)) != checksum:
             raise UnavailableError(f"archive_url={self.url} returned other bytes for {path}")
+
+    async def delete_objects(self, file_name: str, is_selected: Callable[[int, int], bool]) -> None:
+        """Delete the file's objects for whose start and end offsets `is_selected` holds."""
+
+        def is_deleted(name: str) -> bool:
+            match = _DELETABLE_PATTERN.fullmatch(name)
+            return match is not None and is_selected(int(match[1]), int(match[2]))
+
+        async with self._open_store() as store:
+            self._listings.pop(file_name, None)
+            if isinstance(store, LocalStore):
+                directory = Path(store.prefix or self.url) / file_name
+                await self._run_blocking(_delete_files, directory, is_deleted)
+                return
+            for entry in await store.list(file_name).collect_async():
+                if is_deleted(entry["path"].partition("/")[2]):
+                    await store.delete_async(entry["path"])
 
     def has_served_file(self, file_name: str) -> bool:
         """Return whether a recent read found objects of this file."""
@@ -186,6 +205,17 @@ def _replace_file(root: Path, object_path: str, data: memoryview) -> None:
     path.parent.mkdir(exist_ok=True)
     replace_file(path, data)
     sync_path(root)
+
+
+def _delete_files(directory: Path, is_deleted: Callable[[str], bool]) -> None:
+    if not directory.exists():
+        return
+    for path in directory.iterdir():
+        if is_deleted(path.name):
+            path.unlink(missing_ok=True)
+    sync_path(directory)
+    with contextlib.suppress(OSError):  # It has other objects.
+        directory.rmdir()
 
 
 def _create_store(url: str) -> LocalStore | S3Store:

@@ -32,12 +32,20 @@ _Item = TypeVar("_Item")
 EncodedRecords = list[tuple[int, bytes]]
 
 
+class Clock(Protocol):
+    def get_time(self) -> float: ...
+
+
 class LedgerView(Protocol):
     """A node's applied state, and its way to append records."""
 
     @property
     def state(self) -> LedgerState:
         """The object is replaced when the node falls behind a trim, so do not keep it."""
+
+    @property
+    def clock(self) -> Clock:
+        """Ledger time, which ignores jumps of the wall clock."""
 
     async def commit_record(self, record: Record) -> bool:
         """Append `record` and apply the log through it. Return whether it was valid.

@@ -98,6 +98,14 @@ def is_prunable(metadata: Metadata, sequence: int, version: int) -> bool:
     )
 
 
+def is_erasable(metadata: Metadata, record: records.EraseRecord) -> bool:
+    age_seconds = record.time_seconds - record.version_time_seconds
+    return (
+        0 < metadata.settings.retention.erase_after_seconds <= age_seconds
+        and metadata.erased_sequence < record.sequence <= metadata.seals[-1].sequence
+    )
+
+
 def decode_resolutions(record: records.PublicationRecord) -> tuple[UpdateNumbers, Rows]:
     resolutions = np.frombuffer(record.resolutions, RESOLUTION_DTYPE)
     return resolutions["offset"].astype(np.int64) + record.first_update, resolutions
@@ -236,6 +244,14 @@ def _apply_metadata_record(metadata: Metadata, record: Record) -> bool:
             sequence > metadata.pruned_sequence and is_prunable(metadata, sequence, version)
         ):
             metadata.pruned_sequence, metadata.pruned_version = sequence, version
+        case records.EraseRecord() if is_erasable(metadata, record):
+            metadata.erased_sequence = record.sequence
+            metadata.pruned_sequence = max(metadata.pruned_sequence, record.sequence)
+            metadata.pruned_version = max(metadata.pruned_version, record.version)
+        case records.ArchiveErasureRecord(url, sequence) if (
+            metadata.get_archive_erasure(url).sequence < sequence <= metadata.erased_sequence
+        ):
+            metadata.archive_erasures[url] = record
         case _:
             return False
     return True

@@ -393,6 +393,29 @@ class PruneRecord(_Record, frozen=True, tag="prune"):
     version: int
 
 
+class EraseRecord(_Record, frozen=True, tag="erase"):
+    """As PruneRecord, but by age: it waits for no archive, and allows deletion from every archive.
+
+    `version_time_seconds` is when the seal's `version` was published.
+    """
+
+    sequence: int
+    version: int
+    version_time_seconds: float
+    time_seconds: float
+
+
+class ArchiveErasureRecord(_Record, frozen=True, tag="archive_erasure"):
+    """The archive at `url` has lost the payloads, models and snapshots through `sequence`.
+
+    The exceptions are `deferred_objects`, each a file name and offset, which replay still needs.
+    """
+
+    url: str
+    sequence: int
+    deferred_objects: list[tuple[str, int]]
+
+
 class RestoreRecord(_Record, frozen=True, tag="restore"):
     """Written by an import: replaces the members, and may republish the model as `version`."""
 
@@ -423,6 +446,8 @@ Record = (
     | SealRecord
     | ArchiveRecord
     | PruneRecord
+    | EraseRecord
+    | ArchiveErasureRecord
     | RestoreRecord
 )
 

@@ -28,6 +28,16 @@ class RetentionSettings(_Section, frozen=True):
     # Payloads and models this many versions old may be deleted, and can no longer be replayed.
     # 0: nothing is ever deleted.
     prune_after_versions: Annotated[int, msgspec.Meta(ge=0)] = 0
+    # Payloads and models this old are pruned, and deleted from every archive too. 0: never.
+    erase_after_days: Annotated[float, msgspec.Meta(ge=0, le=1e6)] = 0.0
+
+    @property
+    def erase_after_seconds(self) -> float:
+        return 86400 * self.erase_after_days
+
+    @property
+    def deletes_local_files(self) -> bool:
+        return bool(self.archive_url or self.prune_after_versions or self.erase_after_days)
 
 
 class EvaluationSettings(_Section, frozen=True):
@@ -88,6 +98,12 @@ class Settings(_Section, frozen=True):
             effects.append(
                 f"Payloads and models more than {prune_count} versions old will be deleted; "
                 "those versions can no longer be verified, downloaded or restored."
+            )
+        erase_days = changed.retention.erase_after_days
+        if 0 < erase_days < (self.retention.erase_after_days or math.inf):
+            effects.append(
+                f"Payloads and models more than {erase_days:g} days old will be deleted, from the "
+                "archive too; those versions can no longer be verified, downloaded or restored."
             )
         if changed.max_staleness < self.max_staleness:
             effects.append(

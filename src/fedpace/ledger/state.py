@@ -15,6 +15,7 @@ from fedpace.ledger.devices import DEVICE_DTYPE, Device, DeviceTable, compute_de
 from fedpace.ledger.key_index import IntegerColumn
 from fedpace.ledger.records import (
     FORMAT_VERSION,
+    ArchiveErasureRecord,
     EvaluationRecord,
     Extent,
     Member,
@@ -72,9 +73,14 @@ class Metadata(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     # At 1, release 0.1.0 may be a member, so every field below must keep its default.
     format_version: int = 1
     validation: Gate = msgspec.field(default_factory=Gate)
+    erased_sequence: int = 0  # At most `pruned_sequence`.
+    archive_erasures: dict[str, ArchiveErasureRecord] = {}  # The latest one of each archive.
 
     def get_last_seal(self) -> Seal:
         return get_last_seal(self.seals)
+
+    def get_archive_erasure(self, url: str) -> ArchiveErasureRecord:
+        return self.archive_erasures.get(url) or ArchiveErasureRecord(url, 0, [])
 
     def list_live_inference(self) -> dict[int, StoredWeights]:
         """Return the served weights and the gate's candidates by version. Pruning keeps them."""

@@ -13,6 +13,7 @@ from fedpace.history.seal_index import open_seal_index
 from fedpace.ledger.machine import is_prunable
 from fedpace.ledger.records import CloseRecord, PruneRecord
 from fedpace.maintenance.archiver import Archiver
+from fedpace.maintenance.erasure import Eraser
 from fedpace.maintenance.garbage import GarbageCollector, PolicyStateCollector
 from fedpace.maintenance.replica_checker import ReplicaChecker
 
@@ -21,15 +22,16 @@ _logger = structlog.get_logger()
 _RETENTION_INTERVAL_SECONDS = 0.5
 _MINIMUM_RETRY_SECONDS = 0.5
 # Pruning must resume soon after a failover, while a failing archive should not be flooded.
-_MAX_RETRY_SECONDS = {"archive": 30.0}
+_MAX_RETRY_SECONDS = {"archive": 30.0, "archive_erasure": 30.0}
 _DEFAULT_MAX_RETRY_SECONDS = 2.0
 
 
 async def run_maintenance(store: ExtentStore, ledger: LedgerView) -> None:
-    """Repair, scrub, collect garbage, archive and prune until cancelled."""
+    """Repair, scrub, collect garbage, archive, prune and erase until cancelled."""
     retention = Retention(store, ledger)
     collector = GarbageCollector(store, retention)
     auditor = ReplicaChecker(store, ledger, retention, collector)
+    eraser = Eraser(store, ledger)
 
     async def update_retention() -> float:
         await advance_retention(store, ledger)
@@ -43,6 +45,8 @@ async def run_maintenance(store: ExtentStore, ledger: LedgerView) -> None:
         "garbage": collector.collect_garbage,
         "policy_state": PolicyStateCollector(store, ledger).collect_garbage,
         "archive": Archiver(store, ledger).archive_next_seal,
+        "erasure": eraser.erase_expired_seals,
+        "archive_erasure": eraser.erase_archives,
         "retention": update_retention,
     }
     async with asyncio.TaskGroup() as group:
@@ -82,7 +86,7 @@ async def _close_payload_files(store: ExtentStore, ledger: LedgerView) -> None:
     if (
         allocator is None
         or allocator.incarnation != metadata.incarnations.get(node_name)
-        or not (retention.archive_url or retention.prune_after_versions)
+        or not retention.deletes_local_files
     ):
         return
     file_number = allocator.close_payload_files()

@@ -6,6 +6,7 @@ ledger's last seal.
 """
 
 import asyncio
+import math
 
 import structlog
 
@@ -35,6 +36,8 @@ _MAX_RECORD_COUNT = 20_000
 _MAX_VERSION_COUNT = 1000
 # With a voter missing, this many seals stay in the log before two copies are enough to trim them.
 _PRESSURE_SEAL_COUNT = 4
+# Erasure proceeds by whole seals, so they are at most this far apart, and a tenth of its age.
+_MAX_ERASURE_INTERVAL_SECONDS = 3600.0
 # Time for the other nodes to apply the sealed records, so that they need not load the snapshot.
 _TRIM_DELAY_SECONDS = 1.0
 
@@ -59,6 +62,7 @@ class Sealer:
     def __init__(self, replica: Replica, store: ExtentStore, monitor: HeartbeatMonitor) -> None:
         self._replica, self._store, self._monitor = replica, store, monitor
         self._trimmed_sequence = 0  # A lower bound: another voter may have trimmed further.
+        self._last_seal_seconds = -math.inf  # Of this process's last seal, in ledger time.
 
     async def seal_if_due(self) -> None:
         if not self._is_seal_due():
@@ -77,6 +81,7 @@ class Sealer:
         seal = await write_seal(contents, policy_state, self._store)
         reach_failpoint("seal.after_files")
         if await replica.commit_record(SealRecord(replica.node_name, incarnation, seal)):
+            self._last_seal_seconds = replica.clock.get_time()
             _logger.info("sealed", sequence=seal.sequence, version=seal.version)
         reach_failpoint("seal.after_append")
 
@@ -119,6 +124,10 @@ class Sealer:
             prune_count and version_count > prune_count // 2
         ):
             return True
+        if (age_seconds := settings.retention.erase_after_seconds) and self._replica.unsealed_bytes:
+            interval_seconds = min(age_seconds / 10, _MAX_ERASURE_INTERVAL_SECONDS)
+            if self._replica.clock.get_time() >= self._last_seal_seconds + interval_seconds:
+                return True
         # Only sealed payloads can be archived or pruned, and a full disk brings no more records.
         resolved_count = state.count_sealable_updates()
         if self._store.is_disk_space_low(resolved_count * get_max_payload_length(metadata.schema)):

@@ -1,0 +1,120 @@
+"""Retention by age. A test's versions are published on day 0 unless it gives another day."""
+
+import msgspec
+import pytest
+
+from fedpace.extents.archive import Archive
+from fedpace.ledger import records
+from fedpace.ledger.settings import RetentionSettings, Settings
+from tests.support.extent_cluster import VOTERS
+from tests.support.waiting import wait_until_async
+
+DAY_SECONDS = 86400
+
+
+async def publish_at_age(cluster, age_days, kept_count=0):
+    """Return the payload of a new version, and the version's seal."""
+    payload = await cluster.upload_update()
+    record = await cluster.write_publication(kept_count)
+    time_seconds = cluster.get_replica().clock.get_time() - age_days * DAY_SECONDS
+    entry = msgspec.structs.replace(record.entry, time_seconds=time_seconds)
+    assert await cluster.commit_record(msgspec.structs.replace(record, entry=entry))
+    return payload, await cluster.seal_history()
+
+
+async def erase_through(cluster, seal, days, url):
+    await cluster.set_retention(RetentionSettings(url, erase_after_days=days))
+    await wait_until_async(
+        lambda: cluster.metadata.get_archive_erasure(url).sequence >= seal.sequence
+    )
+    assert cluster.metadata.erased_sequence == cluster.metadata.pruned_sequence == seal.sequence
+
+
+async def check_erasure(cluster, url):
+    """Each payload has its own file. `pending` is resolved by the third version."""
+    pending = await cluster.upload_update()
+    first_payload, first_seal = await publish_at_age(cluster, 40, kept_count=1)
+    second_payload, second_seal = await publish_at_age(cluster, 35, kept_count=1)
+    second_entry = cluster.get_replica().state.get_current_entry()
+    third_payload, third_seal = await publish_at_age(cluster, 20)
+    fourth_payload, fourth_seal = await publish_at_age(cluster, 1)
+    await cluster.wait_for_archive(fourth_seal, url)
+
+    async def list_archived(extents):
+        return [item for item in extents if await Archive(url).read_extent(item) is not None]
+
+    expired = [first_payload, second_payload, first_seal.snapshot, first_seal.policy_state]
+    needed = [pending, second_entry.training.extent, second_seal.snapshot, third_payload]
+    permanent = [*first_seal.get_ledger_extents(), fourth_payload]
+    assert await list_archived(expired) == expired
+    await erase_through(cluster, second_seal, 30, url)
+    assert await list_archived(expired + needed + permanent) == needed + permanent
+    await cluster.wait_for_copies(expired, [])
+
+    await cluster.stop_node("node1")  # The deferred objects are in the ledger, not in its memory.
+    await cluster.start_node("node1")
+    await erase_through(cluster, third_seal, 10, url)
+    assert await list_archived(needed + permanent) == permanent
+    await cluster.wait_for_copies(needed, [])
+
+
+async def test_expired_data_leaves_the_archive_except_what_replay_needs(start_maintained, tmp_path):
+    (tmp_path / "archive").mkdir()
+    await check_erasure(await start_maintained(max_file_bytes=1), str(tmp_path / "archive"))
+
+
+async def test_object_of_a_later_seal_in_the_same_file_is_kept(start_maintained, tmp_path):
+    (directory := tmp_path / "archive").mkdir()
+    cluster = await start_maintained(1)
+    delayed = await cluster.write_segment()  # Before the first payload in the file.
+    first_payload, first_seal = await publish_at_age(cluster, 40)
+    assert await cluster.commit_record(delayed)
+    second_payload, second_seal = await publish_at_age(cluster, 1)
+    await cluster.wait_for_archive(second_seal, str(directory))
+    start, end = first_payload.offset, first_payload.offset + first_payload.length
+    temporary_path = directory / first_payload.file_name / f".{start:012d}-{end:012d}-0f.1234"
+    temporary_path.write_bytes(b"from an interrupted upload")
+    await erase_through(cluster, first_seal, 30, str(directory))
+    archive = Archive(str(directory))
+    assert await archive.read_extent(first_payload) is None and not temporary_path.exists()
+    assert all([await archive.read_extent(item) for item in (delayed.extent, second_payload)])
+
+
+async def test_unreachable_archive_delays_neither_the_nodes_nor_another_archive(
+    start_maintained, tmp_path
+):
+    cluster = await start_maintained(max_file_bytes=1)
+    payloads, directories = [], [tmp_path / "old", tmp_path / "new"]
+    for directory in directories:
+        directory.mkdir()
+        payload, seal = await publish_at_age(cluster, 40)
+        payloads.append(payload)
+        await cluster.wait_for_archive(seal, str(directory))
+    directories[0].rename(tmp_path / "unmounted")
+    await erase_through(cluster, seal, 30, str(directories[1]))
+    assert await Archive(str(directories[1])).read_extent(payloads[1]) is None
+    await wait_until_async(lambda: "archive_erasure" in cluster.stores["node1"].status.errors)
+    (tmp_path / "unmounted").rename(directories[0])
+    await wait_until_async(lambda: not (directories[0] / payloads[0].file_name).exists())
+
+
+@pytest.mark.parametrize("erase_after_days", [0, 50])
+async def test_nothing_is_erased_before_its_age(start_maintained, erase_after_days):
+    cluster = await start_maintained(max_file_bytes=1)
+    payload, seal = await publish_at_age(cluster, 40)
+    await cluster.set_retention(RetentionSettings(erase_after_days=erase_after_days))
+    record = records.EraseRecord(seal.sequence, seal.version, 0.0, 40.0 * DAY_SECONDS)
+    assert not await cluster.commit_record(record)
+    await cluster.advance_retention()
+    await cluster.collect_garbage()
+    assert cluster.stores.list_copies(payload) == VOTERS
+
+
+@pytest.mark.parametrize(
+    ("previous", "changed", "expected_count"), [(0, 30, 1), (30, 7, 1), (7, 30, 0), (30, 0, 0)]
+)
+def test_shorter_retention_needs_a_confirmation(previous, changed, expected_count):
+    before, after = (
+        Settings(retention=RetentionSettings(erase_after_days=days)) for days in (previous, changed)
+    )
+    assert len(before.list_irreversible_effects(after)) == expected_count
