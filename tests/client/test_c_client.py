@@ -14,6 +14,7 @@ import pytest
 from fedpace.model.c_header import format_c_header
 from fedpace.model.encoding import Encoding, compute_digest, decode_vector, encode_vector
 from fedpace.model.schema import ModelSchema, TensorSpec
+from tests.support.installations import run_fedpace
 from tests.support.lossy_proxy import run_proxies
 from tests.support.protocol_vectors import (
     BASE_VERSION,
@@ -453,4 +454,49 @@ def test_meters_train_on_a_cluster_through_drops_and_reboots(
     cluster.wait_until_ready()
     report = run_json("verify", cluster.directory)
     assert report["update_count"] == 3 * update_count
+    assert report["verified_version_count"] == report["version_count"]
+
+
+def test_meters_use_every_feature_over_tls_while_a_node_is_killed(
+    program_directory, start_cluster, tmp_path
+):
+    settings = ["policy.name=fedbuff", "policy.options.buffer_size=3", "validation.mode=required"]
+    settings += ["minimum_interval_seconds=0", "maximum_interval_seconds=1"]
+    settings += ["scheduling.deadline_seconds=100"]  # 20 of the meter's 64 samples.
+    cluster = start_cluster(node_count=3, parameter_count=4800, settings=settings, tls="on")
+    connection, meter_count, update_count = cluster.connection, 8, 15
+
+    def run_current_meter(index):
+        device_id = f"meter-{index}"
+        (tmp_path / device_id).mkdir()
+        command = [program_directory / "meter", connection.model_name, device_id, "auto"]
+        command += [str(update_count), *(url.removeprefix("https://") for url in connection.urls)]
+        environment = os.environ | {
+            "FEDPACE_TOKEN": connection.get_device_token(device_id),
+            "FEDPACE_CA_FILE": str(connection.authority_path),
+            "FEDPACE_COHORT": "firmware-2",
+        }
+        return subprocess.check_output(
+            command, cwd=tmp_path / device_id, env=environment, text=True, timeout=300
+        )
+
+    with ThreadPoolExecutor(meter_count) as executor, open_device(connection, "observer") as client:
+        outputs = executor.map(run_current_meter, range(meter_count))
+        wait_until(lambda: client.check_in().version >= 2)
+        cluster.kill_node("node1")
+        output = "".join(outputs)
+        weights = client.download_inference_model(client.check_in()).weights
+
+    jobs = re.findall(r"sample_count=(\d+) download_length=(\d+) upload_length=(\d+)", output)
+    assert len(jobs) == meter_count * update_count
+    assert {(count, upload_length) for count, _, upload_length in jobs} == {("20", "4804")}
+    assert "9600" in {download_length for _, download_length, _ in jobs}
+    assert "is_recorded=1" in output
+    profile = np.arange(4800) % 48 / 48  # In this mode, only reports replace the initial zeros.
+    assert np.mean((weights - profile) ** 2) < np.mean(profile**2) / 2
+    cluster.start_node("node1")
+    cluster.wait_until_ready()
+    run_fedpace("pause", cluster.directory, "--yes")
+    report = run_json("verify", cluster.directory)
+    assert report["update_count"] == meter_count * update_count
     assert report["verified_version_count"] == report["version_count"]
