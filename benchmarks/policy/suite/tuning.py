@@ -25,15 +25,16 @@ _FIXED_AXES = ("concurrency_share",)  # Left at 1; `max_staleness` limits the st
 _MAX_FINAL_TRIAL_COUNT = 200
 
 
-def _create_start(family: str, device_count: int) -> Point:
+def _create_start(case: Case, family: str) -> Point:
     """Return a point with about 500 versions, so that the first trials are cheap."""
+    device_count = case.get_scenario().device_count
     buffer_size = max(4, min(round(device_count / 8), 16), round(device_count / 60))
     start = FAMILIES[family].start | {"buffer_size": buffer_size}
     if family == "fedbuff_adam":
         return start | {"learning_rate": 0.016, "exponent": 0, "decay_per_hour": 0.5}
     if family == "fedbuff_sgd":
-        return start | {"learning_rate": 2, "exponent": 0.25, "decay_per_hour": 0.5}
-    return start | {"learning_rate": 0.016, "momentum": 0.5}
+        return start | {"learning_rate": 8, "exponent": 0.5, "decay_per_hour": 0.5}
+    return start | {"learning_rate": 0.032, "momentum": 0.5}
 
 
 def _list_jumps(family: str, point: Point) -> list[Point]:
@@ -56,7 +57,10 @@ def _list_jumps(family: str, point: Point) -> list[Point]:
 
 
 def tune_family(case: Case, family: str, trial_count: int, cache_directory: Path) -> list[Baseline]:
-    """Scan the rate, search all axes for `trial_count` trials, then converge in rate and buffer."""
+    """Scan the rate, search all axes for `trial_count` trials, then converge in rate and buffer.
+
+    `trial_count=0` screens a family: only the rate and the buffer size are tuned.
+    """
     runner, axes = BaselineRunner(case, 0, cache_directory), FAMILIES[family].get_axes()
     axes = {name: axis for name, axis in axes.items() if name not in _FIXED_AXES}
     main_axes, points = {name: axes[name] for name in _MAIN_AXES}, []
@@ -71,10 +75,11 @@ def tune_family(case: Case, family: str, trial_count: int, cache_directory: Path
     for horizon in reversed(get_horizons(runner.scenario)):
         search = partial(search_minimum, partial(compute_loss, horizon))
         if not points:
-            start = _create_start(family, runner.scenario.device_count)
+            start = _create_start(case, family)
             search({"learning_rate": GeometricAxis(4)}, [start], max_trial_count=8)
         starts = points + [item.point for item in read_baselines(case) if item.family == family]
-        starts += _list_jumps(family, min(starts, key=partial(compute_loss, horizon)))
+        if trial_count:
+            starts += _list_jumps(family, min(starts, key=partial(compute_loss, horizon)))
         diagonals = FAMILIES[family].get_diagonals()
         if "exponent" in axes:
             diagonals.append(("learning_rate", "exponent"))
