@@ -4,8 +4,10 @@ import pytest
 
 from fedpace.aggregation.replay import replay_publication, select_logged_updates
 from fedpace.errors import CorruptionError, InputError
+from fedpace.ledger.records import CompactForm
 from fedpace.ledger.settings import Settings
 from fedpace.ledger.updates import Outcome
+from fedpace.model.encoding import Encoding
 from fedpace.model.schema import ModelSchema, TensorSpec
 from fedpace.policy.interface import PolicySpec
 from fedpace.policy.registry import create_policy
@@ -78,7 +80,7 @@ def test_one_faulty_update_has_a_bounded_effect_on_statistics():
     assert coordinator.read_checkpoint().training[1] == pytest.approx((3 + 10) / 4)
 
 
-@pytest.mark.parametrize("change", ["payload", "weight"])
+@pytest.mark.parametrize("change", ["payload", "weight", "compact form"])
 async def test_replay_detects_a_changed_history(change):
     coordinator = MemoryCoordinator()
     segment = coordinator.prepare_segment([("a", 0, 1.0)])
@@ -86,6 +88,11 @@ async def test_replay_detects_a_changed_history(change):
     record = coordinator.prepare_publication()
     if change == "payload":
         coordinator.contents[segment.extent] = np.float32([1, 1, 1, 0.5]).tobytes()
+    elif change == "compact form":
+        compact = CompactForm(Encoding.FLOAT16, bytes(32))
+        training = msgspec.structs.replace(record.entry.training, compact=compact)
+        entry = msgspec.structs.replace(record.entry, training=training)
+        record = msgspec.structs.replace(record, entry=entry)
     else:
         resolutions = record.resolutions[:-4] + np.float32(0.5).tobytes()
         record = msgspec.structs.replace(record, resolutions=resolutions)
@@ -93,7 +100,7 @@ async def test_replay_detects_a_changed_history(change):
     async def compute_totals(plan):
         return coordinator.compute_totals(plan)
 
-    with pytest.raises(CorruptionError, match="digest" if change == "payload" else "weights"):
+    with pytest.raises(CorruptionError, match="weights" if change == "weight" else "digest"):
         await replay_publication(
             select_logged_updates(coordinator.state, record),
             record,

@@ -1,0 +1,63 @@
+from datetime import UTC, datetime
+
+import msgspec
+import pytest
+
+from fedpace.ledger.check_in import build_check_in, compute_wait_seconds
+from fedpace.ledger.data_usage import get_month, get_monthly_bytes
+from fedpace.ledger.scheduling_settings import SchedulingSettings
+from fedpace.ledger.settings import Settings
+from fedpace.policy.admission import JobAdmission
+from fedpace.protocol.messages import Feature
+from tests.support.core import MEAN_POLICY, MemoryCoordinator
+
+FEATURES = frozenset(Feature)
+DAY_SECONDS = 86400
+
+
+def upload_update(coordinator, day, downloaded_bytes):
+    segment = coordinator.prepare_segment([("a", coordinator.state.metadata.version, 1.0)])
+    header = msgspec.structs.replace(segment.headers[0], downloaded_bytes=downloaded_bytes)
+    segment = msgspec.structs.replace(segment, time_seconds=day * DAY_SECONDS, headers=[header])
+    assert coordinator.apply_record(segment)
+    coordinator.upload_updates(("b", coordinator.state.metadata.version, 1.0))
+    coordinator.publish_version()
+    coordinator.upload_updates(("b", coordinator.state.metadata.version, 1.0))
+    coordinator.publish_version()
+
+
+def test_reply_at_format_1_has_no_new_field():
+    state = MemoryCoordinator(format_version=1).state
+    assert build_check_in(state, FEATURES, 0.0) == build_check_in(state, frozenset(), 0.0)
+
+
+def test_month_follows_the_utc_calendar():
+    start, end = (datetime(2028, month, 1, tzinfo=UTC).timestamp() for month in (2, 3))
+    assert get_month(start) == get_month(end - 0.5) == (start, end)
+
+
+def test_usage_adds_up_within_a_month_and_restarts_with_the_next():
+    coordinator = MemoryCoordinator()
+
+    def get_downloaded_bytes(day):
+        return get_monthly_bytes(coordinator.state.devices.get_rows(), day * DAY_SECONDS)[1][0]
+
+    # A sixteenth for framing and three requests of 2,500 bytes make 1,708 KiB.
+    upload_update(coordinator, 1, 1600 * 1024)
+    upload_update(coordinator, 30, 1600 * 1024)
+    assert (get_downloaded_bytes(30), get_downloaded_bytes(31)) == (2 * 1708 * 1024, 0)
+    upload_update(coordinator, 31, 1600 * 1024)
+    assert get_downloaded_bytes(31) == 1708 * 1024
+
+
+@pytest.mark.parametrize(("day", "is_waiting"), [(1, True), (10, True), (11, False), (31, False)])
+def test_allowance_accrues_over_the_month(day, is_waiting):
+    scheduling = SchedulingSettings(monthly_data_cap_bytes=100_000_000)
+    coordinator = MemoryCoordinator(Settings(policy=MEAN_POLICY, scheduling=scheduling))
+    # With framing this is half of the 60 MB for jobs, which accrues after a third of January.
+    upload_update(coordinator, 0, 28_200_000)
+    state = coordinator.state
+    device, now_seconds = state.find_device("a"), day * DAY_SECONDS
+    wait_seconds = compute_wait_seconds(state, JobAdmission(), device, FEATURES, now_seconds)
+    assert (wait_seconds > 0) == is_waiting
+    assert wait_seconds <= DAY_SECONDS
