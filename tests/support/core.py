@@ -74,6 +74,9 @@ class MemoryCoordinator:
     def create_initial_state(self):
         return create_state(**self._initial)
 
+    def get_time(self):
+        return float(len(self.log))
+
     def apply_record(self, record):
         record = records.decode_record(
             records.encode_record(record, self.state.metadata.format_version)
@@ -111,14 +114,14 @@ class MemoryCoordinator:
             )
             data += payload
         incarnation = self.state.metadata.incarnations[node]
-        now = float(len(self.log))
+        now = self.get_time()
         return records.SegmentRecord(node, incarnation, now, self.store_bytes(data), headers)
 
     def compute_totals(self, plan):
         return sum_segments(self.schema, build_segment_tasks(plan), self.contents.get)[0]
 
     def prepare_publication(self, node="first", unreadable_sequences=()):
-        selection = select_updates(self.state, float(len(self.log)))
+        selection = select_updates(self.state, self.get_time())
         selection = exclude_segments(selection, unreadable_sequences, unreadable_sequences)
         if len(selection.numbers) == 0:
             return None
@@ -142,7 +145,7 @@ class MemoryCoordinator:
         return records.RollbackRecord(
             node,
             metadata.incarnations[node],
-            float(len(self.log)),
+            self.get_time(),
             entry.version,
             entry.training,
             entry.inference,
