@@ -1,16 +1,20 @@
 """The benchmark commands. Each prints its figures as a last line of JSON."""
 
+import os
 import sys
 from collections.abc import Callable
+from pathlib import Path
+from typing import Annotated
 
 import typer
 
-from benchmarks import burst, devices, history, relay, remote, rooflines, throughput
+from benchmarks import burst, devices, history, overload, relay, remote, rooflines, throughput
 from benchmarks.load.results import CheckFailedError
 from fedpace.errors import FedpaceError
 
 _COMMANDS: dict[str, Callable[..., None]] = {
     "throughput": throughput.measure_throughput,
+    "overload": overload.measure_overload,
     "burst": burst.measure_burst,
     "devices": devices.measure_devices,
     "seals": history.measure_seals,
@@ -28,8 +32,19 @@ _COMMANDS: dict[str, Callable[..., None]] = {
 }
 
 
+def set_server_source(
+    server_source: Annotated[
+        Path | None,
+        typer.Option(help="Run the nodes from this src/, such as an earlier release's."),
+    ] = None,
+) -> None:
+    if server_source is not None:
+        os.environ["PYTHONPATH"] = str(server_source.absolute())
+
+
 def main() -> None:
     app = typer.Typer(help=__doc__, add_completion=False, pretty_exceptions_enable=False)
+    app.callback()(set_server_source)
     for name, function in _COMMANDS.items():
         app.command(name)(function)
     try:

@@ -40,6 +40,8 @@ def measure_burst(
     kind: BurstKind = BurstKind.FAILOVER,
     expects_continue: Annotated[bool, Option("--expect/--no-expect")] = True,
     device_count: options.DeviceCount = 15_000,
+    uses_tls: options.UsesTls = True,
+    is_compact: options.IsCompact = True,
     node_count: options.NodeCount = 3,
     server_cpu_count: options.ServerCpuCount = 12,
     process_count: options.ProcessCount = 4,
@@ -50,6 +52,7 @@ def measure_burst(
     """Time from the first attempt to the final answer, when all devices upload at once."""
     server_cpus, load_cpus = split_cpus(server_cpu_count)
     arguments = [f"--nodes={node_count}", "--parameter-count=50000", *(init_options or [])]
+    arguments.append(installation.format_tls_option(uses_tls))
     if kind is BurstKind.STALE:
         arguments.append(f"--set=max_staleness={_STALE_MAX_STALENESS}")
     with installation.run_local_cluster(parent_directory, server_cpus, arguments) as cluster:
@@ -64,6 +67,7 @@ def measure_burst(
             expects_continue,
             _SLOW_LINK_KILOBITS_PER_SECOND if kind is BurstKind.SLOW else None,
             "too_stale" if kind is BurstKind.STALE else None,
+            is_compact,
         )
         start_time, stop_path = time.time() + START_DELAY_SECONDS, directory / "stop-probes"
         plan = LoadPlan(directory, workload, start_time, process_count, load_cpus, seed)

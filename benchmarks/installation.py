@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import os
 import subprocess
 import sys
 import tempfile
@@ -17,7 +18,6 @@ from benchmarks.load.results import CheckFailedError
 from benchmarks.resources import Sampler, pin_to_cpus
 from fedpace.deployment.connection import Connection, load_connection
 from fedpace.deployment.launcher import LocalCluster
-from fedpace.policy.interface import PolicySpec
 from fedpace.protocol.messages import CheckIn
 
 _HTTP_TIMEOUT_SECONDS = 10.0
@@ -32,15 +32,20 @@ def run_command(*arguments: str | Path) -> str:
     return process.stdout
 
 
+def format_tls_option(uses_tls: bool) -> str:
+    return f"--tls={'on' if uses_tls else 'proxy'}"
+
+
 def initialize_installation(directory: Path, options: Sequence[str]) -> None:
     """Run `fedpace init` for the default policy, no update budget and a version every 1 to 2 s.
 
     `options` are further arguments, and take precedence.
     """
     settings = ["minimum_interval_seconds=1", "maximum_interval_seconds=2"]
-    # Early commits have FedBuff as their default policy, and it has no update budget.
-    if PolicySpec().name == "fedpace":
-        settings.append("policy.options.update_budget=false")
+    settings.append("policy.options.update_budget=false")
+    source_directory = Path(os.environ.get("PYTHONPATH", ""))
+    if not (source_directory / "fedpace" / "storage").is_dir():  # Release 0.1.0 has no job rate.
+        settings.append("scheduling.job_rate_per_second=0")
     run_command("init", directory, *(f"--set={setting}" for setting in settings), *options)
 
 

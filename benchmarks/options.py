@@ -19,7 +19,13 @@ DeviceCount = Annotated[int, Option("--devices", min=1, help="Device identities.
 ParameterCount = Annotated[int, Option("--parameters", min=8, help="float32 values per model.")]
 Concurrency = Annotated[int, Option(min=1, help="Closed loop: cycles in progress.")]
 Rate = Annotated[float | None, Option(min=1, help="Open loop: Poisson cycles per second.")]
-Reconnects = Annotated[bool, Option("--reconnect", help="Use a new connection for each cycle.")]
+Reconnects = Annotated[
+    bool, Option("--reconnect/--keep-alive", help="Use a new connection for each cycle.")
+]
+UsesTls = Annotated[bool, Option("--tls/--no-tls", help="On the device port.")]
+IsCompact = Annotated[
+    bool, Option("--compact/--float32", help="The encodings that check-in offers, or float32.")
+]
 AuditStride = Annotated[int, Option(min=1, help="Look up every Nth final receipt.")]
 Seed = Annotated[int, Option(min=0, help="Of the traffic and the payloads.")]
 StartTime = Annotated[float, Option(help="Unix time of second 0, the same on every machine.")]

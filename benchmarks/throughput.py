@@ -26,7 +26,10 @@ def measure_throughput(
     parameter_count: options.ParameterCount = 50_000,
     concurrency: options.Concurrency = 256,
     rate: options.Rate = None,
-    reconnects: options.Reconnects = False,
+    reconnects: options.Reconnects = True,
+    uses_tls: options.UsesTls = True,
+    is_compact: options.IsCompact = True,
+    audit_stride: options.AuditStride = 1,
     process_count: options.ProcessCount = 2,
     seed: options.Seed = 0,
     parent_directory: options.ParentDirectory = None,
@@ -37,14 +40,19 @@ def measure_throughput(
 ) -> None:
     """Cycles per second, latency, CPU and memory; then every receipt and `verify`."""
     server_cpus, load_cpus = split_cpus(server_cpu_count)
-    workload = Cycles(duration_seconds, device_count, concurrency, rate, reconnects)
+    workload = Cycles(
+        duration_seconds, device_count, concurrency, rate, reconnects, is_compact=is_compact
+    )
     arguments = [f"--nodes={node_count}", f"--parameter-count={parameter_count}"]
+    arguments.append(installation.format_tls_option(uses_tls))
     with installation.run_local_cluster(
         parent_directory, server_cpus, [*arguments, *(init_options or [])]
     ) as cluster:
         process_ids = installation.get_process_ids(cluster)
         start_time = time.time() + START_DELAY_SECONDS + workload.warm_up_seconds
-        plan = LoadPlan(cluster.directory, workload, start_time, process_count, load_cpus, seed)
+        plan = LoadPlan(
+            cluster.directory, workload, start_time, process_count, load_cpus, seed, audit_stride
+        )
         run = LoadRun(plan)
         with (
             create_memory_sampler(lambda: process_ids) as memory,

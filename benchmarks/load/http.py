@@ -153,9 +153,16 @@ class ConnectionPool:
         self._loop = asyncio.get_running_loop()
 
     async def send_request(
-        self, request: Request, timeout_seconds: float, consume_body: BodyConsumer | None = None
+        self,
+        request: Request,
+        timeout_seconds: float,
+        consume_body: BodyConsumer | None = None,
+        own_connections: list[HttpConnection] | None = None,
     ) -> Response:
-        connection = self._pop_idle_connection() or await self._connect(timeout_seconds)
+        """With `own_connections`, the idle connections are those instead of the shared ones."""
+        idle_connections = self._idle_connections if own_connections is None else own_connections
+        connection = self._pop_idle_connection(idle_connections)
+        connection = connection or await self._connect(timeout_seconds)
         self.active_count += 1
         try:
             response = await connection.send_request(
@@ -168,14 +175,14 @@ class ConnectionPool:
             self.active_count -= 1
         if connection.is_reusable:
             connection.idle_since_seconds = self._loop.time()
-            self._idle_connections.append(connection)
+            idle_connections.append(connection)
         else:
             connection.close()
         return response
 
-    def _pop_idle_connection(self) -> HttpConnection | None:
-        while self._idle_connections:
-            connection = self._idle_connections.pop()
+    def _pop_idle_connection(self, connections: list[HttpConnection]) -> HttpConnection | None:
+        while connections:
+            connection = connections.pop()
             idle_seconds = self._loop.time() - connection.idle_since_seconds
             if connection.is_reusable and idle_seconds < _MAX_IDLE_SECONDS:
                 return connection

@@ -14,7 +14,7 @@ from pathlib import Path
 import msgspec
 import xxhash
 
-from benchmarks.load.http import BodyConsumer, ConnectionPool, Request, Response
+from benchmarks.load.http import BodyConsumer, ConnectionPool, HttpConnection, Request, Response
 from benchmarks.load.results import CheckFailedError, LoadResult
 from benchmarks.load.traffic import Payload
 from fedpace.deployment.connection import load_connection
@@ -43,6 +43,16 @@ class Device:
     device_id: str
     headers: str
     node_index: int  # The node that answered last; a failure moves the device to the next one.
+    # The device's own connection, to the node at `node_index`. None: it uses shared connections.
+    connections: list[HttpConnection] | None = None
+
+    def close_connections(self) -> None:
+        while self.connections:
+            self.connections.pop().close()
+
+
+class AttemptFailedError(Exception):
+    """A session without retries got a temporary refusal, or no response. It names the cause."""
 
 
 class LoadSession:
@@ -58,6 +68,7 @@ class LoadSession:
         self._highest_version = 0
         self._checksums: dict[str, int] = {}
         self._acknowledgements = bytearray()
+        self.makes_retries, self.timeout_seconds = True, _REQUEST_TIMEOUT_SECONDS
         self.random = random.Random(seed)
         self.result = LoadResult()
 
@@ -68,10 +79,17 @@ class LoadSession:
         now_seconds = self.get_time()
         self.result.add_latency(name, now_seconds, now_seconds - start_seconds)
 
+    def choose_node(self) -> int:
+        return self.random.randrange(len(self._pools))
+
     def create_device(self, index: int) -> Device:
-        device_id = f"meter-{index}"
-        headers = f"Authorization: Bearer {self._connection.get_device_token(device_id)}\r\n"
-        return Device(index, device_id, headers, self.random.randrange(len(self._pools)))
+        self.change_identity(device := Device(0, "", "", self.choose_node()), index)
+        return device
+
+    def change_identity(self, device: Device, index: int) -> None:
+        device.index, device.device_id = index, f"meter-{index}"
+        token = self._connection.get_device_token(device.device_id)
+        device.headers = f"Authorization: Bearer {token}\r\n"
 
     def balance_device(self, device: Device) -> None:
         """Move the device to a random node if that is less busy, as a load balancer would."""
@@ -79,8 +97,9 @@ class LoadSession:
         if self._pools[index].active_count < self._pools[device.node_index].active_count:
             device.node_index = index
 
-    async def check_in(self, device: Device) -> CheckIn:
-        request = Request("GET", f"{self._prefix}/check-in/{device.device_id}", device.headers)
+    async def check_in(self, device: Device, *, is_compact: bool = False) -> CheckIn:
+        headers = device.headers + (f"{messages.FEATURES_HEADER}: compact\r\n" * is_compact)
+        request = Request("GET", f"{self._prefix}/check-in/{device.device_id}", headers)
         minimum_version, start_seconds = self._highest_version, self.get_time()
         response = await self._send_with_retries(device, request)
         self.record_latency("check_in", start_seconds)
@@ -93,8 +112,12 @@ class LoadSession:
     async def download_model(self, device: Device, check_in: CheckIn) -> None:
         """Check a version's SHA-256 once, and later downloads against that copy's XXH3."""
         path = f"{self._prefix}/versions/{check_in.version}/training"
+        if digest := check_in.compact_digest:
+            path = f"{self._prefix}/weights/{check_in.version}/{digest}"
+            self.result.add_count("compact_download_count")
+        digest = digest or check_in.digest
         request, checksum = Request("GET", path, device.headers), xxhash.xxh3_64()
-        expected_checksum, chunks = self._checksums.get(check_in.digest), list[bytes]()
+        expected_checksum, chunks = self._checksums.get(digest), list[bytes]()
 
         def start_attempt() -> BodyConsumer:
             checksum.reset()
@@ -104,12 +127,12 @@ class LoadSession:
         _require_success(request, await self._send_with_retries(device, request, start_attempt))
         if expected_checksum is None:
             body = b"".join(chunks)
-            is_intact = hashlib.sha256(body).hexdigest() == check_in.digest
-            self._checksums[check_in.digest] = xxhash.xxh3_64_intdigest(body)
+            is_intact = hashlib.sha256(body).hexdigest() == digest
+            self._checksums[digest] = xxhash.xxh3_64_intdigest(body)
         else:
             is_intact = checksum.intdigest() == expected_checksum
         if not is_intact:
-            raise CheckFailedError(f"{path} does not match digest={check_in.digest}")
+            raise CheckFailedError(f"{path} does not match digest={digest}")
 
     async def upload_update(
         self,
@@ -124,6 +147,7 @@ class LoadSession:
         headers = (
             f"{device.headers}{messages.DIGEST_HEADER}: {payload.digest}\r\n"
             f"{messages.BASE_DIGEST_HEADER}: {base.digest}\r\n"
+            f"{messages.ENCODING_HEADER}: {payload.encoding_name}\r\n"
             f"{messages.SAMPLE_COUNT_HEADER}: {64 + device.index % 64}\r\n"
         )
         path = f"{self._prefix}/updates/{base.version}/{device.device_id}"
@@ -141,6 +165,7 @@ class LoadSession:
 
     async def audit_receipts(self, stride: int = 1) -> None:
         """Fetch the final receipt of every `stride`-th acknowledged update, from a random node."""
+        self.makes_retries = True
         acknowledgements = _ACKNOWLEDGEMENT_FORMAT.iter_unpack(self._acknowledgements)
         sample = itertools.islice(acknowledgements, 0, None, stride)
         deadline_seconds = self.get_time() + _RESOLUTION_DEADLINE_SECONDS
@@ -167,7 +192,7 @@ class LoadSession:
         request: Request,
         start_attempt: Callable[[], BodyConsumer] | None = None,
     ) -> Response:
-        timeout_seconds = _REQUEST_TIMEOUT_SECONDS
+        timeout_seconds = self.timeout_seconds
         timeout_seconds += sum(map(len, request.body)) / (request.bytes_per_second or math.inf)
         deadline_seconds = self.get_time() + _RETRY_DEADLINE_SECONDS
         backoff_seconds = _FIRST_BACKOFF_SECONDS
@@ -175,7 +200,10 @@ class LoadSession:
             delay_seconds = self.random.random() * backoff_seconds
             try:
                 response = await self._pools[device.node_index].send_request(
-                    request, timeout_seconds, start_attempt() if start_attempt else None
+                    request,
+                    timeout_seconds,
+                    start_attempt() if start_attempt else None,
+                    device.connections,
                 )
             except OSError as error:
                 cause = type(error).__name__
@@ -184,6 +212,9 @@ class LoadSession:
                     return response
                 refusal = _REFUSAL_DECODER.decode(response.body)
                 cause, delay_seconds = refusal.reason, refusal.retry_after_seconds or delay_seconds
+            device.close_connections()
+            if not self.makes_retries:
+                raise AttemptFailedError(cause)
             self.result.add_count(f"retry_after_{cause}_count")
             # A random other node, so that a dead node's share is spread evenly.
             step = self.random.randint(1, max(1, len(self._pools) - 1))

@@ -1,11 +1,13 @@
 """Which device acts next, and what it uploads."""
 
 import hashlib
-import struct
 from collections.abc import Iterator
 from typing import NamedTuple
 
 import numpy as np
+
+from fedpace.model.encoding import Encoding, encode_vector
+from fedpace.model.schema import ModelSchema, TensorSpec
 
 # With this log-normal shape, the busiest 1% of the devices make about 20% of the check-ins.
 _ACTIVITY_SIGMA = 1.5
@@ -13,12 +15,13 @@ _SAMPLE_BATCH_SIZE = 4096
 _PAYLOAD_POOL_BYTES = 4 << 20
 _MAX_POOL_SIZE = 64
 _VALUE_SCALE = 1e-3
-_SUFFIX_FORMAT = struct.Struct("<4f")
+_SUFFIX_BYTES = 16
 
 
 class Payload(NamedTuple):
     parts: tuple[memoryview, memoryview]
     digest: str
+    encoding_name: str
 
 
 def generate_device_indexes(indexes: range, generator: np.random.Generator) -> Iterator[int]:
@@ -31,18 +34,26 @@ def generate_device_indexes(indexes: range, generator: np.random.Generator) -> I
         yield from (indexes[position] for position in positions.tolist())
 
 
-def generate_payloads(value_count: int, generator: np.random.Generator) -> Iterator[Payload]:
-    """Yield distinct float32 updates: one of several random prefixes, and four new values.
+def generate_payloads(
+    value_count: int, generator: np.random.Generator, *, is_compact: bool = False
+) -> Iterator[Payload]:
+    """Yield distinct int8 or float32 updates: one of several random prefixes, and new last values.
 
     The hash state of each prefix is kept, so a digest costs one SHA-256 block.
     """
+    schema = ModelSchema((TensorSpec("weights", (value_count,)),))
+    encoding = Encoding.INT8 if is_compact else Encoding.FLOAT32
     pool_size = min(max(2, _PAYLOAD_POOL_BYTES // (4 * value_count)), _MAX_POOL_SIZE)
-    values = generator.normal(0.0, _VALUE_SCALE, (pool_size, value_count - 4)).astype("<f4")
-    prefixes = [memoryview(row.tobytes()) for row in values]
-    pool = [(prefix, hashlib.sha256(prefix)) for prefix in prefixes]
+    values = generator.normal(0.0, _VALUE_SCALE, (pool_size, value_count)).astype("<f4")
+    prefixes = [memoryview(encode_vector(schema, row, encoding))[:-_SUFFIX_BYTES] for row in values]
+    pool, name = [(prefix, hashlib.sha256(prefix)) for prefix in prefixes], encoding.name.lower()
     while True:
-        suffix_values = generator.normal(0.0, _VALUE_SCALE, (pool_size, 4)).tolist()
-        for (prefix, prefix_hash), row in zip(pool, suffix_values, strict=True):
-            suffix, payload_hash = _SUFFIX_FORMAT.pack(*row), prefix_hash.copy()
+        suffixes = (
+            generator.integers(-64, 64, (pool_size, _SUFFIX_BYTES), np.int8)
+            if is_compact
+            else generator.normal(0.0, _VALUE_SCALE, (pool_size, _SUFFIX_BYTES // 4)).astype("<f4")
+        )
+        for (prefix, prefix_hash), suffix in zip(pool, map(bytes, suffixes), strict=True):
+            payload_hash = prefix_hash.copy()
             payload_hash.update(suffix)
-            yield Payload((prefix, memoryview(suffix)), payload_hash.hexdigest())
+            yield Payload((prefix, memoryview(suffix)), payload_hash.hexdigest(), name)

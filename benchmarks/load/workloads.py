@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import math
 from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
@@ -10,7 +11,7 @@ from typing import Protocol
 import numpy as np
 
 from benchmarks.load.results import CheckFailedError
-from benchmarks.load.session import Device, LoadSession
+from benchmarks.load.session import AttemptFailedError, Device, LoadSession
 from benchmarks.load.traffic import Payload, generate_device_indexes, generate_payloads
 from fedpace.protocol.messages import CheckIn, Receipt, Refusal
 
@@ -48,34 +49,40 @@ class Cycles:
     reconnects: bool = False  # Each cycle ends its connection, as a real device's does.
     warm_up_seconds: float = 3.0
     first_index: int = 0
+    is_compact: bool = False
+    # A cycle ends at its first failure, or after this long without a response. None: it retries.
+    attempt_timeout_seconds: float | None = None
+    uploads: bool = True  # False: a cycle is only a check-in.
 
     async def run(self, session: LoadSession, share: Share) -> None:
         devices = share.get_devices(self.device_count, self.first_index)
         indexes = generate_device_indexes(devices, share.generator)
-        payloads = await _create_payloads(session, share)
+        payloads = await _create_payloads(session, share, self.is_compact)
+        if self.attempt_timeout_seconds is not None:
+            session.makes_retries, session.timeout_seconds = False, self.attempt_timeout_seconds
         active_indexes: set[int] = set()
 
         async def run_cycle(start_seconds: float) -> None:
             """Check in with one device after another until one is told to train."""
-            while True:
+            device = Device(0, "", "", session.choose_node())
+            device.connections = [] if self.reconnects else None
+            if self.rate is None:  # Or all cycles would collect at the slowest machine.
+                session.balance_device(device)
+            is_finished = False
+            while not is_finished:
                 index = next(index for index in indexes if index not in active_indexes)
                 active_indexes.add(index)
-                device = session.create_device(index)
-                if self.rate is None:  # Or all cycles would collect at the slowest machine.
-                    session.balance_device(device)
-                check_in = await session.check_in(device)
-                if check_in.action == "train":
-                    break
-                active_indexes.remove(index)
-                session.result.add_count("wait_count")
-            await session.download_model(device, check_in)
-            if self.reconnects:
-                device.headers += "Connection: close\r\n"
-            upload_seconds = session.get_time()
-            _require_receipt(await session.upload_update(device, check_in, next(payloads)))
-            session.record_latency("acknowledgement", upload_seconds)
+                session.change_identity(device, index)
+                try:
+                    is_finished = await self._run_job(session, device, payloads)
+                except AttemptFailedError as error:
+                    session.result.add_count(f"failed_with_{error}_count")
+                    session.record_latency("refusal", start_seconds)
+                    return
+                finally:
+                    active_indexes.remove(index)
             session.record_latency("cycle", start_seconds)
-            active_indexes.remove(index)
+            device.close_connections()
 
         async def repeat_cycles() -> None:
             while (now_seconds := session.get_time()) < self.duration_seconds:
@@ -93,6 +100,24 @@ class Cycles:
                 group.create_task(run_cycle(start_seconds))
                 start_seconds += session.random.expovariate(self.rate / share.count)
 
+    async def _run_job(
+        self, session: LoadSession, device: Device, payloads: Iterator[Payload]
+    ) -> bool:
+        """Return False if the device is told to wait."""
+        check_in = await session.check_in(device, is_compact=self.is_compact)
+        if not self.uploads:
+            return True
+        if check_in.action != "train":
+            session.result.add_count("wait_count")
+            return False
+        await session.download_model(device, check_in)
+        if self.reconnects:
+            device.headers += "Connection: close\r\n"
+        upload_seconds = session.get_time()
+        _require_receipt(await session.upload_update(device, check_in, next(payloads)))
+        session.record_latency("acknowledgement", upload_seconds)
+        return True
+
 
 @dataclass(frozen=True)
 class Burst:
@@ -106,16 +131,19 @@ class Burst:
     expects_continue: bool
     link_kilobits_per_second: tuple[float, float] | None = None
     expected_reason: str | None = None  # None: every upload must be acknowledged.
+    is_compact: bool = False
 
     async def run(self, session: LoadSession, share: Share) -> None:
-        payloads = generate_payloads(self.base.length // 4, share.generator)
+        payloads = generate_payloads(
+            self.base.length // 4, share.generator, is_compact=self.is_compact
+        )
         devices = [session.create_device(index) for index in share.get_devices(self.device_count)]
 
         async def upload_update(device: Device, payload: Payload) -> None:
             speeds, rate, transfer_seconds = self.link_kilobits_per_second, None, 0.0
             if speeds:
                 rate = session.random.uniform(*speeds) * _BYTES_PER_KILOBIT
-                transfer_seconds = self.base.length / rate
+                transfer_seconds = sum(map(len, payload.parts)) / rate
             device.headers += "Connection: close\r\n"
             answer = await session.upload_update(
                 device,
@@ -141,6 +169,7 @@ class CheckInProbes:
     rate: float
     first_index: int
     stop_path: Path
+    duration_seconds: float = math.inf
 
     async def run(self, session: LoadSession, share: Share) -> None:
         await asyncio.sleep(-session.get_time())
@@ -154,10 +183,27 @@ class CheckInProbes:
 
         async with asyncio.TaskGroup() as group:
             for index in itertools.count(self.first_index + share.index, share.count):
-                if self.stop_path.exists():
+                if self.stop_path.exists() or session.get_time() > self.duration_seconds:
                     return
                 group.create_task(check_in(index))
                 await asyncio.sleep(session.random.expovariate(self.rate / share.count))
+
+
+@dataclass(frozen=True)
+class CheckInBurst:
+    """At second 0, every device opens a connection and checks in, as on a full clock minute."""
+
+    device_count: int
+
+    async def run(self, session: LoadSession, share: Share) -> None:
+        async def check_in(device: Device) -> None:
+            device.headers += "Connection: close\r\n"
+            await session.check_in(device)
+            session.record_latency("cycle", 0.0)
+
+        devices = [session.create_device(index) for index in share.get_devices(self.device_count)]
+        await asyncio.sleep(-session.get_time())
+        await asyncio.gather(*map(check_in, devices))
 
 
 @dataclass(frozen=True)
@@ -184,9 +230,11 @@ class Enrollment:
         await asyncio.gather(*(upload_batches() for _ in share.get_devices(self.concurrency)))
 
 
-async def _create_payloads(session: LoadSession, share: Share) -> Iterator[Payload]:
+async def _create_payloads(
+    session: LoadSession, share: Share, is_compact: bool = False
+) -> Iterator[Payload]:
     check_in = await session.check_in(session.create_device(share.index))
-    return generate_payloads(check_in.length // 4, share.generator)
+    return generate_payloads(check_in.length // 4, share.generator, is_compact=is_compact)
 
 
 def _require_receipt(answer: Receipt | Refusal) -> None:

@@ -49,6 +49,10 @@ class Activity:
     def get_recent_updates(self) -> Rows:
         return self._updates[: self._update_count]
 
+    def record_refused_connection(self) -> None:
+        self.refusal_counts[Reason.OVERLOADED] += 1
+        self.response_counts["connection", HTTP_STATUS[Reason.OVERLOADED]] += 1
+
     def record_refusal(self, refusal: RecentRefusal, delay_seconds: float) -> None:
         self.recent_refusals.append(refusal)
         if HTTP_STATUS[refusal.reason] not in RETRYABLE_STATUSES:

@@ -5,12 +5,13 @@ Here unread bytes stay in the kernel, where TCP flow control holds the sender ba
 """
 
 import asyncio
+import functools
 import math
 import os
 import select
 import socket
 import ssl
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
 from typing import Any, TypeVar, cast
@@ -27,6 +28,7 @@ _RECORD_BYTES = 16 << 10
 _TCP_CORK: int | None = getattr(socket, "TCP_CORK", None)
 # OpenSSL releases the GIL for a whole handshake step or write. No call in these threads blocks.
 _TLS_THREADS = ThreadPoolExecutor(min(os.cpu_count() or 1, 4), "tls")
+_STREAM_TYPE = int(socket.SOCK_STREAM)
 
 
 class SocketStream:
@@ -34,6 +36,9 @@ class SocketStream:
 
     Methods raise OSError. After a TimeoutError from a read, the stream is still usable.
     """
+
+    # A process that shares the cores with others gains nothing from threads, and clears this.
+    uses_threads = True
 
     def __init__(self, stream_socket: socket.socket) -> None:
         stream_socket.setblocking(False)
@@ -71,6 +76,18 @@ class SocketStream:
     async def accept_socket(self) -> socket.socket:
         """Return the next connection of a listening socket."""
         return (await self._call_socket(math.inf, self._socket.accept))[0]
+
+    def accept_waiting_sockets(self, max_count: int) -> Iterator[socket.socket]:
+        """Yield the connections that a listening socket has now."""
+        # `accept` converts the listener's family and type to enums on every call.
+        listener: Any = self._socket
+        with suppress(BlockingIOError):
+            for _ in range(max_count):
+                yield socket.socket(self._family, _STREAM_TYPE, 0, listener._accept()[0])
+
+    @functools.cached_property
+    def _family(self) -> int:
+        return self._socket.family
 
     async def receive_socket(self) -> socket.socket:
         """Return the next socket that `socket.send_fds` has sent to this Unix socket."""
@@ -203,6 +220,8 @@ class SocketStream:
     async def _call_in_thread(
         self, function: Callable[..., _Result], *arguments: object
     ) -> _Result:
+        if not self.uses_threads:
+            return function(*arguments)
         self._thread_call = _TLS_THREADS.submit(function, *arguments)
         try:
             result: _Result = await asyncio.wrap_future(self._thread_call)

@@ -1,6 +1,7 @@
 """Both ends of establishing a SocketStream: a server that accepts them, and a connect call."""
 
 import asyncio
+import math
 import resource
 import socket
 import ssl
@@ -12,7 +13,7 @@ import structlog
 
 from fedpace.errors import InputError
 from fedpace.runtime.handler_errors import report_handler_error
-from fedpace.runtime.slots import NewestFirstSlots
+from fedpace.transport.connection_queue import ConnectionQueue
 from fedpace.transport.socket_stream import SocketStream
 
 # A reconnect burst opens 15,000 connections at once. The kernel caps this at net.core.somaxconn.
@@ -21,8 +22,9 @@ _BACKLOG = 32_768
 _MAX_CONNECTION_COUNT = 32_768
 # Left to files, peers and etcd, however many devices connect.
 _RESERVED_DESCRIPTOR_COUNT = 1024
-# Small, so that processes that share a listener also share a burst.
-_ACCEPT_BATCH_SIZE = 16
+# Per iteration of the event loop. Accepting is cheap, and keeps the kernel's backlog from
+# overflowing, which would delay a client by seconds without telling it.
+_ACCEPT_BATCH_SIZE, _START_BATCH_SIZE = 256, 8
 _POLL_SECONDS = 0.02
 _HANDSHAKE_TIMEOUT_SECONDS = 60.0
 # Per server. It bounds the work ahead of a replication write or a peer's handshake in the threads.
@@ -82,6 +84,11 @@ def _compute_connection_limit(process_count: int) -> int:
     return min(descriptor_count - reserved_count, max_count)
 
 
+async def _report_accept_error(error: OSError) -> None:
+    _logger.warning("cannot accept a connection", cause=str(error))
+    await asyncio.sleep(_POLL_SECONDS)
+
+
 class StreamServer:
     """Runs `serve_stream` for each connection, and closes it on return or after an OSError.
 
@@ -96,17 +103,27 @@ class StreamServer:
     ) -> None:
         self._context, self._serve_stream = context, serve_stream
         self._divert_stream = divert_stream
-        self._handshake_slots = NewestFirstSlots(_MAX_HANDSHAKE_COUNT)
+        self._handshake_slots = asyncio.Semaphore(_MAX_HANDSHAKE_COUNT)
+        self._handshake_count, self._handshake_finished = 0, asyncio.Event()
         self._streams: dict[asyncio.Task[None], SocketStream] = {}
         self._listeners: dict[asyncio.Task[NoReturn], SocketStream] = {}
 
-    def start_accepting(self, listener_socket: socket.socket, process_count: int = 1) -> None:
-        listener, max_count = (
-            SocketStream(listener_socket),
-            _compute_connection_limit(process_count),
-        )
-        task = asyncio.create_task(self._accept_connections(listener.accept_socket, max_count))
-        self._listeners[task] = listener
+    def start_accepting(
+        self,
+        listener_socket: socket.socket,
+        queue: ConnectionQueue | None = None,
+        process_count: int = 1,
+    ) -> None:
+        """Without a `queue`, every connection starts at once."""
+        listener = SocketStream(listener_socket)
+        max_count = _compute_connection_limit(process_count)
+        self._listeners[
+            asyncio.create_task(
+                self._accept_connections(listener.accept_socket, max_count)
+                if queue is None
+                else self._queue_connections(listener, queue, max_count)
+            )
+        ] = listener
 
     def start_receiving(self, unix_socket: socket.socket) -> None:
         """Serve the connections whose descriptors another process sends."""
@@ -131,19 +148,43 @@ class StreamServer:
         self, accept_socket: Callable[[], Awaitable[socket.socket]], max_count: int
     ) -> NoReturn:
         while True:
-            for _ in range(_ACCEPT_BATCH_SIZE):
-                while len(self._streams) >= max_count:
-                    await asyncio.sleep(_POLL_SECONDS)
-                try:
-                    stream = SocketStream(await accept_socket())
-                except OSError as error:
-                    _logger.warning("cannot accept a connection", cause=str(error))
-                    await asyncio.sleep(_POLL_SECONDS)
-                    continue
-                task = asyncio.create_task(self._serve_connection(stream))
-                self._streams[task] = stream
-                task.add_done_callback(self._close_stream)
+            while len(self._streams) >= max_count:
+                await asyncio.sleep(_POLL_SECONDS)
+            try:
+                self._start_connection(await accept_socket())
+            except OSError as error:
+                await _report_accept_error(error)
             await asyncio.sleep(0)
+
+    async def _queue_connections(
+        self, listener: SocketStream, queue: ConnectionQueue, max_count: int
+    ) -> NoReturn:
+        with closing(queue):
+            while True:
+                if queue and self._handshake_count >= 2 * _MAX_HANDSHAKE_COUNT:
+                    self._handshake_finished.clear()
+                    await self._handshake_finished.wait()
+                elif queue:
+                    await asyncio.sleep(0)
+                elif len(self._streams) >= max_count:
+                    await asyncio.sleep(_POLL_SECONDS)
+                else:
+                    await listener.wait_for_input(math.inf)
+                count = min(_ACCEPT_BATCH_SIZE, max_count - len(self._streams) - len(queue))
+                try:
+                    for stream_socket in listener.accept_waiting_sockets(count):
+                        queue.add_socket(stream_socket)
+                except OSError as error:
+                    await _report_accept_error(error)
+                count = min(_START_BATCH_SIZE, 2 * _MAX_HANDSHAKE_COUNT - self._handshake_count)
+                for stream_socket in queue.take_sockets(count):
+                    self._start_connection(stream_socket)
+
+    def _start_connection(self, stream_socket: socket.socket) -> None:
+        stream = SocketStream(stream_socket)
+        task = asyncio.create_task(self._serve_connection(stream))
+        self._streams[task] = stream
+        task.add_done_callback(self._close_stream)
 
     async def _serve_connection(self, stream: SocketStream) -> None:
         try:
@@ -159,10 +200,15 @@ class StreamServer:
         await stream.wait_for_input(deadline)
         if self._divert_stream(stream):
             raise ConnectionAbortedError("another process serves the connection")
-        async with self._handshake_slots.hold_slot(deadline):
-            if stream.is_closed_by_peer():
-                raise ConnectionResetError("the client left before its handshake")
-            await stream.start_tls(context)
+        self._handshake_count += 1
+        try:
+            async with self._handshake_slots:
+                if stream.is_closed_by_peer():
+                    raise ConnectionResetError("the client left before its handshake")
+                await stream.start_tls(context)
+        finally:
+            self._handshake_count -= 1
+            self._handshake_finished.set()
         await stream.finish_handshake(deadline)
 
     def _close_stream(self, task: asyncio.Task[None]) -> None:

@@ -6,11 +6,10 @@ read from the applied state.
 
 import time
 
-from fedpace.errors import UnavailableError
 from fedpace.extents.store import ExtentStore
 from fedpace.history.seal_reader import SealReader
 from fedpace.ledger.devices import Device
-from fedpace.ledger.records import SegmentRecord, UpdateHeader
+from fedpace.ledger.records import UpdateHeader
 from fedpace.ledger.state import LedgerState
 from fedpace.protocol.admin_messages import RecentRefusal
 from fedpace.protocol.messages import Receipt
@@ -80,14 +79,8 @@ class Admission:
         return receipt
 
     async def _commit_segment(self, segment: StoredSegment) -> list[Receipt | None]:
-        replica, start_time = self._replica, time.monotonic()
-        now = replica.clock.get_time()
-        if not await replica.commit_record(
-            SegmentRecord(
-                replica.node_name, segment.incarnation, now, segment.extent, segment.headers
-            )
-        ):
-            raise UnavailableError(f"this node's incarnation={segment.incarnation} was fenced")
+        start_time = time.monotonic()
+        await self._replica.commit_segment(segment.incarnation, (segment.extent, segment.headers))
         reach_failpoint("upload.after_append")
         self._activity.commit_seconds.observe(segment.write_seconds + time.monotonic() - start_time)
         return [self._find_new_receipt(header) for header in segment.headers]

@@ -36,6 +36,10 @@ _MAX_CONCURRENT_SEGMENTS = 6
 # Hashing releases the GIL. For less than this, a switch of threads costs more than it frees.
 _INLINE_BYTES = 512 << 10
 _VALIDATION_THREAD_COUNT = 2
+# A worker has no idle core for a thread, which only keeps a large model from blocking its loop.
+_WORKER_INLINE_BYTES = _SEGMENT_BYTES
+# Each segment costs three fsyncs, and every worker writes its own.
+_WORKER_INTERVAL_SECONDS = 0.01
 
 
 @dataclass(slots=True)
@@ -49,17 +53,26 @@ class _Upload:
 
 class SegmentWriter:
     def __init__(
-        self, schema: ModelSchema, reader: ViewReader, store: ExtentStore, ledger: Channel
+        self,
+        schema: ModelSchema,
+        reader: ViewReader,
+        store: ExtentStore,
+        ledger: Channel,
+        is_in_worker: bool,
     ) -> None:
         self._schema, self._reader, self._store, self._ledger = schema, reader, store, ledger
         max_payload_length = get_max_payload_length(schema)
         self._threads = ThreadPoolExecutor(_VALIDATION_THREAD_COUNT, "validation")
+        self._inline_bytes = _WORKER_INLINE_BYTES if is_in_worker else _INLINE_BYTES
+        minimum_seconds = _WORKER_INTERVAL_SECONDS if is_in_worker else 0.0
         self._throttle = CommitThrottle(reader.shared)
         self._batcher = Batcher(
             self._write_segment,
             max_batch_size=min(max(_SEGMENT_BYTES // max_payload_length, 1), _MAX_HEADER_COUNT),
             max_concurrent_batches=_MAX_CONCURRENT_SEGMENTS,
-            get_interval_seconds=lambda: compute_batch_interval(len(reader.view.members)),
+            get_interval_seconds=lambda: max(
+                compute_batch_interval(len(reader.view.members)), minimum_seconds
+            ),
             wait_before_batch=self._throttle.wait_before_commit,
         )
 
@@ -74,7 +87,7 @@ class SegmentWriter:
         """
         arguments = self._schema, payload, request.encoding
         # Right after its arrival the payload is in the CPU cache, and its norm costs little.
-        if len(payload) <= _INLINE_BYTES:
+        if len(payload) <= self._inline_bytes:
             norm = _compute_norm(*arguments)
         else:
             norm = await asyncio.wrap_future(self._threads.submit(_compute_norm, *arguments))
@@ -87,7 +100,7 @@ class SegmentWriter:
 
     async def _write_segment(self, uploads: list[_Upload]) -> None:
         arguments = uploads, (await self._reader.read_view()).max_update_norm
-        if sum(len(upload.payload) for upload in uploads) <= _INLINE_BYTES:
+        if sum(len(upload.payload) for upload in uploads) <= self._inline_bytes:
             headers = _validate_uploads(*arguments)
         else:
             headers = await asyncio.wrap_future(self._threads.submit(_validate_uploads, *arguments))

@@ -43,12 +43,14 @@ class Ingest:
         store: ExtentStore,
         spool_files: SpoolFiles,
         ledger: Channel,
+        *,
+        is_in_worker: bool = False,
     ) -> None:
         self._schema, self._authenticator = schema, authenticator
         self._reader, self._ledger = reader, ledger
         check_free_space = store.topology.disk.space.check_free_space
         self._receiver = Receiver(limits, spool_files, ledger, check_free_space)
-        self._segment_writer = SegmentWriter(schema, reader, store, ledger)
+        self._segment_writer = SegmentWriter(schema, reader, store, ledger, is_in_worker)
 
     async def run(self) -> None:
         await self._segment_writer.run()

@@ -11,16 +11,13 @@ from fedpace.errors import FedpaceError
 _Item = TypeVar("_Item")
 
 # Every node applies every record, and every barrier is a Raft write. So all nodes together start
-# at most about 300 of each per second, and three nodes 200.
+# at most about 300 such operations per second.
 _INTERVAL_SECONDS_PER_NODE = 0.003
-_MINIMUM_CLUSTER_INTERVAL_SECONDS = 0.015
 
 
 def compute_batch_interval(node_count: int) -> float:
-    """Return the least time between a node's appends, or between its barriers."""
-    if node_count == 1:
-        return _INTERVAL_SECONDS_PER_NODE
-    return max(_INTERVAL_SECONDS_PER_NODE * node_count, _MINIMUM_CLUSTER_INTERVAL_SECONDS)
+    """Return the least time between a node's operations on the log."""
+    return _INTERVAL_SECONDS_PER_NODE * node_count
 
 
 class Batcher(Generic[_Item]):

@@ -4,6 +4,7 @@ import asyncio
 import sys
 from collections.abc import Callable
 from contextlib import aclosing, suppress
+from dataclasses import dataclass
 from typing import NoReturn
 
 import structlog
@@ -15,7 +16,9 @@ from fedpace.history.sealing import Root
 from fedpace.ledger import records
 from fedpace.ledger.machine import apply_record, decode_resolutions
 from fedpace.ledger.records import Record, decode_record, decode_value, encode_record
+from fedpace.ledger.segments import Segment, build_segment_records
 from fedpace.ledger.state import LedgerState
+from fedpace.log.etcd.gateway import NoSpaceError
 from fedpace.log.ledger_log import LedgerLog, Manifest, TrimmedError
 from fedpace.runtime.retries import retry_until_available
 from fedpace.server.activity import Activity
@@ -24,8 +27,21 @@ from fedpace.server.replica.clock import LedgerClock
 
 RETRY_SECONDS = 0.2
 _APPLY_TIMEOUT_SECONDS = 5.0
+# With one, a request would wait for the rest of an operation's round trip and then for its own.
+_MAX_CONCURRENT_OPERATIONS = 2
+# A node that has had no answer from the ledger for the interval asks, and after the timeout counts
+# as cut off. The timeout is longer than an election.
+_PROBE_INTERVAL_SECONDS, _PROBE_TIMEOUT_SECONDS = 0.5, 2.0
+_CUT_OFF_TIMEOUT_SECONDS = 0.7
 
 _logger = structlog.get_logger()
+
+
+@dataclass(slots=True)
+class _SegmentCommit:
+    incarnation: int
+    segment: Segment
+    error: FedpaceError | None = None
 
 
 class Replica:
@@ -47,6 +63,7 @@ class Replica:
         self.incarnation = 0
         # Whether the last append or barrier succeeded.
         self.has_quorum = False
+        self._is_cut_off, self._answer_count = False, 0
         self.unsealed_bytes = 0
         # From the start of the last version's step until this node applied its record.
         self.last_step_seconds = 0.0
@@ -57,11 +74,12 @@ class Replica:
         # For each record being committed, the validity of every copy applied so far.
         self._commit_results: dict[bytes, list[bool]] = {}
         self._changed = asyncio.Event()
-        self._barriers: Batcher[None] = Batcher(
-            self._run_barrier,
+        # None is a barrier. An append that starts later is a barrier too, so one operation on the
+        # log serves a whole batch.
+        self._operations: Batcher[_SegmentCommit | None] = Batcher(
+            self._run_operation,
             max_batch_size=sys.maxsize,
-            # A busy node then shares each barrier among more requests.
-            max_concurrent_batches=1,
+            max_concurrent_batches=_MAX_CONCURRENT_OPERATIONS,
             get_interval_seconds=lambda: compute_batch_interval(len(self.state.metadata.members)),
         )
 
@@ -92,7 +110,9 @@ class Replica:
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as group:
-            group.create_task(self._barriers.run())
+            group.create_task(self._operations.run())
+            if not self.is_embedded:
+                group.create_task(self._probe_quorum())
             group.create_task(self._follow_log())
 
     async def start_incarnation(self) -> None:
@@ -129,10 +149,23 @@ class Replica:
             raise UnavailableError("the record was sealed before this node applied it")
         return any(results)
 
+    async def commit_segment(self, incarnation: int, segment: Segment) -> None:
+        """Return once this node has applied a valid record of the segment."""
+        await self._operations.submit(commit := _SegmentCommit(incarnation, segment))
+        if commit.error is not None:
+            raise type(commit.error)(*commit.error.args)
+
     async def run_read_barrier(self) -> None:
         # An embedded node gave every earlier answer itself, from this state.
-        if not self.is_embedded:
-            await self._barriers.submit(None)
+        if self.is_embedded:
+            return
+        barrier = self._operations.submit(None)
+        if not self._is_cut_off:
+            return await barrier
+        try:
+            await asyncio.wait_for(barrier, _CUT_OFF_TIMEOUT_SECONDS)
+        except TimeoutError:
+            raise UnavailableError("the ledger has no quorum that this node can reach") from None
 
     async def read_manifest_sequence(self) -> int:
         return (await self._read_manifest()).sequence
@@ -147,7 +180,54 @@ class Replica:
             raise UnavailableError("the ledger log has no manifest yet")
         return manifest
 
-    async def _run_barrier(self, _: list[None]) -> None:
+    async def _probe_quorum(self) -> NoReturn:
+        while True:
+            count = self._answer_count
+            await asyncio.sleep(_PROBE_INTERVAL_SECONDS)
+            if count == self._answer_count and self.incarnation:
+                with suppress(FedpaceError, TimeoutError):
+                    await asyncio.wait_for(self._operations.submit(None), _PROBE_TIMEOUT_SECONDS)
+                if count == self._answer_count:
+                    self.has_quorum, self._is_cut_off = False, True
+
+    async def _run_operation(self, batch: list[_SegmentCommit | None]) -> None:
+        metadata, commits = self.state.metadata, dict[records.Extent, _SegmentCommit]()
+        incarnation = self.incarnation
+        closed_number = metadata.closed_file_numbers.get(self.node_name, 0)
+        for commit in filter(None, batch):
+            extent = commit.segment[0]
+            # Such a segment would void the whole record.
+            if commit.incarnation != incarnation or extent.file_number < closed_number:
+                commit.error = UnavailableError(f"file={extent.file_name} was fenced")
+            else:
+                commits[extent] = commit
+
+        async def commit_segments(record: Record) -> FedpaceError | None:
+            error = None
+            try:
+                if await self.commit_record(record):
+                    return None
+            except FedpaceError as caught_error:
+                error = caught_error.with_traceback(None)
+            for extent in record.get_extents():
+                commits[extent].error = error or UnavailableError(
+                    f"this node's incarnation={incarnation} or one of its files was fenced"
+                )
+            return error
+
+        segments, now = [commit.segment for commit in commits.values()], self.clock.get_time()
+        batch_records = build_segment_records(
+            self.node_name, incarnation, now, segments, metadata.format_version
+        )
+        errors = await asyncio.gather(*map(commit_segments, batch_records))
+        if None in errors or len(commits) == len(batch):
+            return
+        # A full log refuses appends, but still runs barriers.
+        if errors and errors[0] is not None and not isinstance(errors[0], NoSpaceError):
+            raise errors[0]
+        await self._run_barrier()
+
+    async def _run_barrier(self) -> None:
         try:
             await self._wait_until_applied(await self.log.read_head())
         except UnavailableError:
@@ -163,7 +243,8 @@ class Replica:
             raise UnavailableError(
                 f"this node has applied sequence={self.state.metadata.sequence} of {sequence}"
             ) from None
-        self.has_quorum = True
+        self.has_quorum, self._is_cut_off = True, False
+        self._answer_count += 1
 
     async def _follow_log(self) -> NoReturn:
         while True:

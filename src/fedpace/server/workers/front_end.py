@@ -78,6 +78,7 @@ class FrontEnd:
                     listener,
                     tls=tls if config.is_tls_enabled() else None,
                     max_discard_bytes=get_max_payload_length(metadata.schema),
+                    on_refusal=self.activity.record_refused_connection,
                 )
             )
         self._view_writer = ViewWriter(replica, store, shared)

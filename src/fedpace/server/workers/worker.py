@@ -35,6 +35,7 @@ from fedpace.transport.channel import SocketChannel
 from fedpace.transport.http.messages import Request, Response
 from fedpace.transport.http.server import serve_http
 from fedpace.transport.peers import PeerClient, PeerServer
+from fedpace.transport.socket_stream import SocketStream
 from fedpace.transport.tls import TlsFiles
 
 # The ledger process, etcd and the sums then get a core first, so versions stay on time.
@@ -59,6 +60,7 @@ def run_worker(
 ) -> None:
     """`replica_descriptor` delivers the connections on which peers write replicas."""
     os.nice(_NICENESS)
+    SocketStream.uses_threads = False
 
     async def run() -> None:
         shared = SharedValues.from_buffer(mmap.mmap(shared_descriptor, 0))
@@ -101,6 +103,7 @@ class _Worker:
             self._store,
             SpoolFiles(directory.spool_directory),
             ledger,
+            is_in_worker=True,
         )
         self._downloads = DownloadCache(
             authenticator, self._reader, ledger, node.limits, config.worker_count
@@ -138,6 +141,7 @@ class _Worker:
             tls=self._tls if self._config.node.is_tls_enabled() else None,
             max_discard_bytes=get_max_payload_length(self._schema),
             process_count=self._config.worker_count,
+            on_refusal=self._activity.record_refused_connection,
         )
 
     async def _handle_request(self, request: Request) -> Response:

@@ -227,6 +227,12 @@ class HttpConnection:
                 remaining_bytes -= len(await self._stream.receive_bytes(_BODY_READ_BYTES, deadline))
 
 
+def format_final_response(response: Response) -> bytes:
+    """Return the bytes of a response after which the connection closes."""
+    status, headers, body, _ = response
+    return _format_head(status, tuple(headers), len(body), False, int(time.time())) + body
+
+
 def _check_head_fields(headers: dict[str, str], is_version_1_1: bool) -> None:
     """The rules of RFC 9112 sections 3.2 and 6.1 that llhttp leaves to its caller."""
     if ", " in headers.get("host", "") or (is_version_1_1 and "host" not in headers):

@@ -1,11 +1,16 @@
 """Listens for the device and administration APIs."""
 
 import asyncio
+import functools
 import socket
 import ssl
+import time
+from collections.abc import Callable
 
-from fedpace.transport.http.connection import HttpConnection
-from fedpace.transport.http.messages import Handler
+from fedpace.protocol.reasons import Reason, RefusedError
+from fedpace.transport.connection_queue import MAX_WAIT_SECONDS, ConnectionQueue
+from fedpace.transport.http.connection import HttpConnection, format_final_response
+from fedpace.transport.http.messages import Handler, build_refusal_response
 from fedpace.transport.stream_server import StreamServer, create_listener
 from fedpace.transport.tls import TlsFiles
 
@@ -24,20 +29,33 @@ async def serve_http(
     tls: TlsFiles | None,
     max_discard_bytes: int,
     process_count: int = 1,
+    on_refusal: Callable[[], None] = lambda: None,
 ) -> None:
     """Serve until cancelled, then give the responses that are being sent a moment to finish.
 
-    `process_count` processes share `listener`, and its limit of connections.
+    `process_count` processes share `listener`, and its limit of connections. `on_refusal` runs for
+    each connection that is refused for overload.
     """
     context = None if tls is None else _create_tls_context(tls)
     server = StreamServer(
         context, lambda stream: HttpConnection(stream, handler, max_discard_bytes).serve_requests()
     )
-    server.start_accepting(listener, process_count)
+
+    def build_refusal() -> bytes:
+        return b"" if tls else _build_overload_refusal(round(time.monotonic(), 2))
+
+    server.start_accepting(listener, ConnectionQueue(build_refusal, on_refusal), process_count)
     try:
         await asyncio.Event().wait()
     finally:
         await server.close(_SHUTDOWN_SECONDS)
+
+
+@functools.lru_cache(maxsize=1)
+def _build_overload_refusal(time_seconds: float) -> bytes:
+    """The refusals of one `time_seconds` share their random Retry-After."""
+    message = f"the connection could not start within {MAX_WAIT_SECONDS:g} s"
+    return format_final_response(build_refusal_response(RefusedError(Reason.OVERLOADED, message)))
 
 
 def _create_tls_context(tls: TlsFiles) -> ssl.SSLContext:

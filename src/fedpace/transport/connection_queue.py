@@ -1,0 +1,60 @@
+"""Decides when an accepted connection starts, so that a server under overload still finishes work.
+
+A few connections start per iteration of the event loop, which gives those in progress priority.
+The newest start first, so a burst delays no later client. The oldest are refused before any TLS
+handshake, which would cost a third as much as serving them. See journal/connection-overload.md.
+"""
+
+import socket
+import time
+from collections import deque
+from collections.abc import Callable
+from contextlib import suppress
+
+import structlog
+
+MAX_WAIT_SECONDS = 1.5
+_LOG_INTERVAL_SECONDS = 10.0
+_READ_BYTES = 16 << 10
+
+_logger = structlog.get_logger()
+
+
+class ConnectionQueue:
+    """`build_refusal` returns what a refused connection is sent; if nothing, it is only closed."""
+
+    def __init__(self, build_refusal: Callable[[], bytes], on_refusal: Callable[[], None]) -> None:
+        self._build_refusal, self._on_refusal = build_refusal, on_refusal
+        self._sockets: deque[tuple[float, socket.socket]] = deque()  # With the time of arrival.
+        self._log_time, self._unlogged_count = 0.0, 0
+
+    def __len__(self) -> int:
+        return len(self._sockets)
+
+    def add_socket(self, stream_socket: socket.socket) -> None:
+        self._sockets.append((time.monotonic(), stream_socket))
+
+    def take_sockets(self, max_count: int) -> list[socket.socket]:
+        """Return the newest sockets, and refuse those of the rest that have waited too long."""
+        sockets, now = self._sockets, time.monotonic()
+        newest = [sockets.pop()[1] for _ in range(min(max_count, len(sockets)))]
+        while sockets and now - sockets[0][0] > MAX_WAIT_SECONDS:
+            self._refuse_socket(sockets.popleft()[1])
+        if self._unlogged_count and now >= self._log_time:
+            _logger.warning("overloaded: refusing connections", count=self._unlogged_count)
+            self._log_time, self._unlogged_count = now + _LOG_INTERVAL_SECONDS, 0
+        return newest
+
+    def close(self) -> None:
+        while self._sockets:
+            self._sockets.pop()[1].close()
+
+    def _refuse_socket(self, stream_socket: socket.socket) -> None:
+        self._unlogged_count += 1
+        self._on_refusal()
+        with stream_socket, suppress(OSError):
+            if refusal := self._build_refusal():
+                # Unread input would turn the close into a reset, which can destroy the refusal.
+                with suppress(BlockingIOError):
+                    stream_socket.recv(_READ_BYTES, socket.MSG_DONTWAIT)
+                stream_socket.send(refusal, socket.MSG_DONTWAIT)
