@@ -194,7 +194,7 @@ async def test_repeated_upload_replaces_an_object_only_with_durable_bytes(
     await archive.write_range("file", 0, memoryview(b"data"))
     (path,) = archive_directory.glob("file/*")
     durable_inode = path.stat().st_ino
-    monkeypatch.setattr("fedpace.extents.archive.sync_path", fail_sync)
+    monkeypatch.setattr("fedpace.runtime.durability.sync_path", fail_sync)
     with pytest.raises(UnavailableError, match="the power failed"):
         await archive.write_range("file", 0, memoryview(b"data"))
     assert [item.stat().st_ino for item in archive_directory.glob("file/*")] == [durable_inode]

@@ -18,7 +18,7 @@ async def test_hard_case_waits_for_only_current_disk(cluster: EtcdCluster):
     cluster.restore_disk("node2")
     cluster.start_nodes("node2", "node3")
     for name in ("node2", "node3"):
-        await cluster.wait_for_status(name, lambda status: status.reason.endswith("needs node1"))
+        await cluster.wait_for_status(name, lambda status: "needs node1 (" in status.reason)
         assert not cluster.list_children(name)
     cluster.start_nodes("node1")
     await cluster.verify_recovery()
