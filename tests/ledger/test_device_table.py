@@ -33,8 +33,7 @@ def test_capture_keeps_the_rows_of_its_moment():
     expected, capture = table.get_rows().copy(), table.capture_rows()
     for last_update in (1, 2):
         table.store_rows(table.find_indexes(keys[50:]), build_rows(keys[50:], last_update))
-        key = tuple(keys[7].tolist())
-        table.store_device(key, table.find_device(key)._replace(last_update=last_update))
+        table.store_row(7, build_rows(keys[7:8], last_update).item())
     blocks = [capture.copy_rows(start, start + 60) for start in (0, 60)]
     assert np.concatenate(blocks).tobytes() == expected.tobytes()
     assert table.get_rows()["last_update"].sum() == 2 * 2951

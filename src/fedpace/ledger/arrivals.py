@@ -1,6 +1,6 @@
 """Adds the admissible updates of a valid record to the device and update tables.
 
-`_add_header` defines the result. `_add_columns` computes the same bits with NumPy, for a batch in
+`_add_segment` defines the result. `_add_columns` computes the same bits with NumPy, for a batch in
 which no device appears twice; tests/ledger/test_batches.py compares them.
 """
 
@@ -8,9 +8,9 @@ import math
 
 import numpy as np
 
-from fedpace.ledger.data_usage import DataUsage, add_job, add_jobs, get_month
-from fedpace.ledger.devices import DEVICE_DTYPE, Device, compute_device_key, compute_device_keys
-from fedpace.ledger.records import BatchRecord, SegmentRecord, UpdateHeader
+from fedpace.ledger.data_usage import add_job, add_jobs, get_month
+from fedpace.ledger.devices import DEVICE_DTYPE, compute_device_key, compute_device_keys
+from fedpace.ledger.records import BatchRecord, Extent, SegmentRecord, UpdateHeader
 from fedpace.ledger.rows import Rows
 from fedpace.ledger.segments import (
     MINIMUM_COLUMN_LENGTH,
@@ -18,13 +18,14 @@ from fedpace.ledger.segments import (
     get_segment_id,
     list_segments,
 )
-from fedpace.ledger.state import LedgerState, Metadata
+from fedpace.ledger.state import LedgerState
 from fedpace.ledger.updates import UPDATE_DTYPE, Outcome
-from fedpace.model.encoding import Encoding, get_payload_length
-from fedpace.policy.budget import DeviceHistory
+from fedpace.model.encoding import Encoding
 
-_NO_HISTORY = DeviceHistory(-1, math.nan, math.nan)
-_NO_DEVICE_ROW = np.array([(0, 0, -1, *_NO_HISTORY, *DataUsage())], DEVICE_DTYPE)
+_NO_DEVICE = (0, 0, -1, -1, math.nan, math.nan, 0, 0)
+_NO_DEVICE_ROW = np.array([_NO_DEVICE], DEVICE_DTYPE)
+# Each access to an enum's member costs a tenth of a microsecond.
+_PENDING, _FLOAT32 = Outcome.PENDING.value, Encoding.FLOAT32.value
 _COPIED_COLUMNS = [
     *("base_version", "digest", "sample_count", "norm", "training_loss"),
     *("offset", "encoding", "work_fraction"),
@@ -34,49 +35,47 @@ _COPIED_COLUMNS = [
 def add_updates(state: LedgerState, record: SegmentRecord | BatchRecord) -> None:
     metadata = state.metadata
     metadata.time_seconds = max(metadata.time_seconds, record.time_seconds)
-    if isinstance(record, BatchRecord):
-        device_ids = record.device_ids
-        if MINIMUM_COLUMN_LENGTH <= len(device_ids) == len(set(device_ids)):
-            _add_columns(state, record)
-            return
-    for segment_id, (extent, headers) in list_segments(record, metadata.sequence).items():
-        for header in headers:
-            if _add_header(state, header, segment_id):
-                metadata.segments[segment_id] = extent
+    if isinstance(record, SegmentRecord):
+        _add_segment(state, metadata.sequence, record.extent, record.headers)
+    elif MINIMUM_COLUMN_LENGTH <= len(record.device_ids) == len(set(record.device_ids)):
+        _add_columns(state, record)
+    else:
+        for segment_id, segment in list_segments(record, metadata.sequence).items():
+            _add_segment(state, segment_id, *segment)
 
 
-def _add_header(state: LedgerState, header: UpdateHeader, segment_id: int) -> bool:
+def _add_segment(
+    state: LedgerState, segment_id: int, extent: Extent, headers: list[UpdateHeader]
+) -> None:
     metadata, devices, updates = state.metadata, state.devices, state.updates
-    key = compute_device_key(header.device_id)
-    device = devices.find_device(key)
-    if state.check_admission(device, header.base_version) is not None:
-        return False
-    now, base_time = metadata.time_seconds, metadata.versions[header.base_version].time_seconds
-    index, previous_update, previous, _ = device or (len(devices), -1, _NO_HISTORY, None)
-    history = DeviceHistory(header.base_version, base_time, now)
-    usage = _add_usage(metadata, device, header)
-    devices.store_device(key, Device(index, updates.next_number, history, usage))
-    loss = math.nan if header.training_loss is None else header.training_loss
-    gap_seconds = base_time - previous.base_time_seconds
-    # fmt: off
-    updates.append_update((
-        index, header.base_version, header.digest, Outcome.PENDING, -1, 0.0,
-        previous.base_version, previous_update, header.sample_count, header.norm, loss,
-        now, now - base_time, gap_seconds, segment_id, header.offset, header.encoding,
-        header.work_fraction,
-    ))
-    # fmt: on
-    return True
-
-
-def _add_usage(metadata: Metadata, device: Device | None, header: UpdateHeader) -> DataUsage:
-    if metadata.format_version < 2:
-        return DataUsage()
-    return add_job(
-        device.get_usage(get_month(metadata.time_seconds)) if device else DataUsage(),
-        get_payload_length(metadata.schema, header.encoding),
-        header.downloaded_bytes or get_payload_length(metadata.schema, Encoding.FLOAT32),
-    )
+    now, lengths = metadata.time_seconds, state.payload_lengths
+    month_start_seconds = get_month(now).start_seconds
+    for header in headers:
+        key, base_version = compute_device_key(header.device_id), header.base_version
+        index, row = devices.find_row(key)
+        _, _, last_update, last_version, last_base_time, last_arrival_time, *usage = (
+            row or _NO_DEVICE
+        )
+        if state.check_base_version(last_version, base_version) is not None:
+            continue
+        if metadata.format_version >= 2:
+            usage[:] = add_job(
+                usage if last_arrival_time >= month_start_seconds else (0, 0),
+                lengths[header.encoding],
+                header.downloaded_bytes or lengths[_FLOAT32],
+            )
+        base_time = metadata.versions[base_version].time_seconds
+        devices.store_row(index, (*key, updates.next_number, base_version, base_time, now, *usage))
+        loss = math.nan if header.training_loss is None else header.training_loss
+        # fmt: off
+        updates.append_update((
+            index, base_version, header.digest, _PENDING, -1, 0.0, last_version, last_update,
+            header.sample_count, header.norm, loss, now, now - base_time,
+            base_time - last_base_time, segment_id, header.offset, header.encoding,
+            header.work_fraction,
+        ))
+        # fmt: on
+        metadata.segments[segment_id] = extent
 
 
 def _add_columns(state: LedgerState, record: BatchRecord) -> None:
@@ -103,13 +102,13 @@ def _add_columns(state: LedgerState, record: BatchRecord) -> None:
     rows = np.zeros(len(headers), UPDATE_DTYPE)
     for name in _COPIED_COLUMNS:
         rows[name] = headers[name]
-    rows["outcome"], rows["version"], rows["segment"] = Outcome.PENDING.value, -1, segment_column
+    rows["outcome"], rows["version"], rows["segment"] = _PENDING, -1, segment_column
     rows["previous_base_version"] = devices["base_version"]
     rows["previous_update"] = devices["last_update"]
     rows["arrival_time_seconds"], rows["delay_seconds"] = now, now - base_times
     rows["gap_seconds"] = base_times - devices["base_time_seconds"]
 
-    _add_column_usage(metadata, devices, headers)
+    _add_column_usage(state, devices, headers)
     devices["key_high"], devices["key_low"] = keys.T
     devices["last_update"] = np.arange(len(rows)) + state.updates.next_number
     devices["base_version"], devices["base_time_seconds"] = headers["base_version"], base_times
@@ -122,10 +121,12 @@ def _add_columns(state: LedgerState, record: BatchRecord) -> None:
             metadata.segments[segment_id] = extent
 
 
-def _add_column_usage(metadata: Metadata, devices: Rows, headers: Rows) -> None:
-    schema, reported_bytes = metadata.schema, headers["downloaded_bytes"]
-    lengths = np.array([get_payload_length(schema, encoding) for encoding in sorted(Encoding)])
-    download_bytes = np.where(reported_bytes, reported_bytes, lengths[Encoding.FLOAT32.value])
+def _add_column_usage(state: LedgerState, devices: Rows, headers: Rows) -> None:
+    lengths, reported_bytes = np.array(state.payload_lengths), headers["downloaded_bytes"]
+    download_bytes = np.where(reported_bytes, reported_bytes, lengths[_FLOAT32])
     add_jobs(
-        devices, get_month(metadata.time_seconds), lengths[headers["encoding"]], download_bytes
+        devices,
+        get_month(state.metadata.time_seconds),
+        lengths[headers["encoding"]],
+        download_bytes,
     )

@@ -69,8 +69,8 @@ def compute_cap_wait(
         return 0.0
     month = data_usage.get_month(now_seconds)
     usage = device.get_usage(month) if device else data_usage.DataUsage()
-    usage = data_usage.add_job(usage, upload_bytes, download_bytes)
-    return data_usage.compute_cap_wait(cap_bytes, usage, month, now_seconds)
+    total = data_usage.add_job(usage, upload_bytes, download_bytes)
+    return data_usage.compute_cap_wait(cap_bytes, total, month, now_seconds)
 
 
 def compute_wait_seconds(

@@ -6,6 +6,7 @@ one share for what the ledger counts, and others for what check-in bounds by int
 
 import functools
 import math
+from collections.abc import Sequence
 from typing import Any, NamedTuple, TypeVar
 
 import numpy as np
@@ -67,9 +68,17 @@ def compute_job_kibibytes(
     return -(-sent_bytes // 1024), -(-received_bytes // 1024)
 
 
-def add_job(usage: DataUsage, upload_bytes: int, download_bytes: int) -> DataUsage:
-    sent, received = compute_job_kibibytes(upload_bytes, download_bytes)
-    return DataUsage(min(usage[0] + sent, _MAX_KIBIBYTES), min(usage[1] + received, _MAX_KIBIBYTES))
+@functools.lru_cache(maxsize=64)  # A fleet has few kinds of job.
+def _get_job_kibibytes(upload_bytes: int, download_bytes: int) -> tuple[int, int]:
+    return compute_job_kibibytes(upload_bytes, download_bytes)
+
+
+def add_job(usage: Sequence[int], upload_bytes: int, download_bytes: int) -> tuple[int, int]:
+    sent, received = _get_job_kibibytes(upload_bytes, download_bytes)
+    sent, received = usage[0] + sent, usage[1] + received
+    if sent + received > _MAX_KIBIBYTES:  # Cheaper than two calls of `min` for every update.
+        return min(sent, _MAX_KIBIBYTES), min(received, _MAX_KIBIBYTES)
+    return sent, received
 
 
 def add_jobs(
@@ -88,7 +97,9 @@ def get_monthly_bytes(devices: Rows, now_seconds: float) -> tuple[NDArray[Any], 
     return factors * devices["uploaded_kibibytes"], factors * devices["downloaded_kibibytes"]
 
 
-def compute_cap_wait(cap_bytes: int, usage: DataUsage, month: Month, now_seconds: float) -> float:
+def compute_cap_wait(
+    cap_bytes: int, usage: Sequence[int], month: Month, now_seconds: float
+) -> float:
     """Return the seconds until the cap allows `usage`, which includes the job in question."""
     share = 1024 * sum(usage) / (_COUNTED_SHARE * cap_bytes)
     month_share = min(1.0, (share - _INITIAL_ALLOWANCE_SHARE) / (1 - _INITIAL_ALLOWANCE_SHARE))

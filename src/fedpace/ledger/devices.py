@@ -6,7 +6,7 @@ import hashlib
 import struct
 import weakref
 from collections.abc import Sequence
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -85,6 +85,7 @@ class DeviceTable:
         """An array is copied, and a RowBuffer is taken over."""
         self._rows = rows if isinstance(rows, RowBuffer) else RowBuffer(rows)
         self._index = KeyIndex(self._rows)
+        self.find_row = self._index.find_row
         self._captures: list[weakref.ref[DeviceCapture]] = []
 
     def __len__(self) -> int:
@@ -100,9 +101,9 @@ class DeviceTable:
         return capture
 
     def find_device(self, key: DeviceKey) -> Device | None:
-        if (index := self._index.find_index(key)) is None:
+        index, row = self.find_row(key)
+        if row is None:
             return None
-        row = self._rows.array.item(index)
         return Device(index, row[2], DeviceHistory(*row[3:6]), DataUsage(*row[6:]))
 
     def find_indexes(self, keys: IntegerColumn) -> IntegerColumn:
@@ -117,16 +118,15 @@ class DeviceTable:
         np.putmask(rows, indexes < 0, default_row)
         return rows
 
-    def store_device(self, key: DeviceKey, device: Device) -> None:
-        """Overwrite a device, or add one whose `device_index` is the table's length."""
-        row = (*key, device.last_update, *device.history, *device.usage)
-        if device.device_index < self._rows.count:
+    def store_row(self, index: int, row: tuple[Any, ...]) -> None:
+        """`index` is from `find_row`."""
+        if index < self._rows.count:
             if self._captures:
-                self._save_rows(np.array([device.device_index], np.int64))
-            self._rows.array[device.device_index] = row
+                self._save_rows(np.array([index], np.int64))
+            self._rows.set_row(index, row)
         else:
             self._rows.append_row(row)
-            self._index.add_keys([key])
+            self._index.add_keys([row[:2]])
 
     def store_rows(self, indexes: IntegerColumn, rows: Rows) -> IntegerColumn:
         """Overwrite distinct devices, and add those whose index is -1. Return all their indexes."""

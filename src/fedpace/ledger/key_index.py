@@ -4,7 +4,7 @@ A sorted entry holds the top 32 bits of a key above the row's index. New keys wa
 until there are enough to merge.
 """
 
-from bisect import bisect_left
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -30,21 +30,24 @@ class KeyIndex:
         self._recent_indexes: dict[DeviceKey, int] = {}
         self._merge_new_rows()
 
-    def find_index(self, key: DeviceKey) -> int | None:
+    def find_row(self, key: DeviceKey) -> tuple[int, tuple[Any, ...] | None]:
+        """Return the index and the row with `key`, or the number of rows and None."""
+        rows = self._rows
         if (index := self._recent_indexes.get(key)) is not None:
-            return index
-        entries, prefix = self._entry_view, key[0] & _PREFIX_MASK
-        position = bisect_left(entries, prefix)
-        while position < len(entries) and entries[position] & _PREFIX_MASK == prefix:
-            index = entries[position] & _INDEX_MASK
-            if self._rows.array.item(index)[:2] == key:
-                return index
+            return index, rows.get_row(index)
+        entries, prefix = self._sorted_entries, key[0] & _PREFIX_MASK
+        position = int(entries.searchsorted(prefix))
+        while (
+            position < len(entries) and (entry := entries.item(position)) & _PREFIX_MASK == prefix
+        ):
+            if (row := rows.get_row(entry & _INDEX_MASK))[:2] == key:
+                return entry & _INDEX_MASK, row
             position += 1
-        return None
+        return rows.count, None
 
     def find_indexes(self, highs: IntegerColumn, lows: IntegerColumn) -> IntegerColumn:
         """Return the index of each key, or -1."""
-        entries, indexes = np.asarray(self._entry_view), np.full(len(highs), -1, np.int64)
+        entries, indexes = self._sorted_entries, np.full(len(highs), -1, np.int64)
         row_highs, row_lows = self._rows.array["key_high"], self._rows.array["key_low"]
         remaining, prefixes = np.arange(len(highs)), highs & _PREFIX_MASK
         positions = np.searchsorted(entries, prefixes)
@@ -70,7 +73,7 @@ class KeyIndex:
             self._merge_new_rows()
 
     def _merge_new_rows(self) -> None:
-        self._entry_view = memoryview(b"")  # A view would prevent growth in place.
+        self._sorted_entries = np.empty(0, np.int64)  # A view would prevent growth in place.
         sorted_count = self._entries.count
         for start in range(sorted_count, self._rows.count, _BLOCK_ROW_COUNT):
             highs = self._rows.get_rows()["key_high"][start : start + _BLOCK_ROW_COUNT]
@@ -80,5 +83,5 @@ class KeyIndex:
         entries[sorted_count:].sort()
         if sorted_count:
             entries.sort(kind="stable")  # Timsort merges the two runs, and copies only the shorter.
-        self._entry_view = entries.data
+        self._sorted_entries = entries
         self._recent_indexes.clear()

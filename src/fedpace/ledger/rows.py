@@ -1,6 +1,8 @@
 """A growable NumPy array of fixed-size rows."""
 
+import functools
 import mmap
+import struct
 from contextlib import suppress
 from typing import Any
 
@@ -11,6 +13,7 @@ Rows = NDArray[np.void]
 
 _MINIMUM_GROWTH = 1024
 _MINIMUM_MAPPING_BYTES = 32 << 20
+_FORMAT_CODES = {"uint8": "B", "uint32": "I", "int64": "q", "float32": "f", "float64": "d"}
 # The value of a column in rows that were stored without it, where that value is not 0.
 _COLUMN_DEFAULTS = {"work_fraction": 1}
 
@@ -21,15 +24,23 @@ class RowBuffer:
     def __init__(self, rows: Rows) -> None:
         self.array, self.count = np.empty(0, rows.dtype), 0
         self._mapping: mmap.mmap | None = None
+        # For one row, `struct` is several times faster than NumPy.
+        self._format, self._bytes = _get_row_format(rows.dtype), memoryview(b"")
         self.append_rows(rows)
 
     def get_rows(self) -> Rows:
         return self.array[: self.count]
 
+    def get_row(self, index: int) -> tuple[Any, ...]:
+        return self._format.unpack_from(self._bytes, index * self._format.size)
+
+    def set_row(self, index: int, row: tuple[Any, ...]) -> None:
+        self._format.pack_into(self._bytes, index * self._format.size, *row)
+
     def append_row(self, row: tuple[Any, ...]) -> None:
         if self.count == len(self.array):
             self._grow_array(self.count)
-        self.array[self.count] = row
+        self.set_row(self.count, row)
         self.count += 1
 
     def append_rows(self, rows: Rows) -> None:
@@ -40,6 +51,11 @@ class RowBuffer:
         self.count = count
 
     def _grow_array(self, count: int) -> None:
+        self._bytes = memoryview(b"")
+        self._allocate_array(count)
+        self._bytes = self.array.view(np.uint8).data
+
+    def _allocate_array(self, count: int) -> None:
         # Untouched pages of the spare capacity cost no resident memory.
         dtype, capacity = self.array.dtype, count + max(_MINIMUM_GROWTH, count // 2)
         byte_count = capacity * dtype.itemsize
@@ -58,6 +74,15 @@ class RowBuffer:
             self._mapping = mmap.mmap(-1, byte_count, flags=mmap.MAP_PRIVATE)
             self.array = np.frombuffer(self._mapping, dtype)
         self.array[: self.count].view(np.uint8)[:] = previous_rows.view(np.uint8)
+
+
+@functools.cache
+def _get_row_format(dtype: np.dtype[np.void]) -> struct.Struct:
+    columns = [dtype[name] for name in dtype.names or ()]
+    codes = [
+        f"{item.itemsize}s" if item.kind == "V" else _FORMAT_CODES[item.name] for item in columns
+    ]
+    return struct.Struct("<" + "".join(codes))
 
 
 def get_column_default(name: str) -> int:

@@ -29,7 +29,7 @@ HEADER_DTYPE = np.dtype(
     ]
 )
 # Below this many headers, a loop is faster than NumPy; see journal/columnar-records.md.
-MINIMUM_COLUMN_LENGTH = 24
+MINIMUM_COLUMN_LENGTH = 16
 
 _INDEX_SHIFT = 48
 # Both are well within the log's limit on a record, and the second within an identifier's bits.

@@ -6,6 +6,7 @@ the records since the last seal.
 
 import math
 from dataclasses import dataclass
+from functools import cached_property
 
 import msgspec
 import numpy as np
@@ -28,6 +29,7 @@ from fedpace.ledger.seal_pages import get_last_seal
 from fedpace.ledger.settings import MAX_UPDATES_PER_VERSION, Settings
 from fedpace.ledger.updates import UPDATE_DTYPE, UpdateTable
 from fedpace.ledger.validation.state import Gate
+from fedpace.model.encoding import Encoding, get_payload_length
 from fedpace.model.schema import ModelSchema
 from fedpace.policy.budget import compute_wait_seconds
 from fedpace.policy.interface import Pace
@@ -94,6 +96,11 @@ class LedgerState:
     devices: DeviceTable
     updates: UpdateTable
 
+    @cached_property
+    def payload_lengths(self) -> list[int]:
+        """The length of an update in each encoding."""
+        return [get_payload_length(self.metadata.schema, encoding) for encoding in sorted(Encoding)]
+
     def get_current_entry(self) -> VersionEntry:
         return self.metadata.versions[self.metadata.version]
 
@@ -130,10 +137,14 @@ class LedgerState:
 
         A retry of an accepted update is refused too; the caller then looks for its receipt.
         """
+        return self.check_base_version(device.history.base_version if device else -1, base_version)
+
+    def check_base_version(self, previous_base_version: int, base_version: int) -> Reason | None:
+        """As `check_admission`. A new device's `previous_base_version` is -1."""
         metadata = self.metadata
         if base_version < metadata.minimum_base_version:
             return Reason.TOO_STALE
-        if device is not None and base_version <= device.history.base_version:
+        if base_version <= previous_base_version:
             return Reason.SUPERSEDED
         if base_version > metadata.version:
             return Reason.UNKNOWN_BASE
@@ -142,7 +153,7 @@ class LedgerState:
     def compute_admissions(
         self, previous_base_versions: IntegerColumn, base_versions: IntegerColumn
     ) -> NDArray[np.bool_]:
-        """Return where `check_admission` gives None. A new device's previous version is -1."""
+        """Return where `check_base_version` gives None."""
         metadata = self.metadata
         lower_bounds = np.maximum(previous_base_versions + 1, metadata.minimum_base_version)
         upper_bound = -1 if metadata.is_paused else metadata.version

@@ -1,0 +1,38 @@
+"""Gives a new installation millions of known devices in a minute, without their uploads."""
+
+import asyncio
+import math
+from pathlib import Path
+
+import numpy as np
+
+from fedpace.deployment.node_files import load_node_config
+from fedpace.history.reader import read_sealed_state
+from fedpace.history.sealing import Root
+from fedpace.ledger.devices import DEVICE_DTYPE, DeviceTable, compute_device_key
+from fedpace.ledger.records import decode_value
+from fedpace.log.ledger_log import Manifest
+from fedpace.server.bootstrap import open_offline_store, write_bootstrap
+from fedpace.server.directory import NodeDirectory
+
+
+def generate_devices(directory: Path, *, first_index: int, device_count: int) -> None:
+    """Add the load's devices from `first_index` on. No node may have started."""
+    directories = [NodeDirectory(path) for path in sorted(directory.glob("node*"))]
+    member = load_node_config(directories[0]).get_own_member()
+    manifest = decode_value(directories[0].bootstrap_path.read_bytes(), Manifest)
+    device_ids = (f"meter-{index}" for index in range(first_index, first_index + device_count))
+    keys = np.fromiter(map(compute_device_key.__wrapped__, device_ids), "<i8,<i8", device_count)
+    rows = np.zeros(device_count, DEVICE_DTYPE)
+    rows["key_high"], rows["key_low"] = keys["f0"], keys["f1"]
+    rows["last_update"] = rows["base_version"] = -1
+    rows["base_time_seconds"] = math.nan
+
+    async def write_seal() -> None:
+        async with open_offline_store(directories[0], member) as store:
+            state = await read_sealed_state(store.read, decode_value(manifest.data, Root).seal)
+            # The new seal replaces the initial one.
+            state.metadata.seals, state.devices = [], DeviceTable(rows)
+            await write_bootstrap(directories, store, state, [])
+
+    asyncio.run(write_seal())
