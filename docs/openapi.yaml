@@ -42,8 +42,7 @@ paths:
       parameters:
         - {name: Fedpace-Features, in: header, schema: {type: string}, example: "validation, compact"}
         - {name: Fedpace-Cohort, in: header, schema: {type: string, pattern: "^[A-Za-z0-9._-]{1,32}$"}}
-      parameters:
-        - {name: Fedpace-Features, in: header, schema: {type: string}, example: "deadline, compact"}
+        - {name: Fedpace-Highest-Version, in: header, schema: {type: integer, minimum: 0}}
       responses:
         "200":
           description: No version is lower than in any earlier answer.

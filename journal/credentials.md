@@ -31,4 +31,4 @@ Every node holds the root secret, so a stolen node disk can issue any token. Tha
 
 ## Certificates
 
-Nodes use P-256 certificates that are valid as server and as client, because etcd's JSON gateway dials its own gRPC port with the server certificate. They have key identifiers and key usage, which Python 3.13 requires by default; the three-node demo passes on 3.13. They are backdated by a year, so that a node with a wrong clock still reaches its peers.
+Nodes use P-256 certificates that are valid as server and as client, because etcd's JSON gateway dials its own gRPC port with the server certificate. They have key identifiers and key usage, which Python 3.13 requires by default; the three-node demo passes on 3.13. They are [valid from 1970](client-networks.md#a-clock-that-shows-1970), so that a wrong clock stops neither a node nor a device.

@@ -106,7 +106,7 @@ static void finish_hash(void *context, uint8_t digest[FEDPACE_DIGEST_BYTES]) {
 
 void enable_host_tls(const fedpace_platform *platform, const char *authority_path) {
     SSL_CTX *context = SSL_CTX_new(TLS_client_method());
-    /* P-384, which some TLS libraries offer first, costs a node ten times the CPU of these. */
+    /* P-384, which some TLS libraries offer first, costs a node seven times the CPU of these. */
     if (!context || !SSL_CTX_set1_groups_list(context, "X25519:P-256") ||
         !SSL_CTX_load_verify_locations(context, authority_path, NULL)) {
         fprintf(stderr, "cannot load the certificate authority from %s\n", authority_path);

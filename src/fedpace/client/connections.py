@@ -13,7 +13,7 @@ from fedpace.errors import InputError
 def create_ssl_context(cafile: str | os.PathLike[str] | None = None) -> ssl.SSLContext:
     """Return a context that trusts `cafile`, or the system's authorities, and offers P-256.
 
-    Some systems offer P-384 first, which costs a node eight times the CPU per handshake. Every
+    Some systems offer P-384 first, which costs a node seven times the CPU per handshake. Every
     TLS 1.3 server supports P-256 (RFC 8446, 9.1).
     """
     context = ssl.create_default_context(cafile=cafile)

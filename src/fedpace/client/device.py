@@ -160,7 +160,7 @@ class AsyncDeviceClient:
     async def _attempt_check_in(self, headers: dict[str, str], url: str) -> CheckIn:
         # It shows a node that was restored from an old copy of its directory what it has lost.
         if version := max(*self._offered_versions.values(), *self._installed_versions.values()):
-            headers["fedpace-highest-version"] = str(version)
+            headers[messages.HIGHEST_VERSION_HEADER] = str(version)
         exchange = Exchange("GET", f"{self._model_path}/check-in/{self._quoted_id}", headers)
         await self._transport.send_request(url, exchange)
         check_in = exchange.decode_response(CheckIn)

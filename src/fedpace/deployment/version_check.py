@@ -8,7 +8,7 @@ import msgspec
 
 from fedpace.deployment.connection import Connection
 from fedpace.errors import FedpaceError, InputError
-from fedpace.protocol.messages import CheckIn
+from fedpace.protocol.messages import HIGHEST_VERSION_HEADER, CheckIn
 from fedpace.server.old_copy import admin_state
 
 _TIMEOUT_SECONDS = 2.0
@@ -37,7 +37,7 @@ def _read_version(connection: Connection, highest_version: int) -> int | None:
     with suppress(OSError, InputError, ValueError, http.client.HTTPException, msgspec.DecodeError):
         headers = {
             "authorization": f"Bearer {connection.admin_token}",
-            "fedpace-highest-version": str(highest_version),
+            HIGHEST_VERSION_HEADER: str(highest_version),
         }
         request = urllib.request.Request(connection.urls[0] + path, headers=headers)
         with connection.create_url_opener().open(request, timeout=_TIMEOUT_SECONDS) as response:

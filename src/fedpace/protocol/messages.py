@@ -26,6 +26,8 @@ DEFAULT_PORT = 8700
 
 # Check-in header. Optional: the comma-separated names of the device's features.
 FEATURES_HEADER = "fedpace-features"
+# Check-in header. Optional: the highest version that the device knows.
+HIGHEST_VERSION_HEADER = "fedpace-highest-version"
 
 # Upload headers. Digests are SHA-256 in hexadecimal.
 DIGEST_HEADER = "fedpace-digest"

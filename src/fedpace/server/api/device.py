@@ -6,7 +6,13 @@ version or says that something does not exist.
 
 from fedpace.ledger.check_in import build_check_in, compute_wait_seconds
 from fedpace.ledger.records import StoredWeights
-from fedpace.protocol.messages import FEATURES_HEADER, Feature, parse_features, validate_device_id
+from fedpace.protocol.messages import (
+    FEATURES_HEADER,
+    HIGHEST_VERSION_HEADER,
+    Feature,
+    parse_features,
+    validate_device_id,
+)
 from fedpace.protocol.reasons import Reason, RefusedError
 from fedpace.protocol.tokens import Role, format_subject
 from fedpace.server.api.validation import ValidationService, parse_cohort, parse_report
@@ -55,7 +61,7 @@ class DeviceApi:
     async def _check_in(self, request: Request, device_id: str) -> Response:
         subject = self._admit_request(request, device_id)
         if (guard := self._services.old_copy_guard) is not None:
-            header = request.headers.get("fedpace-highest-version")
+            header = request.headers.get(HIGHEST_VERSION_HEADER)
             guard.check_highest_version(subject, device_id, header)
         await self._replica.run_read_barrier()
         features, trial = parse_features(request.headers.get(FEATURES_HEADER)), None
