@@ -47,6 +47,7 @@ def read_settings(installation: Path, run: Run) -> dict[str, Any]:
     run.job_deadline_seconds = 0 if deadline_seconds == "policy" else deadline_seconds
     run.minimum_sample_count = scheduling["minimum_sample_count"]
     run.data_cap_bytes = scheduling["monthly_data_cap_bytes"]
+    run.erase_after_seconds = 86400 * settings["retention"]["erase_after_days"]
     return dict(settings)
 
 

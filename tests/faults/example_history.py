@@ -23,6 +23,7 @@ from tests.faults.history import (
     LedgerSeal,
     LedgerUpdate,
     LedgerVersion,
+    PayloadSearch,
     Replay,
     Report,
     Request,
@@ -37,6 +38,7 @@ from tests.faults.recording.validation import MINORITY_COHORT, get_cohort, get_q
 from tests.faults.scenario import (
     ARCHIVE_OUTAGE_GUARANTEE,
     DATA_CAP_GUARANTEE,
+    ERASURE_GUARANTEE,
     EVALUATION_GUARANTEE,
     GATE_GUARANTEE,
     IMPORT_GUARANTEE,
@@ -265,7 +267,16 @@ def create_capped_history() -> History:
     return history
 
 
+def create_erased_history() -> History:
+    """Version 1 is refused at the age of 34.5 s. Of two payloads, only the newer one is stored."""
+    history = create_pruned_history()
+    history.run.erase_after_seconds = 30
+    history.run.payload_searches = [PayloadSearch(1, 80, False), PayloadSearch(21, 80, True)]
+    return history
+
+
 HISTORY_VARIANTS = {
+    ERASURE_GUARANTEE: create_erased_history,
     GATE_GUARANTEE: create_gated_history,
     DATA_CAP_GUARANTEE: create_capped_history,
     LIBRARY_GUARANTEE: create_library_history,

@@ -38,7 +38,6 @@ from tests.faults.scenario import (
     ARCHIVE_GUARANTEE,
     ARCHIVE_OUTAGE_GUARANTEE,
     COMMON_GUARANTEES,
-    COMPACT_GUARANTEE,
     DEADLINE_MARGIN_SECONDS,
     EVALUATION_GUARANTEE,
     GATE_GUARANTEE,
@@ -56,7 +55,7 @@ def record_run(arguments: argparse.Namespace) -> int:
         node_count=len(load_connection(installation).urls),
         initial_max_staleness=0,
         resolution_deadline_seconds=DEADLINE_MARGIN_SECONDS,
-        guarantees=[*COMMON_GUARANTEES, RESUMPTION_GUARANTEE, COMPACT_GUARANTEE],
+        guarantees=[*COMMON_GUARANTEES, RESUMPTION_GUARANTEE],
     )
     settings = read_settings(installation, run)
     run.initial_max_staleness = settings["max_staleness"]

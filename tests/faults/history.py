@@ -242,6 +242,14 @@ class ResourceSample(msgspec.Struct):
     worker_resident_bytes: int = 0
 
 
+class PayloadSearch(msgspec.Struct, array_like=True):
+    """Whether any file of a node or of the archive held an acknowledged payload."""
+
+    acknowledgement_time: float
+    search_time: float
+    is_found: bool
+
+
 class Run(msgspec.Struct, kw_only=True):
     """Everything in a history except the requests and the exported ledger."""
 
@@ -256,6 +264,8 @@ class Run(msgspec.Struct, kw_only=True):
     # The share of each kind of request that may be refused or unanswered outside the faults.
     max_failure_fraction: float = MAX_FAILURE_FRACTION
     prune_after_versions: int = 0
+    erase_after_seconds: float = 0.0
+    payload_searches: list[PayloadSearch] = []
     # Settings of the `scheduling` section. A deadline of 0 is left to the policy.
     job_deadline_seconds: float = 0.0
     minimum_sample_count: int = 0

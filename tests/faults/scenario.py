@@ -17,16 +17,17 @@ from tests.faults.injection.cluster import Cluster
 from tests.faults.injection.faults import Fault, crash_at_failpoint, ensure_partition
 from tests.faults.injection.isolation import Disk, Network
 from tests.faults.injection.operator import STATUS_TIMEOUT_SECONDS, Changes, Operator, run_fedpace
+from tests.faults.injection.stored_payloads import search_payloads
 from tests.faults.recording.devices import Workload
 from tests.faults.report import Report, create_report
 
 # 14 needs a partition, and 17 a long run without restarts.
-COMMON_GUARANTEES = (*range(1, 14), 15, 16, 29)
+COMMON_GUARANTEES = (*range(1, 14), 15, 16, 29, 30)
 PARTITION_GUARANTEE, RESUMPTION_GUARANTEE, ARCHIVE_GUARANTEE, PRUNING_GUARANTEE = 14, 20, 21, 22
 OPERATOR_GUARANTEES = (18, 19)
 RETIREMENT_GUARANTEE, EVALUATION_GUARANTEE, IMPORT_GUARANTEE = 23, 24, 25
 LIBRARY_GUARANTEE, ARCHIVE_OUTAGE_GUARANTEE = 26, 27
-GATE_GUARANTEE, COMPACT_GUARANTEE, DATA_CAP_GUARANTEE = 28, 30, 31
+GATE_GUARANTEE, DATA_CAP_GUARANTEE, ERASURE_GUARANTEE = 28, 31, 32
 INITIAL_MAX_STALENESS = 20
 # The resolution deadline is maximum_interval_seconds plus this.
 DEADLINE_MARGIN_SECONDS = 15.0
@@ -107,6 +108,9 @@ def run_scenario(
             except Exception:  # The history so far is still evidence.
                 run.errors.append(traceback.format_exc(limit=-3))
         evidence = collect_evidence(directory, installation, run, scenario.replay_count)
+        if ERASURE_GUARANTEE in scenario.guarantees:
+            directories = [directory / "archive", *(node.data_directory for node in cluster.nodes)]
+            run.payload_searches = search_payloads(evidence, directories)
     finally:
         cluster.stop_nodes()
         write_run(directory, run)
@@ -149,8 +153,8 @@ def create_cluster(scenario: Scenario, directory: Path, seed: int) -> Cluster:
         guarantees=list(scenario.guarantees),
         prune_after_versions=scenario.prune_after_versions,
     )
-    # A pruned export lacks the early decisions.
-    if any(item.validator_fraction for item in scenario.workloads) and not run.prune_after_versions:
+    # As 7 does, it needs the whole history.
+    if any(item.validator_fraction for item in scenario.workloads) and 7 in run.guarantees:
         run.guarantees.append(GATE_GUARANTEE)
     operator = Operator(installation, run, seed, scenario.status_timeout_seconds)
     cluster = Cluster(directory, run, operator, network, seed)

@@ -26,8 +26,8 @@ from tests.faults.scenario import (
     ARCHIVE_GUARANTEE,
     ARCHIVE_OUTAGE_GUARANTEE,
     COMMON_GUARANTEES,
-    COMPACT_GUARANTEE,
     DATA_CAP_GUARANTEE,
+    ERASURE_GUARANTEE,
     EVALUATION_GUARANTEE,
     IMPORT_GUARANTEE,
     LIBRARY_GUARANTEE,
@@ -42,13 +42,11 @@ from tests.faults.scenario import (
 _FAILOVER_SECONDS, _PUBLICATION_MARGIN_SECONDS, _RESTART_SECONDS = 2.0, 5.0, 10.0
 _FAILOVER_FAULT_SECONDS = 8.0
 _INTERVAL_SECONDS = 1.0
-_WITHOUT_ARCHIVE = (
-    *COMMON_GUARANTEES,
-    *OPERATOR_GUARANTEES,
-    RESUMPTION_GUARANTEE,
-    COMPACT_GUARANTEE,
-)
+_ERASURE_SECONDS = 40.0
+_WITHOUT_ARCHIVE = (*COMMON_GUARANTEES, *OPERATOR_GUARANTEES, RESUMPTION_GUARANTEE)
 _WITH_ARCHIVE = (*_WITHOUT_ARCHIVE, ARCHIVE_GUARANTEE)
+# An export lacks pruned history, so only the checks that need none of it apply.
+_WITHOUT_HISTORY = (3, 4, 10, 13, 15, 16, 19, RESUMPTION_GUARANTEE, 29, 30)
 # Several versions per second, a seal every few seconds, and a validation trial about every second.
 FAST_SETTINGS = (
     "minimum_interval_seconds=0.2",
@@ -155,23 +153,28 @@ _EVALUATED = replace(
     workloads=(Workload(sessions_per_second=300, follows_credentials=True),),
     guarantees=(*_WITH_ARCHIVE, RETIREMENT_GUARANTEE, EVALUATION_GUARANTEE),
 )
-# The export lacks the pruned history, so only the checks that need none of it apply.
 _PRUNING = replace(
     _UNARCHIVED,
     prune_after_versions=20,
     faults=[faults.kill_node, faults.kill_all_nodes, *disk_faults.DATA_LOSS_FAULTS],
-    guarantees=(
-        3,
-        4,
-        10,
-        13,
-        15,
-        16,
-        19,
-        RESUMPTION_GUARANTEE,
-        PRUNING_GUARANTEE,
-        COMPACT_GUARANTEE,
+    guarantees=(*_WITHOUT_HISTORY, PRUNING_GUARANTEE),
+)
+_CAPPED = replace(
+    _BASE,
+    settings=(
+        *FAST_SETTINGS,
+        "scheduling.monthly_data_cap_bytes=300000",
+        "scheduling.job_rate_per_second=0",
     ),
+    workloads=(msgspec.structs.replace(_WORKLOAD, metered_fraction=0.3),),
+    faults=[
+        faults.kill_node,
+        faults.kill_all_nodes,
+        faults.jump_clock,
+        disk_faults.erase_disk,
+        disk_faults.restore_old_disk,
+    ],
+    guarantees=(*_WITH_ARCHIVE, DATA_CAP_GUARANTEE),
 )
 _FAILOVER = Scenario(
     faults=[
@@ -335,22 +338,25 @@ DEFAULT_SCENARIOS = {
         faults=imports.IMPORTS,
         guarantees=(*_EVALUATED.guarantees, IMPORT_GUARANTEE),
     ),
-    "data_cap": replace(
+    "data_cap": _CAPPED,
+    # Nothing is 30 days old, no validator has been silent for a week, and no month has ended.
+    "future_clock": replace(
+        _CAPPED,
+        settings=(*_CAPPED.settings, "retention.erase_after_days=30"),
+        faults=[faults.start_with_future_clock],
+    ),
+    "erasure": replace(
         _BASE,
-        settings=(
-            *FAST_SETTINGS,
-            "scheduling.monthly_data_cap_bytes=300000",
-            "scheduling.job_rate_per_second=0",
-        ),
-        workloads=(Workload(sessions_per_second=300, metered_fraction=0.3),),
+        settings=(*FAST_SETTINGS, f"retention.erase_after_days={_ERASURE_SECONDS / 86400}"),
         faults=[
             faults.kill_node,
             faults.kill_all_nodes,
-            faults.jump_clock,
+            workers.pause_worker,
             disk_faults.erase_disk,
             disk_faults.restore_old_disk,
         ],
-        guarantees=(*_WITH_ARCHIVE, DATA_CAP_GUARANTEE),
+        guarantees=(*_WITHOUT_HISTORY, ERASURE_GUARANTEE),
+        seconds=120,
     ),
     "moved_voters": replace(
         _UNARCHIVED,

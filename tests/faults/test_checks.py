@@ -298,6 +298,14 @@ DOCTORED_HISTORIES: list[tuple[int, str, Change]] = [
     (30, "never downloaded", remove_requests(lambda item: item.kind == "digest_download")),
     (31, "told to train", change_response("check_in", 25, "metered-1", action="train")),
     (31, "cap out of reach", change_run(data_cap_bytes=10**9)),
+    (
+        32,
+        "still stored",
+        lambda history: set_fields(history.run.payload_searches[0], is_found=True),
+    ),
+    (32, "search finds nothing", lambda history: history.run.payload_searches.pop()),
+    (32, "erased too early", change_request("download", 44.5, "o", version=2)),
+    (32, "receipt forgotten", change_response("final_receipt", 48, "a", 404, digest=None)),
 ]
 
 

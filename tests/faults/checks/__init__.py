@@ -48,6 +48,7 @@ CHECKS: dict[int, Callable[[Evidence], Verdict]] = {
     29: scheduling.check_optional_fields,
     30: scheduling.check_compact_weights,
     31: scheduling.check_data_cap,
+    32: retention.check_erasure,
 }
 
 

@@ -1,10 +1,13 @@
-"""Guarantees 21, 22, 25 and 27: the archive, pruning and an import keep what they promise."""
+"""Guarantees 21, 22, 25, 27 and 32: the archive, pruning, an import and erasure."""
 
 import bisect
 import math
 from collections.abc import Callable
 
 from tests.faults.checks.evidence import Evidence, Verdict, get_outcome
+
+# For resolution, the next seal, the closing of the payload's file, and the deletion.
+ERASURE_DELAY_SECONDS = 45.0
 
 
 def _index_archived_versions(evidence: Evidence) -> Callable[[float], int]:
@@ -18,8 +21,9 @@ def _index_archived_versions(evidence: Evidence) -> Callable[[float], int]:
         elif record.type == "archive" and record.node == "*":
             archived_version = seal_versions[record.sequence]
         elif record.type == "restore":
-            # An import seals this record and one more, and that seal has no record of its own.
-            seal_versions[record.log_sequence + 1] = max(seal_versions.values(), default=0)
+            # An import seals this record and at most one more. That seal has no record of its own.
+            sequences = record.log_sequence, record.log_sequence + 1
+            seal_versions |= dict.fromkeys(sequences, max(seal_versions.values(), default=0))
         elif record.entry:
             times.append(evidence.get_publication_time(record.entry.version))
             archived_versions.append(archived_version)
@@ -44,17 +48,7 @@ def check_archived_versions(evidence: Evidence) -> Verdict:
 def check_pruned_history(evidence: Evidence) -> Verdict:
     """22. Pruning keeps every receipt, and the last `prune_after_versions` versions."""
     verdict, kept_count = Verdict(), evidence.run.prune_after_versions
-    for (identity, digest), acknowledgement in evidence.acknowledgements.items():
-        receipt, rows = evidence.final_receipts.get(identity), evidence.rows.get(identity, [])
-        verdict.require(
-            receipt
-            and receipt.response.digest == digest
-            and receipt.response.status in ("applied", "rejected")
-            and all(get_outcome(row) == get_outcome(receipt.response) for row in rows),
-            "an acknowledged update has no final receipt, or one that differs from the ledger",
-            acknowledgement,
-            receipt,
-        )
+    _check_kept_receipts(evidence, verdict)
     refusals = [request for request in evidence.downloads if request.http_status in (404, 410)]
     verdict.require(refusals, "no download was refused, so nothing shows that pruning ran")
     for request in refusals:
@@ -73,6 +67,54 @@ def check_pruned_history(evidence: Evidence) -> Verdict:
         evidence.run.replays,
     )
     return verdict
+
+
+def check_erasure(evidence: Evidence) -> Verdict:
+    """32. Payloads leave all nodes and the archive at their age, not earlier. Receipts stay."""
+    verdict, age_seconds = Verdict(), evidence.run.erase_after_seconds
+    _check_kept_receipts(evidence, verdict)
+    refusals = [request for request in evidence.downloads if request.http_status in (404, 410)]
+    for request in refusals:
+        # A client sees a version shortly after its publication.
+        seen_seconds = request.end - evidence.get_publication_time(request.version)
+        verdict.require(
+            request.response.reason == "pruned" and seen_seconds > age_seconds - 1,
+            "a version was erased before erase_after_days",
+            request,
+        )
+    searches = evidence.run.payload_searches
+    expired = [
+        search
+        for search in searches
+        if search.search_time - search.acknowledgement_time > age_seconds + ERASURE_DELAY_SECONDS
+    ]
+    for search in expired:
+        verdict.require(not search.is_found, "an expired payload is still stored", search)
+    verdict.require(
+        refusals and expired and any(search.is_found for search in searches),
+        "no download was refused, no payload had expired, or the search found no payload at all",
+    )
+    replays = evidence.run.replays
+    verdict.require(
+        any(replay.verified_version_count == replay.version_count for replay in replays),
+        "replay did not reproduce the versions that are kept",
+        replays,
+    )
+    return verdict
+
+
+def _check_kept_receipts(evidence: Evidence, verdict: Verdict) -> None:
+    for (identity, digest), acknowledgement in evidence.acknowledgements.items():
+        receipt, rows = evidence.final_receipts.get(identity), evidence.rows.get(identity, [])
+        verdict.require(
+            receipt
+            and receipt.response.digest == digest
+            and receipt.response.status in ("applied", "rejected")
+            and all(get_outcome(row) == get_outcome(receipt.response) for row in rows),
+            "an acknowledged update has no final receipt, or one that differs from the ledger",
+            acknowledgement,
+            receipt,
+        )
 
 
 def check_imports(evidence: Evidence) -> Verdict:

@@ -107,6 +107,17 @@ def jump_clock(cluster: Cluster) -> None:
         node.set_clock_offset(0)
 
 
+def start_with_future_clock(cluster: Cluster) -> None:
+    """A machine boots with its clock over a year ahead, until its time service corrects it."""
+    node = cluster.choose_node()
+    with cluster.record_fault("clock_jump", node):
+        node.set_clock_offset(max(_CLOCK_OFFSETS_SECONDS))
+        restart_nodes(cluster, "kill_node", [node])
+        cluster.wait_until_restored()
+        cluster.supervise_nodes(5, 10)
+        node.set_clock_offset(0)
+
+
 def partition_network(cluster: Cluster, shape: str) -> None:
     """Devices still reach every node, so a node without a quorum has to refuse them."""
     node = cluster.choose_node()

@@ -126,7 +126,8 @@ class Fleet:
         """Have one version apply two first updates that differ only in staleness: guarantee 9."""
         known_versions: list[int] = []
         while True:
-            if (version := await self._check_in(f"{self._name}-0")) is None:
+            # Guarantee 30 needs these downloads: after an outlier, no weights may be compact.
+            if (version := await self._check_in(f"{self._name}-0", ("compact",))) is None:
                 await asyncio.sleep(0.2)
                 continue
             known_versions = sorted({*known_versions, version})[-2:]
