@@ -8,7 +8,17 @@ from typing import Annotated
 
 import typer
 
-from benchmarks import burst, devices, history, overload, relay, remote, rooflines, throughput
+from benchmarks import (
+    burst,
+    devices,
+    history,
+    overload,
+    relay,
+    remote,
+    rooflines,
+    throughput,
+    verification,
+)
 from benchmarks.load.results import CheckFailedError
 from fedpace.errors import FedpaceError
 
@@ -17,6 +27,7 @@ _COMMANDS: dict[str, Callable[..., None]] = {
     "overload": overload.measure_overload,
     "burst": burst.measure_burst,
     "devices": devices.measure_devices,
+    "verify": verification.measure_verification,
     "seals": history.measure_seals,
     "repair": history.measure_repair,
     "rooflines": rooflines.measure_rooflines,
