@@ -80,3 +80,14 @@ def test_training_never_reads_validation_rows():
 def test_unreported_loss_is_not_a_number():
     task, weights = create_task(list_cases(pattern="mlp-1")[0], reports_loss=False)
     assert math.isnan(task.train(create_jobs(weights, 1))[0].training_loss)
+
+
+def test_work_fraction_shortens_only_its_own_job():
+    task, weights = create_task(list_cases(pattern="mlp-3")[0])  # Five steps of 16 rows.
+    whole = create_jobs(weights, 1)[0]
+    partial = whole._replace(work_fraction=0.3)
+    updates = task.train([whole, partial])
+    assert [update.sample_count for update in updates] == [80, 24]
+    for job, update in zip((whole, partial), updates, strict=True):
+        np.testing.assert_allclose(update.delta, task.train([job])[0].delta, atol=1e-6)
+    assert not np.allclose(updates[0].delta, updates[1].delta, atol=1e-3)

@@ -20,7 +20,8 @@ def draw_scenario(name: str, device_count: int | None) -> Scenario:
     drawn_count = round(draw_log_uniform(random, 200, 1000))
     device_count = device_count or drawn_count
     # Larger fleets check in less often, which keeps a typical run below 10,000 jobs.
-    interval = min(max(draw_log_uniform(random, 4, 8) * device_count, 300), _HOUR)
+    max_interval = _HOUR * math.sqrt(max(1, device_count / 3000))
+    interval = min(max(draw_log_uniform(random, 4, 8) * device_count, 300), max_interval)
     shared = {
         "check_in_interval_seconds": Distribution(round(interval / 2.5), round(interval * 2.5)),
         "upload_delay_seconds": Distribution(0.01, 6 * _HOUR, draw_log_uniform(random, 1, 60), 1.7),

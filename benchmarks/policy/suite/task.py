@@ -185,7 +185,7 @@ class SuiteTask:
             job_inputs.append(inputs.take(indexes, 0))
             job_targets.append(targets.take(indexes, 0))
             step_count = math.ceil(_MAX_EPOCH_COUNT * row_count / batch_size)
-            count = min(usual_count, step_count * batch_size) * getattr(job, "work_fraction", 1.0)
+            count = min(usual_count, step_count * batch_size) * job.work_fraction
             counts.append(min(max(1, round(count)), usual_count))
         inputs, targets = np.array(job_inputs), np.array(job_targets)
         is_used = (np.arange(usual_count) < np.array(counts)[:, None]).astype(np.float32)
