@@ -9,7 +9,7 @@ from typing import Self
 
 import psutil
 
-_MEMORY_INTERVAL_SECONDS = 0.2
+_MEMORY_INTERVAL_SECONDS = 1.0
 
 
 def split_cpus(server_cpu_count: int) -> tuple[tuple[int, ...], tuple[int, ...]]:
@@ -36,6 +36,16 @@ def measure_cpu_seconds(process_ids: Iterable[int]) -> float:
     return sum(
         _sum_over_tree(pid, lambda member: sum(member.cpu_times()[:4])) for pid in process_ids
     )
+
+
+def measure_own_cpu_seconds(process_ids: Iterable[int]) -> float:
+    """As `measure_cpu_seconds`, without the children: for nodes, their ledger processes."""
+    return sum(sum(psutil.Process(pid).cpu_times()[:2]) for pid in process_ids)
+
+
+def _read_proportional_bytes(process: psutil.Process) -> float:
+    """Forked workers share pages, which their resident sizes would count several times."""
+    return float(process.memory_full_info().pss)
 
 
 def _sum_over_tree(process_id: int, measure: Callable[[psutil.Process], float]) -> float:
@@ -72,12 +82,10 @@ class Sampler:
 
 
 def create_memory_sampler(get_process_ids: Callable[[], Iterable[int]]) -> Sampler:
-    """Return a sampler of the resident MiB of the largest process tree."""
+    """Return a sampler of the proportional resident MiB of the largest process tree."""
 
     def measure_mib() -> float:
-        sizes = [
-            _sum_over_tree(pid, lambda item: item.memory_info().rss) for pid in get_process_ids()
-        ]
+        sizes = [_sum_over_tree(pid, _read_proportional_bytes) for pid in get_process_ids()]
         return max(sizes, default=0.0) / 2**20
 
     return Sampler(measure_mib, _MEMORY_INTERVAL_SECONDS)

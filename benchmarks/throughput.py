@@ -11,7 +11,12 @@ from benchmarks.flower.measure import measure_flower
 from benchmarks.load.processes import START_DELAY_SECONDS, LoadPlan, LoadRun
 from benchmarks.load.workloads import Cycles
 from benchmarks.report import print_report, summarize_counts, summarize_cycles
-from benchmarks.resources import create_memory_sampler, measure_cpu_seconds, split_cpus
+from benchmarks.resources import (
+    create_memory_sampler,
+    measure_cpu_seconds,
+    measure_own_cpu_seconds,
+    split_cpus,
+)
 
 # Flower's best of 32, 64, 128 and 256 streams, from 2, 4 and 8 client processes.
 _FLOWER_CLIENT_COUNT = 64
@@ -60,7 +65,9 @@ def measure_throughput(
         ):
             plan.sleep_until(0)
             start_cpu_seconds = measure_cpu_seconds(process_ids)
+            start_own_seconds = measure_own_cpu_seconds(process_ids)
             plan.sleep_until(duration_seconds)
+            own_seconds = measure_own_cpu_seconds(process_ids) - start_own_seconds
             cpu_seconds = measure_cpu_seconds(process_ids) - start_cpu_seconds
         result = run.wait_for_result()
         acknowledged_count = result.counts["acknowledged_count"]
@@ -71,6 +78,7 @@ def measure_throughput(
     report |= {
         "load_cpu_ms_per_cycle": round(result.counts["load_cpu_ms"] / acknowledged_count, 3),
         "cpu_ms_per_cycle": round(1000 * cpu_seconds / cycle_count, 3),
+        "ledger_cpu_ms_per_cycle": round(1000 * own_seconds / cycle_count, 3),
         "peak_memory_mib": round(memory.peak),
         "peak_backlog_count": round(backlog.peak),
     }

@@ -8,6 +8,7 @@ import pytest
 from fedpace.deployment.certificates import create_authority
 from fedpace.errors import InputError, UnavailableError
 from fedpace.extents.config import StorageConfig
+from fedpace.ledger.records import encode_value
 from fedpace.transport.peers import PeerClient, PeerServer, PeerStoppedError
 from fedpace.transport.tls import TlsFiles
 from tests.support.extent_cluster import ExtentCluster
@@ -65,7 +66,7 @@ async def test_calls_resume_after_the_server_restarts(cluster: ExtentCluster) ->
     with pytest.raises(PeerStoppedError):
         await _call_node2(cluster, b"")
     await cluster.start_node("node2")
-    assert await _call_node2(cluster, b"", "extent.probe") == b""
+    assert await _call_node2(cluster, b"", "extent.probe") == encode_value(None)
 
 
 async def test_certificate_of_another_installation_is_refused(

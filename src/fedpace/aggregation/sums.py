@@ -22,9 +22,8 @@ BLOCK_SIZE = 32
 # The sum of all integer weights times 2^VALUE_BITS must fit in int64, with rounding to spare.
 _TOTAL_WEIGHT_BITS = 62 - VALUE_BITS
 _MAX_FLOAT32_EXPONENT = 127
-# Values per call. A tile for the L2 cache is faster alone, but in a node every NumPy call takes the
-# GIL from the event loop; see journal/ingest-performance.md.
-_TILE_SIZE = 1 << 19
+# Values per call: a tile of float64 fits the L2 cache.
+_TILE_SIZE = 1 << 16
 _MAX_BLOCK_BYTES = 128 << 20
 
 

@@ -10,6 +10,8 @@ from fedpace.extents.disk import LocalDisk
 from fedpace.extents.runs import Span
 from fedpace.ledger.records import Extent, Member, decode_value, encode_value
 from fedpace.model.encoding import ByteBuffer
+from fedpace.transport.calls import Call
+from fedpace.transport.peer_calls import send_call, serve_call
 from fedpace.transport.peers import PeerClient, PeerServer
 
 # A write's body is the blocks, the file name, and then the offset and the length of the blocks.
@@ -17,6 +19,10 @@ from fedpace.transport.peers import PeerClient, PeerServer
 _TRAILER_FORMAT = struct.Struct("<QQ")
 _BASE_TIMEOUT_SECONDS = 5.0
 _MINIMUM_BYTES_PER_SECOND = 1 << 20
+
+# The calls that carry blocks have raw bodies, which need no copy.
+_VERIFY = Call[Extent, None]("extent.verify", Extent, None)
+_PROBE = Call[None, None]("extent.probe", None, None)
 
 
 class _ReadRequest(msgspec.Struct, array_like=True):
@@ -55,18 +61,24 @@ class RemoteDisks:
 
     async def verify_copy(self, member: Member, extent: Extent) -> None:
         """Have the member read its copy back, after repairing it if necessary."""
-        await self._call_member(member, "extent.verify", [encode_value(extent)], extent.length)
+        timeout_seconds = compute_timeout_seconds(extent.length)
+        await send_call(self._get_client(member), member, _VERIFY, extent, timeout_seconds)
 
     async def check_writable(self, member: Member) -> None:
-        await self._call_member(member, "extent.probe", [], 0)
+        await send_call(self._get_client(member), member, _PROBE, None, _BASE_TIMEOUT_SECONDS)
 
     async def _call_member(
         self, member: Member, name: str, parts: list[ByteBuffer], byte_count: int
     ) -> memoryview:
+        timeout_seconds = compute_timeout_seconds(byte_count)
+        return await self._get_client(member).call_with_buffers(
+            member, name, parts, timeout_seconds
+        )
+
+    def _get_client(self, member: Member) -> PeerClient:
         if self._client is None:
             raise UnavailableError(f"this store has no connection to node={member.name}")
-        timeout_seconds = compute_timeout_seconds(byte_count)
-        return await self._client.call_with_buffers(member, name, parts, timeout_seconds)
+        return self._client
 
 
 def add_handlers(
@@ -97,16 +109,11 @@ def add_handlers(
     async def handle_span(body: memoryview) -> ByteBuffer:
         return await disk.run_read(disk.files.read_span, decode_value(body, Span)) or b""
 
-    async def handle_verify(body: bytes) -> bytes:
-        await verify_copy(decode_value(body, Extent))
-        return b""
-
-    async def handle_probe(body: bytes) -> bytes:
+    async def handle_probe(_: None) -> None:
         disk.space.check_free_space()
-        return b""
 
     server.add_buffer_handler("extent.write", handle_write)
     server.add_buffer_handler("extent.read", handle_read)
     server.add_buffer_handler("extent.span", handle_span)
-    server.add_handler("extent.verify", handle_verify)
-    server.add_handler("extent.probe", handle_probe)
+    serve_call(server, _VERIFY, verify_copy)
+    serve_call(server, _PROBE, handle_probe)

@@ -61,6 +61,17 @@ class SumScheduler:
         self._recent_seconds = deque([0.0], _RECENT_CALL_COUNT)
         self._slow_end_times: defaultdict[str, float] = defaultdict(float)  # By holder.
 
+    def plan_shares(self, tasks: list[SegmentTask]) -> dict[str, list[SegmentTask]]:
+        """Return the shares that `add_totals` would try first, by holder."""
+        return self._assign_tasks(tasks, defaultdict(set))
+
+    def compute_hedge_seconds(self, share: list[SegmentTask]) -> float:
+        byte_count = sum(task.extent.length for task in share)
+        return self._compute_base_seconds() + byte_count / _MINIMUM_BYTES_PER_SECOND
+
+    def avoid_holder(self, holder: str) -> None:
+        self._slow_end_times[holder] = time.monotonic() + _SLOW_HOLDER_SECONDS
+
     async def add_totals(self, tasks: list[SegmentTask], totals: IntegerArray) -> list[SegmentTask]:
         """Add the sums of `tasks` to `totals`. Return the tasks that no holder could sum."""
         remaining = {task.sequence: task for task in tasks}
@@ -108,13 +119,16 @@ class SumScheduler:
                 assigned_bytes[holder] += task.extent.length
         return shares
 
+    def _compute_base_seconds(self) -> float:
+        return _BASE_HEDGE_SECONDS + 2 * statistics.median(self._recent_seconds)
+
     def _start_call(self, calls: _Calls, holder: str, share: list[SegmentTask]) -> None:
         call = _Call(
             holder,
             sequences={task.sequence for task in share},
             byte_count=sum(task.extent.length for task in share),
             start_time=time.monotonic(),
-            base_seconds=_BASE_HEDGE_SECONDS + 2 * statistics.median(self._recent_seconds),
+            base_seconds=self._compute_base_seconds(),
         )
         timeout_seconds = call.hedge_time - call.start_time + _LATE_CALL_SECONDS
         calls[asyncio.create_task(self._sum_on_node(holder, share, timeout_seconds))] = call
@@ -152,4 +166,4 @@ class SumScheduler:
     def _mark_slow(self, call: _Call) -> None:
         now = time.monotonic()
         _logger.warning("slow holder", holder=call.holder, seconds=round(now - call.start_time, 1))
-        self._slow_end_times[call.holder] = now + _SLOW_HOLDER_SECONDS
+        self.avoid_holder(call.holder)

@@ -2,6 +2,7 @@
 
 import asyncio
 import threading
+from functools import partial
 
 import msgspec
 import numpy as np
@@ -11,21 +12,31 @@ from fedpace.aggregation.step import StepPlan
 from fedpace.aggregation.sums import IntegerArray
 from fedpace.errors import UnavailableError
 from fedpace.extents.store import ExtentStore
-from fedpace.ledger.records import Extent, decode_value, encode_value
+from fedpace.ledger.records import Extent
 from fedpace.server.publication.cancellation import run_while
 from fedpace.server.publication.missing_segments import MissingSegments
 from fedpace.server.publication.sum_process import SumProcesses
 from fedpace.server.publication.sum_scheduler import SumScheduler
+from fedpace.server.publication.sum_tree import (
+    SUM_GROUP,
+    GroupReply,
+    GroupRequest,
+    add_group_totals,
+    sum_group,
+)
 from fedpace.server.replica.heartbeats import HeartbeatMonitor
 from fedpace.server.replica.replica import Replica
+from fedpace.transport.calls import Call, RequestType, ResultType
+from fedpace.transport.peer_calls import send_call, serve_call
 from fedpace.transport.peers import PeerClient, PeerServer
-
-_HANDLER_NAME = "sum"
 
 
 class _Reply(msgspec.Struct):
     totals: memoryview
     unreadable_sequences: list[int]
+
+
+_SUM = Call[list[SegmentTask], _Reply]("sum", list[SegmentTask], _Reply)
 
 
 class Summation:
@@ -43,17 +54,21 @@ class Summation:
         self._scheduler = SumScheduler(self._list_reachable_holders, self._sum_on_node)
 
     def register_handler(self, peer_server: PeerServer) -> None:
-        async def answer_request(body: bytes) -> bytes:
-            totals, unreadable = await self._sum_locally(decode_value(body, list[SegmentTask]))
-            return encode_value(_Reply(totals.astype("<i8", copy=False).data.cast("B"), unreadable))
+        async def answer_request(tasks: list[SegmentTask]) -> _Reply:
+            totals, unreadable = await self._sum_locally(tasks)
+            return _Reply(totals.astype("<i8", copy=False).data.cast("B"), unreadable)
 
-        peer_server.add_handler(_HANDLER_NAME, answer_request)
+        serve_call(peer_server, _SUM, answer_request)
+        serve_call(peer_server, SUM_GROUP, partial(sum_group, self._sum_on_node))
 
     async def compute_totals(self, plan: StepPlan) -> tuple[IntegerArray, set[int]]:
         """Return the totals, and the sequences of the segments that no node could read."""
         schema = plan.selection.schema
         totals = np.zeros((len(plan.fixed_point.integers), schema.size), np.int64)
-        remaining_tasks = await self._scheduler.add_totals(build_segment_tasks(plan), totals)
+        tasks = await asyncio.to_thread(build_segment_tasks, plan)
+        if self._replica.state.metadata.format_version >= 2:
+            tasks = await add_group_totals(self._scheduler, self._sum_on_group, tasks, totals)
+        remaining_tasks = await self._scheduler.add_totals(tasks, totals)
         # What no reachable holder has may still be on another node or in the archive.
         unreadable_sequences = set()
         for task in remaining_tasks:
@@ -73,19 +88,33 @@ class Summation:
         """The local share has no timeout: if only this node has a segment, nobody else can help."""
         if name == self._replica.node_name or self._peer_client is None:
             return await self._sum_locally(tasks)
-        if (member := self._replica.state.metadata.members.get(name)) is None:
+        if (reply := await self._call_member(name, _SUM, tasks, timeout_seconds)) is None:
             return None
-        call = self._peer_client.call(
-            member, _HANDLER_NAME, encode_value(tasks), timeout_seconds=timeout_seconds
-        )
+        return np.frombuffer(reply.totals, "<i8"), reply.unreadable_sequences
+
+    async def _sum_on_group(
+        self, request: GroupRequest, timeout_seconds: float
+    ) -> GroupReply | None:
+        if self._replica.node_name in request.shares:
+            return await sum_group(self._sum_on_node, request)
+        name = next(iter(request.shares))
+        return await self._call_member(name, SUM_GROUP, request, timeout_seconds)
+
+    async def _call_member(
+        self,
+        name: str,
+        call: Call[RequestType, ResultType],
+        request: RequestType,
+        timeout_seconds: float,
+    ) -> ResultType | None:
+        member = self._replica.state.metadata.members.get(name)
+        if member is None or self._peer_client is None:
+            return None
+        result = send_call(self._peer_client, member, call, request, timeout_seconds)
         try:
-            body = await run_while(lambda: self._monitor.is_reachable(name), call)
+            return await run_while(lambda: self._monitor.is_reachable(name), result)
         except UnavailableError:
             return None
-        if body is None:
-            return None
-        reply = decode_value(body, _Reply)
-        return np.frombuffer(reply.totals, "<i8"), reply.unreadable_sequences
 
     async def _sum_locally(self, tasks: list[SegmentTask]) -> SumResult:
         """A thread sums what the child process did not, and queues repairs of unreadable copies."""

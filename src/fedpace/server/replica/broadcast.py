@@ -5,8 +5,10 @@ from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
 from fedpace.errors import UnavailableError
-from fedpace.ledger.records import Member, decode_value, encode_value
+from fedpace.ledger.records import Member
 from fedpace.server.replica.replica import Replica
+from fedpace.transport.calls import Call
+from fedpace.transport.peer_calls import send_call, serve_call
 from fedpace.transport.peers import PeerClient, PeerServer
 
 _Query = TypeVar("_Query")
@@ -29,20 +31,15 @@ class Broadcast:
         timeout_seconds: float = 2.0,
     ) -> Callable[[_Query], Awaitable[dict[str, _Answer | None]]]:
         """Serve `answer_query` to peers, and return a function that calls it on all members."""
-
-        async def handle_call(body: bytes) -> bytes:
-            return encode_value(await answer_query(decode_value(body, query_type)))
+        call = Call[_Query, _Answer](name, query_type, answer_type)
 
         async def query_member(member: Member, query: _Query) -> _Answer | None:
             if member.name == self._replica.node_name or self._peer_client is None:
                 return await answer_query(query)
             try:
-                reply = await self._peer_client.call(
-                    member, name, encode_value(query), timeout_seconds=timeout_seconds
-                )
+                return await send_call(self._peer_client, member, call, query, timeout_seconds)
             except UnavailableError:
                 return None
-            return decode_value(reply, answer_type)
 
         async def query_members(query: _Query) -> dict[str, _Answer | None]:
             members = dict(self._replica.state.metadata.members)
@@ -50,5 +47,5 @@ class Broadcast:
             return dict(zip(members, await asyncio.gather(*calls), strict=True))
 
         if self._peer_server is not None:
-            self._peer_server.add_handler(name, handle_call)
+            serve_call(self._peer_server, call, answer_query)
         return query_members

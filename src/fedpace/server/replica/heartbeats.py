@@ -7,17 +7,21 @@ from typing import NoReturn
 import msgspec
 
 from fedpace.errors import UnavailableError
-from fedpace.ledger.records import Member, decode_value, encode_value
+from fedpace.ledger.records import Member
 from fedpace.server.replica.replica import Replica
+from fedpace.transport.calls import Call
+from fedpace.transport.peer_calls import send_call, serve_call
 from fedpace.transport.peers import PeerClient, PeerServer, PeerStoppedError
 
 INTERVAL_SECONDS = 0.25
 _TIMEOUT_SECONDS = 1.5
-_HANDLER_NAME = "heartbeat"
 
 
 class Heartbeat(msgspec.Struct, frozen=True):
     can_publish: bool
+
+
+_HEARTBEAT = Call[None, Heartbeat]("heartbeat", None, Heartbeat)
 
 
 class HeartbeatMonitor:
@@ -29,10 +33,10 @@ class HeartbeatMonitor:
         self._stopped_names: set[str] = set()
 
     def register_handler(self, peer_server: PeerServer, can_publish: Callable[[], bool]) -> None:
-        async def answer_heartbeat(_: bytes) -> bytes:
-            return encode_value(Heartbeat(can_publish()))
+        async def answer_heartbeat(_: None) -> Heartbeat:
+            return Heartbeat(can_publish())
 
-        peer_server.add_handler(_HANDLER_NAME, answer_heartbeat)
+        serve_call(peer_server, _HEARTBEAT, answer_heartbeat)
 
     def is_reachable(self, name: str) -> bool:
         """A member counts as reachable until a heartbeat fails."""
@@ -60,10 +64,9 @@ class HeartbeatMonitor:
 
     async def _probe_member(self, peer_client: PeerClient, member: Member) -> None:
         try:
-            reply = await peer_client.call(
-                member, _HANDLER_NAME, b"", timeout_seconds=_TIMEOUT_SECONDS
+            self._heartbeats[member.name] = await send_call(
+                peer_client, member, _HEARTBEAT, None, _TIMEOUT_SECONDS
             )
-            self._heartbeats[member.name] = decode_value(reply, Heartbeat)
         except UnavailableError as error:
             self._heartbeats[member.name] = None
             if isinstance(error, PeerStoppedError):

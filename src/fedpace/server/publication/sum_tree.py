@@ -1,0 +1,90 @@
+"""Adds the holders' partial sums in two levels, so the publisher receives about sqrt(N) of them.
+
+It is a first attempt with no retry. Whatever it leaves goes to the scheduler, which asks the
+holders directly. Integer totals are equal in any grouping. See journal/sum-tree.md.
+"""
+
+import asyncio
+import math
+from collections.abc import Awaitable, Callable
+
+import msgspec
+import numpy as np
+
+from fedpace.aggregation.segments import SegmentTask
+from fedpace.aggregation.sums import IntegerArray
+from fedpace.server.publication.sum_scheduler import SumFunction, SumScheduler
+from fedpace.transport.calls import Call
+
+# With fewer, the further hop takes longer than the transfers that it saves.
+MINIMUM_HOLDER_COUNT = 8
+# The publisher waits this much longer for a group than the group's first holder waits for the rest.
+_RETURN_SECONDS = 1.0
+
+
+class GroupRequest(msgspec.Struct):
+    shares: dict[str, list[SegmentTask]]  # By holder. The first receives the request.
+    timeout_seconds: float
+
+
+class GroupReply(msgspec.Struct):
+    totals: memoryview  # Empty if every holder failed.
+    remaining_sequences: list[int]
+    failed_holders: list[str]
+
+
+SUM_GROUP = Call[GroupRequest, GroupReply]("sum.group", GroupRequest, GroupReply)
+# Takes the request and a timeout in seconds. Returns None if the first holder failed.
+GroupFunction = Callable[[GroupRequest, float], Awaitable[GroupReply | None]]
+
+
+async def add_group_totals(
+    scheduler: SumScheduler,
+    call_group: GroupFunction,
+    tasks: list[SegmentTask],
+    totals: IntegerArray,
+) -> list[SegmentTask]:
+    """Add the sums of some of `tasks` to `totals`, and return the other tasks."""
+    shares = list(scheduler.plan_shares(tasks).items())
+    if len(shares) < MINIMUM_HOLDER_COUNT:
+        return tasks
+    timeout_seconds = max(scheduler.compute_hedge_seconds(share) for _, share in shares)
+    count = math.isqrt(len(shares))
+    requests = [GroupRequest(dict(shares[index::count]), timeout_seconds) for index in range(count)]
+    replies = await asyncio.gather(
+        *(call_group(request, timeout_seconds + _RETURN_SECONDS) for request in requests)
+    )
+    summed_sequences: set[int] = set()
+    for request, reply in zip(requests, replies, strict=True):
+        for holder in list(request.shares)[:1] if reply is None else reply.failed_holders:
+            scheduler.avoid_holder(holder)
+        if reply is not None and reply.totals:
+            totals += np.frombuffer(reply.totals, "<i8").reshape(totals.shape)
+            sequences = {task.sequence for share in request.shares.values() for task in share}
+            summed_sequences |= sequences.difference(reply.remaining_sequences)
+    return [task for task in tasks if task.sequence not in summed_sequences]
+
+
+async def sum_group(sum_on_node: SumFunction, request: GroupRequest) -> GroupReply:
+    """The first holder's end."""
+    timeout_seconds = request.timeout_seconds
+    calls = {
+        holder: asyncio.create_task(sum_on_node(holder, share, timeout_seconds))
+        for holder, share in request.shares.items()
+    }
+    try:
+        done, _ = await asyncio.wait(calls.values(), timeout=timeout_seconds)
+    finally:
+        for call in calls.values():
+            call.cancel()
+    totals, reply = None, GroupReply(memoryview(b""), [], [])
+    for holder, call in calls.items():
+        if call not in done or (result := call.result()) is None:
+            reply.failed_holders.append(holder)
+            reply.remaining_sequences += [task.sequence for task in request.shares[holder]]
+        else:
+            totals = result[0].ravel() if totals is None else totals + result[0].ravel()
+            reply.remaining_sequences += result[1]
+    if totals is not None:
+        reply.totals = totals.astype("<i8", copy=False).data.cast("B")
+    return reply

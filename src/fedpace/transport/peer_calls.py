@@ -1,0 +1,42 @@
+"""Typed calls between nodes. Requests and results travel in their stored form.
+
+That form is the oldest format that represents the value, so a node of an earlier release reads it.
+Release 0.1.0 sends some values of None as an empty body.
+"""
+
+from collections.abc import Awaitable, Callable
+from typing import Any
+
+from fedpace.ledger.records import Member, decode_value, encode_value
+from fedpace.transport.calls import Call, RequestType, ResultType
+from fedpace.transport.peers import PeerClient, PeerServer
+
+
+def serve_call(
+    server: PeerServer,
+    call: Call[RequestType, ResultType],
+    handler: Callable[[RequestType], Awaitable[ResultType]],
+) -> None:
+    async def handle_body(body: bytes) -> bytes:
+        return encode_value(await handler(_decode_body(body, call.request_type)))
+
+    server.add_handler(call.name, handle_body)
+
+
+async def send_call(
+    client: PeerClient,
+    member: Member,
+    call: Call[RequestType, ResultType],
+    request: RequestType,
+    timeout_seconds: float,
+) -> ResultType:
+    """After UnavailableError the handler may or may not have run."""
+    body = await client.call(
+        member, call.name, encode_value(request), timeout_seconds=timeout_seconds
+    )
+    result: ResultType = _decode_body(body, call.result_type)
+    return result
+
+
+def _decode_body(body: bytes, value_type: Any) -> Any:
+    return None if value_type is None and not body else decode_value(body, value_type)
