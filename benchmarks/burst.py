@@ -12,7 +12,7 @@ from typer import Option
 from benchmarks import installation, options
 from benchmarks.load.processes import START_DELAY_SECONDS, LoadPlan, LoadRun
 from benchmarks.load.results import CheckFailedError, LoadResult, merge_histograms
-from benchmarks.load.workloads import Burst, CheckInProbes, Cycles
+from benchmarks.load.workloads import SLOW_LINK_KILOBITS_PER_SECOND, Burst, CheckInProbes, Cycles
 from benchmarks.report import Report, print_report, summarize_burst, summarize_counts
 from benchmarks.resources import create_memory_sampler, split_cpus
 from fedpace.deployment.launcher import LocalCluster
@@ -22,7 +22,6 @@ from fedpace.server.directory import NodeDirectory
 from fedpace.transport.tls import TlsFiles
 
 _PROBES_PER_SECOND = 200.0
-_SLOW_LINK_KILOBITS_PER_SECOND = (20.0, 250.0)
 _STALE_MAX_STALENESS = 2
 # Probes that start in the second of the kill or in the next one count as part of the failover.
 _FAILOVER_SECONDS = 2
@@ -65,7 +64,7 @@ def measure_burst(
             base,
             device_count,
             expects_continue,
-            _SLOW_LINK_KILOBITS_PER_SECOND if kind is BurstKind.SLOW else None,
+            SLOW_LINK_KILOBITS_PER_SECOND if kind is BurstKind.SLOW else None,
             "too_stale" if kind is BurstKind.STALE else None,
             is_compact,
         )

@@ -21,7 +21,8 @@ from benchmarks.report import print_report, summarize_cycles
 from fedpace.deployment.limits import raise_open_file_limit
 from fedpace.runtime.allocator import configure_allocator
 
-_PAYLOAD = bytes(200_000)
+# A model of 50,000 values in float16, and its update in int8.
+_WEIGHTS, _PAYLOAD = bytes(100_000), bytes(50_004)
 _BUFFER_BYTES = 1 << 20
 # A request is one of these bytes. The last two are followed by a payload.
 _PING, _DOWNLOAD, _UPLOAD, _COPY = b"P", b"D", b"U", b"C"
@@ -55,7 +56,7 @@ def measure_relays(
 async def _send_request(connection: _Connection, request: bytes) -> None:
     reader, writer = connection
     writer.writelines([request, _PAYLOAD] if request in (_UPLOAD, _COPY) else [request])
-    await reader.readexactly(len(_PAYLOAD) if request == _DOWNLOAD else 1)
+    await reader.readexactly(len(_WEIGHTS) if request == _DOWNLOAD else 1)
 
 
 async def _serve_relay(host: str, peer_host: str, port: int) -> None:
@@ -77,7 +78,7 @@ async def _serve_relay(host: str, peer_host: str, port: int) -> None:
                     await reader.readexactly(len(_PAYLOAD))
                 if request == _UPLOAD:
                     await copy_upload()
-                writer.write(_PAYLOAD if request == _DOWNLOAD else _PING)
+                writer.write(_WEIGHTS if request == _DOWNLOAD else _PING)
 
     server = await asyncio.start_server(
         serve_connection, host, port, limit=_BUFFER_BYTES, backlog=4096

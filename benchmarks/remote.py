@@ -12,9 +12,9 @@ from typer import Argument, Option
 from benchmarks import installation, options
 from benchmarks.load.processes import LoadPlan, LoadRun
 from benchmarks.load.results import LoadResult, merge_results
-from benchmarks.load.workloads import Burst, Cycles
+from benchmarks.load.workloads import SLOW_LINK_KILOBITS_PER_SECOND, Burst, CheckInProbes, Cycles
 from benchmarks.report import print_report, summarize_burst, summarize_counts, summarize_cycles
-from benchmarks.resources import create_memory_sampler, measure_cpu_seconds
+from benchmarks.resources import create_memory_sampler, measure_cpu_seconds, measure_own_cpu_seconds
 from fedpace.deployment.connection import load_connection
 
 _Directory = Annotated[Path, Argument(help="The installation, or its admin/ directory.")]
@@ -38,7 +38,8 @@ def generate_load(
     device_count: options.DeviceCount = 120_000,
     concurrency: options.Concurrency = 256,
     rate: options.Rate = None,
-    reconnects: options.Reconnects = False,
+    reconnects: options.Reconnects = True,
+    is_compact: options.IsCompact = True,
     process_count: options.ProcessCount = 2,
     seed: options.Seed = 0,
     audit_stride: options.AuditStride = 1,
@@ -46,7 +47,9 @@ def generate_load(
     """Send this machine's share of the cycles. Rate and concurrency are totals over machines."""
     plan = LoadPlan(
         directory,
-        Cycles(duration_seconds, device_count, concurrency, rate, reconnects),
+        Cycles(
+            duration_seconds, device_count, concurrency, rate, reconnects, is_compact=is_compact
+        ),
         start_time,
         process_count,
         seed=seed,
@@ -54,12 +57,13 @@ def generate_load(
         machine_index=machine_index,
         machine_count=machine_count,
     )
-    run = LoadRun(plan)
-    with installation.create_backlog_sampler(load_connection(directory)) as backlog:
-        plan.sleep_until(duration_seconds)
+    run, peak_backlog_count = LoadRun(plan), 0.0
+    if machine_index == 0:  # Each status request asks every node.
+        with installation.create_backlog_sampler(load_connection(directory)) as backlog:
+            plan.sleep_until(duration_seconds)
+        peak_backlog_count = backlog.peak
     result = run.wait_for_result()
-    if machine_index == 0:
-        result.add_count("peak_backlog_count", round(backlog.peak))
+    result.add_count("peak_backlog_count", round(peak_backlog_count))
     output_path.write_bytes(msgspec.json.encode(result))
     print_report(summarize_counts(result) | summarize_cycles(result, 0, duration_seconds))
 
@@ -71,13 +75,21 @@ def generate_burst(
     machine_index: _MachineIndex = 0,
     machine_count: _MachineCount = 1,
     device_count: options.DeviceCount = 15_000,
+    is_compact: options.IsCompact = True,
+    is_slow: Annotated[bool, Option("--slow", help="Links of 20 to 250 kbit/s.")] = False,
     process_count: options.ProcessCount = 2,
 ) -> None:
     """Send this machine's share of a burst, with `Expect`. Devices are a total over machines."""
     base = installation.fetch_check_in(load_connection(directory))
     plan = LoadPlan(
         directory,
-        Burst(base, device_count, expects_continue=True),
+        Burst(
+            base,
+            device_count,
+            True,
+            SLOW_LINK_KILOBITS_PER_SECOND if is_slow else None,
+            is_compact=is_compact,
+        ),
         start_time,
         process_count,
         machine_index=machine_index,
@@ -88,21 +100,59 @@ def generate_burst(
     print_report(summarize_counts(result) | summarize_burst(result))
 
 
+def generate_probes(
+    directory: _Directory,
+    start_time: options.StartTime,
+    duration_seconds: options.DurationSeconds = 10,
+    rate: options.Rate = None,
+) -> None:
+    """Check in with other devices beside a burst, and print the p99 of each second and of all."""
+    probes = CheckInProbes(rate or 100, 1 << 30, directory / "stop-probes", duration_seconds)
+    result = LoadRun(LoadPlan(directory, probes, start_time, 1)).wait_for_result()
+    histograms = [histogram for _, histogram in sorted(result.latencies["probe"].items())]
+    print_report(
+        {
+            "check_in_p99_seconds": result.get_histogram("probe").compute_percentile(99),
+            "by_second": [histogram.compute_percentile(99) for histogram in histograms],
+        }
+    )
+
+
 def monitor_node(
     process_id: int, start_time: options.StartTime, duration_seconds: options.DurationSeconds = 30
 ) -> None:
-    """Print the busy cores of a node's process tree and of its machine, and its peak memory."""
+    """Print the busy cores of a node's process tree and what its machine lost."""
     with create_memory_sampler(lambda: [process_id]) as memory:
         time.sleep(max(0.0, start_time - time.time()))
-        start_cpu_seconds = measure_cpu_seconds([process_id])
-        machine_percent = sum(psutil.cpu_percent(duration_seconds, percpu=True))
-        cpu_seconds = measure_cpu_seconds([process_id]) - start_cpu_seconds
+        start_counters = _read_counters(process_id)
+        times = psutil.cpu_times_percent(duration_seconds)
+        changes = {
+            name: value - start_counters[name] for name, value in _read_counters(process_id).items()
+        }
     report = {
-        "node_cores": round(cpu_seconds / duration_seconds, 2),
-        "machine_cores": round(machine_percent / 100, 2),
+        name: round(changes[name] / duration_seconds, 2)
+        for name in ("node_cores", "ledger_cores", "sent_mb", "received_mb")
+    }
+    report |= {
+        "machine_busy_percent": round(100 - times.idle - times.iowait),
+        "steal_percent": times.steal,
+        "retransmitted_percent": round(100 * changes["RetransSegs"] / changes["OutSegs"], 3),
         "peak_memory_mib": round(memory.peak),
     }
     print(json.dumps(report))
+
+
+def _read_counters(process_id: int) -> dict[str, float]:
+    lines = Path("/proc/net/snmp").read_text().splitlines()
+    names, values = (line.split()[1:] for line in lines if line.startswith("Tcp:"))
+    interfaces = psutil.net_io_counters(pernic=True).values()
+    return dict(zip(names, map(float, values), strict=True)) | {
+        "node_cores": measure_cpu_seconds([process_id]),
+        "ledger_cores": measure_own_cpu_seconds([process_id]),
+        # A tunnel's traffic also passes its underlying interface.
+        "sent_mb": max(item.bytes_sent for item in interfaces) / 1e6,
+        "received_mb": max(item.bytes_recv for item in interfaces) / 1e6,
+    }
 
 
 def check_cluster(

@@ -15,6 +15,7 @@ from benchmarks.load.session import AttemptFailedError, Device, LoadSession
 from benchmarks.load.traffic import Payload, generate_device_indexes, generate_payloads
 from fedpace.protocol.messages import CheckIn, Receipt, Refusal
 
+SLOW_LINK_KILOBITS_PER_SECOND = (20.0, 250.0)
 _BYTES_PER_KILOBIT = 125
 
 
