@@ -14,7 +14,7 @@ from fedpace.policy.registry import upgrade_policy_spec
 from fedpace.protocol.reasons import Reason, RefusedError
 from fedpace.server.publication.upgrader import MAX_FORMAT_VARIABLE
 from tests.support.installations import run_fedpace, send_request
-from tests.support.traffic import call_admin, open_device, run_json, upload_and_resolve
+from tests.support.traffic import call_admin, get_status, open_device, run_json, upload_and_resolve
 from tests.support.waiting import wait_until
 
 DEVICE_COUNT = 4
@@ -93,6 +93,7 @@ def test_cluster_upgrades_one_node_at_a_time_under_load(old_release, tmp_path):
             old_name = wait_until(lambda: get_metadata(cluster).publisher)
             new_names = sorted(cluster.connection.node_urls.keys() - {old_name})
             for name in new_names:
+                run_fedpace("node", "wait", tmp_path)
                 restart_node(cluster, name)
             run_fedpace("config", "set", tmp_path, "max_staleness=4000", "--yes")
             wait_for_seals(cluster)
@@ -115,6 +116,8 @@ def test_cluster_upgrades_one_node_at_a_time_under_load(old_release, tmp_path):
         for status in run_json("status", tmp_path), get_old_status(old_release, tmp_path):
             assert all(status["nodes"].values())
         old_release.run_fedpace("verify", tmp_path)
+        arguments = "config", "set", tmp_path, "retention.erase_after_days=30", "--yes"
+        assert "needs format_version=2" in run_fedpace(*arguments, expected_status=1).stderr
 
         with run_traffic(cluster.connection) as later_identities:
             restart_node(cluster, old_name)
@@ -147,6 +150,7 @@ def test_limited_node_keeps_format_1_and_can_be_downgraded(old_release, tmp_path
         restart_node(cluster, "node1", {MAX_FORMAT_VARIABLE: "1"})
         with run_traffic(cluster.connection):
             wait_for_seals(cluster)
+        assert "upgrade_pending" in [item.code for item in get_status(cluster.connection).problems]
         restart_node(cluster, "node1", old_release.environment)
         assert upload_and_resolve(cluster.connection, "after the downgrade").status == "applied"
         old_release.run_fedpace("verify", tmp_path)

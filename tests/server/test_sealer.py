@@ -28,10 +28,11 @@ MIB = 1 << 20
 def test_seal_threshold_scales_with_snapshot_size(
     device_count, version_count, seal_bytes, expected_bytes
 ):
-    metadata = SimpleNamespace(
-        versions=range(version_count), settings=Settings(seal_bytes=seal_bytes)
+    state = SimpleNamespace(
+        devices=range(device_count),
+        versions=range(version_count),
+        settings=Settings(seal_bytes=seal_bytes),
     )
-    state = SimpleNamespace(devices=range(device_count), metadata=metadata)
     assert compute_seal_threshold(state) == expected_bytes
 
 

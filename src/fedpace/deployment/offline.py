@@ -53,12 +53,12 @@ async def _read_log_history(log: LedgerLog, files_directory: Path) -> HistorySou
         [],
     )
     async with aclosing(log.follow_records(seal.sequence)) as batches:
-        while state.metadata.sequence < head:
+        while state.sequence < head:
             for data in await anext(batches):
-                if apply_record(state, state.metadata.sequence + 1, decode_record(data)):
-                    records.append((state.metadata.sequence, data))
-    records = [item for item in records if item[0] > state.metadata.seals[-1].sequence]
-    archives = [Archive(url) for url in state.metadata.archive_urls]
+                if apply_record(state, state.sequence + 1, decode_record(data)):
+                    records.append((state.sequence, data))
+    records = [item for item in records if item[0] > state.seals[-1].sequence]
+    archives = [Archive(url) for url in state.archive_urls]
     return HistorySource(capture_history(state, records), partial(_read_extents, files, archives))
 
 

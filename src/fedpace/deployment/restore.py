@@ -47,22 +47,22 @@ def import_installation(
     source = open_export(export_directory)
     state = asyncio.run(read_importable_state(source))
     _check_next_version(state, next_version, keep_version)
-    if len(state.metadata.members) > 1 and layout.node_count is None and not layout.hosts:
+    if len(state.members) > 1 and layout.node_count is None and not layout.hosts:
         raise InputError(
-            f"the export is from a cluster of {len(state.metadata.members)} nodes; pass --hosts, "
+            f"the export is from a cluster of {len(state.members)} nodes; pass --hosts, "
             "or --nodes 1 for an embedded node, which does not survive the loss of its disk"
         )
     has_policy_state = asyncio.run(check_export(source, state, allow_missing=allow_missing))
     records, notices = list(source.history.records), []
 
     def append_record(record: Record) -> None:
-        if not apply_record(state, state.metadata.sequence + 1, record):
+        if not apply_record(state, state.sequence + 1, record):
             raise InvariantError(f"the import's {record!r} is invalid")
-        records.append((state.metadata.sequence, encode_value(record)))
+        records.append((state.sequence, encode_value(record)))
 
-    if state.metadata.format_version < FORMAT_VERSION:
+    if state.format_version < FORMAT_VERSION:
         append_record(build_upgrade_record(state.metadata))
-    retention = state.metadata.settings.retention
+    retention = state.settings.retention
     if retention.archive_url and not keep_archive:
         append_record(_build_archive_removal(state.metadata))
         notices.append(
@@ -82,7 +82,7 @@ def import_installation(
         ]
     with create_installation(
         directory,
-        model_name=state.metadata.model_name,
+        model_name=state.model_name,
         layout=layout,
         credentials_from=credentials_from,
     ) as created:
@@ -119,14 +119,14 @@ def _build_archive_removal(metadata: Metadata) -> SettingsRecord:
 
 
 def _check_next_version(state: LedgerState, next_version: int | None, keep_version: bool) -> None:
-    version = state.metadata.version
+    version = state.version
     if keep_version == (next_version is not None):
         raise InputError(
             f"the export ends at version={version}, and devices may hold later ones. Give either "
             "--next-version above any version that was ever published, or --keep-version if the "
             f"old installation has stayed paused since the export{_suggest_next_version(state)}"
         )
-    if keep_version and (not state.metadata.is_paused or state.updates.pending_count):
+    if keep_version and (not state.is_paused or state.updates.pending_count):
         raise InputError(
             f"the export ends at version={version} and was not taken while paused and drained, so "
             "devices may hold later versions; set --next-version above any that was ever published"
@@ -154,10 +154,9 @@ def _is_evaluation_pending(metadata: Metadata) -> bool:
 
 def _suggest_next_version(state: LedgerState) -> str:
     """Return advice with a version that the logged pace cannot have reached since the export."""
-    metadata = state.metadata
-    if (next_version := compute_unreachable_version(metadata, time.time())) is None:
+    if (next_version := compute_unreachable_version(state.metadata, time.time())) is None:
         return ""
-    interval_seconds = metadata.settings.minimum_interval_seconds
+    interval_seconds = state.settings.minimum_interval_seconds
     return (
         f". Unless minimum_interval_seconds={interval_seconds} was lowered after the export, "
         f"--next-version {next_version} is high enough"

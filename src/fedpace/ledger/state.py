@@ -5,8 +5,10 @@ the records since the last seal.
 """
 
 import math
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from functools import cached_property
+from typing import Generic, Never, TypeVar
 
 import msgspec
 import numpy as np
@@ -35,6 +37,8 @@ from fedpace.policy.budget import compute_wait_seconds
 from fedpace.policy.interface import Pace
 from fedpace.policy.trigger import compute_publication_interval
 from fedpace.protocol.reasons import Reason
+
+_Value = TypeVar("_Value")
 
 
 class Metadata(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
@@ -90,11 +94,59 @@ class Metadata(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
         return {self.inference_version: self.inference} | candidates
 
 
+class _MetadataField(Generic[_Value]):
+    """Read-only access to the field of the same name in `LedgerState.metadata`."""
+
+    def __set_name__(self, owner: type, name: str) -> None:
+        self._name = name
+
+    def __get__(self, state: "LedgerState", owner: type) -> _Value:
+        value: _Value = getattr(state.metadata, self._name)
+        return value
+
+    def __set__(self, state: "LedgerState", value: Never) -> None:
+        raise AttributeError(f"only the state machine changes {self._name}")
+
+
 @dataclass
 class LedgerState:
+    """The fields and queries that the rest of a node reads. The fields cannot be assigned.
+
+    `metadata` is the stored form, for `ledger`, `aggregation`, `history` and `maintenance`. Other
+    packages only pass it to functions that also take an administrator's or a snapshot's copy.
+    """
+
     metadata: Metadata
     devices: DeviceTable
     updates: UpdateTable
+
+    model_name = _MetadataField[str]()
+    schema = _MetadataField[ModelSchema]()
+    settings = _MetadataField[Settings]()
+    format_version = _MetadataField[int]()
+    sequence = _MetadataField[int]()
+    time_seconds = _MetadataField[float]()
+    control_epoch = _MetadataField[int]()
+    is_paused = _MetadataField[bool]()
+    members = _MetadataField[Mapping[str, Member]]()
+    incarnations = _MetadataField[Mapping[str, int]]()
+    closed_file_numbers = _MetadataField[Mapping[str, int]]()
+    minimum_key_id = _MetadataField[int]()
+    minimum_generations = _MetadataField[Mapping[str, int]]()
+    archive_urls = _MetadataField[Sequence[str]]()
+    publisher = _MetadataField[str | None]()
+    version = _MetadataField[int]()
+    versions = _MetadataField[Mapping[int, VersionEntry]]()
+    minimum_base_version = _MetadataField[int]()
+    pruned_version = _MetadataField[int]()
+    inference_version = _MetadataField[int]()
+    inference = _MetadataField[StoredWeights]()
+    inference_scores = _MetadataField[Mapping[str, float]]()
+    evaluations = _MetadataField[Sequence[EvaluationRecord]]()
+    validation = _MetadataField[Gate]()
+    outcome_counts = _MetadataField[Mapping[str, int]]()
+    segments = _MetadataField[Mapping[int, Extent]]()
+    seals = _MetadataField[Sequence[SealEntry]]()
 
     @cached_property
     def payload_lengths(self) -> list[int]:
@@ -103,6 +155,12 @@ class LedgerState:
 
     def get_current_entry(self) -> VersionEntry:
         return self.metadata.versions[self.metadata.version]
+
+    def get_last_seal(self) -> Seal:
+        return self.metadata.get_last_seal()
+
+    def list_live_inference(self) -> dict[int, StoredWeights]:
+        return self.metadata.list_live_inference()
 
     def get_pace(self) -> Pace:
         return self.metadata.settings.limit_pace(self.get_current_entry().pace)

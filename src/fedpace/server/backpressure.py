@@ -38,7 +38,7 @@ class Backpressure:
         self.is_limiting_commits = self.is_limiting_requests = False
         self.excess_seconds = 0.0  # By how much a version is overdue beyond the limits' threshold.
         self.total_seconds = 0.0  # Under either limit.
-        self._version = replica.state.metadata.version
+        self._version = replica.state.version
         self._version_time = self._poll_time = time.monotonic()
         self._saturated_share = 0.0
 
@@ -51,7 +51,7 @@ class Backpressure:
             shared.excess_seconds = self.excess_seconds
 
     def _update_limits(self) -> None:
-        version, now = self._replica.state.metadata.version, time.monotonic()
+        version, now = self._replica.state.version, time.monotonic()
         elapsed_seconds, self._poll_time = now - self._poll_time, now
         if self.is_limiting_requests:
             self.total_seconds += elapsed_seconds

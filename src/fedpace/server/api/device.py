@@ -33,7 +33,7 @@ class DeviceApi:
         self._validation = ValidationService(services.replica)
 
     def get_routes(self) -> list[Route]:
-        prefix = get_model_prefix(self._replica.state.metadata.model_name)
+        prefix = get_model_prefix(self._replica.state.model_name)
         return [
             Route("check_in", f"{prefix}/check-in/(.*)", {"GET": self._check_in}),
             Route(
@@ -85,8 +85,8 @@ class DeviceApi:
 
     async def _download_weights(self, request: Request, version_text: str, kind: str) -> Response:
         self._admit_request(request, None)
-        version, metadata = parse_integer("version", version_text), self._replica.state.metadata
-        weights = metadata.list_live_inference().get(version) if kind == "inference" else None
+        version, state = parse_integer("version", version_text), self._replica.state
+        weights = state.list_live_inference().get(version) if kind == "inference" else None
         if weights is None:
             entry = await self._services.versions.get_entry(version)
             weights = entry.training if kind == "training" else entry.inference
@@ -125,13 +125,13 @@ class DeviceApi:
             raise RefusedError(
                 Reason.NOT_FOUND,
                 f"this device has no accepted update for base_version={base_version}",
-                state.metadata.version,
+                state.version,
             )
-        return build_json_response(build_receipt(row, state.metadata.version))
+        return build_json_response(build_receipt(row, state.version))
 
     async def _get_schema(self, request: Request) -> Response:
         self._admit_request(request, None)
-        return build_json_response(self._replica.state.metadata.schema)
+        return build_json_response(self._replica.state.schema)
 
     def _admit_request(self, request: Request, device_id: str | None) -> str:
         """Check the identifier, the credential and the rate limit. Return the token's subject."""

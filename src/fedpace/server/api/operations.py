@@ -30,7 +30,7 @@ class OperationsApi:
         )
 
     def get_routes(self) -> list[Route]:
-        prefix = get_model_prefix(self._replica.state.metadata.model_name) + "/admin"
+        prefix = get_model_prefix(self._replica.state.model_name) + "/admin"
         return [
             Route("versions", f"{prefix}/versions", {"GET": self._list_versions}),
             Route("device", f"{prefix}/devices/(.*)", {"GET": self._get_device_report}),
@@ -40,10 +40,10 @@ class OperationsApi:
     async def _list_versions(self, request: Request) -> Response:
         """Return up to `count` versions, newest first, from the query's `last` down."""
         await authorize_administrator(self._services, request, read_only=True)
-        metadata, count = self._replica.state.metadata, _parse_count(request)
-        last_text = dict(parse_qsl(request.query_string)).get("last", str(metadata.version))
-        version = min(parse_integer("last", last_text), metadata.version)
-        evaluations = {evaluation.version: evaluation for evaluation in metadata.evaluations}
+        state, count = self._replica.state, _parse_count(request)
+        last_text = dict(parse_qsl(request.query_string)).get("last", str(state.version))
+        version = min(parse_integer("last", last_text), state.version)
+        evaluations = {evaluation.version: evaluation for evaluation in state.evaluations}
         reports: list[VersionReport] = []
         while len(reports) < count and version >= 0:
             entry = await self._services.versions.find_entry_at_or_before(version)
@@ -76,7 +76,7 @@ class OperationsApi:
             row = await find_update(state, self._services.seal_reader, device, base_version)
             if row is None:
                 break
-            report.receipts.append(build_receipt(row, state.metadata.version))
+            report.receipts.append(build_receipt(row, state.version))
             base_version = int(row["previous_base_version"])
         answers = (await self._query_refusals(device_id)).values()
         refusals = [refusal for answer in answers for refusal in answer or []]
@@ -91,7 +91,7 @@ class OperationsApi:
         await authorize_administrator(self._services, request)
         rollback, replica = await request.read_json(RollbackRequest), self._replica
         entry = await self._services.versions.get_entry(rollback.version)
-        if entry.version < replica.state.metadata.pruned_version:
+        if entry.version < replica.state.pruned_version:
             raise RefusedError(Reason.PRUNED, f"version={entry.version} was pruned")
         # The next step reads these weights. Their old copies may be only in an archive.
         incarnation = replica.incarnation
@@ -112,7 +112,7 @@ class OperationsApi:
         # The valid record may be this one, or that of an earlier attempt whose answer was lost.
         versions = (
             version
-            for version, candidate in replica.state.metadata.versions.items()
+            for version, candidate in replica.state.versions.items()
             if version > rollback.current_version and candidate.restored_version == entry.version
         )
         return build_json_response(RollbackResult(next(versions, None)))

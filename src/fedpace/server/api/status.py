@@ -18,7 +18,7 @@ class StatusApi:
         self._collector = StatusCollector(services)
 
     def get_routes(self) -> list[Route]:
-        prefix = get_model_prefix(self._replica.state.metadata.model_name)
+        prefix = get_model_prefix(self._replica.state.model_name)
         return [
             Route("ready", "/ready", {"GET": self._get_readiness}),
             Route("health", "/health", {"GET": self._get_health}),
@@ -58,7 +58,7 @@ class StatusApi:
     async def _get_dashboard(self, request: Request) -> Response:
         self._authorize_request(request)
         status = await self._collector.collect_cluster_status()
-        evaluations = self._replica.state.metadata.evaluations
+        evaluations = self._replica.state.evaluations
         page = render_dashboard(status, self._services.activity, evaluations)
         response = build_response("text/html; charset=utf-8", page.encode())
         response.headers.append(("content-security-policy", CONTENT_SECURITY_POLICY))

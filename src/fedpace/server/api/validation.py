@@ -81,7 +81,7 @@ class ValidationService:
             return None  # The check-in is still valid. If the record was logged, it expires.
         finally:
             self._request_count -= 1
-        gate = replica.state.metadata.validation
+        gate = replica.state.validation
         return requests.find_requested_trial(gate, device_id, now_seconds)
 
     async def accept_report(self, report: ValidationReport) -> validation.ValidationReceipt:
@@ -99,5 +99,5 @@ class ValidationService:
         return validation.ValidationReceipt("recorded" if is_recorded else "ignored")
 
     def _find_request(self, report: ValidationReport) -> Request | None:
-        trial = self._replica.state.metadata.validation.find_trial(report.trial)
+        trial = self._replica.state.validation.find_trial(report.trial)
         return None if trial is None else trial.requests.get(report.device_id)

@@ -94,11 +94,11 @@ class Admission:
         self._spool.discard_superseded_entries(header.device_id, base_version)
         if base_version != header.base_version or device.last_update < state.updates.first_number:
             return None
-        receipt = build_receipt(state.updates.get_row(device.last_update), state.metadata.version)
+        receipt = build_receipt(state.updates.get_row(device.last_update), state.version)
         return receipt if receipt.digest == header.digest.hex() else None
 
     def _record_refusal(self, refusal: tuple[str, int, Reason]) -> None:
-        replica, versions = self._replica, self._replica.state.metadata.versions
+        replica, versions = self._replica, self._replica.state.versions
         # For a base version that is no longer in memory, the oldest one gives a lower bound.
         known_version = max(refusal[1], next(iter(versions)))
         entry = versions.get(known_version) or replica.state.get_current_entry()
@@ -119,7 +119,7 @@ class Admission:
         row = None
         if reason in (Reason.TOO_STALE, Reason.SUPERSEDED):
             row = await find_update(state, self._seal_reader, device, upload.base_version)
-        version = state.metadata.version
+        version = state.version
         if row is None:
             raise RefusedError(reason, _describe_refusal(state, upload, reason), version)
         receipt = build_receipt(row, version)
@@ -148,7 +148,7 @@ class Admission:
 def _check_admission(
     state: LedgerState, device: Device | None, upload: UploadRequest
 ) -> Reason | None:
-    entry = state.metadata.versions.get(upload.base_version)
+    entry = state.versions.get(upload.base_version)
     if entry is not None and entry.training.digest != upload.base_digest:
         return Reason.UNKNOWN_BASE
     return state.check_admission(device, upload.base_version)
@@ -158,7 +158,7 @@ def _describe_refusal(state: LedgerState, upload: UploadRequest, reason: Reason)
     base = f"base_version={upload.base_version}"
     match reason:
         case Reason.TOO_STALE:
-            return f"{base} is below minimum_base_version={state.metadata.minimum_base_version}"
+            return f"{base} is below minimum_base_version={state.minimum_base_version}"
         case Reason.SUPERSEDED:
             return f"this device has an accepted update for a later version than {base}"
         case Reason.UNKNOWN_BASE:

@@ -46,12 +46,12 @@ def render_metrics(
 
 def _build_gauges(services: Services, node: NodeStatus) -> Iterator[Metric]:
     state, now, storage = services.replica.state, services.replica.clock.get_time(), node.storage
-    metadata, age_seconds = state.metadata, now - state.get_current_entry().time_seconds
+    age_seconds = now - state.get_current_entry().time_seconds
     gauges = [
         ("has_quorum", "1 if the ledger answers this node.", node.has_quorum),
         ("is_publisher", "1 on the node that publishes.", services.leadership.is_publisher()),
-        ("version", "The current version.", metadata.version),
-        ("inference_version", "The version offered for inference.", metadata.inference_version),
+        ("version", "The current version.", state.version),
+        ("inference_version", "The version offered for inference.", state.inference_version),
         ("version_age_seconds", "Time since the current version.", age_seconds),
         (
             "publication_overdue_seconds",
@@ -78,11 +78,11 @@ def _build_gauges(services: Services, node: NodeStatus) -> Iterator[Metric]:
 def _build_labelled_metrics(
     services: Services, problems: list[Problem], staleness: StalenessSummary | None
 ) -> Iterator[Metric]:
-    metadata, activity = services.replica.state.metadata, services.activity
+    state, activity = services.replica.state, services.activity
     outcomes = [outcome.name.lower() for outcome in Outcome if outcome is not Outcome.PENDING]
     yield _fill_metric(
         CounterMetricFamily(_PREFIX + "updates", "Resolved, cluster-wide.", labels=["outcome"]),
-        {(name,): metadata.outcome_counts.get(name, 0) for name in outcomes},
+        {(name,): state.outcome_counts.get(name, 0) for name in outcomes},
     )
     yield _fill_metric(
         CounterMetricFamily(_PREFIX + "refusals", "Refused by this node.", labels=["reason"]),
@@ -101,7 +101,7 @@ def _build_labelled_metrics(
     )
     yield _fill_metric(
         GaugeMetricFamily(_PREFIX + "inference_score", "Of the offered version.", labels=["name"]),
-        {(name,): score for name, score in metadata.inference_scores.items()},
+        {(name,): score for name, score in state.inference_scores.items()},
     )
     if staleness is not None:
         yield _fill_metric(

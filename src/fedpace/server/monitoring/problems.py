@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator
 
+from fedpace.ledger.records import FORMAT_VERSION
 from fedpace.ledger.state import LedgerState
 from fedpace.protocol.admin_messages import Problem
 from fedpace.protocol.storage_status import StorageStatus
@@ -13,14 +14,18 @@ _MINIMUM_DISK_DAYS = 1.0
 
 
 def find_ledger_problems(state: LedgerState, now_seconds: float) -> Iterator[Problem]:
-    metadata = state.metadata
     if (overdue_seconds := state.compute_overdue_seconds(now_seconds)) > _STALL_SECONDS:
         yield Problem(
             "publication_stalled",
-            f"version {metadata.version + 1} has been due for {overdue_seconds:.0f} s",
+            f"version {state.version + 1} has been due for {overdue_seconds:.0f} s",
         )
-    if metadata.is_paused:
+    if state.is_paused:
         yield Problem("paused", "uploads are refused until `fedpace resume`")
+    if state.format_version < FORMAT_VERSION:
+        yield Problem(
+            "upgrade_pending",
+            f"format_version={state.format_version} stays until every member runs this release",
+        )
     if state.get_current_entry().pace.is_model_held:
         yield Problem(
             "training_diverges",
@@ -28,20 +33,19 @@ def find_ledger_problems(state: LedgerState, now_seconds: float) -> Iterator[Pro
             "lower the devices' learning rate",
         )
     if _is_inference_held_back(state):
-        evaluation = metadata.evaluations[-1]
+        evaluation = state.evaluations[-1]
         cause = f"scored {evaluation.scores}" if evaluation.scores else "could not be evaluated"
         yield Problem(
             "model_regressed",
             f"version {evaluation.version} {cause}; "
-            f"devices keep inference version {metadata.inference_version}",
+            f"devices keep inference version {state.inference_version}",
         )
 
 
 def _is_inference_held_back(state: LedgerState) -> bool:
-    metadata = state.metadata
-    return bool(metadata.evaluations) and (
-        metadata.evaluations[-1].version > metadata.inference_version
-        and not metadata.evaluations[-1].is_accepted
+    return bool(state.evaluations) and (
+        state.evaluations[-1].version > state.inference_version
+        and not state.evaluations[-1].is_accepted
     )
 
 

@@ -25,7 +25,7 @@ def summarize_scheduling(services: Services) -> SchedulingStatus:
         deadline_seconds=pace.deadline_seconds,
         job_rate_per_second=pace.job_rate_per_second,
         admission_share=services.activity.admission.share * pace.admission_share,
-        monthly_data_cap_bytes=state.metadata.settings.scheduling.monthly_data_cap_bytes,
+        monthly_data_cap_bytes=state.settings.scheduling.monthly_data_cap_bytes,
         monthly_bytes={
             "uploaded": _summarize_bytes(uploaded),
             "downloaded": _summarize_bytes(downloaded),

@@ -29,7 +29,7 @@ class StatusCollector:
         return False
 
     def _build_node_status(self, *, has_quorum: bool) -> NodeStatus:
-        services, metadata = self._services, self._replica.state.metadata
+        services, state = self._services, self._replica.state
         storage = services.store.get_status()
         problems = list(
             find_storage_problems(storage, has_free_space=services.store.has_free_space())
@@ -39,7 +39,7 @@ class StatusCollector:
             problems.append(Problem("no_quorum", "the ledger does not answer"))
         if etcd is not None and not etcd.is_running:
             problems.append(Problem("etcd_waiting", f"{etcd.phase}: {etcd.reason}"))
-        if any(metadata.members.get(voter.name) != voter for voter in services.config.get_voters()):
+        if any(state.members.get(voter.name) != voter for voter in services.config.get_voters()):
             message = "node.toml lists an old address of a voter; update it before the next start"
             problems.append(Problem("config_outdated", message))
         if services.old_copy_guard is not None:
@@ -47,8 +47,8 @@ class StatusCollector:
         if (failure := services.leadership.get_failure()) is not None:
             problems.append(Problem("publication_failing", failure))
         return NodeStatus(
-            version=metadata.version,
-            sequence=metadata.sequence,
+            version=state.version,
+            sequence=state.sequence,
             has_quorum=has_quorum,
             problems=problems,
             refusal_counts=dict(services.activity.refusal_counts),
@@ -69,7 +69,7 @@ class StatusCollector:
     async def collect_cluster_status(self) -> ClusterStatus:
         nodes = await self._query_nodes(None)
         state, own_status = self._replica.state, nodes.get(self._replica.node_name)
-        metadata, problems = state.metadata, self._find_ledger_problems()
+        problems = self._find_ledger_problems()
         refusal_counts = sum(
             (Counter(node.refusal_counts) for node in nodes.values() if node), Counter()
         )
@@ -83,21 +83,21 @@ class StatusCollector:
         age_seconds = self._replica.clock.get_time() - state.get_current_entry().time_seconds
         return ClusterStatus(
             node=self._replica.node_name,
-            model_name=metadata.model_name,
+            model_name=state.model_name,
             has_quorum=own_status is not None and own_status.has_quorum,
             problems=problems,
-            publisher=metadata.publisher,
-            is_paused=metadata.is_paused,
-            version=metadata.version,
+            publisher=state.publisher,
+            is_paused=state.is_paused,
+            version=state.version,
             version_age_seconds=round(age_seconds, 3),
-            inference_version=metadata.inference_version,
-            policy=metadata.settings.policy.name,
+            inference_version=state.inference_version,
+            policy=state.settings.policy.name,
             device_count=len(state.devices),
             pending_count=state.updates.pending_count,
             buffer_size=state.get_pace().buffer_size,
-            max_staleness=metadata.settings.max_staleness,
+            max_staleness=state.settings.max_staleness,
             staleness=self.summarize_staleness(),
-            outcome_counts=dict(metadata.outcome_counts),
+            outcome_counts=dict(state.outcome_counts),
             refusal_counts=dict(refusal_counts),
             nodes=nodes,
             scheduling=summarize_scheduling(self._services),

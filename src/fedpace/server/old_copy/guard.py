@@ -57,10 +57,10 @@ class OldCopyGuard:
 
     def check_claim(self, device_id: str, version: int, digest: bytes | None = None) -> None:
         """Take an authenticated device's statement that it has received `version`."""
-        metadata = self._replica.state.metadata
-        entry = metadata.versions.get(version)
+        state = self._replica.state
+        entry = state.versions.get(version)
         has_other_digest = entry is not None and digest not in (None, entry.training.digest)
-        if version > metadata.version or has_other_digest:
+        if version > state.version or has_other_digest:
             self._suspicion.add_claim(
                 device_id, version, time.time(), has_other_digest=has_other_digest
             )
@@ -75,7 +75,7 @@ class OldCopyGuard:
         version = int(header)
         if device_id != admin_state.CHECK_DEVICE_ID or not subject.startswith(Role.ADMINISTRATOR):
             self.check_claim(device_id, version)
-        elif version > self._replica.state.metadata.version:
+        elif version > self._replica.state.version:
             self._suspicion.stop_cause = f"an administrator's admin/ records version={version}"
             self._stop_requested.set()
 
@@ -104,7 +104,7 @@ class OldCopyGuard:
 
     def _record_version(self) -> None:
         if self._admin_directory is not None:
-            version = self._replica.state.metadata.version
+            version = self._replica.state.version
             admin_state.raise_highest_version(self._admin_directory, version)
 
     def _read_identity(self) -> tuple[int, int] | None:

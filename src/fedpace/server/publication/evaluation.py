@@ -26,9 +26,9 @@ class Evaluator:
 
     async def evaluate_if_due(self) -> None:
         state = self._replica.state
-        metadata, entry = state.metadata, state.get_current_entry()
-        last_version = metadata.evaluations[-1].version if metadata.evaluations else -1
-        if not metadata.settings.evaluation.hook or last_version >= entry.version:
+        entry = state.get_current_entry()
+        last_version = state.evaluations[-1].version if state.evaluations else -1
+        if not state.settings.evaluation.hook or last_version >= entry.version:
             return
         try:
             scores = await self._score_weights(entry.version, entry.inference)
@@ -49,12 +49,12 @@ class Evaluator:
 
         Comparing with the offered version alone would let many small regressions add up.
         """
-        metadata = self._replica.state.metadata
-        logged = metadata.inference_scores
+        state = self._replica.state
+        logged = state.inference_scores
         if logged and self._is_acceptable(loss, logged[_BEST_LOSS_NAME]):
             return logged[_BEST_LOSS_NAME]
         try:
-            offered = await self._score_weights(metadata.inference_version, metadata.inference)
+            offered = await self._score_weights(state.inference_version, state.inference)
         except HookError:
             # The hook has just scored the candidate, which beats weights that it cannot score.
             return logged.get(_BEST_LOSS_NAME, loss)
@@ -64,11 +64,11 @@ class Evaluator:
         return offered[LOSS_NAME]
 
     def _is_acceptable(self, loss: float, best_loss: float) -> bool:
-        ratio = self._replica.state.metadata.settings.evaluation.max_regression_ratio
+        ratio = self._replica.state.settings.evaluation.max_regression_ratio
         return loss <= best_loss + ratio * abs(best_loss)
 
     async def _score_weights(self, version: int, weights: StoredWeights) -> dict[str, float]:
-        metadata = self._replica.state.metadata
+        state = self._replica.state
         content = await self._versions.read_weights(version, weights)
-        hook = metadata.settings.evaluation.hook
-        return await self._hook_process.score_weights(hook, metadata.schema, content)
+        hook = state.settings.evaluation.hook
+        return await self._hook_process.score_weights(hook, state.schema, content)

@@ -41,14 +41,14 @@ class Leadership:
         self._failure: tuple[int, str] | None = None
 
     def is_publisher(self) -> bool:
-        return self._replica.state.metadata.publisher == self._replica.node_name
+        return self._replica.state.publisher == self._replica.node_name
 
     def can_publish(self) -> bool:
         return time.monotonic() - self._failure_time >= _FAILURE_MEMORY_SECONDS
 
     def get_failure(self) -> str | None:
         """Return why this node last failed to publish the version that is still outstanding."""
-        if self._failure is None or self._failure[0] != self._replica.state.metadata.version:
+        if self._failure is None or self._failure[0] != self._replica.state.version:
             return None
         return self._failure[1]
 
@@ -57,7 +57,7 @@ class Leadership:
         while True:
             wait_seconds = self._get_seconds_until_due()
             try:
-                if replica.state.metadata.publisher is None:
+                if replica.state.publisher is None:
                     await replica.commit_record(ClaimRecord(replica.node_name, None))
                 elif not self.is_publisher():
                     await self._watch_publisher()
@@ -69,7 +69,7 @@ class Leadership:
             except FedpaceError as error:
                 _logger.warning("cannot publish", cause=str(error))
                 self._failure_time = time.monotonic()
-                self._failure = replica.state.metadata.version, str(error)
+                self._failure = replica.state.version, str(error)
                 await asyncio.sleep(RETRY_SECONDS)
 
     async def repeat_job(
@@ -91,13 +91,13 @@ class Leadership:
     def _compute_stall_seconds(self) -> float:
         state = self._replica.state
         payload_count = state.updates.pending_count + _POLICY_PAYLOAD_COUNT
-        byte_count = payload_count * get_max_payload_length(state.metadata.schema)
+        byte_count = payload_count * get_max_payload_length(state.schema)
         return min(_STALL_SECONDS + byte_count / _STEP_BYTES_PER_SECOND, _MAX_STALL_SECONDS)
 
     async def _watch_publisher(self) -> None:
         """Return when the version or the publisher changes, or after claiming the role."""
         replica = self._replica
-        publisher, version = replica.state.metadata.publisher, replica.state.metadata.version
+        publisher, version = replica.state.publisher, replica.state.version
         # The jitter keeps both standbys from claiming at once.
         base_seconds = _TAKEOVER_SECONDS * random.uniform(1, 2)
         extension_seconds = min(replica.last_step_seconds, _MAX_TAKEOVER_EXTENSION_SECONDS)
@@ -105,8 +105,8 @@ class Leadership:
         stall_time = healthy_time + self._compute_stall_seconds()
         while publisher is not None:
             await asyncio.sleep(_POLL_SECONDS)
-            metadata, now = replica.state.metadata, time.monotonic()
-            if (metadata.publisher, metadata.version) != (publisher, version):
+            state, now = replica.state, time.monotonic()
+            if (state.publisher, state.version) != (publisher, version):
                 return
             if self._monitor.can_publish(publisher) or not self.can_publish():
                 healthy_time = now
@@ -122,5 +122,5 @@ class Leadership:
                 return
 
     def _is_majority_reachable(self) -> bool:
-        members = self._replica.state.metadata.members.values()
+        members = self._replica.state.members.values()
         return sum(self._monitor.is_reachable(item.name) for item in members if item.is_voter) >= 2

@@ -47,13 +47,13 @@ class MissingSegments:
         return segment
 
     async def search_segments(self) -> None:
-        metadata = self._replica.state.metadata
-        segments = dict(metadata.segments) if self._missing_times or self._found_sequences else {}
+        state = self._replica.state
+        segments = dict(state.segments) if self._missing_times or self._found_sequences else {}
         for sequence in self._missing_times.keys() - segments.keys():
             del self._missing_times[sequence]
         self._lost_sequences.intersection_update(self._missing_times)
         self._found_sequences.intersection_update(segments)
-        grace_seconds = min(_MAX_GRACE_SECONDS, metadata.settings.payload_deadline_seconds / 2)
+        grace_seconds = min(_MAX_GRACE_SECONDS, state.settings.payload_deadline_seconds / 2)
         remaining = iter(list(self._missing_times.items()))
 
         async def search_remaining() -> None:

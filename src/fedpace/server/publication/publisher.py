@@ -85,10 +85,10 @@ class Publisher:
 
     def _is_current(self, selection: Selection) -> bool:
         """Return whether the ledger could still accept a version that is built on `selection`."""
-        metadata = self._replica.state.metadata
+        state = self._replica.state
         return (
-            metadata.version == selection.parent.version
-            and metadata.control_epoch == selection.control_epoch
+            state.version == selection.parent.version
+            and state.control_epoch == selection.control_epoch
         )
 
     async def _run_step(self, selection: Selection) -> tuple[Checkpoint, Publication]:

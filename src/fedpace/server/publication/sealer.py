@@ -50,10 +50,10 @@ def compute_seal_threshold(state: LedgerState) -> int:
     target_bytes = max(
         _SMALL_FLEET_SEAL_BYTES,
         _TARGET_SEAL_BYTES_PER_DEVICE * device_count,
-        _SEAL_BYTES_PER_VERSION_ENTRY * len(state.metadata.versions),
+        _SEAL_BYTES_PER_VERSION_ENTRY * len(state.versions),
     )
     return max(
-        min(target_bytes, state.metadata.settings.seal_bytes),
+        min(target_bytes, state.settings.seal_bytes),
         _MINIMUM_SEAL_BYTES_PER_DEVICE * device_count,
     )
 
@@ -87,13 +87,13 @@ class Sealer:
 
     async def trim_if_due(self) -> None:
         replica = self._replica
-        if replica.state.metadata.seals[-1].sequence <= self._trimmed_sequence:
+        if replica.state.seals[-1].sequence <= self._trimmed_sequence:
             return
         self._trimmed_sequence = await replica.read_manifest_sequence()
-        metadata, manifest = replica.state.metadata, build_manifest(replica.state)
-        index = open_seal_index(metadata.seals, self._store.read)
+        state, manifest = replica.state, build_manifest(replica.state)
+        index = open_seal_index(state.seals, self._store.read)
         seals = [seal async for seal in index.iterate_seals_after(self._trimmed_sequence)]
-        voters = [name for name, member in metadata.members.items() if member.is_voter]
+        voters = [name for name, member in state.members.items() if member.is_voter]
         required_count = len(voters) or 1
         if voters and len(seals) >= _PRESSURE_SEAL_COUNT:
             required_count -= 1
@@ -116,10 +116,10 @@ class Sealer:
 
     def _is_seal_due(self) -> bool:
         state = self._replica.state
-        metadata, settings = state.metadata, state.metadata.settings
+        settings = state.settings
         # Pruning proceeds by whole seals, and 8 MiB of records can stand for 20 GB of payloads.
         prune_count = settings.retention.prune_after_versions
-        version_count = metadata.version - metadata.seals[-1].version
+        version_count = state.version - state.seals[-1].version
         if version_count >= _MAX_VERSION_COUNT or (
             prune_count and version_count > prune_count // 2
         ):
@@ -130,8 +130,8 @@ class Sealer:
                 return True
         # Only sealed payloads can be archived or pruned, and a full disk brings no more records.
         resolved_count = state.count_sealable_updates()
-        if self._store.is_disk_space_low(resolved_count * get_max_payload_length(metadata.schema)):
+        if self._store.is_disk_space_low(resolved_count * get_max_payload_length(state.schema)):
             return True
-        record_count = metadata.sequence - metadata.seals[-1].sequence
+        record_count = state.sequence - state.seals[-1].sequence
         threshold_bytes = compute_seal_threshold(state)
         return self._replica.unsealed_bytes >= threshold_bytes or record_count >= _MAX_RECORD_COUNT

@@ -45,11 +45,11 @@ class Upgrader:
         self._query_formats = broadcast.register_query("format", self._announce_format, int, int)
 
     async def upgrade_if_due(self) -> None:
-        metadata = self._replica.state.metadata
-        if metadata.format_version >= FORMAT_VERSION:
+        state = self._replica.state
+        if state.format_version >= FORMAT_VERSION:
             return
         # A change of the members after this line raises `control_epoch`, which voids the record.
-        record = build_upgrade_record(metadata)
+        record = build_upgrade_record(state.metadata)
         answers = await self._query_formats(FORMAT_VERSION)
         names = sorted(name for name, answer in answers.items() if (answer or 1) < FORMAT_VERSION)
         if names:

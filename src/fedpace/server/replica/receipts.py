@@ -28,7 +28,7 @@ async def find_update(
             return None
     if (row := updates.find_retained_row(device.device_index, base_version)) is not None:
         return row
-    seals = list(state.metadata.seals)
+    seals = list(state.seals)
     return await seal_reader.find_receipt(seals, device.device_index, base_version)
 
 

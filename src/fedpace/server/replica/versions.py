@@ -45,7 +45,7 @@ class VersionCatalog:
         # In float32, and in compact form.
         self._last_reads: list[tuple[StoredWeights | None, bytes]] = [(None, b"")] * 2
         lower, upper = _CACHED_VERSION_RANGE
-        count = _CACHE_BYTES // (4 * replica.state.metadata.schema.size)
+        count = _CACHE_BYTES // (4 * replica.state.schema.size)
         self._cached_count = min(max(count, lower), upper)
         self._get_recent_weights = alru_cache(2 * self._cached_count)(self._read_form)
         self._get_old_weights = alru_cache(self._cached_count)(self._read_old_weights)
@@ -56,7 +56,7 @@ class VersionCatalog:
 
     async def get_entry(self, version: int) -> VersionEntry:
         """Return a version's entry. NOT_FOUND is raised only after a read barrier."""
-        if version > self._replica.state.metadata.version:
+        if version > self._replica.state.version:
             await self._replica.run_read_barrier()
         if version < 0 or (entry := await self.find_entry_at_or_before(version)).version != version:
             raise RefusedError(Reason.NOT_FOUND, f"version={version} was not published")
@@ -64,18 +64,16 @@ class VersionCatalog:
 
     async def find_entry_at_or_before(self, version: int) -> VersionEntry:
         """Version 0 always exists, but an import can skip later numbers."""
-        metadata = self._replica.state.metadata
-        if (entry := metadata.versions.get(version)) is not None:
+        state = self._replica.state
+        if (entry := state.versions.get(version)) is not None:
             return entry
-        if version > next(iter(metadata.versions)):
-            return metadata.versions[
-                max(number for number in metadata.versions if number < version)
-            ]
-        return await self._seal_reader.find_version_at_or_before(list(metadata.seals), version)
+        if version > next(iter(state.versions)):
+            return state.versions[max(number for number in state.versions if number < version)]
+        return await self._seal_reader.find_version_at_or_before(list(state.seals), version)
 
     async def find_weights(self, version: int, digest: bytes) -> StoredWeights:
         """Return the weights of `version` that have `digest`, in float32 or in compact form."""
-        live = self._replica.state.metadata.list_live_inference().get(version)
+        live = self._replica.state.list_live_inference().get(version)
         if live is not None and _has_digest(live, digest):
             return live
         entry = await self.get_entry(version)
@@ -92,7 +90,7 @@ class VersionCatalog:
         last_weights, content = self._last_reads[is_compact]
         if weights is last_weights:  # Almost every download, at a tenth of the cache's cost.
             return content
-        metadata, form = self._replica.state.metadata, _Form(weights, is_compact)
+        state, form = self._replica.state, _Form(weights, is_compact)
         try:
             if self._is_recent(version):
                 content = await self._get_recent_weights(form)
@@ -100,9 +98,9 @@ class VersionCatalog:
                 return content
             if (retained := self._retained.get(form)) is not None:
                 return retained.content
-            return await self._get_old_weights(form, version <= metadata.get_last_seal().version)
+            return await self._get_old_weights(form, version <= state.get_last_seal().version)
         except (CorruptionError, UnavailableError):
-            if version < self._replica.state.metadata.pruned_version:
+            if version < self._replica.state.pruned_version:
                 raise RefusedError(Reason.PRUNED, f"version={version} was pruned") from None
             raise
 
@@ -123,10 +121,9 @@ class VersionCatalog:
             del self._retained[form]
 
     def _is_recent(self, version: int) -> bool:
-        metadata = self._replica.state.metadata
+        state = self._replica.state
         return (
-            version > metadata.version - self._cached_count
-            or version in metadata.list_live_inference()
+            version > state.version - self._cached_count or version in state.list_live_inference()
         )
 
     async def _read_old_weights(self, form: _Form, is_sealed: bool) -> bytes:
@@ -139,7 +136,7 @@ class VersionCatalog:
         content = await read_weights(self._store.read, form.weights)
         if not form.is_compact or (compact := form.weights.compact) is None:
             return content
-        schema = self._replica.state.metadata.schema
+        schema = self._replica.state.schema
         return await asyncio.to_thread(encode_compact_form, schema, content, compact)
 
 

@@ -62,17 +62,17 @@ class ViewWriter:
         self.shared.view_number += 1
 
     def _build_view(self, _: None) -> View:
-        metadata, allocator = self._replica.state.metadata, self._store.writer.allocator
+        state, allocator = self._replica.state, self._store.writer.allocator
         return View(
             number=self.shared.view_number,
             download_patterns=self._download_patterns,
-            format_version=metadata.format_version,
+            format_version=state.format_version,
             incarnation=self._replica.incarnation,
             minimum_file_number=allocator.minimum_number if allocator else 0,
-            members=dict(metadata.members),
-            max_update_norm=metadata.settings.max_update_norm,
-            minimum_key_id=metadata.minimum_key_id,
-            minimum_generations=dict(metadata.minimum_generations),
+            members=dict(state.members),
+            max_update_norm=state.settings.max_update_norm,
+            minimum_key_id=state.minimum_key_id,
+            minimum_generations=dict(state.minimum_generations),
         )
 
 

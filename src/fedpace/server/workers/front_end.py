@@ -51,7 +51,7 @@ class FrontEnd:
         stack: AsyncExitStack,
         group: asyncio.TaskGroup,
     ) -> None:
-        config, metadata, shared = self._config, replica.state.metadata, SharedValues()
+        config, state, shared = self._config, replica.state, SharedValues()
         listener = create_listener(config.get_bind_host(), config.get_own_member().port)
         stack.enter_context(listener)
         if self.fork_server is not None and self.worker_count:
@@ -61,8 +61,8 @@ class FrontEnd:
             worker_config = WorkerConfig(
                 self._directory,
                 config,
-                metadata.model_name,
-                metadata.schema.tensors,
+                state.model_name,
+                state.schema.tensors,
                 self.worker_count,
             )
             self._pool = WorkerPool(self.fork_server, worker_config, store, self.activity)
@@ -77,7 +77,7 @@ class FrontEnd:
                     self._router.handle_request,
                     listener,
                     tls=tls if config.is_tls_enabled() else None,
-                    max_discard_bytes=get_max_payload_length(metadata.schema),
+                    max_discard_bytes=get_max_payload_length(state.schema),
                     on_refusal=self.activity.record_refused_connection,
                 )
             )

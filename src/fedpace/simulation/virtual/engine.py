@@ -78,7 +78,7 @@ def run_simulation(
         coordinator.failed_step_count,
         digest,
         coordinator.first_step_error,
-        list_trial_summaries(coordinator.state.metadata.validation),
+        list_trial_summaries(coordinator.state.validation),
     )
 
 
@@ -99,13 +99,13 @@ def _take_sample(
     pace = coordinator.state.get_pace()
     return Sample(
         time_seconds=time_seconds,
-        version=coordinator.state.metadata.version,
+        version=coordinator.state.version,
         inference=inference,
         training=training,
         uploaded_bytes=fleet.traffic.uploaded_bytes,
         cohorts=fleet.copy_totals(),
         traffic=fleet.traffic.summarize_traffic(),
-        inference_version=coordinator.state.metadata.inference_version,
+        inference_version=coordinator.state.inference_version,
         validation_request_count=fleet.validators.request_count,
         job_rate_per_second=pace.job_rate_per_second / scenario.time_scale,
         deadline_seconds=pace.deadline_seconds * scenario.time_scale,
