@@ -20,7 +20,9 @@ from tests.faults.example_history import (
 from tests.faults.history import (
     Event,
     History,
+    LedgerDecision,
     LedgerPolicy,
+    LedgerRecord,
     LedgerUpdate,
     Request,
     Response,
@@ -405,6 +407,17 @@ def test_policy_without_formula_needs_updates_of_different_staleness(
         history.versions[version].policy = LedgerPolicy("default")
     get_row(history, "d").staleness = staleness
     assert (not CHECKS[9](Evidence(history)).violations) == is_examined
+
+
+@pytest.mark.parametrize(("is_served", "is_correct"), [(False, True), (True, False)])
+def test_hook_compares_with_best_version_that_the_gate_served(
+    is_served: bool, is_correct: bool
+) -> None:
+    history = HISTORY_VARIANTS[24]()
+    change_evaluation(2, is_accepted=True)(history)
+    history.records[2].decisions = [LedgerDecision(0, 1, "accepted" if is_served else "worse", 12)]
+    history.records.insert(0, LedgerRecord("validation_request"))
+    assert (not CHECKS[24](Evidence(history)).violations) == is_correct
 
 
 def test_commits_select_every_rotating_scenario() -> None:

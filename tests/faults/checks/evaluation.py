@@ -3,9 +3,10 @@
 import bisect
 import itertools
 import math
+from collections import deque
 
 from tests.faults.checks.evidence import Evidence, Verdict, measure_remainder
-from tests.faults.checks.validation import find_last_ungated_version
+from tests.faults.checks.validation import find_last_ungated_version, list_acceptances
 from tests.faults.history import LedgerRecord
 from tests.faults.injection.evaluation_hook import MAX_REGRESSION_RATIO, compute_loss
 
@@ -56,16 +57,26 @@ def _find_initial_version(initial_versions: list[int], version: int) -> int:
 def _check_decisions(
     evidence: Evidence, verdict: Verdict, records: list[LedgerRecord], initial_versions: list[int]
 ) -> None:
-    """A record without scores is always allowed to reject: a fault may have killed the hook."""
+    """A record without scores is always allowed to reject: a fault may have killed the hook.
+
+    Once devices validate, a version that the hook accepted may be served later or never. The best
+    loss then lies between that of all accepted versions and that of those known to be served.
+    """
 
     def compute_version_loss(version: int) -> float:
         return compute_loss(evidence.versions[version].served_digest) or math.inf
 
-    best_losses = {version: compute_version_loss(version) for version in initial_versions}
+    accepted_losses = {version: compute_version_loss(version) for version in initial_versions}
+    served_losses, last_ungated_version = dict(accepted_losses), find_last_ungated_version(evidence)
+    gate_acceptances = deque(list_acceptances(evidence))
     for record in records:
-        loss = compute_version_loss(record.version or 0)
-        initial_version = _find_initial_version(initial_versions, record.version or 0)
-        best_loss = best_losses[initial_version]
+        version = record.version or 0
+        while gate_acceptances and gate_acceptances[0][0] <= version:
+            _, served_version = gate_acceptances.popleft()
+            key = _find_initial_version(initial_versions, served_version)
+            served_losses[key] = min(served_losses[key], compute_version_loss(served_version))
+        loss, key = compute_version_loss(version), _find_initial_version(initial_versions, version)
+        best_loss = (served_losses if record.is_accepted else accepted_losses)[key]
         is_acceptable = bool(record.scores) and loss <= best_loss * (1 + MAX_REGRESSION_RATIO)
         verdict.require(
             record.scores.get("loss", loss) == loss and record.is_accepted == is_acceptable,
@@ -75,7 +86,9 @@ def _check_decisions(
             best_loss,
         )
         if record.is_accepted:
-            best_losses[initial_version] = min(best_loss, loss)
+            accepted_losses[key] = min(accepted_losses[key], loss)
+            if version < last_ungated_version:
+                served_losses[key] = min(served_losses[key], loss)
 
 
 def _check_progress(evidence: Evidence, verdict: Verdict, records: list[LedgerRecord]) -> None:

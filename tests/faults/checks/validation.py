@@ -42,6 +42,17 @@ def check_validation_gate(evidence: Evidence) -> Verdict:
     return verdict
 
 
+def list_acceptances(evidence: Evidence) -> list[tuple[int, int]]:
+    """Return each version that logs an accepting decision, with the version that was accepted."""
+    return [
+        (record.entry.version, decision.candidate_version)
+        for record in evidence.history.records
+        if record.entry
+        for decision in record.decisions
+        if decision.reason == "accepted"
+    ]
+
+
 def find_last_ungated_version(evidence: Evidence) -> float:
     """Return the version that was current at the first check-in of a validating device."""
     version = 0
@@ -131,11 +142,7 @@ def _check_offers(
     decisions: list[tuple[int, LedgerDecision]],
     invitations: list[Request],
 ) -> None:
-    accepted = [
-        (version, decision.candidate_version)
-        for version, decision in decisions
-        if decision.reason == "accepted"
-    ]
+    accepted = list_acceptances(evidence)
     versions = evidence.history.versions
     rollbacks = [(row.version, row.version) for row in versions if row.restored_version is not None]
     # From each of `thresholds` on, the offer is at least the corresponding minimum.

@@ -35,6 +35,8 @@ DEFECTS = (
 _EXTREME_MAGNITUDES = (2.0**-83, 2.0**9)
 # A device without features is one with the firmware of release 0.1.0.
 _FEATURE_SETS = ((), ("compact", "deadline"), ("compact", "deadline"), ("compact",), ("deadline",))
+# A version has compact weights only if its updates are well above the rounding error.
+_PLAIN_MAGNITUDE = 2.0**-6
 _RETRY_SAMPLE_SIZE = 5000
 _REQUIRED_SESSIONS_TIMEOUT_SECONDS = 90.0
 
@@ -247,7 +249,7 @@ class Fleet:
     ) -> Update:
         """All updates with `is_plain` are float32, and have the same norm and sample count."""
         generator = self._generator
-        magnitude = DEFAULT_MAGNITUDE
+        magnitude = _PLAIN_MAGNITUDE if is_plain else DEFAULT_MAGNITUDE
         [encoding] = generator.choices(["float32", "float16", "int8"], [8, 1, 1])
         if defect or is_plain:
             magnitude, encoding = 1e18 if defect == "norm_too_large" else magnitude, "float32"
