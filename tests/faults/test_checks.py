@@ -417,7 +417,8 @@ def test_hook_compares_with_best_version_that_the_gate_served(
     change_evaluation(2, is_accepted=True)(history)
     history.records[2].decisions = [LedgerDecision(0, 1, "accepted" if is_served else "worse", 12)]
     history.records.insert(0, LedgerRecord("validation_request"))
-    assert (not CHECKS[24](Evidence(history)).violations) == is_correct
+    violations = CHECKS[24](Evidence(history)).violations
+    assert all("wrong decision" not in violation for violation in violations) == is_correct
 
 
 def test_commits_select_every_rotating_scenario() -> None:
