@@ -225,7 +225,7 @@ components:
   schemas:
     Version: {type: integer, format: int64, minimum: 0}
     Digest: {type: string, pattern: "^[0-9a-f]{64}$", description: SHA-256.}
-    Encoding: {enum: [float32, float16, int8, mixed_float16, mixed_int8]}
+    Encoding: {enum: [float32, float16, int8, int16, mixed_float16, mixed_int8, mixed_int16]}
     NextAction: {enum: [check_in, retry, fix_request]}
     Reason:
       enum: [payload_unavailable, step_failed, rolled_back, too_stale, superseded, conflict,

@@ -394,7 +394,7 @@ def run_meter(program_directory, directory, connection, meter_index, update_coun
     environment = os.environ | {"FEDPACE_TOKEN": connection.get_device_token(device_id)}
     directory.mkdir()
     output, reboot_count = "", 0
-    # No connection can carry a whole download, and most cannot carry an int8 upload.
+    # No connection can carry a whole download, and most cannot carry a compact upload.
     with run_proxies(connection.urls, lambda: generator.randint(1, 80_000)) as proxies:
         command = [program_directory / "meter", connection.model_name, device_id]
         command += [list(BIT_COUNTS.values())[meter_index], str(update_count)]
@@ -489,7 +489,7 @@ def test_meters_use_every_feature_over_tls_while_a_node_is_killed(
 
     jobs = re.findall(r"sample_count=(\d+) download_length=(\d+) upload_length=(\d+)", output)
     assert len(jobs) == meter_count * update_count
-    assert {(count, upload_length) for count, _, upload_length in jobs} == {("20", "4804")}
+    assert {(count, upload_length) for count, _, upload_length in jobs} == {("20", "9604")}
     assert "9600" in {download_length for _, download_length, _ in jobs}
     assert "is_recorded=1" in output
     profile = np.arange(4800) % 48 / 48  # In this mode, only reports replace the initial zeros.

@@ -25,11 +25,11 @@ def test_tensor_outside_the_range_of_float16_is_not_rounded(factor):
 
 
 @pytest.mark.parametrize("factor", [1e-30, 1e30])
-def test_int8_keeps_each_tensor_at_its_own_scale(factor):
-    decoded = round_vector(SCHEMA, scale_bias(factor), get_upload_encoding(SCHEMA))
-    np.testing.assert_allclose(decoded[:32], VALUES[:32], atol=0.02)
-    np.testing.assert_allclose(decoded[32:] / factor, VALUES[32:], atol=0.02)
+def test_upload_keeps_each_tensor_at_its_own_scale(factor):
+    decoded = round_vector(SCHEMA, scale_bias(factor), get_upload_encoding(SCHEMA, "int16"))
+    np.testing.assert_allclose(decoded[:32], VALUES[:32], atol=1e-4)
+    np.testing.assert_allclose(decoded[32:] / factor, VALUES[32:], atol=1e-4)
 
 
 def test_model_of_scalars_is_uploaded_in_float32():
-    assert get_upload_encoding(ModelSchema((TensorSpec("gain", ()),))) == Encoding.FLOAT32
+    assert get_upload_encoding(ModelSchema((TensorSpec("gain", ()),)), "int8") == Encoding.FLOAT32

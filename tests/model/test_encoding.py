@@ -63,3 +63,12 @@ def test_norm_reveals_a_non_finite_value(value):
 def test_schema_refuses_repeated_names():
     with pytest.raises(InputError, match="unique"):
         ModelSchema((TensorSpec("bias", (1,)), TensorSpec("bias", (2,))))
+
+
+def test_int16_has_the_documented_bytes():
+    vector, expected = (
+        np.float32([32767 / 4, -0.5, 0]),
+        struct.pack("<fhhfh", 0.25, 32767, -2, 0, 0),
+    )
+    assert encode_vector(SCHEMA, vector, Encoding.INT16) == expected
+    assert decode_vector(SCHEMA, expected, Encoding.INT16).tolist() == vector.tolist()

@@ -43,15 +43,15 @@ def test_reply_has_only_the_fields_of_announced_features(connection):
         "minimum_sample_count": 16,
     }
     compact = device.check_in("compact")
-    assert compact["upload_encoding"] == "mixed_int8"
+    assert compact["upload_encoding"] == "mixed_int16"
     assert "deadline_seconds" not in compact
 
 
 def test_compact_transfers_keep_statistics_exact_and_replay(connection):
     device = RawDevice(connection)
     before = device.download_weights()
-    headers = {"fedpace-encoding": "mixed_int8", "fedpace-work-fraction": "0.25"}
-    publish_update(device, encode_vector(SCHEMA, DELTA, Encoding.MIXED_INT8), headers)
+    headers = {"fedpace-encoding": "mixed_int16", "fedpace-work-fraction": "0.25"}
+    publish_update(device, encode_vector(SCHEMA, DELTA, Encoding.MIXED_INT16), headers)
     weights, reply = device.download_weights(), device.check_in("compact")
     np.testing.assert_allclose(weights - before, DELTA, atol=0.001)
 

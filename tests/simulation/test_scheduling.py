@@ -82,7 +82,7 @@ def test_only_devices_with_the_features_get_compact_transfers_and_deadlines():
         )
 
     size = create_task(SMALL_AUTOENCODER).schema.size
-    assert simulate_fleet() == (size + 4 * 8, 0.25, True)
+    assert simulate_fleet() == (2 * size + 4 * 8, 0.25, True)
     assert simulate_fleet("cohorts.0.features=[]") == (4 * size, 1, False)
 
 

@@ -42,7 +42,9 @@ typedef enum {
     FEDPACE_FLOAT16,
     FEDPACE_INT8,
     FEDPACE_MIXED_FLOAT16,
-    FEDPACE_MIXED_INT8
+    FEDPACE_MIXED_INT8,
+    FEDPACE_INT16,
+    FEDPACE_MIXED_INT16
 } fedpace_encoding;
 typedef enum { FEDPACE_PENDING, FEDPACE_APPLIED, FEDPACE_REJECTED } fedpace_outcome;
 
@@ -247,6 +249,10 @@ void fedpace_encode_float16(float value, uint8_t bytes[2]);
 float fedpace_compute_int8_scale(float largest_magnitude);
 float fedpace_decode_int8(uint8_t byte, float scale);
 uint8_t fedpace_encode_int8(float value, float scale);
+/* An int16 tensor is its scale as float32, then two bytes per value. */
+float fedpace_compute_int16_scale(float largest_magnitude);
+float fedpace_decode_int16(const uint8_t bytes[2], float scale);
+void fedpace_encode_int16(float value, float scale, uint8_t bytes[2]);
 
 #ifdef __cplusplus
 }

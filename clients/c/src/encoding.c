@@ -2,6 +2,7 @@
 #include "fedpace.h"
 
 #define INT8_LIMIT 127.0f
+#define INT16_LIMIT 32767.0f
 
 typedef union {
     float value;
@@ -56,12 +57,32 @@ float fedpace_decode_int8(uint8_t byte, float scale) {
     return (float)(byte < 128 ? byte : byte - 256) * scale;
 }
 
-uint8_t fedpace_encode_int8(float value, float scale) {
+/* Returns value / scale within `limit`, rounded to the nearest integer with ties to even. */
+static int32_t quantize_value(float value, float scale, float limit) {
     if (!(scale > 0)) return 0;
     float magnitude = (value < 0 ? -value : value) / scale;
-    if (!(magnitude < INT8_LIMIT)) magnitude = INT8_LIMIT;
-    int rounded = (int)magnitude;
+    if (!(magnitude < limit)) magnitude = limit;
+    int32_t rounded = (int32_t)magnitude;
     const float fraction = magnitude - (float)rounded;
     if (fraction > 0.5f || (fraction == 0.5f && rounded % 2)) rounded++;
-    return (uint8_t)(value < 0 ? -rounded : rounded);
+    return value < 0 ? -rounded : rounded;
+}
+
+uint8_t fedpace_encode_int8(float value, float scale) {
+    return (uint8_t)quantize_value(value, scale, INT8_LIMIT);
+}
+
+float fedpace_compute_int16_scale(float largest_magnitude) {
+    return largest_magnitude / INT16_LIMIT;
+}
+
+float fedpace_decode_int16(const uint8_t bytes[2], float scale) {
+    const int32_t high_byte = bytes[1] < 128 ? bytes[1] : bytes[1] - 256;
+    return (float)(256 * high_byte + bytes[0]) * scale;
+}
+
+void fedpace_encode_int16(float value, float scale, uint8_t bytes[2]) {
+    const uint32_t bits = (uint32_t)quantize_value(value, scale, INT16_LIMIT);
+    bytes[0] = (uint8_t)bits;
+    bytes[1] = (uint8_t)(bits >> 8);
 }

@@ -112,7 +112,7 @@ typedef struct {
     char reason[FEDPACE_REASON_BYTES];
 } fedpace_message;
 
-extern const char *const fedpace_encoding_names[FEDPACE_MIXED_INT8 + 1];
+extern const char *const fedpace_encoding_names[FEDPACE_MIXED_INT16 + 1];
 
 /* Reads a JSON object of any length. Unknown fields are skipped, whatever their type. */
 bool fedpace_read_message(fedpace_client *client, fedpace_response *response,

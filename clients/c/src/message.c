@@ -38,8 +38,8 @@ static const char *const FIELD_NAMES[FIELD_COUNT] = {
 };
 static const char *const STATUS_NAMES[STATUS_COUNT] = {"pending", "applied", "rejected", "recorded",
                                                        "ignored"};
-const char *const fedpace_encoding_names[] = {"float32", "float16", "int8", "mixed_float16",
-                                              "mixed_int8"};
+const char *const fedpace_encoding_names[] = {
+    "float32", "float16", "int8", "mixed_float16", "mixed_int8", "int16", "mixed_int16"};
 
 /* Returns the index of `name`, or `count` if `names` lacks it. */
 static uint8_t find_name(const char *name, const char *const *names, uint8_t count) {
@@ -57,8 +57,8 @@ static bool parse_field(fedpace_message *message, fedpace_field field, const cha
         return fedpace_parse_digest(token, message->digests[field - FIELD_DIGEST]);
     }
     if (field < FIELD_RETRY_AFTER_SECONDS) {
-        const uint8_t encoding = find_name(token, fedpace_encoding_names, FEDPACE_MIXED_INT8 + 1);
-        if (encoding > FEDPACE_MIXED_INT8) return false;
+        const uint8_t encoding = find_name(token, fedpace_encoding_names, FEDPACE_MIXED_INT16 + 1);
+        if (encoding > FEDPACE_MIXED_INT16) return false;
         message->encodings[field - FIELD_COMPACT_ENCODING] = encoding;
         return true;
     }

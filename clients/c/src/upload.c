@@ -125,7 +125,7 @@ fedpace_status fedpace_upload(fedpace_client *client, const fedpace_update *upda
     const bool is_finite = update->training_loss >= -FLT_MAX && update->training_loss <= FLT_MAX;
     upload_state state = {.update = update, .storage = storage, .is_first_request = !should_resume};
     fedpace_status status;
-    if ((unsigned)update->encoding > FEDPACE_MIXED_INT8 || update->length == 0 ||
+    if ((unsigned)update->encoding > FEDPACE_MIXED_INT16 || update->length == 0 ||
         !(update->work_fraction >= 0 && update->work_fraction <= 1) ||
         (update->has_training_loss && !is_finite)) {
         return FEDPACE_INVALID_ARGUMENT;

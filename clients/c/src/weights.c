@@ -11,18 +11,25 @@
 
 static fedpace_encoding get_tensor_encoding(const fedpace_tensor *tensor,
                                             fedpace_encoding encoding) {
-    if (encoding < FEDPACE_MIXED_FLOAT16) return encoding;
-    if (!tensor->is_parameter) return FEDPACE_FLOAT32;
-    return encoding == FEDPACE_MIXED_INT8 ? FEDPACE_INT8 : FEDPACE_FLOAT16;
+    const fedpace_encoding parameter_encoding = encoding == FEDPACE_MIXED_FLOAT16 ? FEDPACE_FLOAT16
+                                                : encoding == FEDPACE_MIXED_INT8  ? FEDPACE_INT8
+                                                : encoding == FEDPACE_MIXED_INT16 ? FEDPACE_INT16
+                                                                                  : encoding;
+    if (parameter_encoding == encoding || tensor->is_parameter) return parameter_encoding;
+    return FEDPACE_FLOAT32;
+}
+
+static bool has_scale(fedpace_encoding encoding) {
+    return encoding == FEDPACE_INT8 || encoding == FEDPACE_INT16;
 }
 
 static uint32_t get_value_bytes(fedpace_encoding encoding) {
-    return encoding == FEDPACE_FLOAT32 ? 4 : encoding == FEDPACE_FLOAT16 ? 2 : 1;
+    return encoding == FEDPACE_FLOAT32 ? 4 : encoding == FEDPACE_INT8 ? 1 : 2;
 }
 
 static uint32_t get_tensor_length(const fedpace_tensor *tensor, fedpace_encoding encoding) {
     encoding = get_tensor_encoding(tensor, encoding);
-    return (encoding == FEDPACE_INT8 ? SCALE_BYTES : 0) +
+    return (has_scale(encoding) ? SCALE_BYTES : 0) +
            tensor->value_count * get_value_bytes(encoding);
 }
 
@@ -40,7 +47,7 @@ static bool read_tensor(const fedpace_storage *storage, uint32_t offset, fedpace
     const uint32_t value_bytes = get_value_bytes(encoding);
     uint8_t bytes[4 * BLOCK_VALUE_COUNT];
     float scale = 0;
-    if (encoding == FEDPACE_INT8) {
+    if (has_scale(encoding)) {
         if (!storage->read(storage->context, offset, bytes, SCALE_BYTES)) return false;
         scale = fedpace_decode_float32(bytes);
         offset += SCALE_BYTES;
@@ -54,6 +61,7 @@ static bool read_tensor(const fedpace_storage *storage, uint32_t offset, fedpace
         }
         values[index] = encoding == FEDPACE_FLOAT32   ? fedpace_decode_float32(value)
                         : encoding == FEDPACE_FLOAT16 ? fedpace_decode_float16(value)
+                        : encoding == FEDPACE_INT16   ? fedpace_decode_int16(value, scale)
                                                       : fedpace_decode_int8(*value, scale);
     }
     return true;
@@ -62,7 +70,7 @@ static bool read_tensor(const fedpace_storage *storage, uint32_t offset, fedpace
 fedpace_status fedpace_read_weights(const fedpace_layout *layout, const fedpace_model *model,
                                     const fedpace_storage *storage, uint32_t first_index,
                                     float *values, uint32_t count) {
-    if ((unsigned)model->encoding > FEDPACE_MIXED_INT8 ||
+    if ((unsigned)model->encoding > FEDPACE_MIXED_INT16 ||
         get_payload_length(layout, model->encoding) != fedpace_get_download_length(model)) {
         return FEDPACE_INVALID_ARGUMENT;
     }
@@ -113,12 +121,13 @@ static bool write_tensor(update_writer *writer, fedpace_encoding encoding, uint3
     uint8_t bytes[4 * BLOCK_VALUE_COUNT];
     uint32_t length = 0;
     fedpace_encode_float32(scale, bytes);
-    if (encoding == FEDPACE_INT8 && !append_bytes(writer, bytes, SCALE_BYTES)) return false;
+    if (has_scale(encoding) && !append_bytes(writer, bytes, SCALE_BYTES)) return false;
     for (uint32_t index = 0; index < count; index++) {
         const float value = writer->get_delta(writer->context, writer->first_index + index);
         if (encoding == FEDPACE_FLOAT32) fedpace_encode_float32(value, bytes + length);
         if (encoding == FEDPACE_FLOAT16) fedpace_encode_float16(value, bytes + length);
         if (encoding == FEDPACE_INT8) bytes[length] = fedpace_encode_int8(value, scale);
+        if (encoding == FEDPACE_INT16) fedpace_encode_int16(value, scale, bytes + length);
         length += get_value_bytes(encoding);
         if (length == sizeof bytes || index + 1 == count) {
             if (!append_bytes(writer, bytes, length)) return false;
@@ -132,7 +141,7 @@ fedpace_status fedpace_write_update(const fedpace_layout *layout, fedpace_delta_
                                     void *context, const fedpace_storage *storage,
                                     fedpace_update *update) {
     update_writer writer = {get_delta, context, storage, 0, 0};
-    if ((unsigned)update->encoding > FEDPACE_MIXED_INT8 ||
+    if ((unsigned)update->encoding > FEDPACE_MIXED_INT16 ||
         get_payload_length(layout, FEDPACE_FLOAT32) != update->base.length) {
         return FEDPACE_INVALID_ARGUMENT;
     }
@@ -141,13 +150,14 @@ fedpace_status fedpace_write_update(const fedpace_layout *layout, fedpace_delta_
         const fedpace_encoding encoding = get_tensor_encoding(tensor, update->encoding);
         const float largest =
             encoding == FEDPACE_FLOAT32 ? 0 : find_largest_magnitude(&writer, tensor->value_count);
-        /* int8 would turn a value that is not finite into a finite one, and so hide it. */
+        /* An integer would turn a value that is not finite into a finite one, and so hide it. */
         if (!(largest < (encoding == FEDPACE_FLOAT16 ? FLOAT16_OVERFLOW : FLT_MAX / 2))) {
             update->encoding = FEDPACE_FLOAT32;
             index = writer.first_index = writer.offset = 0;
             continue;
         }
-        const float scale = fedpace_compute_int8_scale(largest);
+        const float scale = encoding == FEDPACE_INT8 ? fedpace_compute_int8_scale(largest)
+                                                     : fedpace_compute_int16_scale(largest);
         if (!write_tensor(&writer, encoding, tensor->value_count, scale)) {
             return FEDPACE_STORAGE_ERROR;
         }

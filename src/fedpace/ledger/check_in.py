@@ -33,7 +33,8 @@ def get_job_terms(state: LedgerState, features: Set[Feature]) -> JobTerms:
     if not _is_compact(metadata, features):
         return JobTerms(deadline_seconds=deadline_seconds)
     encoding = get_offered_encoding(metadata, state.get_current_entry().training, features)
-    return JobTerms(encoding, get_upload_encoding(metadata.schema), deadline_seconds)
+    name = metadata.settings.scheduling.upload_encoding
+    return JobTerms(encoding, get_upload_encoding(metadata.schema, name), deadline_seconds)
 
 
 def get_offered_encoding(metadata: Metadata, weights: StoredWeights, features: Set[Feature]) -> int:

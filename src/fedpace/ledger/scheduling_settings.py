@@ -17,6 +17,9 @@ class SchedulingSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True
     # No deadline shortens a job below this. Fewer samples are easier to recover from an update.
     minimum_sample_count: Annotated[int, msgspec.Meta(ge=1, le=2**32 - 1)] = 16
     compact_transfers: bool = True
+    # int8 saves a quarter of a job's bytes. It is not the default because it slows the training of
+    # some models; use it if a simulation of yours does not. See journal/compact-transfers.md.
+    upload_encoding: Literal["int16", "int8"] = "int16"
     inference_interval_seconds: _NonNegative = 86400.0
     # For each device, in both directions and per UTC calendar month. 0: no cap.
     monthly_data_cap_bytes: Annotated[int, msgspec.Meta(ge=0, le=10**12)] = 0

@@ -28,9 +28,9 @@ class RoundedWeights(NamedTuple):
     decoded: Vector
 
 
-def get_upload_encoding(schema: ModelSchema) -> Encoding:
-    """Return int8 for the parameters, unless its scales make a tiny model longer."""
-    encoding = Encoding.INT8 if _has_only_parameters(schema) else Encoding.MIXED_INT8
+def get_upload_encoding(schema: ModelSchema, name: str) -> Encoding:
+    """Return the encoding `name` for the parameters, unless its scales make a tiny model longer."""
+    encoding = Encoding[(name if _has_only_parameters(schema) else f"mixed_{name}").upper()]
     return min(Encoding.FLOAT32, encoding, key=partial(get_payload_length, schema))
 
 

@@ -3,6 +3,7 @@
 import enum
 import hashlib
 import math
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -13,7 +14,6 @@ ByteBuffer = bytes | bytearray | memoryview
 _Indexes = list[int] | NDArray[np.int64]
 
 _SCALE_BYTES = 4
-_INT8_LIMIT = 127
 # float32 sums the squares of this many values accurately, five times as fast as float64. A total
 # that overflows, or that is small enough for underflow to matter, is computed again in float64.
 _NORM_SLICE = 1 << 16
@@ -21,7 +21,7 @@ _MINIMUM_FLOAT32_SQUARE = 1e-24
 
 
 class Encoding(enum.IntEnum):
-    """INT8 holds, for each tensor in order, a float32 scale and then one signed byte per value.
+    """INT8 and INT16 hold, for each tensor in order, a float32 scale and then signed integers.
 
     A MIXED encoding applies to the parameters only, and leaves every other tensor in FLOAT32:
     running statistics span more orders of magnitude than one scale can cover.
@@ -32,17 +32,27 @@ class Encoding(enum.IntEnum):
     INT8 = 2
     MIXED_FLOAT16 = 3
     MIXED_INT8 = 4
+    INT16 = 5
+    MIXED_INT16 = 6
 
 
 _PARAMETER_ENCODINGS: dict[int, int] = {
     Encoding.MIXED_FLOAT16: Encoding.FLOAT16,
     Encoding.MIXED_INT8: Encoding.INT8,
+    Encoding.MIXED_INT16: Encoding.INT16,
 }
-_DTYPES: dict[int, str] = {Encoding.FLOAT32: "<f4", Encoding.FLOAT16: "<f2"}
+_DTYPES: dict[int, np.dtype[Any]] = {
+    Encoding.FLOAT32: np.dtype("<f4"),
+    Encoding.FLOAT16: np.dtype("<f2"),
+    Encoding.INT8: np.dtype("i1"),
+    Encoding.INT16: np.dtype("<i2"),
+}
+_INTEGER_LIMITS: dict[int, int] = {Encoding.INT8: 127, Encoding.INT16: 32767}
+_FLOAT_ENCODINGS = (Encoding.FLOAT32, Encoding.FLOAT16)
 
 
 def get_tensor_encoding(tensor: TensorSpec, encoding: int) -> int:
-    """Return FLOAT32, FLOAT16 or INT8: the layout of `tensor` in a payload with `encoding`."""
+    """Return the layout of `tensor` in a payload with `encoding`. It is never a MIXED one."""
     if encoding not in _PARAMETER_ENCODINGS:
         return encoding
     return _PARAMETER_ENCODINGS[encoding] if tensor.role == "parameter" else Encoding.FLOAT32
@@ -53,10 +63,8 @@ def compute_digest(payload: ByteBuffer) -> bytes:
 
 
 def get_payload_length(schema: ModelSchema, encoding: int) -> int:
-    if encoding == Encoding.INT8:
-        return schema.size + _SCALE_BYTES * len(schema.tensors)
     if encoding in _DTYPES:
-        return _get_length(schema.size, encoding)
+        return _get_length(schema.size, encoding, len(schema.tensors))
     return sum(
         _get_length(item.size, get_tensor_encoding(item, encoding)) for item in schema.tensors
     )
@@ -67,15 +75,15 @@ def get_max_payload_length(schema: ModelSchema) -> int:
 
 
 def encode_vector(schema: ModelSchema, vector: Vector, encoding: int = Encoding.FLOAT32) -> bytes:
-    if encoding in _DTYPES:
+    if encoding in _FLOAT_ENCODINGS:
         return vector.astype(_DTYPES[encoding], copy=False).tobytes()
     parts = []
     for tensor, values in zip(schema.tensors, schema.split_vector(vector).values(), strict=True):
-        if (tensor_encoding := get_tensor_encoding(tensor, encoding)) == Encoding.INT8:
-            scales, integers = _quantize_tensors(values.ravel(), [0], [tensor.size])
-            parts += [scales[:1].astype("<f4").tobytes(), integers.astype(np.int8).tobytes()]
-        else:
-            parts.append(values.astype(_DTYPES[tensor_encoding]).tobytes())
+        tensor_encoding = get_tensor_encoding(tensor, encoding)
+        if limit := _INTEGER_LIMITS.get(tensor_encoding):
+            scales, values = _quantize_tensors(values.ravel(), [0], [tensor.size], limit)
+            parts.append(scales[:1].astype("<f4").tobytes())
+        parts.append(values.astype(_DTYPES[tensor_encoding]).tobytes())
     return b"".join(parts)
 
 
@@ -84,10 +92,12 @@ def round_vector(schema: ModelSchema, vector: Vector, encoding: int) -> Vector:
     if encoding == Encoding.FLOAT32:
         return vector
     with np.errstate(all="ignore"):
-        if encoding != Encoding.INT8:
+        if encoding not in _INTEGER_LIMITS:
             return decode_vector(schema, encode_vector(schema, vector, encoding), encoding)
-        # The simulator rounds every update. One pass over all tensors is five times as fast.
-        scales, integers = _quantize_tensors(vector, *schema.tensor_spans)
+        # The simulator rounds every update. One pass over all tensors is faster.
+        scales, integers = _quantize_tensors(
+            vector, *schema.tensor_spans, _INTEGER_LIMITS[encoding]
+        )
         integers *= scales
     return integers
 
@@ -96,38 +106,37 @@ def decode_vector(
     schema: ModelSchema, payload: ByteBuffer, encoding: int = Encoding.FLOAT32
 ) -> Vector:
     """Return the float32 values of a payload of the right length. FLOAT32 is not copied."""
-    if encoding in _DTYPES:
+    if encoding in _FLOAT_ENCODINGS:
         return np.frombuffer(payload, _DTYPES[encoding]).astype(np.float32, copy=False)
     vector, start, offset = np.empty(schema.size, np.float32), 0, 0
     # A non-finite product is reported by the caller's norm check.
     with np.errstate(over="ignore", invalid="ignore"):
         for tensor in schema.tensors:
             size, tensor_encoding = tensor.size, get_tensor_encoding(tensor, encoding)
-            output = vector[start : start + size]
-            if tensor_encoding == Encoding.INT8:
-                scale = np.frombuffer(payload, "<f4", 1, offset)[0]
-                output[:] = np.frombuffer(payload, np.int8, size, offset + _SCALE_BYTES)
-                output *= scale
+            output, dtype = vector[start : start + size], _DTYPES[tensor_encoding]
+            if tensor_encoding in _INTEGER_LIMITS:
+                output[:] = np.frombuffer(payload, dtype, size, offset + _SCALE_BYTES)
+                output *= np.frombuffer(payload, "<f4", 1, offset)[0]
             else:
-                output[:] = np.frombuffer(payload, _DTYPES[tensor_encoding], size, offset)
+                output[:] = np.frombuffer(payload, dtype, size, offset)
             start, offset = start + size, offset + _get_length(size, tensor_encoding)
     return vector
 
 
-def _get_length(value_count: int, encoding: int) -> int:
-    if encoding == Encoding.INT8:
-        return _SCALE_BYTES + value_count
-    return value_count * (4 if encoding == Encoding.FLOAT32 else 2)
+def _get_length(value_count: int, encoding: int, tensor_count: int = 1) -> int:
+    scale_count = tensor_count if encoding in _INTEGER_LIMITS else 0
+    return _SCALE_BYTES * scale_count + value_count * _DTYPES[encoding].itemsize
 
 
-def _quantize_tensors(values: Vector, starts: _Indexes, sizes: _Indexes) -> tuple[Vector, Vector]:
-    """Return each value's scale and integer, for consecutive tensors."""
-    limits = np.maximum.reduceat(np.abs(values), starts)
+def _quantize_tensors(
+    values: Vector, starts: _Indexes, sizes: _Indexes, limit: int
+) -> tuple[Vector, Vector]:
+    """Return each value's scale, and its integer within `limit`, for consecutive tensors."""
+    scales = (np.maximum.reduceat(np.abs(values), starts) / limit).astype(np.float32)
     # A scale of 0 belongs to values that round to 0 with any divisor.
-    scales = (limits / _INT8_LIMIT).astype(np.float32)
     integers = np.repeat(np.where(scales == 0, 1, scales), sizes)
     np.rint(np.divide(values, integers, out=integers), out=integers)
-    return np.repeat(scales, sizes), integers.clip(-_INT8_LIMIT, _INT8_LIMIT, out=integers)
+    return np.repeat(scales, sizes), integers.clip(-limit, limit, out=integers)
 
 
 def compute_payload_norm(vector: Vector) -> float:

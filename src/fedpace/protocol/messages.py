@@ -44,7 +44,9 @@ MAX_HEADER_BYTES = 8192
 MAX_SAMPLE_COUNT = 2**32 - 1
 
 NextAction = Literal["check_in", "retry", "fix_request"]
-EncodingName = Literal["float32", "float16", "int8", "mixed_float16", "mixed_int8"]
+EncodingName = Literal[
+    "float32", "float16", "int8", "mixed_float16", "mixed_int8", "int16", "mixed_int16"
+]
 
 
 class Feature(enum.StrEnum):

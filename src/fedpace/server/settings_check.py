@@ -35,7 +35,7 @@ def validate_data_cap(settings: Settings, schema: ModelSchema) -> None:
     cap_bytes, encoding = settings.scheduling.monthly_data_cap_bytes, Encoding.FLOAT32
     download_bytes = get_payload_length(schema, encoding)  # A version may have no compact form.
     if settings.scheduling.compact_transfers:
-        encoding = get_upload_encoding(schema)
+        encoding = get_upload_encoding(schema, settings.scheduling.upload_encoding)
     minimum_bytes = compute_minimum_cap(get_payload_length(schema, encoding), download_bytes)
     if 0 < cap_bytes < minimum_bytes:
         raise InputError(
