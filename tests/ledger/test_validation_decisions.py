@@ -128,6 +128,28 @@ def test_tiny_fleet_serves_a_clear_gain(count):
     assert driver.run_trial(2 * HOUR, check_in_seconds=60).reason == "accepted"
 
 
+def test_one_of_five_validators_does_not_decide_while_the_others_are_offline():
+    driver = GateDriver(FLEET[:5], lambda _, version: 0.7**version)
+    driver.run_trial(check_in_seconds=60)
+    driver.validators = FLEET[:1]
+    assert driver.run_trial(3 * HOUR, check_in_seconds=60).reason == "too_few_reports"
+    assert driver.metadata.inference_version == 1
+
+
+def test_rapid_trials_do_not_outrun_the_slow_devices_reports():
+    validators = create_validators(8000) + create_validators(2000, "slow", latency_seconds=500)
+
+    def get_loss(validator, version):
+        is_regressing = validator.latency_seconds > 100 and version > 150
+        return 0.9 ** (300 - version if is_regressing else version)
+
+    driver = GateDriver(validators, get_loss, max_reports_per_hour=1e6)
+    driver.check_in(validators[0])
+    driver.run_fleet(2400, check_in_seconds=0.05, version_seconds=5)
+    assert driver.gate.decisions[-1].group == "speed:slow"
+    assert driver.metadata.inference_version <= 150 + 2 * 500 / 5
+
+
 def test_one_frequent_validator_does_not_decide_for_the_fleet():
     get_loss = build_loss(lambda item: 0.5 if item is FLEET[0] else 1.5)
     driver = GateDriver(FLEET[:1], get_loss)
@@ -155,9 +177,9 @@ def test_requests_become_rare_on_a_plateau_and_frequent_again_after_a_gain():
         driver.request_count = 0
         driver.run_fleet(48 * HOUR, check_in_seconds=10, version_seconds=1800)
         counts.append(driver.request_count)
-    # Days five and six allow 3000 * ln(6 / 4) requests, and eight small trials of 64.
+    # Days five and six allow 3000 * ln(6 / 4) requests, and eight small trials of 40.
     assert counts[0] > counts[1] > counts[2]
-    assert counts[2] < 3000 * math.log(6 / 4) + 8 * 64
+    assert counts[2] < 3000 * math.log(6 / 4) + 8 * 40 + MAX_REQUEST_COUNT
     first_version, driver.request_count = driver.metadata.version, 0
     driver.get_loss = lambda _, version: 0.95 ** max(version - first_version, 0)
     driver.run_fleet(8 * HOUR, check_in_seconds=10, version_seconds=600)

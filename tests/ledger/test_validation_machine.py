@@ -16,7 +16,7 @@ from fedpace.ledger.machine import apply_record
 from fedpace.ledger.settings import EvaluationSettings, Settings
 from fedpace.ledger.snapshot import decode_snapshot, encode_snapshot
 from fedpace.ledger.validation import machine
-from fedpace.ledger.validation.requests import should_log_request
+from fedpace.ledger.validation.requests import MAX_TRIAL_COUNT, should_log_request
 from fedpace.ledger.validation.state import MAX_COHORT_COUNT, Gate
 from tests.support.core import MEAN_POLICY, MemoryCoordinator
 from tests.support.validation import GateDriver, Validator, create_validators
@@ -142,6 +142,19 @@ def test_version_needs_both_the_hook_and_the_devices():
     assert (driver.metadata.inference_version, driver.metadata.inference_scores) == (1, {"loss": 1})
 
 
+def test_repeated_evaluation_of_an_older_version_is_never_served():
+    settings = Settings(policy=MEAN_POLICY, evaluation=EvaluationSettings(hook="module:score"))
+    driver = GateDriver(FLEET, lambda _, version: [1.0, 0.1, 0.5][version], settings=settings)
+    open_trial(driver)
+    driver.publish_version()
+    for version in (2, 1):
+        weights = driver.metadata.versions[version].inference
+        assert driver.apply_record(records.EvaluationRecord(version, weights, {}, True))
+        driver.check_in(FLEET[version])
+    driver.run_fleet(3600)
+    assert driver.served_versions == [0, 2]
+
+
 def test_served_and_candidate_weights_stay_live():
     driver = create_driver()
     open_trial(driver)
@@ -227,7 +240,7 @@ def test_state_is_bounded_with_a_cohort_per_device():
     driver = GateDriver(validators, lambda _, version: 1.0 + version, maximum_interval_seconds=60)
     driver.check_in(validators[0])
     driver.run_fleet(6 * 3600, version_seconds=60)
-    assert driver.gate.decision_count > machine.MAX_SUMMARY_COUNT + machine.MAX_TRIAL_COUNT
+    assert driver.gate.decision_count > machine.MAX_SUMMARY_COUNT + MAX_TRIAL_COUNT
     assert len(driver.gate.trends) == MAX_COHORT_COUNT + 2  # The others, and one speed class.
     assert len(driver.gate.summaries) == machine.MAX_SUMMARY_COUNT
     assert len(msgspec.msgpack.encode(driver.gate)) < 150_000

@@ -46,7 +46,8 @@ class GateDriver:
         return self.metadata.validation
 
     def publish_version(self):
-        self.coordinator.upload_updates(("trainer", self.metadata.version, 1.0))
+        segment = self.coordinator.prepare_segment([("trainer", self.metadata.version, 1.0)])
+        assert self.apply_record(msgspec.structs.replace(segment, time_seconds=self.now_seconds))
         record = self.coordinator.prepare_publication()
         entry = msgspec.structs.replace(record.entry, time_seconds=self.now_seconds)
         assert self.apply_record(msgspec.structs.replace(record, entry=entry))

@@ -274,7 +274,7 @@ def _restart_from_version(
     )
     _publish_version(state, entry, numbers, resolutions)
     metadata.minimum_base_version = entry.version
-    validation.cancel_trials(metadata)
+    validation.cancel_trial(metadata)
     metadata.inference_version, metadata.inference = entry.version, entry.inference
     metadata.inference_scores = {}
 

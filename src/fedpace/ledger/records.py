@@ -173,8 +173,8 @@ class DecisionReason(enum.StrEnum):
     WORSE = "worse"
     GROUP_WORSE = "group_worse"  # For one speed class or cohort.
     NOT_BETTER = "not_better"
-    NO_REPORTS = "no_reports"
-    CANCELLED = "cancelled"  # Other weights were served before the evidence sufficed.
+    TOO_FEW_REPORTS = "too_few_reports"
+    CANCELLED = "cancelled"  # By a rollback, an import or the end of gating.
 
 
 class Decision(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

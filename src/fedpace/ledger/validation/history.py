@@ -7,10 +7,10 @@ from fedpace.policy.interface import TrialResult
 
 POLICY_DECISION_COUNT = 32
 # A step's decisions must still be in the state when its record is replayed. Only a few can follow
-# them by then, because each trial needs a new version or the acceptance of an earlier trial.
+# them by then, because each trial needs a new version.
 MAX_DECISION_COUNT = 2 * POLICY_DECISION_COUNT
 
-_REASONS_WITHOUT_RESULT = (DecisionReason.NO_REPORTS, DecisionReason.CANCELLED)
+_REASONS_WITHOUT_RESULT = (DecisionReason.TOO_FEW_REPORTS, DecisionReason.CANCELLED)
 
 
 def list_decisions(gate: Gate, start: int, stop: int) -> list[Decision]:
@@ -41,6 +41,6 @@ def summarize_trial(trial: Trial, decision: Decision) -> TrialSummary:
 
 
 def list_trial_summaries(gate: Gate) -> list[TrialSummary]:
-    """Return the latest decided trials with all their reports so far, in order of decision."""
+    """Return the latest decided trials with all their reports so far, oldest first."""
     recent = [summarize_trial(trial, trial.decision) for trial in gate.trials if trial.decision]
-    return sorted([*gate.summaries, *recent], key=lambda summary: summary.decision.time_seconds)
+    return [*gate.summaries, *recent]

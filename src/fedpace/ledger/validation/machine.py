@@ -1,6 +1,6 @@
 """The gate's transitions. `fedpace.ledger.machine` calls them while it applies records.
 
-Invariants: every open trial compares a later version with the one being served, so
+Invariants: the open trial compares a later version with the one being served, so
 `inference_version` only increases; a device has one report per trial; a decision never changes.
 """
 
@@ -11,6 +11,7 @@ from fedpace.ledger.records import (
     ValidationReportRecord,
     ValidationRequestRecord,
 )
+from fedpace.ledger.settings import ValidationSettings
 from fedpace.ledger.state import Metadata
 from fedpace.ledger.validation import requests
 from fedpace.ledger.validation.history import MAX_DECISION_COUNT, summarize_trial
@@ -22,10 +23,9 @@ from fedpace.ledger.validation.review import (
     classify_speed,
     review_trial,
 )
-from fedpace.ledger.validation.state import Candidate, Gate, Report, Request, Trend, Trial
+from fedpace.ledger.validation.state import Candidate, Estimate, Gate, Report, Request, Trend, Trial
 from fedpace.ledger.validation.statistics import compute_relative_change, limit_loss
 
-MAX_TRIAL_COUNT = 32
 MAX_SUMMARY_COUNT = 200
 _TREND_LENGTH = 16
 _RECENT_VALIDATOR_COUNT = 20
@@ -33,6 +33,7 @@ _RECENT_VALIDATOR_COUNT = 20
 # of one hour, and 18 at the age of a week.
 _REQUESTS_PER_AGE = 3000
 _RESTART_GAIN_RATIO = 0.2  # A gain of this size resets the age; a smaller one, proportionally.
+_LOST_SHARE_WINDOW = 128  # Requests.
 _HOUR_SECONDS = 3600.0
 
 
@@ -61,9 +62,11 @@ def offer_candidate(metadata: Metadata, candidate: Candidate) -> None:
     # A hook may score the served version again. A copy of the served weights needs no trial.
     if not is_gating(metadata) or candidate.version == metadata.inference_version:
         _serve_candidate(metadata, candidate)
-    elif candidate.weights.digest != metadata.inference.digest:
+    elif candidate.weights.digest != metadata.inference.digest and all(
+        candidate.version > earlier.version for earlier in gate.list_candidates()
+    ):
         gate.candidate = candidate
-    _review_trials(metadata)
+    _review_open_trial(metadata)
 
 
 def apply_settings(metadata: Metadata) -> None:
@@ -77,15 +80,15 @@ def apply_settings(metadata: Metadata) -> None:
 def _release_candidates(metadata: Metadata) -> None:
     """If the gate no longer applies, serve the latest version that it was holding back."""
     if not is_gating(metadata) and (candidates := metadata.validation.list_candidates()):
-        cancel_trials(metadata)
-        _serve_candidate(metadata, max(candidates, key=lambda candidate: candidate.version))
+        cancel_trial(metadata)
+        _serve_candidate(metadata, candidates[-1])
 
 
-def cancel_trials(metadata: Metadata) -> None:
+def cancel_trial(metadata: Metadata) -> None:
     """Forget the candidates and trends, because other weights are served without a trial."""
     gate = metadata.validation
-    for trial in gate.get_open_trials():
-        _decide_trial(metadata, trial, Review(None, DecisionReason.CANCELLED))
+    if (trial := gate.get_open_trial()) is not None:
+        _decide_trial(metadata, trial, DecisionReason.CANCELLED, Review(None))
     gate.candidate = None
     for trend in (gate.overall_trend, *gate.trends.values()):
         trend.changes.clear()
@@ -105,18 +108,16 @@ def apply_request(metadata: Metadata, record: ValidationRequestRecord) -> bool:
     ):
         return False
     metadata.time_seconds, gate.is_active = now_seconds, True
-    for trial in gate.get_open_trials():
-        if requests.is_counted_repeat(trial, device_id):
-            trial.requests[device_id].repeat_count += 1
-            if sum(item.repeat_count for item in trial.requests.values()) == len(trial.requests):
-                trial.review_time_seconds = now_seconds
-    _review_trials(metadata)
+    if (trial := gate.get_open_trial()) and requests.is_counted_repeat(trial, device_id):
+        trial.requests[device_id].repeat_count += 1
+        if sum(item.repeat_count for item in trial.requests.values()) == len(trial.requests):
+            trial.review_time_seconds = now_seconds
+    _review_open_trial(metadata)
     if gate.candidate is not None and requests.can_start_trial(metadata, now_seconds):
         _start_trial(metadata, gate.candidate)
-    for trial in gate.get_open_trials():
-        if requests.needs_device(metadata, trial, device_id, cohort, now_seconds):
-            _add_request(metadata, trial, record)
-            break
+    trial = gate.get_open_trial()
+    if trial and requests.needs_device(metadata, trial, device_id, cohort, now_seconds):
+        _add_request(metadata, trial, record)
     return True
 
 
@@ -140,11 +141,9 @@ def apply_report(metadata: Metadata, record: ValidationReportRecord) -> bool:
     change = compute_relative_change(request.report)
     names = [name for name in (speed_class, request.cohort_group) if name is not None]
     for trend in (gate.overall_trend, *(gate.trends.setdefault(name, Trend()) for name in names)):
-        trend.changes, trend.time_seconds = (
-            [*trend.changes[1 - _TREND_LENGTH :], change],
-            now_seconds,
-        )
-    _review_trials(metadata)
+        trend.changes = [*trend.changes[1 - _TREND_LENGTH :], change]
+        trend.time_seconds = now_seconds
+    _review_open_trial(metadata)
     return True
 
 
@@ -160,20 +159,7 @@ def _start_trial(metadata: Metadata, candidate: Candidate) -> None:
         gate.first_trial_seconds = now_seconds
     if gate.age_start_seconds is None:
         gate.age_start_seconds = now_seconds
-    # A decided trial stays for its late reports and for repeated ones.
-    for trial in list(gate.trials):
-        if trial.decision is not None and (
-            now_seconds - trial.decision.time_seconds > settings.report_timeout_seconds
-            or len(gate.trials) >= MAX_TRIAL_COUNT
-        ):
-            gate.trials.remove(trial)
-            summary = summarize_trial(trial, trial.decision)
-            gate.summaries = [*gate.summaries[1 - MAX_SUMMARY_COUNT :], summary]
-    gate.trends = {
-        name: trend
-        for name, trend in gate.trends.items()
-        if now_seconds - trend.time_seconds <= settings.validator_timeout_seconds
-    }
+    _discard_old_state(gate, settings, now_seconds)
     # A trial that only `maximum_interval_seconds` has started looks for large changes.
     limit = MAX_REQUEST_COUNT if now_seconds >= gate.next_trial_seconds else SMALL_TRIAL_COUNT
     trial = Trial(gate.trial_count, candidate, metadata.inference_version, now_seconds, limit)
@@ -183,6 +169,35 @@ def _start_trial(metadata: Metadata, candidate: Candidate) -> None:
     gate.next_trial_seconds = max(gate.next_trial_seconds, now_seconds)
 
 
+def _discard_old_state(gate: Gate, settings: ValidationSettings, now_seconds: float) -> None:
+    """Summarize the trials whose reports are overdue, and forget absent groups and devices."""
+    while (
+        gate.trials
+        and (decision := gate.trials[0].decision) is not None
+        and (
+            now_seconds - decision.time_seconds > settings.report_timeout_seconds
+            or len(gate.trials) >= requests.MAX_TRIAL_COUNT
+        )
+    ):
+        trial = gate.trials.pop(0)
+        gate.summaries = [
+            *gate.summaries[1 - MAX_SUMMARY_COUNT :],
+            summarize_trial(trial, decision),
+        ]
+        count = len(trial.requests)
+        unexpected_count = count - trial.report_count - count * gate.lost_share
+        gate.lost_share += unexpected_count / max(count, _LOST_SHARE_WINDOW)
+    oldest_seconds = now_seconds - settings.validator_timeout_seconds
+    gate.trends = {
+        name: trend for name, trend in gate.trends.items() if trend.time_seconds >= oldest_seconds
+    }
+    gate.recent_validators = {
+        name: seconds
+        for name, seconds in gate.recent_validators.items()
+        if seconds >= oldest_seconds
+    }
+
+
 def _add_request(metadata: Metadata, trial: Trial, record: ValidationRequestRecord) -> None:
     gate, settings = metadata.validation, metadata.settings.validation
     now_seconds = metadata.time_seconds
@@ -190,31 +205,31 @@ def _add_request(metadata: Metadata, trial: Trial, record: ValidationRequestReco
     if group is not None:
         gate.trends.setdefault(group, Trend(time_seconds=now_seconds))
     trial.requests[record.device_id] = Request(record.time_seconds, group)
-    others = [name for name in gate.recent_validators if name != record.device_id]
-    gate.recent_validators = [*others[1 - _RECENT_VALIDATOR_COUNT :], record.device_id]
+    gate.recent_validators.pop(record.device_id, None)
+    gate.recent_validators[record.device_id] = now_seconds
+    if len(gate.recent_validators) > _RECENT_VALIDATOR_COUNT:
+        del gate.recent_validators[next(iter(gate.recent_validators))]
     if trial.request_limit == MAX_REQUEST_COUNT:
         gate.next_trial_seconds += gate.get_age_seconds(now_seconds) / _REQUESTS_PER_AGE
     # Unused requests accumulate for an hour.
-    paid_seconds = now_seconds - _HOUR_SECONDS
-    if gate.budget_time_seconds is not None:
-        paid_seconds = max(paid_seconds, gate.budget_time_seconds)
+    paid_seconds = max(now_seconds - _HOUR_SECONDS, gate.budget_time_seconds)
     gate.budget_time_seconds = paid_seconds + _HOUR_SECONDS / settings.max_reports_per_hour
 
 
-def _review_trials(metadata: Metadata) -> None:
+def _review_open_trial(metadata: Metadata) -> None:
     gate, now_seconds = metadata.validation, metadata.time_seconds
-    for trial in gate.trials:
-        if trial.decision is None and (
-            trial.report_count >= trial.review_report_count
-            or now_seconds >= trial.review_time_seconds
-        ):
-            review = review_trial(gate, metadata.settings.validation, trial, now_seconds)
-            trial.is_sampling, trial.awaited_cohorts = review.is_sampling, [*review.awaited_cohorts]
-            _schedule_review(metadata, trial)
-            if review.reason is not None:
-                _decide_trial(metadata, trial, review)
-            if review.reason == DecisionReason.ACCEPTED:
-                _accept_trial(metadata, trial, review)
+    if (trial := gate.get_open_trial()) is None or (
+        trial.report_count < trial.review_report_count and now_seconds < trial.review_time_seconds
+    ):
+        return
+    review = review_trial(gate, metadata.settings.validation, trial, now_seconds)
+    trial.is_sampling, trial.awaited_cohorts = review.is_sampling, [*review.awaited_cohorts]
+    _schedule_review(metadata, trial)
+    if review.reason is not None:
+        _decide_trial(metadata, trial, review.reason, review)
+    if review.reason == DecisionReason.ACCEPTED and review.overall is not None:
+        _serve_candidate(metadata, trial.candidate)
+        _reduce_age(gate, review.overall, now_seconds)
 
 
 def _schedule_review(metadata: Metadata, trial: Trial) -> None:
@@ -230,14 +245,14 @@ def _schedule_review(metadata: Metadata, trial: Trial) -> None:
     trial.review_time_seconds = now_seconds + max(duration_seconds / 8, minimum_seconds)
 
 
-def _decide_trial(metadata: Metadata, trial: Trial, review: Review) -> None:
+def _decide_trial(metadata: Metadata, trial: Trial, reason: DecisionReason, review: Review) -> None:
     gate, overall = metadata.validation, review.overall
     trial.decision = Decision(
         trial=trial.number,
         time_seconds=metadata.time_seconds,
         candidate_version=trial.candidate.version,
         served_version=trial.served_version,
-        reason=review.reason or DecisionReason.CANCELLED,
+        reason=reason,
         group=review.group,
         report_count=overall.report_count if overall else 0,
         served_loss=overall.served_loss if overall else 0.0,
@@ -248,17 +263,11 @@ def _decide_trial(metadata: Metadata, trial: Trial, review: Review) -> None:
     gate.decision_count += 1
 
 
-def _accept_trial(metadata: Metadata, accepted: Trial, review: Review) -> None:
-    gate, now_seconds = metadata.validation, metadata.time_seconds
-    latest = max([accepted.candidate, *gate.list_candidates()], key=lambda item: item.version)
-    # The other trials compare with weights that are no longer served.
-    for trial in gate.get_open_trials():
-        _decide_trial(metadata, trial, Review(None, DecisionReason.CANCELLED))
-    gate.candidate = None if latest.version == accepted.candidate.version else latest
-    _serve_candidate(metadata, accepted.candidate)
-    if review.overall is not None and review.overall.served_loss:
-        gain_ratio = -review.overall.difference / abs(review.overall.served_loss)
-        kept_ratio = max(0.0, 1 - gain_ratio / _RESTART_GAIN_RATIO)
-        gate.age_start_seconds = now_seconds - kept_ratio * gate.get_age_seconds(now_seconds)
-        wait_seconds = max(0.0, gate.next_trial_seconds - now_seconds)
-        gate.next_trial_seconds = now_seconds + kept_ratio * wait_seconds
+def _reduce_age(gate: Gate, accepted: Estimate, now_seconds: float) -> None:
+    """Bring the next trials forward. Only a gain beyond the noise counts."""
+    gain = max(0.0, -accepted.difference - 2 * accepted.standard_error)
+    restart_gain = _RESTART_GAIN_RATIO * abs(accepted.served_loss)
+    kept_ratio = 1 - gain / restart_gain if gain < restart_gain else 0.0
+    gate.age_start_seconds = now_seconds - kept_ratio * gate.get_age_seconds(now_seconds)
+    wait_seconds = max(0.0, gate.next_trial_seconds - now_seconds)
+    gate.next_trial_seconds = now_seconds + kept_ratio * wait_seconds

@@ -21,7 +21,7 @@ from fedpace.model.encoding import get_payload_length
 from fedpace.protocol.messages import Feature
 
 MAX_REPEAT_COUNT = 3  # Per device and trial, so that one frequent device cannot end a trial.
-_MAX_OPEN_TRIAL_COUNT = 3
+MAX_TRIAL_COUNT = 32  # That await late reports.
 # A large fleet would otherwise use up a trial's requests before the first report arrives.
 _OUTSTANDING_COUNT = 32
 
@@ -51,42 +51,35 @@ def should_log_request(metadata: Metadata, device_id: str, cohort: str, now_seco
     gate = metadata.validation
     if not is_accepting_validation(metadata):
         return False
+    if (trial := gate.get_open_trial()) is None:
+        return not gate.is_active or can_start_trial(metadata, now_seconds)
     return (
-        not gate.is_active
-        or can_start_trial(metadata, now_seconds)
-        or any(
-            now_seconds >= trial.review_time_seconds
-            or is_counted_repeat(trial, device_id)
-            or needs_device(metadata, trial, device_id, cohort, now_seconds)
-            for trial in gate.get_open_trials()
-        )
+        now_seconds >= trial.review_time_seconds
+        or is_counted_repeat(trial, device_id)
+        or needs_device(metadata, trial, device_id, cohort, now_seconds)
     )
 
 
 def find_requested_trial(gate: Gate, device_id: str, time_seconds: float) -> Trial | None:
-    """Return the open trial that the device's record with `time_seconds` has joined, if any."""
-    for trial in gate.get_open_trials():
-        request = trial.requests.get(device_id)
-        if request is not None and request.time_seconds == time_seconds:
-            return trial
-    return None
+    """Return the open trial if the device's record with `time_seconds` has joined it."""
+    trial = gate.get_open_trial()
+    request = trial.requests.get(device_id) if trial else None
+    return trial if request is not None and request.time_seconds == time_seconds else None
 
 
 def can_start_trial(metadata: Metadata, now_seconds: float) -> bool:
-    gate, interval_seconds = (
-        metadata.validation,
-        metadata.settings.validation.maximum_interval_seconds,
+    gate, settings = metadata.validation, metadata.settings.validation
+    if gate.candidate is None or gate.get_open_trial() is not None:
+        return False
+    if not gate.trials:
+        return True
+    latest_seconds = gate.trials[-1].start_time_seconds + settings.maximum_interval_seconds
+    if now_seconds < max(min(gate.next_trial_seconds, latest_seconds), gate.budget_time_seconds):
+        return False
+    # Dropping the oldest trial earlier would discard exactly the slow devices' reports.
+    return len(gate.trials) < MAX_TRIAL_COUNT or not list_outstanding_requests(
+        settings, gate.trials[0], now_seconds
     )
-    if gate.candidate is None:
-        return False
-    if gate.trials and now_seconds < min(
-        gate.next_trial_seconds, gate.trials[-1].start_time_seconds + interval_seconds
-    ):
-        return False
-    if gate.budget_time_seconds is not None and now_seconds < gate.budget_time_seconds:
-        return False
-    trials = gate.get_open_trials()
-    return len(trials) < _MAX_OPEN_TRIAL_COUNT and not any(trial.is_sampling for trial in trials)
 
 
 def is_counted_repeat(trial: Trial, device_id: str) -> bool:

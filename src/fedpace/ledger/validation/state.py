@@ -95,7 +95,7 @@ class Gate(_State):
     # The time of the first version that no report has followed.
     silence_start_seconds: float | None = None
     candidate: Candidate | None = None  # The latest one that no trial has taken.
-    trials: list[Trial] = []  # Undecided, or awaiting late reports; oldest first.
+    trials: list[Trial] = []  # Oldest first. All but the last are decided, and await late reports.
     trial_count: int = 0
     decisions: list[Decision] = []  # The latest ones, oldest first.
     decision_count: int = 0
@@ -103,16 +103,17 @@ class Gate(_State):
     summaries: list[TrialSummary] = []  # Of the latest trials that have left `trials`.
     overall_trend: Trend = msgspec.field(default_factory=Trend)
     trends: dict[str, Trend] = {}  # By speed class and cohort.
-    recent_validators: list[str] = []  # The last distinct devices that were asked.
+    recent_validators: dict[str, float] = {}  # When each of the last few devices was asked.
+    lost_share: float = 0.0  # Of the recent requests: those that no report answered.
     first_trial_seconds: float | None = None
     # The gate's age counts from here, and sets its time scales. A large gain moves it forward.
     age_start_seconds: float | None = None
     next_trial_seconds: float = 0.0  # Before this, only `maximum_interval_seconds` starts one.
     # When the requests so far are paid off at `max_reports_per_hour`.
-    budget_time_seconds: float | None = None
+    budget_time_seconds: float = -1e18
 
-    def get_open_trials(self) -> list[Trial]:
-        return [trial for trial in self.trials if trial.decision is None]
+    def get_open_trial(self) -> Trial | None:
+        return self.trials[-1] if self.trials and self.trials[-1].decision is None else None
 
     def find_trial(self, number: int) -> Trial | None:
         return next((trial for trial in self.trials if trial.number == number), None)
@@ -121,6 +122,7 @@ class Gate(_State):
         return 0.0 if self.age_start_seconds is None else now_seconds - self.age_start_seconds
 
     def list_candidates(self) -> list[Candidate]:
-        """Return the versions that may still be served. Their weights must stay readable."""
-        candidates = [trial.candidate for trial in self.get_open_trials()]
-        return candidates if self.candidate is None else [*candidates, self.candidate]
+        """Return the versions that may still be served, in order. Pruning keeps their weights."""
+        trial = self.get_open_trial()
+        candidates = (trial.candidate if trial else None, self.candidate)
+        return [candidate for candidate in candidates if candidate is not None]

@@ -37,11 +37,6 @@ def compute_mean_and_error(values: Sequence[float]) -> tuple[float, float]:
     return mean, math.sqrt(square_sum / (count * max(count - 1, 1)))
 
 
-def scale_critical_value(normal_value: float, count: int) -> float:
-    """Approximate Student's quantile for `count` values, given the normal distribution's."""
-    return normal_value * (1 + normal_value / max(count - 1, 0.1))
-
-
 def estimate_trial(trial: Trial) -> tuple[Estimate | None, dict[str, Estimate]]:
     """Return the estimate over all reports, and that of each speed class and cohort with one."""
     pairs: list[_Pair] = []
