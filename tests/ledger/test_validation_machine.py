@@ -181,6 +181,22 @@ def test_policy_receives_the_decided_trials():
     )
 
 
+def test_policy_learns_of_the_gate_from_the_first_report_until_a_long_silence():
+    driver = create_driver()
+    open_trial(driver)
+    driver.coordinator.upload_updates(("trainer", 1, 1.0))
+    record = driver.coordinator.prepare_publication()
+    driver.run_fleet(5)
+    assert driver.apply_record(record)
+    for _ in range(3):
+        driver.publish_version()
+        driver.now_seconds += 2 * DAY
+    driver.publish_version()
+    _, selections = replay_log(driver.coordinator, driver.coordinator.log)
+    # A step sees the state as of its parent, and the fifth version follows four days of silence.
+    assert [item.is_validated for item in selections] == [False, False, True, True, True, False]
+
+
 def replay_log(coordinator, log):
     async def compute_totals(plan):
         return coordinator.compute_totals(plan)

@@ -33,6 +33,7 @@ class Selection:
     format_version: int
     decisions: tuple[Decision, ...]  # Of the validation gate; no earlier version holds them.
     trials: tuple[TrialResult, ...]
+    is_validated: bool
 
     def get_applied_rows(self) -> Rows:
         return self.rows.compress(self.outcomes == Outcome.APPLIED)
@@ -69,6 +70,7 @@ def select_updates(
         format_version=metadata.format_version,
         decisions=tuple(list_decisions(gate, first_decision, stop_decision)),
         trials=list_trial_results(gate, stop_decision),
+        is_validated=gate.is_validated,
     )
 
 

@@ -118,6 +118,7 @@ def plan_step(selection: Selection, parent: Checkpoint) -> StepPlan:
         shapes=schema.parameter_shapes,
         parameters=parent.training[_get_parameter_index(schema)].copy(),
         trials=selection.trials,
+        is_validated=selection.is_validated,
     )
     batch = UpdateBatch(
         device_index=rows["device_index"].astype(np.int64),

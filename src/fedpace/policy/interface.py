@@ -79,6 +79,8 @@ class StepContext:
     shapes: tuple[Shape, ...]  # Of the parameter tensors, in the order of `parameters`.
     parameters: Vector
     trials: tuple[TrialResult, ...] = ()  # The latest validation trials, oldest first.
+    # Devices have been sending validation reports, so a worse version will not be served.
+    is_validated: bool = False
 
 
 @dataclass(frozen=True)

@@ -43,10 +43,23 @@ def is_gating(metadata: Metadata) -> bool:
     return mode == "required" or (mode == "auto" and metadata.validation.is_active)
 
 
+def _is_validated(metadata: Metadata) -> bool:
+    """Return whether the gate receives reports. This ends well before mode "auto" stops gating."""
+    gate, settings = metadata.validation, metadata.settings.validation
+    start_seconds = gate.silence_start_seconds
+    silence_seconds = 0.0 if start_seconds is None else metadata.time_seconds - start_seconds
+    return (
+        is_gating(metadata)
+        and gate.has_reports
+        and silence_seconds < settings.validator_timeout_seconds / 2
+    )
+
+
 def apply_publication(metadata: Metadata, record: PublicationRecord) -> None:
     metadata.validation.logged_decision_count += len(record.decisions)
     if not metadata.settings.evaluation.hook:
         offer_candidate(metadata, Candidate(record.entry.version, record.entry.inference))
+    metadata.validation.is_validated = _is_validated(metadata)
 
 
 def offer_candidate(metadata: Metadata, candidate: Candidate) -> None:
@@ -57,7 +70,7 @@ def offer_candidate(metadata: Metadata, candidate: Candidate) -> None:
             gate.silence_start_seconds = now_seconds
         timeout_seconds = metadata.settings.validation.validator_timeout_seconds
         if now_seconds - gate.silence_start_seconds > timeout_seconds:
-            gate.is_active, gate.silence_start_seconds = False, None
+            _deactivate_gate(gate)
             _release_candidates(metadata)
     # A hook may score the served version again. A copy of the served weights needs no trial.
     if not is_gating(metadata) or candidate.version == metadata.inference_version:
@@ -72,9 +85,14 @@ def offer_candidate(metadata: Metadata, candidate: Candidate) -> None:
 def apply_settings(metadata: Metadata) -> None:
     gate = metadata.validation
     if metadata.settings.validation.mode == "off":
-        gate.is_active, gate.silence_start_seconds = False, None
+        _deactivate_gate(gate)
     _release_candidates(metadata)
     _restart_age(gate)
+    gate.is_validated = _is_validated(metadata)
+
+
+def _deactivate_gate(gate: Gate) -> None:
+    gate.is_active, gate.has_reports, gate.silence_start_seconds = False, False, None
 
 
 def _release_candidates(metadata: Metadata) -> None:
@@ -137,7 +155,7 @@ def apply_report(metadata: Metadata, record: ValidationReportRecord) -> bool:
         limit_loss(record.served_loss), limit_loss(record.candidate_loss), speed_class
     )
     trial.report_count += 1
-    gate.silence_start_seconds = None
+    gate.has_reports, gate.silence_start_seconds = True, None
     change = compute_relative_change(request.report)
     names = [name for name in (speed_class, request.cohort_group) if name is not None]
     for trend in (gate.overall_trend, *(gate.trends.setdefault(name, Trend()) for name in names)):

@@ -92,6 +92,9 @@ class Trend(_State):
 
 class Gate(_State):
     is_active: bool = False  # Whether a validating device has checked in.
+    has_reports: bool = False  # Whether one has reported since then.
+    # For StepContext. Only records that invalidate a running step change it, so replay agrees.
+    is_validated: bool = False
     # The time of the first version that no report has followed.
     silence_start_seconds: float | None = None
     candidate: Candidate | None = None  # The latest one that no trial has taken.
