@@ -16,11 +16,12 @@ from fedpace.ledger.records import Record, Seal, VersionEntry
 from fedpace.ledger.rows import Rows
 from fedpace.ledger.seal_pages import replace_with_page
 from fedpace.ledger.state import LedgerState, Metadata
+from fedpace.ledger.timeline import machine as timeline
 from fedpace.ledger.updates import RESOLUTION_DTYPE, Outcome, UpdateNumbers
 from fedpace.ledger.validation import machine as validation
 from fedpace.ledger.validation.state import Candidate
 
-# Enough for the dashboard's quality plot; older evaluations stay in the sealed records.
+# For `fedpace versions`; older evaluations stay in the sealed records.
 MAX_EVALUATION_COUNT = 2000
 
 
@@ -38,14 +39,25 @@ def apply_record(state: LedgerState, sequence: int, record: Record) -> bool:
         and metadata.incarnations.get(record.node) != record.incarnation
     ):
         return False
+    if isinstance(record, records.SegmentRecord | records.BatchRecord):
+        closed_number = metadata.closed_file_numbers.get(record.node)
+        if closed_number is not None and any(
+            extent.file_number < closed_number for extent in record.get_extents()
+        ):
+            return False
+        add_updates(state, record)
+        return True
+    previous_settings = metadata.settings
+    is_valid = _apply_other_record(state, record)
+    if is_valid and metadata.timeline is not None:
+        timeline.observe_record(metadata, metadata.timeline, record, previous_settings)
+    return is_valid
+
+
+def _apply_other_record(state: LedgerState, record: Record) -> bool:
     match record:
-        case records.SegmentRecord() | records.BatchRecord():
-            closed_number = metadata.closed_file_numbers.get(record.node)
-            if closed_number is not None and any(
-                extent.file_number < closed_number for extent in record.get_extents()
-            ):
-                return False
-            add_updates(state, record)
+        case records.RefusalRecord():
+            pass  # Only the timeline counts refusals.
         case records.PublicationRecord():
             return _apply_publication(state, record)
         case (
@@ -60,7 +72,7 @@ def apply_record(state: LedgerState, sequence: int, record: Record) -> bool:
         case records.RestoreRecord():
             _apply_restore(state, record)
         case _:
-            return _apply_metadata_record(metadata, record)
+            return _apply_metadata_record(state.metadata, record)
     return True
 
 
@@ -169,6 +181,8 @@ def _apply_control_record(
             metadata.settings = record.settings
             if isinstance(record, records.UpgradeRecord):
                 metadata.format_version = max(metadata.format_version, record.format_version)
+                if metadata.timeline is None and metadata.format_version >= 2:
+                    timeline.start_timeline(metadata)
             _raise_minimum_base_version(metadata)
             validation.apply_settings(metadata)
         case records.PauseRecord():
@@ -293,6 +307,8 @@ def _publish_version(
     metadata.version = entry.version
     metadata.time_seconds = max(metadata.time_seconds, entry.time_seconds)
     _raise_minimum_base_version(metadata)
+    if metadata.timeline is not None:
+        timeline.observe_version(metadata, metadata.timeline, updates.copy_rows(numbers))
 
 
 def _discard_segments(state: LedgerState) -> None:

@@ -21,6 +21,7 @@ from fedpace.policy.interface import Pace
 FORMAT_VERSION = 2
 ALL_NODES = "*"
 VOTER_COUNT = 3
+LOSS_NAME = "loss"  # The key of `EvaluationRecord.scores` that decides.
 
 _Value = TypeVar("_Value")
 
@@ -205,7 +206,13 @@ class WriterRecord(_Record, frozen=True):
     incarnation: int
 
 
-class StartRecord(_Record, frozen=True, tag="start"):
+class TimedRecord(_Record, frozen=True, kw_only=True):
+    """A record that monitoring lists as an event. From format 2 on, its node sets the time."""
+
+    event_time_seconds: float = 0.0
+
+
+class StartRecord(TimedRecord, frozen=True, tag="start"):
     """Fences the node's earlier incarnations. The new one is this record's sequence number."""
 
     node: str
@@ -245,7 +252,7 @@ class CloseRecord(WriterRecord, frozen=True, tag="close"):
     file_number: int
 
 
-class ClaimRecord(_Record, frozen=True, tag="claim"):
+class ClaimRecord(TimedRecord, frozen=True, tag="claim"):
     """Names the publisher. This only avoids duplicate work; safety does not depend on it."""
 
     node: str
@@ -288,7 +295,7 @@ class RollbackRecord(WriterRecord, frozen=True, tag="rollback"):
         return list(dict.fromkeys([self.training.extent, self.inference.extent]))
 
 
-class SettingsRecord(_Record, frozen=True, tag="settings"):
+class SettingsRecord(TimedRecord, frozen=True, tag="settings"):
     """Replaces the settings, unless another control record came after `control_epoch`.
 
     If the policy changes, `initial_pace` replaces the pace that the old policy had set.
@@ -308,12 +315,12 @@ class UpgradeRecord(SettingsRecord, frozen=True, kw_only=True, tag="upgrade"):
     format_version: int
 
 
-class PauseRecord(_Record, frozen=True, tag="pause"):
+class PauseRecord(TimedRecord, frozen=True, tag="pause"):
     control_epoch: int
     is_paused: bool
 
 
-class MemberRecord(_Record, frozen=True, tag="member"):
+class MemberRecord(TimedRecord, frozen=True, tag="member"):
     """Adds or changes the member `name`, or with `member=None` removes and fences it."""
 
     control_epoch: int
@@ -321,7 +328,7 @@ class MemberRecord(_Record, frozen=True, tag="member"):
     member: Member | None
 
 
-class CredentialsRecord(_Record, frozen=True, tag="credentials"):
+class CredentialsRecord(TimedRecord, frozen=True, tag="credentials"):
     """Changes which tokens are valid. It holds no secret, and repeating it changes nothing.
 
     Keys from `minimum_key_id` to `current_key_id` are valid. A subject's token is valid from its
@@ -362,6 +369,15 @@ class ValidationReportRecord(_Record, frozen=True, tag="validation_report"):
     served_loss: float
     candidate_loss: float
     sample_count: int
+
+
+class RefusalRecord(WriterRecord, frozen=True, tag="refusal"):
+    """The requests that a node's process has refused since it started as `first_incarnation`."""
+
+    time_seconds: float
+    first_incarnation: int
+    reason_counts: dict[str, int]
+    delay_counts: dict[int, int]  # Permanently refused uploads, by index in DELAY_BUCKETS.
 
 
 class SealRecord(WriterRecord, frozen=True, tag="seal"):
@@ -443,6 +459,7 @@ Record = (
     | EvaluationRecord
     | ValidationRequestRecord
     | ValidationReportRecord
+    | RefusalRecord
     | SealRecord
     | ArchiveRecord
     | PruneRecord

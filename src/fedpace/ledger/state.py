@@ -29,6 +29,7 @@ from fedpace.ledger.records import (
 )
 from fedpace.ledger.seal_pages import get_last_seal
 from fedpace.ledger.settings import MAX_UPDATES_PER_VERSION, Settings
+from fedpace.ledger.timeline.state import Timeline
 from fedpace.ledger.updates import UPDATE_DTYPE, UpdateTable
 from fedpace.ledger.validation.state import Gate
 from fedpace.model.encoding import Encoding, get_payload_length
@@ -81,6 +82,7 @@ class Metadata(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     validation: Gate = msgspec.field(default_factory=Gate)
     erased_sequence: int = 0  # At most `pruned_sequence`.
     archive_erasures: dict[str, ArchiveErasureRecord] = {}  # The latest one of each archive.
+    timeline: Timeline | None = None  # None at format 1, and in the virtual simulator.
 
     def get_last_seal(self) -> Seal:
         return get_last_seal(self.seals)
@@ -144,6 +146,7 @@ class LedgerState:
     inference_scores = _MetadataField[Mapping[str, float]]()
     evaluations = _MetadataField[Sequence[EvaluationRecord]]()
     validation = _MetadataField[Gate]()
+    timeline = _MetadataField[Timeline | None]()
     outcome_counts = _MetadataField[Mapping[str, int]]()
     segments = _MetadataField[Mapping[int, Extent]]()
     seals = _MetadataField[Sequence[SealEntry]]()
@@ -272,6 +275,7 @@ def create_state(
         inference=entry.inference,
         time_seconds=entry.time_seconds,
         format_version=format_version,
+        timeline=Timeline() if format_version >= 2 else None,
     )
     return LedgerState(
         metadata, DeviceTable(np.empty(0, DEVICE_DTYPE)), UpdateTable(np.empty(0, UPDATE_DTYPE), 0)

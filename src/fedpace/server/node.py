@@ -33,6 +33,7 @@ from fedpace.server.workers.front_end import FrontEnd
 from fedpace.transport.http.server import check_port_is_free
 
 _DRAIN_SECONDS = 10.0
+_FINAL_JOB_SECONDS = 1.0
 _MEMBERSHIP_CHECK_SECONDS = 0.5
 # Requests allocate many short-lived objects and almost no cycles; the default of 700 makes the
 # collector scan 15,000 waiting requests again and again.
@@ -81,13 +82,16 @@ async def _run_until_signal(
     for signal_number in (signal.SIGTERM, signal.SIGINT):
         loop.add_signal_handler(signal_number, stop_requested.set)
     async with asyncio.TaskGroup() as group:
-        node = group.create_task(_serve_node(directory, config, front_end))
+        final_jobs = AsyncExitStack()
+        node = group.create_task(_serve_node(directory, config, front_end, final_jobs))
         watcher = group.create_task(raise_violation())
         await stop_requested.wait()
         _logger.info("stopping", node=config.name)
         with suppress(TimeoutError):
             await asyncio.wait_for(front_end.drain_requests(), _DRAIN_SECONDS)
         await front_end.finish_responses()
+        with suppress(TimeoutError):
+            await asyncio.wait_for(final_jobs.aclose(), _FINAL_JOB_SECONDS)
         node.cancel()
         watcher.cancel()
 
@@ -105,7 +109,10 @@ def _handle_loop_error(
         loop.default_exception_handler(context)
 
 
-async def _serve_node(directory: NodeDirectory, config: NodeConfig, front_end: FrontEnd) -> None:
+async def _serve_node(
+    directory: NodeDirectory, config: NodeConfig, front_end: FrontEnd, final_jobs: AsyncExitStack
+) -> None:
+    """`final_jobs` run at a shutdown, after the last request and while the ledger is open."""
     spool_files = SpoolFiles(directory.spool_directory)
     spool_deletion = spool_files.delete_all_files()
     authenticator = Authenticator(directory.credentials_directory)
@@ -131,6 +138,7 @@ async def _serve_node(directory: NodeDirectory, config: NodeConfig, front_end: F
         services = start_services(
             directory, config, authenticator, front_end, spool_files, replica, storage, stack, group
         )
+        final_jobs.push_async_callback(services.refusal_log.commit_counts)
         apis = DeviceApi(services), StatusApi(services), AdminApi(services), OperationsApi(services)
         front_end.open_routes(
             [route for api in apis for route in api.get_routes()], services.admission

@@ -17,6 +17,7 @@ from fedpace.server.old_copy.guard import OldCopyGuard
 from fedpace.server.publication.leadership import Leadership
 from fedpace.server.replica.broadcast import Broadcast
 from fedpace.server.replica.heartbeats import HeartbeatMonitor
+from fedpace.server.replica.refusal_log import RefusalLog
 from fedpace.server.replica.replica import Replica
 from fedpace.server.replica.versions import VersionCatalog
 
@@ -35,6 +36,7 @@ class Services:
     monitor: HeartbeatMonitor
     leadership: Leadership
     activity: Activity
+    refusal_log: RefusalLog
     backpressure: Backpressure
     spool: Spool
     broadcast: Broadcast

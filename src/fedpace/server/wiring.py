@@ -35,6 +35,7 @@ from fedpace.server.publication.summation import Summation
 from fedpace.server.publication.upgrader import Upgrader
 from fedpace.server.replica.broadcast import Broadcast
 from fedpace.server.replica.heartbeats import HeartbeatMonitor
+from fedpace.server.replica.refusal_log import RefusalLog
 from fedpace.server.replica.replica import Replica
 from fedpace.server.replica.versions import VersionCatalog
 from fedpace.server.services import Services
@@ -156,6 +157,8 @@ def start_services(
         monitor.register_handler(storage.peer_server, leadership.can_publish)
     group.create_task(backpressure.run(front_end.reader.shared))
     group.create_task(ingest.run())
+    refusal_log = RefusalLog(replica, activity)
+    group.create_task(refusal_log.run())
     group.create_task(run_maintenance(store, replica))
     if replica.is_embedded or config.get_own_member().is_voter:
         sealer, hook_process = Sealer(replica, store, monitor), HookProcess()
@@ -193,6 +196,7 @@ def start_services(
         monitor=monitor,
         leadership=leadership,
         activity=activity,
+        refusal_log=refusal_log,
         backpressure=backpressure,
         spool=spool,
         broadcast=broadcast,

@@ -7,11 +7,10 @@ from typing import NamedTuple
 import jinja2
 import numpy as np
 
-from fedpace.ledger.records import EvaluationRecord
+from fedpace.ledger.records import LOSS_NAME, EvaluationRecord
 from fedpace.ledger.rows import Rows
 from fedpace.protocol.admin_messages import DELAY_BUCKETS, ClusterStatus
 from fedpace.server.activity import Activity
-from fedpace.server.publication.hook_process import LOSS_NAME
 
 CONTENT_SECURITY_POLICY = "default-src 'none'; style-src 'unsafe-inline'"
 

@@ -7,8 +7,8 @@ import math
 
 import structlog
 
-from fedpace.ledger.records import EvaluationRecord, StoredWeights
-from fedpace.server.publication.hook_process import LOSS_NAME, HookError, HookProcess
+from fedpace.ledger.records import LOSS_NAME, EvaluationRecord, StoredWeights
+from fedpace.server.publication.hook_process import HookError, HookProcess
 from fedpace.server.replica.replica import Replica
 from fedpace.server.replica.versions import VersionCatalog
 

@@ -6,11 +6,11 @@ import pkgutil
 from collections.abc import Mapping
 
 from fedpace.errors import FedpaceError
+from fedpace.ledger.records import LOSS_NAME
 from fedpace.model.encoding import decode_vector
 from fedpace.model.schema import ModelSchema, TensorSpec
 from fedpace.runtime.child_process import ChildExitedError, ChildProcess, serve_calls, start_process
 
-LOSS_NAME = "loss"
 _MAX_SCORE_COUNT = 32
 _MAX_NAME_LENGTH = 64
 _TIMEOUT_SECONDS = 600.0

@@ -7,6 +7,7 @@ from contextlib import aclosing, suppress
 from dataclasses import dataclass
 from typing import NoReturn
 
+import msgspec
 import structlog
 
 from fedpace.errors import CorruptionError, FedpaceError, UnavailableError
@@ -136,7 +137,12 @@ class Replica:
         return self.state.metadata.incarnations.get(self.node_name) != self.incarnation
 
     async def commit_record(self, record: Record) -> bool:
-        data = encode_record(record, self.state.metadata.format_version)
+        format_version = self.state.format_version
+        if isinstance(record, records.UpgradeRecord) or (
+            isinstance(record, records.TimedRecord) and format_version >= 2
+        ):
+            record = msgspec.structs.replace(record, event_time_seconds=self.clock.get_time())
+        data = encode_record(record, format_version)
         results = self._commit_results.setdefault(data, [])
         try:
             await self._wait_until_applied(await self.log.append_record(data))

@@ -59,6 +59,7 @@ class VirtualCoordinator:
             members=[records.Member(_NODE, "", 0, 0)],
             entry=records.VersionEntry(0, -idle_seconds, _NO_WEIGHTS, _NO_WEIGHTS, None, pace),
         )
+        self.state.metadata.timeline = None  # Nothing monitors a simulation.
         self.checkpoint = Checkpoint(weights, weights)
         self._rounded_training = weights
         # By version that is or may be served: its inference weights, and their compact form.

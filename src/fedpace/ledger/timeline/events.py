@@ -1,0 +1,88 @@
+"""Describes the records that an operator or a failure caused."""
+
+from collections.abc import Iterator, Sequence
+from typing import Any
+
+import msgspec
+
+from fedpace.ledger import records
+from fedpace.ledger.settings import Settings
+from fedpace.ledger.timeline.state import Event, EventKind
+
+# For each kind, so that a node that keeps restarting cannot displace the rollbacks.
+MAX_EVENT_COUNT = 50
+_MAX_DESCRIPTION_LENGTH = 300
+
+
+def describe_record(
+    record: records.TimedRecord, previous_settings: Settings
+) -> tuple[EventKind, str]:
+    match record:
+        case records.UpgradeRecord():
+            changes = _describe_changes(previous_settings, record.settings)
+            description = f"Format {record.format_version} is in force"
+            return EventKind.UPGRADE, f"{description}; {changes}" if changes else description
+        case records.SettingsRecord():
+            changes = _describe_changes(previous_settings, record.settings)
+            return EventKind.SETTINGS, changes or "The settings were logged again, unchanged"
+        case records.PauseRecord(is_paused=True):
+            return EventKind.PAUSE, "Uploads were paused"
+        case records.PauseRecord():
+            return EventKind.RESUME, "Uploads were resumed"
+        case records.ClaimRecord(node, previous_publisher):
+            suffix = f", after {previous_publisher}" if previous_publisher else ""
+            return EventKind.PUBLISHER, f"{node} became the publisher{suffix}"
+        case records.StartRecord(node):
+            return EventKind.START, f"{node} started"
+        case records.MemberRecord(name=name, member=member):
+            change = f"is a member at {member.host}" if member else "was removed"
+            return EventKind.MEMBER, f"{name} {change}"
+        case records.CredentialsRecord(minimum_generations=generations) if generations:
+            return EventKind.CREDENTIALS, f"Tokens were revoked: {len(generations)}"
+        case _:
+            return EventKind.CREDENTIALS, "The keys of the tokens changed"
+
+
+def append_event(events: list[Event], event: Event) -> None:
+    if len(event.description) > _MAX_DESCRIPTION_LENGTH:
+        description = event.description[: _MAX_DESCRIPTION_LENGTH - 3] + "..."
+        event = msgspec.structs.replace(event, description=description)
+    indexes = [index for index, item in enumerate(events) if item.kind == event.kind]
+    if len(indexes) >= MAX_EVENT_COUNT:
+        del events[indexes[0]]
+    events.append(event)
+
+
+def find_undoing_version(events: Sequence[Event], version: int) -> int | None:
+    """Return the rollback after which the model no longer descends from `version`, or None.
+
+    A later rollback to one of the undone versions undoes the earlier rollback itself.
+    """
+    ancestor = None
+    for event in reversed(events):
+        if event.restored_version is not None and (ancestor is None or event.version <= ancestor):
+            if event.restored_version < version < event.version:
+                return event.version
+            ancestor = event.restored_version
+    return None
+
+
+def _describe_changes(previous: Settings, current: Settings) -> str:
+    old, new = (dict(_flatten_table(msgspec.to_builtins(item))) for item in (previous, current))
+    if previous.policy.name != current.policy.name:  # Every option would be listed otherwise.
+        new = {key: value for key, value in new.items() if not key.startswith("policy.options.")}
+    return "; ".join(
+        f"{key}: {old.get(key, 'unset')} to {value}"
+        for key, value in new.items()
+        if value != old.get(key)
+    )
+
+
+def _flatten_table(table: dict[str, Any], prefix: str = "") -> Iterator[tuple[str, str]]:
+    for key, value in table.items():
+        if isinstance(value, dict):
+            yield from _flatten_table(value, f"{prefix}{key}.")
+        elif isinstance(value, float):  # The shortest form of a float differs between encoders.
+            yield prefix + key, f"{value:.12g}"
+        else:
+            yield prefix + key, msgspec.json.encode(value).decode()

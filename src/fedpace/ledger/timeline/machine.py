@@ -1,0 +1,157 @@
+"""The timeline's transitions. `fedpace.ledger.machine` calls them after each valid record."""
+
+from typing import Any
+
+from fedpace.ledger import records
+from fedpace.ledger.records import LOSS_NAME, DecisionReason, RefusalRecord, VersionEntry
+from fedpace.ledger.rows import Rows
+from fedpace.ledger.settings import Settings
+from fedpace.ledger.state import Metadata
+from fedpace.ledger.timeline import updates
+from fedpace.ledger.timeline.events import append_event, describe_record
+from fedpace.ledger.timeline.periods import limit_periods
+from fedpace.ledger.timeline.state import Event, EventKind, LossSum, Period, SpeedTotals, Timeline
+from fedpace.ledger.updates import Outcome
+from fedpace.ledger.validation.history import list_decisions
+from fedpace.ledger.validation.statistics import limit_loss
+
+HARMFUL_REASONS = (DecisionReason.WORSE, DecisionReason.GROUP_WORSE)
+
+
+def start_timeline(metadata: Metadata) -> None:
+    """Begin the timeline at an upgrade, with the last rollback if it is still a base version."""
+    timeline = metadata.timeline = Timeline(decision_count=metadata.validation.decision_count)
+    # Which older entries are in memory depends on when this node applied the last seal.
+    entry = metadata.versions.get(metadata.minimum_base_version)
+    if entry is not None and entry.restored_version is not None:
+        _add_restart(timeline, entry, EventKind.ROLLBACK)
+
+
+def observe_version(metadata: Metadata, timeline: Timeline, rows: Rows) -> None:
+    """`rows` are the updates that the current version resolved."""
+    entry, is_applied = (
+        metadata.versions[metadata.version],
+        rows["outcome"] == Outcome.APPLIED.value,
+    )
+    if entry.restored_version is not None:
+        timeline.restart_version, timeline.recent_losses = entry.version, []
+        timeline.recent_norms = []
+    applied, applied_count = rows.compress(is_applied), metadata.outcome_counts.get("applied", 0)
+    _add_period(
+        metadata,
+        timeline,
+        speeds=updates.sum_speeds(timeline, rows, is_applied),
+        staleness_counts=updates.count_staleness(applied, entry.version),
+        abnormal_count=updates.track_suspects(timeline, applied, entry.version, applied_count),
+    )
+
+
+def observe_record(
+    metadata: Metadata, timeline: Timeline, record: records.Record, previous_settings: Settings
+) -> None:
+    entry = metadata.versions[metadata.version]
+    match record:
+        case records.TimedRecord():
+            time_seconds = max(metadata.time_seconds, record.event_time_seconds)
+            kind, description = describe_record(record, previous_settings)
+            append_event(timeline.events, Event(time_seconds, entry.version, kind, description))
+        case records.RollbackRecord():
+            _add_restart(timeline, entry, EventKind.ROLLBACK)
+        case records.RestoreRecord() if record.version == entry.version and (
+            entry.restored_version is not None
+        ):
+            _add_restart(timeline, entry, EventKind.IMPORT)
+        case records.RestoreRecord(time_seconds):
+            event = Event(time_seconds, entry.version, EventKind.IMPORT, "An export was imported")
+            append_event(timeline.events, event)
+        case records.PublicationRecord(is_policy_reset=True):
+            description = "The policy's state was lost, and it started afresh"
+            event = Event(entry.time_seconds, entry.version, EventKind.POLICY_RESET, description)
+            append_event(timeline.events, event)
+        case records.EvaluationRecord(scores=scores) if LOSS_NAME in scores:
+            loss = _observe_loss(scores[LOSS_NAME], 1)
+            accepted, withheld = (loss, None) if record.is_accepted else (None, loss)
+            _add_period(metadata, timeline, hook_loss=accepted, withheld_loss=withheld)
+        case records.PruneRecord() | records.EraseRecord():
+            verb = "pruned" if isinstance(record, records.PruneRecord) else "erased"
+            description = f"Payloads and models before version {record.version} were {verb}"
+            event = Event(metadata.time_seconds, entry.version, EventKind.RETENTION, description)
+            append_event(timeline.events, event)
+        case RefusalRecord():
+            _add_refusals(metadata, timeline, record)
+    gate = metadata.validation
+    for decision in list_decisions(gate, timeline.decision_count, gate.decision_count):
+        if decision.report_count:
+            _add_decision(metadata, timeline, decision)
+    timeline.decision_count = gate.decision_count
+
+
+def count_unlogged_refusals(
+    timeline: Timeline, record: RefusalRecord
+) -> tuple[dict[str, int], dict[int, int]]:
+    """Return what `record` adds to the timeline, by reason and by delay bucket."""
+    logged = timeline.refusal_records.get(record.node)
+    if logged is None or logged.first_incarnation != record.first_incarnation:
+        return record.reason_counts, record.delay_counts
+    return (
+        _subtract_counts(record.reason_counts, logged.reason_counts),
+        _subtract_counts(record.delay_counts, logged.delay_counts),
+    )
+
+
+def _subtract_counts(counts: dict[Any, int], earlier: dict[Any, int]) -> dict[Any, int]:
+    differences = {key: count - earlier.get(key, 0) for key, count in counts.items()}
+    return {key: count for key, count in differences.items() if count > 0}
+
+
+def _add_refusals(metadata: Metadata, timeline: Timeline, record: RefusalRecord) -> None:
+    reason_counts, delay_counts = count_unlogged_refusals(timeline, record)
+    if not reason_counts and not delay_counts:  # A repeated or overtaken append.
+        return
+    timeline.refusal_records = {
+        name: item
+        for name, item in (timeline.refusal_records | {record.node: record}).items()
+        if name in metadata.members
+    }
+    for reason, count in reason_counts.items():
+        timeline.refusal_counts[reason] = timeline.refusal_counts.get(reason, 0) + count
+    if delay_counts:
+        speeds = {key: SpeedTotals(refused_count=count) for key, count in delay_counts.items()}
+        _add_period(metadata, timeline, time_seconds=record.time_seconds, speeds=speeds)
+
+
+def _add_decision(metadata: Metadata, timeline: Timeline, decision: records.Decision) -> None:
+    served, candidate = (
+        _observe_loss(loss, decision.report_count)
+        for loss in (decision.served_loss, decision.candidate_loss)
+    )
+    withheld = candidate if decision.reason in HARMFUL_REASONS else None
+    _add_period(metadata, timeline, validation_loss=served, withheld_loss=withheld)
+    if decision.reason == DecisionReason.ACCEPTED:
+        scale = max(abs(decision.served_loss), abs(decision.candidate_loss))
+        gain = (decision.served_loss - decision.candidate_loss) / scale if scale else 0.0
+        _add_period(metadata, timeline, validation_loss=candidate, validation_gain=gain)
+
+
+def _observe_loss(loss: float, weight: int) -> LossSum:
+    loss = limit_loss(loss)
+    return LossSum(1, float(weight), weight * loss, weight * loss * loss)
+
+
+def _add_period(
+    metadata: Metadata, timeline: Timeline, time_seconds: float = 0.0, **totals: Any
+) -> None:
+    periods, version = timeline.periods, metadata.version
+    now = max(metadata.time_seconds, time_seconds, periods[-1].end_seconds if periods else 0.0)
+    periods.append(Period(now, now, version, version, timeline.restart_version, **totals))
+    timeline.periods = limit_periods(periods)
+
+
+def _add_restart(timeline: Timeline, entry: VersionEntry, kind: EventKind) -> None:
+    description = (
+        f"Version {entry.version} has the weights of version {entry.restored_version}; "
+        f"pending updates rejected: {entry.rejected_count}"
+    )
+    timeline.restart_version = entry.version
+    event = Event(entry.time_seconds, entry.version, kind, description, entry.restored_version)
+    append_event(timeline.events, event)

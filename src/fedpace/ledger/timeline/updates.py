@@ -1,0 +1,89 @@
+"""Reduces the updates that one version resolved to totals, and follows the abnormal ones."""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedpace.ledger.rows import Rows
+from fedpace.ledger.timeline.outliers import (
+    compute_norm_ratios,
+    find_abnormal_updates,
+    get_lower_median,
+)
+from fedpace.ledger.timeline.state import LossSum, SpeedTotals, Suspect, Timeline
+from fedpace.model.arithmetic import Float64Array
+from fedpace.protocol.admin_messages import DELAY_BUCKETS
+
+MAX_SUSPECT_COUNT = 100
+# Among fewer values, the absurd one cannot be told from the others.
+_MINIMUM_REFERENCE_COUNT = 3
+_REFERENCE_COUNT = 32
+# As multiples of the median magnitude: a loss is discarded above the first, and cut to the second.
+_ABSURD_LOSS_RATIO, _MAX_LOSS_RATIO = 100.0, 10.0
+_MAX_NORM_RATIO = 1e30
+_DELAY_BOUNDS = np.array(list(DELAY_BUCKETS.values()))
+
+
+def sum_speeds(
+    timeline: Timeline, rows: Rows, is_applied: NDArray[np.bool_]
+) -> dict[int, SpeedTotals]:
+    """Return the totals by delay bucket. `np.bincount` adds in order, so every CPU agrees."""
+    buckets = _DELAY_BOUNDS.searchsorted(rows["delay_seconds"], side="right")
+    has_loss = is_applied & np.isfinite(rows["training_loss"])
+    losses = np.where(has_loss, rows["training_loss"], 0.0)
+    magnitudes = _extend_reference(timeline.recent_losses, np.abs(losses[has_loss]))
+    scale = get_lower_median(magnitudes)
+    has_loss &= np.abs(losses) <= _ABSURD_LOSS_RATIO * scale
+    has_loss &= len(magnitudes) >= _MINIMUM_REFERENCE_COUNT
+    losses = has_loss * losses.clip(-_MAX_LOSS_RATIO * scale, _MAX_LOSS_RATIO * scale)
+    columns = [is_applied, ~is_applied, is_applied * rows["weight"], has_loss, losses, losses**2]
+    sums = zip(*(np.bincount(buckets, column).tolist() for column in columns), strict=True)
+    return {
+        bucket: SpeedTotals(
+            int(applied), int(rejected), 0, weight, LossSum(int(count), count, *rest)
+        )
+        for bucket, (applied, rejected, weight, count, *rest) in enumerate(sums)
+        if applied or rejected
+    }
+
+
+def count_staleness(applied: Rows, version: int) -> dict[int, int]:
+    counts = np.bincount(np.frexp(version - 1 - applied["base_version"])[1]).tolist()
+    return {bit_length: count for bit_length, count in enumerate(counts) if count}
+
+
+def track_suspects(timeline: Timeline, applied: Rows, version: int, applied_count: int) -> int:
+    """Return how many of the version's `applied` updates are abnormal."""
+    reference = _extend_reference(timeline.recent_norms, applied["norm"])
+    if len(reference) < _MINIMUM_REFERENCE_COUNT:
+        return 0
+    with np.errstate(over="ignore"):
+        ratios = np.minimum(compute_norm_ratios(applied["norm"], reference), _MAX_NORM_RATIO)
+    is_abnormal = find_abnormal_updates(ratios, applied["weight"].astype(np.float64))
+    suspects, devices = timeline.suspects, applied["device_index"]
+    abnormal_indexes = np.flatnonzero(is_abnormal)
+    indexes = set(abnormal_indexes[-MAX_SUSPECT_COUNT:].tolist())
+    if suspects:
+        indexes.update(np.flatnonzero(np.isin(devices, list(suspects))).tolist())
+    for index in sorted(indexes):
+        row = applied[index]
+        previous = suspects.pop(int(devices[index]), None)
+        if is_abnormal[index]:
+            suspects[int(devices[index])] = Suspect(
+                int(row["segment"]),
+                int(row["offset"]),
+                version,
+                float(ratios[index]),
+                float(row["weight"]),
+                previous.abnormal_count + 1 if previous else 1,
+                applied_count,
+            )
+    for device_index in list(suspects)[:-MAX_SUSPECT_COUNT]:
+        del suspects[device_index]
+    return len(abnormal_indexes)
+
+
+def _extend_reference(recent: list[float], values: Float64Array) -> Float64Array:
+    """Return `values`, after enough `recent` ones for a stable median. `recent` is updated."""
+    recent += values[-_REFERENCE_COUNT:].tolist()
+    del recent[:-_REFERENCE_COUNT]
+    return values if len(values) >= _REFERENCE_COUNT else np.array(recent)
