@@ -9,7 +9,8 @@ PYTEST := $(BIN)/python -m pytest --numprocesses auto --maxprocesses 8 --dist wo
 export PATH := $(CURDIR)/.tools/bin:$(PATH)
 
 .PHONY: help demo demo-cluster test test-external test-all lint format fault-test fuzz-etcd \
-	benchmark-throughput benchmark-burst benchmark-policy benchmark-scheduling lock etcd
+	benchmark-throughput benchmark-burst benchmark-policy benchmark-scheduling \
+	benchmark-validation lock etcd
 
 help: ## List the targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / {printf "  %-22s %s\n", $$1, $$2}' Makefile
@@ -60,6 +61,9 @@ benchmark-policy: .venv/dev.stamp ## Compare the default policy with tuned basel
 
 benchmark-scheduling: .venv/dev.stamp ## Measure deadlines, admission and compact transfers
 	@$(BIN)/python -m benchmarks.scheduling $(ARGS)
+
+benchmark-validation: .venv/dev.stamp ## Measure what the validation gate costs and prevents
+	@$(BIN)/python -m benchmarks.validation $(ARGS)
 
 lock: .venv/dev.stamp ## Pin the dependencies; ARGS=--upgrade moves them to the newest releases
 	$(BIN)/uv pip compile --quiet --universal --python-version 3.11 --no-annotate \

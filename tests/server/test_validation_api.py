@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from tests.support.protocol_vectors import REPOSITORY_DIRECTORY
 from tests.support.raw_device import (
     IMMEDIATE_PUBLICATION,
     RawDevice,
@@ -11,6 +12,7 @@ from tests.support.raw_device import (
     create_payload,
     get_admin_json,
 )
+from tests.support.waiting import wait_until
 
 
 class ValidatingDevice(RawDevice):
@@ -46,6 +48,10 @@ def get_gate(connection):
     return get_admin_json(connection, "metadata")["validation"]
 
 
+def list_versions(connection):
+    return get_admin_json(connection, "versions")
+
+
 def run_trial(connection, target):
     """Return the reason of the next decision. Devices take turns among the nodes."""
     count, names = get_gate(connection)["decision_count"], list(connection.node_urls)
@@ -58,7 +64,8 @@ def run_trial(connection, target):
 
 
 @pytest.fixture
-def connection(start_cluster):
+def connection(start_cluster, monkeypatch):
+    monkeypatch.setenv("PYTHONPATH", str(REPOSITORY_DIRECTORY), prepend=":")
     connection = start_cluster(settings=IMMEDIATE_PUBLICATION).connection
     assert (
         "validation_trial" not in ValidatingDevice(connection).check_in_to_validate().decode_json()
@@ -111,6 +118,19 @@ def test_malformed_requests_are_refused(connection):
     assert_refusal(device.send_report(0, 1, 1, sample_count=0), "zero_samples")
     device.token = connection.get_device_token("another-meter")
     assert_refusal(device.send_report(0, 1, 1), "forbidden")
+
+
+def test_hook_compares_with_a_version_that_awaits_the_devices(connection):
+    change_settings(connection, "evaluation.hook=tests.support.hooks:measure_distance")
+    device = RawDevice(connection)
+    start = float(device.download_weights()[0])
+    # The losses are 1, 1.04 and 1.08, of which the last exceeds the best by over 5%.
+    for step in (1 - start, 0.04, 0.04):
+        device.publish_update(create_payload(step))
+        wait_until(
+            lambda: all(item["scores"] for item in list_versions(connection) if item["version"])
+        )
+    assert get_gate(connection)["candidate"]["version"] == 2
 
 
 def test_turning_the_gate_off_serves_the_latest_version(connection):

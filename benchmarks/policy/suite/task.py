@@ -158,10 +158,19 @@ class SuiteTask:
             self._device_rows[key] = self._create_rows(generator, job.class_index, job.drift)
         return self._device_rows[key]
 
-    def _create_rows(self, generator: np.random.Generator, class_index: int, drift: float) -> Rows:
+    def create_unseen_rows(self, job: TrainingJob, row_count: int) -> Rows:
+        """Return further rows of the job's device. A finite population may have none."""
+        generator = np.random.default_rng([self._seed, _Stream.DEVICE, job.device_index])
+        inputs, targets = self._create_rows(generator, job.class_index, job.drift, row_count)
+        used_count = len(self.get_device_rows(job)[0])
+        return inputs[used_count:], targets[used_count:]
+
+    def _create_rows(
+        self, generator: np.random.Generator, class_index: int, drift: float, extra_count: int = 0
+    ) -> Rows:
         training = self._training
         ratio = min(max(generator.lognormal(0, training.row_count_sigma), 0.25), 4)
-        row_count = VALIDATION_ROW_COUNT + round(ratio * training.median_row_count)
+        row_count = VALIDATION_ROW_COUNT + round(ratio * training.median_row_count) + extra_count
         return self._population.create_rows(generator, class_index, row_count, drift, False)
 
     def _create_held_out_rows(self, drift: float) -> Rows:

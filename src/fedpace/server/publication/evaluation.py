@@ -8,6 +8,7 @@ import math
 import structlog
 
 from fedpace.ledger.records import LOSS_NAME, EvaluationRecord, StoredWeights
+from fedpace.ledger.validation.state import Candidate
 from fedpace.server.publication.hook_process import HookError, HookProcess
 from fedpace.server.replica.replica import Replica
 from fedpace.server.replica.versions import VersionCatalog
@@ -50,11 +51,14 @@ class Evaluator:
         Comparing with the offered version alone would let many small regressions add up.
         """
         state = self._replica.state
-        logged = state.inference_scores
+        # A version that awaits the validation gate may be served before this one.
+        served = Candidate(state.inference_version, state.inference, dict(state.inference_scores))
+        latest = [served, *state.validation.list_candidates()][-1]
+        logged = latest.scores
         if logged and self._is_acceptable(loss, logged[_BEST_LOSS_NAME]):
             return logged[_BEST_LOSS_NAME]
         try:
-            offered = await self._score_weights(state.inference_version, state.inference)
+            offered = await self._score_weights(latest.version, latest.weights)
         except HookError:
             # The hook has just scored the candidate, which beats weights that it cannot score.
             return logged.get(_BEST_LOSS_NAME, loss)
