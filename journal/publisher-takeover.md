@@ -53,7 +53,7 @@ Large steps miss it too, without starvation. In one of three runs at 5,500 uploa
 
 With [backpressure](overload.md), all four scenarios pass at 4 and at 8 busy loops per core, with waits of at most 8.7 s. One `slow_disks` run at 16, beside other jobs, still waited 21 s.
 
-[Guarantees](../docs/guarantees.md#results) has the levels at which the released code passes.
+[fault-results.md](fault-results.md) has the levels at which the released code passes.
 
 ## What I got wrong
 

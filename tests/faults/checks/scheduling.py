@@ -102,7 +102,7 @@ def check_data_cap(evidence: Evidence) -> Verdict:
     jobs: dict[str, list[Request]] = defaultdict(list)
     for request in evidence.acknowledgements.values():
         jobs[request.device_id].append(request)
-    # The smallest job: an int8 upload and a float16 download.
+    # No job is smaller than an int8 upload and a float16 download.
     minimum_job_bytes = _JOB_OVERHEAD_BYTES + 3 * evidence.run.parameter_count
     for request in evidence.requests:
         if request.response.action and request.device_id.startswith(METERED_PREFIX):

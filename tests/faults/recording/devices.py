@@ -84,6 +84,10 @@ class Fleet:
     ) -> None:
         self._client, self._workload, self._name = client, workload, name
         self._generator = generator
+        # The client of release 0.1.0 has no int16.
+        self._encodings = ["float32", "float16", "int8", "int16"][
+            : 3 if workload.source_directory else 4
+        ]
         self._versions: list[int] = []
         self._last_base_versions: dict[str, int] = {}
         self._earlier_updates: list[Update] = []
@@ -104,7 +108,7 @@ class Fleet:
         }
 
     async def run_required_sessions(self) -> None:
-        """Before the load, run each behaviour that guarantees 4, 9, 13 and 20 need as evidence.
+        """Before the load, run each behaviour that guarantees 4, 9, 13, 20 and 30 need.
 
         A short run of a small fleet has too few uploads to select each of them at random.
         """
@@ -123,13 +127,14 @@ class Fleet:
                 await behaviour(self._create_update(device_id, version))
             if self._workload.expects_versions:
                 await self._upload_comparable_updates()
+                # Guarantee 30 needs these downloads: later weights may never be compact.
+                await self._check_in(f"{self._name}-0", ("compact",))
 
     async def _upload_comparable_updates(self) -> None:
         """Have one version apply two first updates that differ only in staleness: guarantee 9."""
         known_versions: list[int] = []
         while True:
-            # Guarantee 30 needs these downloads: after an outlier, no weights may be compact.
-            if (version := await self._check_in(f"{self._name}-0", ("compact",))) is None:
+            if (version := await self._check_in(f"{self._name}-0")) is None:
                 await asyncio.sleep(0.2)
                 continue
             known_versions = sorted({*known_versions, version})[-2:]
@@ -250,7 +255,7 @@ class Fleet:
         """All updates with `is_plain` are float32, and have the same norm and sample count."""
         generator = self._generator
         magnitude = _PLAIN_MAGNITUDE if is_plain else DEFAULT_MAGNITUDE
-        [encoding] = generator.choices(["float32", "float16", "int8"], [8, 1, 1])
+        [encoding] = generator.choices(self._encodings, [8, 1, 1, 2][: len(self._encodings)])
         if defect or is_plain:
             magnitude, encoding = 1e18 if defect == "norm_too_large" else magnitude, "float32"
         elif generator.random() < 0.001:

@@ -25,10 +25,10 @@ def generate_signs(seed: int, size: int) -> NDArray[np.int8]:
 def encode_payload(update: Update, tensor_sizes: Sequence[int]) -> bytes:
     """Return the body of `update`, including its defect if the body has one."""
     signs = generate_signs(update.seed, sum(tensor_sizes))
-    if update.encoding == "int8":
+    if dtype := {"int8": "i1", "int16": "<i2"}.get(update.encoding):
         scale = np.array(update.magnitude, "<f4").tobytes()
         tensors = np.split(signs, list(itertools.accumulate(tensor_sizes[:-1])))
-        return b"".join(scale + tensor.tobytes() for tensor in tensors)
+        return b"".join(scale + tensor.astype(dtype).tobytes() for tensor in tensors)
     values = signs.astype("<f4" if update.encoding == "float32" else "<f2")
     values *= update.magnitude
     if update.defect == "non_finite":
