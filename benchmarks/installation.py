@@ -18,7 +18,7 @@ from benchmarks.load.results import CheckFailedError
 from benchmarks.resources import Sampler, pin_to_cpus
 from fedpace.deployment.connection import Connection, load_connection
 from fedpace.deployment.launcher import LocalCluster
-from fedpace.protocol.messages import CheckIn
+from fedpace.protocol.messages import FEATURES_HEADER, CheckIn
 
 _HTTP_TIMEOUT_SECONDS = 10.0
 
@@ -81,6 +81,7 @@ def fetch_json(connection: Connection, path: str) -> Any:
     """Return the first node's answer to a GET of `path`, which follows the model's prefix."""
     opener = connection.create_url_opener()
     headers, errors = {"Authorization": f"Bearer {connection.admin_token}"}, []
+    headers[FEATURES_HEADER] = "compact"
     for url in connection.urls:
         request = urllib.request.Request(
             f"{url}/v1/models/{connection.model_name}/{path}", None, headers

@@ -8,6 +8,7 @@ import numpy as np
 
 from fedpace.model.encoding import Encoding, encode_vector
 from fedpace.model.schema import ModelSchema, TensorSpec
+from fedpace.protocol.messages import CheckIn
 
 # With this log-normal shape, the busiest 1% of the devices make about 20% of the check-ins.
 _ACTIVITY_SIGMA = 1.5
@@ -34,15 +35,20 @@ def generate_device_indexes(indexes: range, generator: np.random.Generator) -> I
         yield from (indexes[position] for position in positions.tolist())
 
 
+def choose_encoding_name(check_in: CheckIn, is_compact: bool) -> str:
+    """Release 0.1.0 recommends no encoding, and int8 is its most compact one."""
+    return (check_in.upload_encoding or "int8") if is_compact else "float32"
+
+
 def generate_payloads(
-    value_count: int, generator: np.random.Generator, *, is_compact: bool = False
+    value_count: int, generator: np.random.Generator, encoding_name: str = "float32"
 ) -> Iterator[Payload]:
-    """Yield distinct int8 or float32 updates: one of several random prefixes, and new last values.
+    """Yield distinct updates: one of several random prefixes, and new last values.
 
     The hash state of each prefix is kept, so a digest costs one SHA-256 block.
     """
     schema = ModelSchema((TensorSpec("weights", (value_count,)),))
-    encoding = Encoding.INT8 if is_compact else Encoding.FLOAT32
+    encoding = Encoding[encoding_name.upper()]
     pool_size = min(max(2, _PAYLOAD_POOL_BYTES // (4 * value_count)), _MAX_POOL_SIZE)
     values = generator.normal(0.0, _VALUE_SCALE, (pool_size, value_count)).astype("<f4")
     prefixes = [memoryview(encode_vector(schema, row, encoding))[:-_SUFFIX_BYTES] for row in values]
@@ -50,7 +56,7 @@ def generate_payloads(
     while True:
         suffixes = (
             generator.integers(-64, 64, (pool_size, _SUFFIX_BYTES), np.int8)
-            if is_compact
+            if encoding is not Encoding.FLOAT32
             else generator.normal(0.0, _VALUE_SCALE, (pool_size, _SUFFIX_BYTES // 4)).astype("<f4")
         )
         for (prefix, prefix_hash), suffix in zip(pool, map(bytes, suffixes), strict=True):

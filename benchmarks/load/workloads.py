@@ -12,7 +12,12 @@ import numpy as np
 
 from benchmarks.load.results import CheckFailedError
 from benchmarks.load.session import AttemptFailedError, Device, LoadSession
-from benchmarks.load.traffic import Payload, generate_device_indexes, generate_payloads
+from benchmarks.load.traffic import (
+    Payload,
+    choose_encoding_name,
+    generate_device_indexes,
+    generate_payloads,
+)
 from fedpace.protocol.messages import CheckIn, Receipt, Refusal
 
 SLOW_LINK_KILOBITS_PER_SECOND = (20.0, 250.0)
@@ -136,7 +141,7 @@ class Burst:
 
     async def run(self, session: LoadSession, share: Share) -> None:
         payloads = generate_payloads(
-            self.base.length // 4, share.generator, is_compact=self.is_compact
+            self.base.length // 4, share.generator, choose_encoding_name(self.base, self.is_compact)
         )
         devices = [session.create_device(index) for index in share.get_devices(self.device_count)]
 
@@ -234,8 +239,12 @@ class Enrollment:
 async def _create_payloads(
     session: LoadSession, share: Share, is_compact: bool = False
 ) -> Iterator[Payload]:
-    check_in = await session.check_in(session.create_device(share.index))
-    return generate_payloads(check_in.length // 4, share.generator, is_compact=is_compact)
+    check_in = await session.check_in(
+        session.create_device(-1 - share.index), is_compact=is_compact
+    )
+    return generate_payloads(
+        check_in.length // 4, share.generator, choose_encoding_name(check_in, is_compact)
+    )
 
 
 def _require_receipt(answer: Receipt | Refusal) -> None:

@@ -19,6 +19,7 @@ from fedpace.deployment.credentials import TOKEN_FILE_NAMES, TokenIssuer
 from fedpace.deployment.private_files import write_private_file
 from fedpace.errors import InputError
 from fedpace.files.toml_files import read_toml
+from fedpace.protocol.admin_messages import OPERATOR_PROTOCOL
 from fedpace.protocol.tokens import Role
 from fedpace.server.old_copy.admin_state import ADMIN_DIRECTORY_NAME
 from fedpace.transport.tls import TlsFiles
@@ -62,6 +63,13 @@ class Connection:
         return create_ssl_context(self.authority_path)
 
     @cached_property
+    def operator_ssl_context(self) -> ssl.SSLContext:
+        """As `ssl_context`, for connections that an overloaded node must not refuse."""
+        context = create_ssl_context(self.authority_path)
+        context.set_alpn_protocols(["http/1.1", OPERATOR_PROTOCOL])
+        return context
+
+    @cached_property
     def issuer(self) -> TokenIssuer:
         return TokenIssuer(self.admin_directory)
 
@@ -83,7 +91,8 @@ class Connection:
     def create_url_opener(self) -> urllib.request.OpenerDirector:
         """Return an opener that connects directly, as every command does."""
         return urllib.request.build_opener(
-            urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=self.ssl_context)
+            urllib.request.ProxyHandler({}),
+            urllib.request.HTTPSHandler(context=self.operator_ssl_context),
         )
 
     def is_node_ready(self, name: str) -> bool:

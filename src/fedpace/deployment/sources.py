@@ -21,7 +21,7 @@ _Result = TypeVar("_Result")
 def create_admin_client(connection: Connection, *, read_only: bool = False) -> AdminClient:
     token = connection.monitor_token if read_only else connection.admin_token
     return AdminClient(
-        connection.urls, connection.model_name, token, ssl_context=connection.ssl_context
+        connection.urls, connection.model_name, token, ssl_context=connection.operator_ssl_context
     )
 
 

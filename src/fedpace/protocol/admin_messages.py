@@ -7,6 +7,8 @@ from fedpace.protocol.reasons import Reason
 from fedpace.protocol.scheduling_status import SchedulingStatus
 from fedpace.protocol.storage_status import StorageStatus
 
+# A client that offers this ALPN name beside "http/1.1" skips an overloaded node's connection queue.
+OPERATOR_PROTOCOL = "fedpace-operator"
 # Upper bounds of the delay from a base version's publication to the upload: a device's speed.
 DELAY_BUCKETS = {
     "under 1 s": 1.0,

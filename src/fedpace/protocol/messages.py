@@ -16,6 +16,7 @@ Every response with a status of 400 or above is a Refusal.
 """
 
 import enum
+import functools
 from typing import Literal
 
 import msgspec
@@ -132,6 +133,7 @@ class Refusal(msgspec.Struct, frozen=True, omit_defaults=True):
     retry_after_seconds: float | None = None
 
 
+@functools.lru_cache(maxsize=64)
 def parse_features(header: str | None) -> frozenset[Feature]:
     """Return the features in a FEATURES_HEADER. Those of later releases are ignored."""
     names = {name.strip() for name in (header or "").lower().split(",")}

@@ -57,6 +57,11 @@ class ChildProcess:
             raise result
         return result
 
+    def read_cpu_seconds(self) -> float:
+        with suppress(psutil.NoSuchProcess):
+            return float(sum(self._process.cpu_times()[:2])) if self._process else 0.0
+        return 0.0
+
     def kill(self) -> None:
         if self._process is not None:
             with suppress(psutil.NoSuchProcess):

@@ -139,9 +139,12 @@ async def _serve_node(
             directory, config, authenticator, front_end, spool_files, replica, storage, stack, group
         )
         final_jobs.push_async_callback(services.refusal_log.commit_counts)
-        apis = DeviceApi(services), StatusApi(services), AdminApi(services), OperationsApi(services)
+        device_api = DeviceApi(services)
+        apis = device_api, StatusApi(services), AdminApi(services), OperationsApi(services)
         front_end.open_routes(
-            [route for api in apis for route in api.get_routes()], services.admission
+            [route for api in apis for route in api.get_routes()],
+            services.admission,
+            device_api.check_ins.answer_batch,
         )
         _logger.info(
             "serving",

@@ -56,8 +56,9 @@ class Channel:
 class SocketChannel(Channel, asyncio.Protocol):
     """Once `closed` is done, calls raise UnavailableError. Running handlers continue."""
 
-    def __init__(self) -> None:
+    def __init__(self, frame_interval_seconds: float = 0.0) -> None:
         super().__init__()
+        self._frame_interval_seconds, self._next_frame_time = frame_interval_seconds, 0.0
         self._loop = asyncio.get_running_loop()
         self.closed: asyncio.Future[None] = self._loop.create_future()
         self._input, self._output = bytearray(), list[tuple[str, int, object]]()
@@ -149,13 +150,16 @@ class SocketChannel(Channel, asyncio.Protocol):
 
     def _send_message(self, name: str, number: int, value: object) -> None:
         if not self._output:
-            self._loop.call_soon(self._send_frame)
+            self._loop.call_later(
+                max(self._next_frame_time - self._loop.time(), 0), self._send_frame
+            )
         self._output.append((name, number, value))
 
     def _send_frame(self) -> None:
         if self._transport is None or not self._output:
             return
         messages, self._output = self._output, []
+        self._next_frame_time = self._loop.time() + self._frame_interval_seconds
         if not self._transport.is_closing():
             frame = _ENCODER.encode(messages)
             self._transport.writelines([_LENGTH_FORMAT.pack(len(frame)), frame])

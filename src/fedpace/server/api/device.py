@@ -4,23 +4,20 @@ A read barrier, started after the request arrived, precedes every answer that na
 version or says that something does not exist.
 """
 
-from fedpace.ledger.check_in import build_check_in, compute_wait_seconds
 from fedpace.ledger.records import StoredWeights
 from fedpace.protocol.messages import (
-    FEATURES_HEADER,
-    HIGHEST_VERSION_HEADER,
-    Feature,
-    parse_features,
     validate_device_id,
 )
 from fedpace.protocol.reasons import Reason, RefusedError
 from fedpace.protocol.tokens import Role, format_subject
-from fedpace.server.api.validation import ValidationService, parse_cohort, parse_report
+from fedpace.server.api.check_in import CheckInService
+from fedpace.server.api.validation import ValidationService, parse_report
 from fedpace.server.http.downloads import build_download_response
 from fedpace.server.http.routing import Route, get_model_prefix
 from fedpace.server.ingest.uploads import UPDATE_PATTERN
 from fedpace.server.replica.receipts import build_receipt, find_update
 from fedpace.server.services import Services
+from fedpace.server.workers.check_ins import CHECK_IN_PATTERN
 from fedpace.transport.http.messages import Request, Response, build_json_response, parse_integer
 
 _DEVICE_SUBJECT_PREFIX = format_subject(Role.DEVICE, "")
@@ -31,11 +28,12 @@ class DeviceApi:
         self._services, self._replica = services, services.replica
         self._rate_limiter = services.rate_limiter
         self._validation = ValidationService(services.replica)
+        self.check_ins = CheckInService(services, self._validation)
 
     def get_routes(self) -> list[Route]:
         prefix = get_model_prefix(self._replica.state.model_name)
         return [
-            Route("check_in", f"{prefix}/check-in/(.*)", {"GET": self._check_in}),
+            Route("check_in", prefix + CHECK_IN_PATTERN, {"GET": self._check_in}),
             Route(
                 "update",
                 prefix + UPDATE_PATTERN,
@@ -60,23 +58,9 @@ class DeviceApi:
 
     async def _check_in(self, request: Request, device_id: str) -> Response:
         subject = self._admit_request(request, device_id)
-        if (guard := self._services.old_copy_guard) is not None:
-            header = request.headers.get(HIGHEST_VERSION_HEADER)
-            guard.check_highest_version(subject, device_id, header)
-        await self._replica.run_read_barrier()
-        features, trial = parse_features(request.headers.get(FEATURES_HEADER)), None
-        if Feature.VALIDATION in features:
-            cohort = parse_cohort(request.headers)
-            trial = await self._validation.request_validation(device_id, cohort, features)
-        state = self._replica.state
-        wait_seconds = compute_wait_seconds(
-            state,
-            self._services.activity.admission,
-            state.find_device(device_id),
-            features,
-            self._replica.clock.get_time(),
+        return build_json_response(
+            await self.check_ins.answer_request(device_id, subject, request.headers)
         )
-        return build_json_response(build_check_in(state, features, wait_seconds, trial))
 
     async def _report_losses(self, request: Request, trial_text: str, device_id: str) -> Response:
         self._admit_request(request, device_id)

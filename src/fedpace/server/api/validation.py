@@ -62,6 +62,14 @@ class ValidationService:
         self._replica = replica
         self._request_count = 0
 
+    def should_ask_device(
+        self, device_id: str, cohort: str, features: Set[messages.Feature]
+    ) -> bool:
+        state, now_seconds = self._replica.state, self._replica.clock.get_time()
+        return self._request_count < _MAX_CONCURRENT_REQUESTS and requests.should_ask_device(
+            state, device_id, cohort, features, now_seconds
+        )
+
     async def request_validation(
         self, device_id: str, cohort: str, features: Set[messages.Feature]
     ) -> Trial | None:
@@ -70,9 +78,7 @@ class ValidationService:
         The trial compares with the served weights only until the caller awaits again.
         """
         replica, now_seconds = self._replica, self._replica.clock.get_time()
-        if self._request_count >= _MAX_CONCURRENT_REQUESTS or not requests.should_ask_device(
-            replica.state, device_id, cohort, features, now_seconds
-        ):
+        if not self.should_ask_device(device_id, cohort, features):
             return None
         self._request_count += 1
         try:

@@ -23,7 +23,7 @@ from fedpace.server.ingest.calls import StoredSegment
 from fedpace.server.ingest.spool import Spool
 from fedpace.server.ingest.upload_request import UploadRequest
 from fedpace.server.old_copy.guard import OldCopyGuard
-from fedpace.server.replica.receipts import build_receipt, find_update
+from fedpace.server.replica.receipts import build_pending_receipt, build_receipt, find_update
 from fedpace.server.replica.replica import Replica
 from fedpace.transport.channel import Channel
 
@@ -79,11 +79,20 @@ class Admission:
         return receipt
 
     async def _commit_segment(self, segment: StoredSegment) -> list[Receipt | None]:
-        start_time = time.monotonic()
-        await self._replica.commit_segment(segment.incarnation, (segment.extent, segment.headers))
+        replica, start_time = self._replica, time.monotonic()
+        version, headers = replica.state.version, segment.headers
+        is_fully_accepted = await replica.commit_segment(
+            segment.incarnation, (segment.extent, headers)
+        )
         reach_failpoint("upload.after_append")
         self._activity.commit_seconds.observe(segment.write_seconds + time.monotonic() - start_time)
-        return [self._find_new_receipt(header) for header in segment.headers]
+        if not is_fully_accepted or replica.state.version != version:
+            return [self._find_new_receipt(header) for header in headers]
+        # Only a new version resolves an update, so all of them are pending.
+        if self._spool.used_bytes:
+            for header in headers:
+                self._spool.discard_superseded_entries(header.device_id, header.base_version)
+        return [build_pending_receipt(item.base_version, item.digest, version) for item in headers]
 
     def _find_new_receipt(self, header: UpdateHeader) -> Receipt | None:
         """Return the receipt if `header` is its device's last accepted update, and unsealed."""

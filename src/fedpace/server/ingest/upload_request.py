@@ -5,7 +5,8 @@ import math
 import re
 from collections.abc import Mapping
 from contextlib import suppress
-from dataclasses import dataclass
+
+import msgspec
 
 from fedpace.model.encoding import (
     ByteBuffer,
@@ -27,8 +28,7 @@ _MAX_DOWNLOADED_BYTES = 2**40
 _MIN_WORK_FRACTION = 1e-6
 
 
-@dataclass(slots=True)
-class UploadRequest:
+class UploadRequest(msgspec.Struct, array_like=True, gc=False):
     """The request's body is the payload's bytes from `start` up to, not including, `stop`."""
 
     device_id: str

@@ -13,11 +13,13 @@ _Item = TypeVar("_Item")
 # Every node applies every record, and every barrier is a Raft write. So all nodes together start
 # at most about 300 such operations per second.
 _INTERVAL_SECONDS_PER_NODE = 0.003
+# An operation costs the ledger process about half a millisecond, whatever its size.
+_MINIMUM_INTERVAL_SECONDS = 0.008
 
 
 def compute_batch_interval(node_count: int) -> float:
     """Return the least time between a node's operations on the log."""
-    return _INTERVAL_SECONDS_PER_NODE * node_count
+    return max(_INTERVAL_SECONDS_PER_NODE * node_count, _MINIMUM_INTERVAL_SECONDS)
 
 
 class Batcher(Generic[_Item]):

@@ -32,11 +32,15 @@ async def find_update(
     return await seal_reader.find_receipt(seals, device.device_index, base_version)
 
 
+def build_pending_receipt(base_version: int, digest: bytes, current_version: int) -> Receipt:
+    return Receipt("pending", base_version, digest.hex(), current_version, "check_in")
+
+
 def build_receipt(row: np.void, current_version: int) -> Receipt:
     fields: Any = row.item()
     _, base_version, digest, outcome, version, weight = fields[:6]
     if outcome == Outcome.PENDING:
-        return Receipt("pending", base_version, digest.hex(), current_version, "check_in")
+        return build_pending_receipt(base_version, digest, current_version)
     return Receipt(
         Outcome(outcome).get_status(),
         base_version,

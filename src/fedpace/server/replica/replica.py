@@ -43,6 +43,7 @@ class _SegmentCommit:
     incarnation: int
     segment: Segment
     error: FedpaceError | None = None
+    is_fully_accepted: bool = False
 
 
 class Replica:
@@ -68,12 +69,14 @@ class Replica:
         self.unsealed_bytes = 0
         # From the start of the last version's step until this node applied its record.
         self.last_step_seconds = 0.0
-        # Runs when the incarnation, the settings, the members or the credentials may have changed.
+        # Runs when the incarnation, the settings, the members, the credentials or the retained
+        # versions may have changed.
         self.on_configuration_change: Callable[[], None] = lambda: None
         self._store, self._activity = store, activity
         self._unsealed_records: EncodedRecords = []
-        # For each record being committed, the validity of every copy applied so far.
-        self._commit_results: dict[bytes, list[bool]] = {}
+        # For each record being committed, the number of updates that each copy applied so far has
+        # added. None stands for an invalid copy.
+        self._commit_results: dict[bytes, list[int | None]] = {}
         self._changed = asyncio.Event()
         # None is a barrier. An append that starts later is a barrier too, so one operation on the
         # log serves a whole batch.
@@ -137,6 +140,10 @@ class Replica:
         return self.state.metadata.incarnations.get(self.node_name) != self.incarnation
 
     async def commit_record(self, record: Record) -> bool:
+        return await self._commit_and_count(record) is not None
+
+    async def _commit_and_count(self, record: Record) -> int | None:
+        """Return the number of updates that `record` added, or None if it was invalid."""
         format_version = self.state.format_version
         if isinstance(record, records.UpgradeRecord) or (
             isinstance(record, records.TimedRecord) and format_version >= 2
@@ -153,13 +160,17 @@ class Replica:
             self._commit_results.pop(data, None)
         if not results:
             raise UnavailableError("the record was sealed before this node applied it")
-        return any(results)
+        return max((count for count in results if count is not None), default=None)
 
-    async def commit_segment(self, incarnation: int, segment: Segment) -> None:
-        """Return once this node has applied a valid record of the segment."""
+    async def commit_segment(self, incarnation: int, segment: Segment) -> bool:
+        """Return once this node has applied a valid record of the segment.
+
+        True: that record added every one of its updates. False: it may have ignored some.
+        """
         await self._operations.submit(commit := _SegmentCommit(incarnation, segment))
         if commit.error is not None:
             raise type(commit.error)(*commit.error.args)
+        return commit.is_fully_accepted
 
     async def run_read_barrier(self) -> None:
         # An embedded node gave every earlier answer itself, from this state.
@@ -209,14 +220,17 @@ class Replica:
                 commits[extent] = commit
 
         async def commit_segments(record: Record) -> FedpaceError | None:
-            error = None
+            error, own_commits = None, [commits[extent] for extent in record.get_extents()]
             try:
-                if await self.commit_record(record):
+                if (added_count := await self._commit_and_count(record)) is not None:
+                    header_count = sum(len(commit.segment[1]) for commit in own_commits)
+                    for commit in own_commits:
+                        commit.is_fully_accepted = added_count == header_count
                     return None
             except FedpaceError as caught_error:
                 error = caught_error.with_traceback(None)
-            for extent in record.get_extents():
-                commits[extent].error = error or UnavailableError(
+            for commit in own_commits:
+                commit.error = error or UnavailableError(
                     f"this node's incarnation={incarnation} or one of its files was fenced"
                 )
             return error
@@ -267,9 +281,10 @@ class Replica:
 
     def _apply_record(self, data: bytes) -> None:
         sequence, record = self.state.metadata.sequence + 1, decode_record(data)
+        first_number = self.state.updates.next_number
         is_valid = apply_record(self.state, sequence, record)
         if (results := self._commit_results.get(data)) is not None:
-            results.append(is_valid)
+            results.append(self.state.updates.next_number - first_number if is_valid else None)
         if not is_valid:
             return
         self._unsealed_records.append((sequence, data))
@@ -288,7 +303,12 @@ class Replica:
                 self.unsealed_bytes = sum(len(item[1]) for item in self._unsealed_records[:-1])
             case records.MemberRecord() | records.SettingsRecord() | records.ArchiveRecord():
                 self._configure_store()
-            case records.CredentialsRecord() | records.RestoreRecord():
+            case (
+                records.CredentialsRecord()
+                | records.RestoreRecord()
+                | records.PruneRecord()
+                | records.EraseRecord()
+            ):
                 self.on_configuration_change()
         self._store.observe_extents(record.get_extents())
 

@@ -22,6 +22,14 @@ class ForwardedResponse(msgspec.Struct, array_like=True, gc=False):
     release_number: int | None = None
 
 
+class CheckInRequest(msgspec.Struct, array_like=True, gc=False):
+    """A check-in whose credential, that of `subject`, the worker has checked."""
+
+    device_id: str
+    subject: str
+    headers: dict[str, str]  # Those whose names start with "fedpace-".
+
+
 class WorkerReport(msgspec.Struct):
     """The counts are those since the previous report."""
 
@@ -40,8 +48,11 @@ FORWARD_REQUEST = Call[ForwardedRequest, ForwardedResponse](
     "forward_request", ForwardedRequest, ForwardedResponse
 )
 # As above, but a refusal is raised, and the worker counts the response.
-FETCH_DOWNLOAD = Call[ForwardedRequest, ForwardedResponse](
-    "fetch_download", ForwardedRequest, ForwardedResponse
+CALL_ENDPOINT = Call[ForwardedRequest, ForwardedResponse](
+    "call_endpoint", ForwardedRequest, ForwardedResponse
+)
+ANSWER_CHECK_INS = Call[list[CheckInRequest], list[bytes | None]](
+    "answer_check_ins", list[CheckInRequest], list[bytes | None]
 )
 RELEASE_DOWNLOAD = Call[int, None]("release_download", int, None)
 # Raises RefusedError if the device has exceeded the node's rate limit.

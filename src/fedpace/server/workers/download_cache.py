@@ -68,6 +68,10 @@ class DownloadCache:
         self._retained: dict[str, _Entry] = {}  # Old versions that are being sent.
         self._fetches: dict[str, asyncio.Event] = {}
 
+    def clear(self) -> None:
+        """The view has changed, so a cached version may have been pruned."""
+        self._entries.clear()
+
     async def handle_download(self, request: Request, *path_groups: str) -> Response:
         path, header = request.path, request.headers.get("authorization", "")
         subject = self._authenticator.authorize_device(await self._reader.read_view(), header, None)
@@ -102,7 +106,7 @@ class DownloadCache:
         fetch = self._fetches.setdefault(path, asyncio.Event())
         try:
             message = ForwardedRequest("GET", path, "", {"authorization": header}, None)
-            response = await self._ledger.call(calls.FETCH_DOWNLOAD, message)
+            response = await self._ledger.call(calls.CALL_ENDPOINT, message)
         finally:
             self._fetches.pop(path, fetch).set()
         headers, entries = dict(response.headers), self._entries

@@ -46,6 +46,12 @@ class Forwarder:
             self._bodies.pop(number, None)
         return Response(response.status, response.headers, response.body)
 
+    async def call_endpoint(self, request: Request) -> Response:
+        """Forward a request without a body that this worker's router counts and refuses."""
+        message = ForwardedRequest("GET", request.path, "", dict(request.headers), None)
+        response = await self._ledger.call(calls.CALL_ENDPOINT, message)
+        return Response(response.status, response.headers, response.body)
+
     async def _read_body(self, read: tuple[int, int, float]) -> tuple[bytes, bool]:
         number, max_bytes, timeout_seconds = read
         if (body := self._bodies.get(number)) is None:
@@ -80,7 +86,7 @@ class ForwardingServer:
         self._release_numbers = itertools.count()
         self._releases: dict[int, Callable[[], None]] = {}
         worker.add_handler(calls.FORWARD_REQUEST, self._answer_request)
-        worker.add_handler(calls.FETCH_DOWNLOAD, self._answer_download)
+        worker.add_handler(calls.CALL_ENDPOINT, self._call_endpoint)
         worker.add_handler(calls.RELEASE_DOWNLOAD, self._release_download)
         worker.closed.add_done_callback(lambda _: self._release_all_downloads())
 
@@ -90,7 +96,7 @@ class ForwardingServer:
             response.release_body()
         return ForwardedResponse(response.status, response.headers, memoryview(response.body))
 
-    async def _answer_download(self, message: ForwardedRequest) -> ForwardedResponse:
+    async def _call_endpoint(self, message: ForwardedRequest) -> ForwardedResponse:
         response, number = await self._router.call_endpoint(self._build_request(message)), None
         if response.release_body is not None:
             self._releases[number := next(self._release_numbers)] = response.release_body

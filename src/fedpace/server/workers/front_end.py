@@ -4,6 +4,7 @@ import asyncio
 import ctypes
 import mmap
 import os
+from collections.abc import Awaitable, Callable
 from contextlib import AsyncExitStack
 
 from fedpace.extents.store import ExtentStore
@@ -17,7 +18,7 @@ from fedpace.server.http.routing import Route, Router
 from fedpace.server.ingest.admission import Admission
 from fedpace.server.replica.replica import Replica
 from fedpace.server.replica.view import SharedValues, ViewReader, ViewWriter
-from fedpace.server.workers.calls import COUNT_REQUEST
+from fedpace.server.workers.calls import ANSWER_CHECK_INS, COUNT_REQUEST, CheckInRequest
 from fedpace.server.workers.forwarding import ForwardingServer
 from fedpace.server.workers.pool import WorkerPool, choose_worker_count
 from fedpace.server.workers.worker import WorkerConfig
@@ -26,6 +27,8 @@ from fedpace.transport.http.server import serve_http
 from fedpace.transport.peers import PeerServer
 from fedpace.transport.stream_server import create_listener
 from fedpace.transport.tls import TlsFiles
+
+_CheckInHandler = Callable[[list[CheckInRequest]], Awaitable[list[bytes | None]]]
 
 
 class FrontEnd:
@@ -85,10 +88,15 @@ class FrontEnd:
         self._view_writer.add_handlers(self.channel)
         self.reader = ViewReader(self.channel, shared)
 
-    def open_routes(self, routes: list[Route], admission: Admission) -> None:
+    def open_routes(
+        self, routes: list[Route], admission: Admission, answer_check_ins: _CheckInHandler
+    ) -> None:
         admission.add_handlers(self.channel)
         if self._pool is not None:
             self._pool.add_handlers(admission.add_handlers)
+            self._pool.add_handlers(
+                lambda worker: worker.add_handler(ANSWER_CHECK_INS, answer_check_ins)
+            )
         self._router.open_routes(routes, lambda: self.reader.shared.is_limiting_requests)
         self._view_writer.set_download_patterns(
             [(route.name, route.pattern) for route in routes if route.is_immutable]

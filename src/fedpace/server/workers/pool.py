@@ -17,6 +17,7 @@ import structlog
 
 from fedpace.errors import FedpaceError, InputError, InvariantError, UnavailableError
 from fedpace.extents.store import ExtentStore
+from fedpace.runtime.child_process import ChildProcess
 from fedpace.runtime.cores import get_core_count
 from fedpace.runtime.fork_server import ForkServer
 from fedpace.runtime.handler_errors import report_handler_error
@@ -31,9 +32,10 @@ WORKER_COUNT_VARIABLE = "FEDPACE_WORKER_COUNT"
 # The ledger process is the limit beyond this; see journal/worker-processes.md.
 _MAX_AUTOMATIC_COUNT = 12
 _POLL_SECONDS = 0.25
-# A worker that answers no poll for this many intervals is killed. Counting intervals, not seconds,
-# keeps a pause of the whole node from counting against its workers.
-_MAX_MISSED_POLL_COUNT = 40
+# A worker that answers no poll for this many intervals is killed: after the first number if it has
+# used no CPU time either. Counting intervals, not seconds, keeps a pause of the whole node from
+# counting against its workers.
+_MAX_IDLE_POLL_COUNT, _MAX_MISSED_POLL_COUNT = 40, 480
 _RESTART_DELAY_SECONDS = 0.2
 _STOP_TIMEOUT_SECONDS = 2.0
 
@@ -52,12 +54,15 @@ def choose_worker_count(config: NodeConfig) -> int:
         return int(text)
     host = config.get_own_member().host
     core_count = get_core_count() // sum(member.host == host for member in config.members)
+    if core_count < 2:
+        return 0
     # The other cores are for the ledger process, the sums and etcd.
-    return min(core_count * 3 // 4, _MAX_AUTOMATIC_COUNT) if core_count > 2 else 0
+    return min(max(core_count * 3 // 4, 2), _MAX_AUTOMATIC_COUNT)
 
 
 @dataclass
 class _Worker:
+    process: ChildProcess
     channel: SocketChannel
     replica_socket: socket.socket
     report: calls.WorkerReport | None = None
@@ -148,7 +153,7 @@ class WorkerPool:
             channel.add_handler(calls.STOP_NODE, _stop_node)
             for add_handlers in self._handler_sources:
                 add_handlers(channel)
-            worker = self._workers[index] = _Worker(channel, own_socket)
+            worker = self._workers[index] = _Worker(process, channel, own_socket)
             stack.callback(self._workers.pop, index)
             await channel.connect(socket.socket(fileno=os.dup(process.connection.fileno())))
             while True:
@@ -159,11 +164,17 @@ class WorkerPool:
         allocator = self._store.writer.allocator
         poll = (allocator.incarnation, allocator.minimum_number) if allocator else (0, 0)
         call = asyncio.create_task(worker.channel.call(calls.POLL_WORKER, poll))
+        cpu_seconds, idle_count = None, 0
         try:
             while not (await asyncio.wait([call], timeout=_POLL_SECONDS))[0]:
                 worker.missed_poll_count += 1
-                if worker.missed_poll_count >= _MAX_MISSED_POLL_COUNT:
-                    seconds = _MAX_MISSED_POLL_COUNT * _POLL_SECONDS
+                previous_seconds, cpu_seconds = cpu_seconds, worker.process.read_cpu_seconds()
+                idle_count = idle_count + 1 if cpu_seconds == previous_seconds else 0
+                if (
+                    idle_count >= _MAX_IDLE_POLL_COUNT
+                    or worker.missed_poll_count >= _MAX_MISSED_POLL_COUNT
+                ):
+                    seconds = worker.missed_poll_count * _POLL_SECONDS
                     raise UnavailableError(f"it did not answer for {seconds:g} s, and was killed")
         finally:
             call.cancel()

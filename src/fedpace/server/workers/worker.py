@@ -29,6 +29,7 @@ from fedpace.server.ingest.spool_files import SpoolFiles
 from fedpace.server.ingest.uploads import UPDATE_PATTERN, Ingest
 from fedpace.server.replica.view import SharedValues, View, ViewReader
 from fedpace.server.workers import calls
+from fedpace.server.workers.check_ins import CHECK_IN_PATTERN, CheckInBatcher
 from fedpace.server.workers.download_cache import DownloadCache
 from fedpace.server.workers.forwarding import Forwarder
 from fedpace.transport.channel import SocketChannel
@@ -40,6 +41,8 @@ from fedpace.transport.tls import TlsFiles
 
 # The ledger process, etcd and the sums then get a core first, so versions stay on time.
 _NICENESS = 3
+# Every frame costs the ledger process, which limits the node, a wake-up and two system calls.
+_FRAME_INTERVAL_SECONDS = 0.002
 
 
 @dataclass(frozen=True)
@@ -78,7 +81,7 @@ class _Worker:
         self._config, self._schema = config, ModelSchema(config.tensors)
         node, directory = config.node, config.directory
         self._tls, self._activity = TlsFiles(directory.credentials_directory), Activity()
-        self._ledger = ledger = SocketChannel()
+        self._ledger = ledger = SocketChannel(_FRAME_INTERVAL_SECONDS)
         self._reader = ViewReader(ledger, shared, self._apply_view)
         self._peer_server = peer_client = None
         if node.get_voters():
@@ -109,6 +112,7 @@ class _Worker:
             authenticator, self._reader, ledger, node.limits, config.worker_count
         )
         self._router, self._forwarder = Router(self._activity), Forwarder(ledger)
+        self._check_ins = CheckInBatcher(authenticator, self._reader, ledger, self._forwarder)
         self._is_open, self._reported_error_count = False, 0
         ledger.add_handler(calls.POLL_WORKER, self._build_report)
         ledger.add_handler(calls.DRAIN_WORKER, self._drain_requests)
@@ -121,6 +125,7 @@ class _Worker:
         async with asyncio.TaskGroup() as group:
             self._http_task = group.create_task(self._serve_http(listener))
             group.create_task(self._run_ingest())
+            group.create_task(self._check_ins.run())
             group.create_task(release_memory_periodically())
             await self._ledger.connect(ledger_socket)
             if self._peer_server is not None:
@@ -152,14 +157,20 @@ class _Worker:
         return await self._forwarder.forward_request(request)
 
     def _apply_view(self, view: View) -> None:
+        self._downloads.clear()
         self._store.set_members(view.members)
         allocator = self._store.writer.allocator
         if view.incarnation and (allocator is None or allocator.incarnation != view.incarnation):
             self._store.start_writing(view.incarnation).skip_numbers(view.minimum_file_number)
         if view.download_patterns and not self._is_open:
             self._is_open = True
-            pattern = get_model_prefix(self._config.model_name) + UPDATE_PATTERN
-            routes = [Route("update", pattern, {"PUT": self._ingest.handle_upload})]
+            prefix = get_model_prefix(self._config.model_name)
+            routes = [
+                Route(
+                    "check_in", prefix + CHECK_IN_PATTERN, {"GET": self._check_ins.handle_check_in}
+                ),
+                Route("update", prefix + UPDATE_PATTERN, {"PUT": self._ingest.handle_upload}),
+            ]
             for name, pattern in view.download_patterns:
                 routes.append(Route(name, pattern, {"GET": self._downloads.handle_download}))
             self._router.open_routes(routes, lambda: self._reader.shared.is_limiting_requests)

@@ -2,11 +2,13 @@
 
 import asyncio
 import functools
+import re
 import socket
 import ssl
 import time
 from collections.abc import Callable
 
+from fedpace.protocol.admin_messages import OPERATOR_PROTOCOL
 from fedpace.protocol.reasons import Reason, RefusedError
 from fedpace.transport.connection_queue import MAX_WAIT_SECONDS, ConnectionQueue
 from fedpace.transport.http.connection import HttpConnection, format_final_response
@@ -15,6 +17,7 @@ from fedpace.transport.stream_server import StreamServer, create_listener
 from fedpace.transport.tls import TlsFiles
 
 _SHUTDOWN_SECONDS = 1.0
+_OPERATOR_PATTERN = re.compile(rb"[A-Z]+ /(?:(?!v1/)|v1/models/[^/ ]*/admin/)")
 
 
 def check_port_is_free(host: str, port: int) -> None:
@@ -44,11 +47,17 @@ async def serve_http(
     def build_refusal() -> bytes:
         return b"" if tls else _build_overload_refusal(round(time.monotonic(), 2))
 
-    server.start_accepting(listener, ConnectionQueue(build_refusal, on_refusal), process_count)
+    queue = ConnectionQueue(build_refusal, on_refusal, _is_from_operator)
+    server.start_accepting(listener, queue, process_count)
     try:
         await asyncio.Event().wait()
     finally:
         await server.close(_SHUTDOWN_SECONDS)
+
+
+def _is_from_operator(first_bytes: bytes) -> bool:
+    """Health checks and administration matter most under overload. TLS hides their paths."""
+    return OPERATOR_PROTOCOL.encode() in first_bytes or bool(_OPERATOR_PATTERN.match(first_bytes))
 
 
 @functools.lru_cache(maxsize=1)

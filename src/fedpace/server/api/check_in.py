@@ -1,0 +1,90 @@
+"""Answers check-ins, singly or in the batches that workers send.
+
+Every answer follows a read barrier that began after its request arrived.
+"""
+
+from collections.abc import Mapping, Set
+
+import msgspec
+
+from fedpace.errors import FedpaceError
+from fedpace.ledger.check_in import build_check_in, compute_wait_seconds
+from fedpace.protocol.messages import (
+    FEATURES_HEADER,
+    HIGHEST_VERSION_HEADER,
+    CheckIn,
+    Feature,
+    parse_features,
+)
+from fedpace.server.api.validation import ValidationService, parse_cohort
+from fedpace.server.services import Services
+from fedpace.server.workers.calls import CheckInRequest
+
+_JSON_ENCODER = msgspec.json.Encoder()
+
+
+class CheckInService:
+    def __init__(self, services: Services, validation: ValidationService) -> None:
+        self._services, self._replica, self._validation = services, services.replica, validation
+
+    async def answer_request(
+        self, device_id: str, subject: str, headers: Mapping[str, str]
+    ) -> CheckIn:
+        """The caller has checked the credential of `subject`, and the rate limit."""
+        self._check_highest_version(device_id, subject, headers)
+        await self._replica.run_read_barrier()
+        features, trial = parse_features(headers.get(FEATURES_HEADER)), None
+        if Feature.VALIDATION in features:
+            cohort = parse_cohort(headers)
+            trial = await self._validation.request_validation(device_id, cohort, features)
+        wait_seconds = self._compute_wait_seconds(device_id, features)
+        return build_check_in(self._replica.state, features, wait_seconds, trial)
+
+    async def answer_batch(self, requests: list[CheckInRequest]) -> list[bytes | None]:
+        """Return each body, or None for a request that is refused or needs a record of its own.
+
+        The worker forwards those unchanged.
+        """
+        await self._replica.run_read_barrier()
+        state, bodies = self._replica.state, list[bytes | None]()
+        # Nothing awaits from here on, so equal arguments give equal replies.
+        encoded_replies: dict[tuple[frozenset[Feature], float], bytes] = {}
+        for request in requests:
+            features = parse_features(request.headers.get(FEATURES_HEADER))
+            if not self._can_answer_at_once(request, features):
+                bodies.append(None)
+                continue
+            key = features, self._compute_wait_seconds(request.device_id, features)
+            if key not in encoded_replies:
+                encoded_replies[key] = _JSON_ENCODER.encode(build_check_in(state, *key))
+            bodies.append(encoded_replies[key])
+        return bodies
+
+    def _can_answer_at_once(self, request: CheckInRequest, features: Set[Feature]) -> bool:
+        device_id, headers = request.device_id, request.headers
+        try:
+            if Feature.VALIDATION in features and self._validation.should_ask_device(
+                device_id, parse_cohort(headers), features
+            ):
+                return False
+            self._services.rate_limiter.count_request(device_id)
+            self._check_highest_version(device_id, request.subject, headers)
+        except FedpaceError:
+            return False
+        return True
+
+    def _check_highest_version(
+        self, device_id: str, subject: str, headers: Mapping[str, str]
+    ) -> None:
+        if (guard := self._services.old_copy_guard) is not None:
+            guard.check_highest_version(subject, device_id, headers.get(HIGHEST_VERSION_HEADER))
+
+    def _compute_wait_seconds(self, device_id: str, features: Set[Feature]) -> float:
+        state = self._replica.state
+        return compute_wait_seconds(
+            state,
+            self._services.activity.admission,
+            state.find_device(device_id),
+            features,
+            self._replica.clock.get_time(),
+        )
