@@ -12,7 +12,7 @@ from benchmarks.scheduling.levers import (
     NO_DEADLINES,
     PendingReport,
 )
-from fedpace.policy.adaptive.policy import AdaptivePolicy
+from fedpace.policy.legacy.policy import LegacyPolicy
 from fedpace.simulation.comparison.metrics import HOLD_SECONDS
 from fedpace.simulation.scenario import load_scenario
 from fedpace.simulation.virtual.engine import run_simulation
@@ -24,7 +24,7 @@ _VARIANTS = {
     "defaults": (),
     "all_devices_float32": (NO_ADMISSION, NO_COMPACT_TRANSFERS),
     "release_0_1_0": (
-        f"coordinator.policy.name='{AdaptivePolicy.__module__}:{AdaptivePolicy.__name__}'",
+        f"coordinator.policy.name='{LegacyPolicy.__module__}:{LegacyPolicy.__name__}'",
         "coordinator.scheduling.monthly_data_cap_bytes=0",
         "coordinator.validation.mode='off'",
         NO_DEADLINES,

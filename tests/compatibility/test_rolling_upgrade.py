@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 
-from fedpace.policy.registry import upgrade_policy_spec
+from fedpace.policy.registry import resolve_name
 from fedpace.protocol.reasons import Reason, RefusedError
 from fedpace.server.publication.upgrader import MAX_FORMAT_VARIABLE
 from tests.support.installations import run_fedpace, send_request
@@ -124,7 +124,7 @@ def test_cluster_upgrades_one_node_at_a_time_under_load(old_release, tmp_path):
             wait_until(lambda: get_metadata(cluster).format_version == 2)
             wait_for_seals(cluster)
         policy = get_metadata(cluster).settings.policy
-        assert policy.name == upgrade_policy_spec(old_metadata.settings.policy).name
+        assert policy.name == resolve_name(old_metadata.settings.policy).name
 
         cluster.stop_nodes([old_name])
         cluster.start_node(old_name, old_release.environment)

@@ -109,13 +109,14 @@ def test_upgrade_is_void_after_a_change_of_members():
     assert coordinator.state.metadata.format_version == 1
 
 
-def test_upgrade_replaces_the_policy_and_keeps_the_served_model(monkeypatch):
-    monkeypatch.setattr(upgrader, "upgrade_policy_spec", lambda _: PolicySpec("fedbuff"))
-    coordinator = MemoryCoordinator(format_version=1)
+def test_upgrade_replaces_the_policy_and_keeps_the_served_model():
+    settings = Settings(policy=PolicySpec("fedpace", {"target_update_count": 64}))
+    coordinator = MemoryCoordinator(settings.resolve_defaults(1), format_version=1)
     coordinator.upload_updates(("first", 0, 1.0))
     coordinator.publish_version()
     metadata = coordinator.state.metadata
     served_weights = metadata.inference
     assert coordinator.apply_record(upgrader.build_upgrade_record(metadata))
-    assert (metadata.settings.policy.name, metadata.inference) == ("fedbuff", served_weights)
+    assert (metadata.settings.policy.name, metadata.inference) == ("fedpace-2", served_weights)
+    assert metadata.settings.policy.options["target_update_count"] == 64
     assert metadata.settings == metadata.settings.resolve_defaults()

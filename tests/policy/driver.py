@@ -20,9 +20,10 @@ class PolicyDriver:
         *,
         shapes: Sequence[Shape] | None = None,
         max_staleness: int = 1000,
+        format_version: int = 2,
         **options: Any,
     ) -> None:
-        self.policy = create_policy(PolicySpec(name, options))
+        self.policy = create_policy(PolicySpec(name, options), format_version)
         self.parameters = np.array(parameters, np.float32)
         self.shapes = tuple(shapes or [self.parameters.shape])
         self.max_staleness = max_staleness

@@ -65,4 +65,4 @@ class QuadraticFleet:
 
 def create_cold_fleet(**options):
     weights = create_random_weights(0), create_random_weights(1)
-    return QuadraticFleet(*weights, untrained_start=True, **options)
+    return QuadraticFleet(*weights, **{"untrained_start": True} | options)

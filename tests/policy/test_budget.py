@@ -48,7 +48,9 @@ def test_long_delay_from_idle_period_causes_no_wait():
     [(400, {}, 20), (15, {}, 15), (100, {"update_budget": False}, 100)],
 )
 def test_admission_settles_at_target_count(check_in_count, options, expected_count):
-    driver = PolicyDriver("fedpace", np.ones(4), target_update_count=20, **options)
+    driver = PolicyDriver(
+        "fedpace", np.ones(4), format_version=1, target_update_count=20, **options
+    )
     generator, count = np.random.default_rng(0), check_in_count
     for _ in range(60):
         pace = driver.apply_updates(generator.normal(size=(count, 4))).pace

@@ -29,7 +29,14 @@ from fedpace.ledger.settings import MAX_UPDATES_PER_VERSION
 from fedpace.ledger.updates import RESOLUTION_DTYPE, Outcome
 from fedpace.model.arithmetic import Float64Array
 from fedpace.model.schema import ModelSchema, Vector
-from fedpace.policy.interface import Pace, Policy, PolicyState, StepContext, UpdateBatch
+from fedpace.policy.interface import (
+    ClippingPolicy,
+    Pace,
+    Policy,
+    PolicyState,
+    StepContext,
+    UpdateBatch,
+)
 from fedpace.policy.registry import create_policy
 
 # Of the version's median norm. Healthy devices stay below it.
@@ -109,7 +116,7 @@ def plan_step(selection: Selection, parent: Checkpoint) -> StepPlan:
     A policy that cannot be imported raises InputError, which must not reject any update.
     """
     schema, settings, rows = selection.schema, selection.settings, selection.get_applied_rows()
-    policy = create_policy(settings.policy)
+    policy = create_policy(settings.policy, selection.format_version)
     parent = select_start(selection, parent, policy)
     context = StepContext(
         version=selection.parent.version,
@@ -134,12 +141,15 @@ def plan_step(selection: Selection, parent: Checkpoint) -> StepPlan:
         state = load_policy_state(parent.policy, policy, context)
         weights = np.asarray(policy.compute_weights(state, context, batch), np.float64)
         _check_array("weights", weights.astype(np.float32), (max(1, len(weights)), len(rows)))
-    all_weights = weights
-    if _has_statistics(schema):
-        # A statistic's update points from its base version to the device's value. Dividing by
-        # 1 + staleness keeps the many stale updates in flight from overshooting together.
-        shares = _compute_clipping(batch.norm) / (len(rows) * (1 + batch.staleness))
-        all_weights = np.vstack([weights, shares])
+        all_weights = weights
+        if _has_statistics(schema):
+            if isinstance(policy, ClippingPolicy):
+                clipping = policy.compute_clipping(state, context, batch)
+            else:
+                clipping = _compute_clipping(batch.norm)
+            # A statistic's update points from its base version to the device's value. Dividing by
+            # 1 + staleness keeps the many stale updates in flight from overshooting together.
+            all_weights = np.vstack([weights, clipping / (len(rows) * (1 + batch.staleness))])
     fixed_point = quantize_weights(all_weights, batch.norm)
     return StepPlan(selection, parent, policy, state, context, rows, batch, weights, fixed_point)
 

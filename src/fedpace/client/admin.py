@@ -141,7 +141,8 @@ class AdminClient:
         """`change` must be idempotent: it is applied again to see whether it took effect."""
 
         def build_record(metadata: Metadata) -> Record | None:
-            if (settings := change(metadata.settings).resolve_defaults()) == metadata.settings:
+            settings = change(metadata.settings).resolve_defaults(metadata.format_version)
+            if settings == metadata.settings:
                 return None
             return SettingsRecord(metadata.control_epoch, settings)
 

@@ -6,13 +6,14 @@ import msgspec
 
 from fedpace.files.toml_files import apply_assignments
 from fedpace.ledger.settings import Settings
+from fedpace.policy.registry import resolve_name
 from fedpace.server.settings_check import validate_settings
 
 
 def override_settings(settings: Settings, assignments: Sequence[str]) -> Settings:
     """Return validated settings. A change of `policy.name` drops the old policy's options."""
     changed = apply_assignments(settings, assignments)
-    if changed.policy.name != settings.policy.name:
+    if resolve_name(changed.policy).name != resolve_name(settings.policy).name:
         policy = msgspec.structs.replace(settings.policy, options={})
         changed = apply_assignments(msgspec.structs.replace(settings, policy=policy), assignments)
     validate_settings(changed)

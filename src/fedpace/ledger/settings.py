@@ -84,9 +84,9 @@ class Settings(_Section, frozen=True):
                 f"maximum_interval_seconds={self.maximum_interval_seconds}"
             )
 
-    def resolve_defaults(self) -> "Settings":
+    def resolve_defaults(self, format_version: int = 2) -> "Settings":
         """Return the settings as the ledger logs them, with every policy option spelled out."""
-        return msgspec.structs.replace(self, policy=resolve_options(self.policy))
+        return msgspec.structs.replace(self, policy=resolve_options(self.policy, format_version))
 
     def list_irreversible_effects(self, changed: "Settings", format_version: int = 2) -> list[str]:
         """Describe what replacing these settings with `changed` destroys."""

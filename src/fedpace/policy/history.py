@@ -16,6 +16,10 @@ from fedpace.policy.interface import PolicyState, StepContext
 _PREFIX = "snapshot."
 
 
+def select_snapshots(state: PolicyState) -> PolicyState:
+    return {key: state[key] for key in state if key.startswith(_PREFIX)}
+
+
 def get_snapshots(state: PolicyState) -> dict[int, Vector]:
     return {int(key[len(_PREFIX) :]): state[key] for key in state if key.startswith(_PREFIX)}
 

@@ -127,3 +127,13 @@ class ResumablePolicy(Policy, Protocol):
 
     def resume_state(self, state: PolicyState, context: StepContext) -> PolicyState:
         """Return the state after a rollback has replaced the model with `context.parameters`."""
+
+
+@runtime_checkable
+class ClippingPolicy(Policy, Protocol):
+    """A policy that also limits the updates of the running statistics, which it does not see."""
+
+    def compute_clipping(
+        self, state: PolicyState, context: StepContext, batch: UpdateBatch
+    ) -> Float64Array:
+        """Return each update's multiplier, from 0 to 1."""

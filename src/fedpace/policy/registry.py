@@ -5,20 +5,35 @@ import pkgutil
 import msgspec
 
 from fedpace.errors import InputError
-from fedpace.policy.adaptive.policy import AdaptivePolicy
+from fedpace.policy.default.policy import DefaultPolicy
 from fedpace.policy.fedasync import FedAsync
 from fedpace.policy.fedbuff import FedBuff
 from fedpace.policy.interface import Policy, PolicySpec
+from fedpace.policy.legacy.policy import LegacyPolicy
 
+# By the name that the ledger logs. Only format 1 logs _DEFAULT_ALIAS.
+_DEFAULT_ALIAS, _DEFAULT_NAME = "fedpace", "fedpace-2"
 BUILT_IN_POLICIES: dict[str, type[Policy]] = {
-    "fedpace": AdaptivePolicy,
+    _DEFAULT_ALIAS: LegacyPolicy,
+    _DEFAULT_NAME: DefaultPolicy,
     "fedbuff": FedBuff,
     "fedasync": FedAsync,
 }
 
 
-def create_policy(spec: PolicySpec) -> Policy:
+def resolve_name(spec: PolicySpec, format_version: int = 2) -> PolicySpec:
+    """Return `spec` under its name in a ledger of `format_version`.
+
+    The default policy of release 0.1.0 has the same options as its successor.
+    """
+    if spec.name == _DEFAULT_ALIAS and format_version >= 2:
+        return PolicySpec(_DEFAULT_NAME, spec.options)
+    return spec
+
+
+def create_policy(spec: PolicySpec, format_version: int = 2) -> Policy:
     """Return the policy, or raise InputError for an unknown name or an invalid option."""
+    spec = resolve_name(spec, format_version)
     try:
         if spec.name in BUILT_IN_POLICIES:
             return msgspec.convert(spec.options, BUILT_IN_POLICIES[spec.name])
@@ -39,16 +54,12 @@ def create_policy(spec: PolicySpec) -> Policy:
     )
 
 
-def upgrade_policy_spec(spec: PolicySpec) -> PolicySpec:
-    """Return the policy that replaces `spec` when its installation is raised to format 2."""
-    return spec
-
-
-def resolve_options(spec: PolicySpec) -> PolicySpec:
+def resolve_options(spec: PolicySpec, format_version: int = 2) -> PolicySpec:
     """Return `spec` with a built-in policy's defaults, which later releases may then change."""
+    spec = resolve_name(spec, format_version)
     if spec.name not in BUILT_IN_POLICIES:
         return spec
-    options = msgspec.to_builtins(create_policy(spec))
+    options = msgspec.to_builtins(create_policy(spec, format_version))
     return PolicySpec(
         spec.name, {key: value for key, value in options.items() if value is not None}
     )

@@ -2,12 +2,13 @@
 
 from fedpace.errors import InputError
 from fedpace.policy.interface import PolicySpec, ResumablePolicy
-from fedpace.policy.registry import create_policy
+from fedpace.policy.registry import create_policy, resolve_name
 
 
 def is_resumable_change(previous: PolicySpec, changed: PolicySpec) -> bool:
     """Return False also where `changed` cannot be imported, as on an administrator's machine."""
     try:
-        return previous.name == changed.name and isinstance(create_policy(changed), ResumablePolicy)
+        is_same = resolve_name(previous).name == resolve_name(changed).name
+        return is_same and isinstance(create_policy(changed), ResumablePolicy)
     except InputError:
         return False

@@ -6,6 +6,7 @@ from fedpace.aggregation.step import normalize_pace
 from fedpace.errors import InputError
 from fedpace.extents.archive import validate_archive_url
 from fedpace.ledger.data_usage import compute_minimum_cap
+from fedpace.ledger.records import FORMAT_VERSION
 from fedpace.ledger.settings import Settings
 from fedpace.model.compact import get_upload_encoding
 from fedpace.model.encoding import Encoding, get_payload_length
@@ -14,7 +15,7 @@ from fedpace.policy.interface import Pace, PolicySpec
 from fedpace.policy.registry import create_policy
 
 
-def validate_settings(settings: Settings) -> Pace:
+def validate_settings(settings: Settings, format_version: int = FORMAT_VERSION) -> Pace:
     """Return the initial pace. Raise InputError for an unusable policy, hook or archive."""
     if hook := settings.evaluation.hook:
         # Only the hook's own process imports it; a framework could take a gigabyte here.
@@ -27,7 +28,7 @@ def validate_settings(settings: Settings) -> Pace:
             )
     if settings.retention.archive_url:
         validate_archive_url(settings.retention.archive_url)
-    return validate_policy(settings.policy)
+    return validate_policy(settings.policy, format_version)
 
 
 def validate_data_cap(settings: Settings, schema: ModelSchema) -> None:
@@ -44,9 +45,9 @@ def validate_data_cap(settings: Settings, schema: ModelSchema) -> None:
         )
 
 
-def validate_policy(spec: PolicySpec) -> Pace:
+def validate_policy(spec: PolicySpec, format_version: int = FORMAT_VERSION) -> Pace:
     """Return the initial pace, or raise InputError."""
-    policy = create_policy(spec)
+    policy = create_policy(spec, format_version)
     try:
         # A record with a field of another type could be logged, but no node could decode it.
         return normalize_pace(policy.get_initial_pace())

@@ -66,15 +66,17 @@ class AdminApi:
         await authorize_administrator(self._services, request)
         record = await request.read_json(_CONTROL_RECORD_TYPE, MAX_RECORD_BYTES)
         if isinstance(record, records.SettingsRecord):
-            pace: Pace | None = validate_settings(record.settings)
             metadata = self._replica.state.metadata
+            pace: Pace | None = validate_settings(record.settings, metadata.format_version)
             validate_data_cap(record.settings, metadata.schema)
             if metadata.format_version >= 2 and is_resumable_change(
                 metadata.settings.policy, record.settings.policy
             ):
                 pace = None  # The pace that the policy has learned stays in force.
             record = msgspec.structs.replace(
-                record, settings=record.settings.resolve_defaults(), initial_pace=pace
+                record,
+                settings=record.settings.resolve_defaults(metadata.format_version),
+                initial_pace=pace,
             )
         elif isinstance(record, records.MemberRecord):
             _validate_member_record(record, self._replica.state.metadata.members)

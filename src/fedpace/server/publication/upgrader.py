@@ -12,7 +12,7 @@ import structlog
 from fedpace.errors import InputError
 from fedpace.ledger.records import FORMAT_VERSION, UpgradeRecord
 from fedpace.ledger.state import Metadata
-from fedpace.policy.registry import upgrade_policy_spec
+from fedpace.policy.registry import resolve_name
 from fedpace.server.replica.broadcast import Broadcast
 from fedpace.server.replica.replica import Replica
 from fedpace.server.settings_check import validate_policy
@@ -27,7 +27,7 @@ _logger = structlog.get_logger()
 def build_upgrade_record(metadata: Metadata) -> UpgradeRecord:
     """Return the record that raises the format, and replaces a superseded default policy."""
     settings, initial_pace = metadata.settings, None
-    if (policy := upgrade_policy_spec(settings.policy)) != settings.policy:
+    if (policy := resolve_name(settings.policy)) != settings.policy:
         settings = msgspec.structs.replace(settings, policy=policy).resolve_defaults()
         initial_pace = validate_policy(settings.policy)
     return UpgradeRecord(

@@ -19,9 +19,9 @@ from fedpace.model.arithmetic import (
     compute_logarithm,
     sum_values,
 )
-from fedpace.policy.adaptive.weighting import Weighting
 from fedpace.policy.averaging import MovingAverages
 from fedpace.policy.interface import PolicyState, UpdateBatch
+from fedpace.policy.legacy.weighting import Weighting
 
 # An outlier exceeds a multiple of a quantile of the steepness: (probability, multiple). The lower
 # quantile also works if most jobs diverge, but norms alone vary too much for it.

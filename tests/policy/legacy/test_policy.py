@@ -1,4 +1,4 @@
-"""The default policy's behaviour on a quadratic loss, whose optimum is known."""
+"""The policy of format 1's behaviour on a quadratic loss, whose optimum is known."""
 
 import hashlib
 
@@ -6,13 +6,8 @@ import numpy as np
 import pytest
 from numpy.testing import assert_allclose
 
-from tests.policy.quadratic import (
-    MIXED_STALENESS,
-    SIDE,
-    QuadraticFleet,
-    create_cold_fleet,
-    create_random_weights,
-)
+from tests.policy.legacy.fleet import QuadraticFleet, create_cold_fleet
+from tests.policy.quadratic import MIXED_STALENESS, SIDE, create_random_weights
 
 
 @pytest.mark.parametrize(

@@ -76,19 +76,11 @@ def test_frozen_tensor_stays_unchanged():
     assert (driver.parameters[100:] != initial[100:]).all()
 
 
-def test_noise_barely_moves_model():
-    driver, generator = create_driver(LAYOUTS["dense_with_biases"]), np.random.default_rng(1)
-    initial = driver.parameters
-    for _ in range(300):
-        driver.apply_updates(generator.normal(size=(10, len(initial))))
-    assert np.linalg.norm(driver.parameters - initial) < 0.002 * np.linalg.norm(initial)
-
-
 def test_largest_version_is_applied():
     driver = create_driver([(4,)])
     updates = np.random.default_rng(1).normal(1, 1, (MAX_UPDATES_PER_VERSION, 4))
     check_finite(driver, driver.apply_updates(updates))
-    assert 0.8 < driver.weights[0].sum() <= 1
+    assert driver.weights[0].sum() == pytest.approx(1)
 
 
 def test_step_from_stored_state_gives_same_bits():

@@ -11,10 +11,10 @@ from typing import NamedTuple
 import numpy as np
 
 from fedpace.model.schema import Vector
-from fedpace.policy.adaptive.quantiles import get_quantile
-from fedpace.policy.adaptive.weighting import get_homogeneity
 from fedpace.policy.averaging import MovingAverages
 from fedpace.policy.interface import PolicyState
+from fedpace.policy.legacy.quantiles import get_quantile
+from fedpace.policy.legacy.weighting import get_homogeneity
 
 # Delays are uniform if their 10th percentile is at least this share of their 90th.
 _UNIFORM_DELAY_RATIO = 0.55

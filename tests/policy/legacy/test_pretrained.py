@@ -1,18 +1,14 @@
-"""The default policy must not damage the model that it starts from, and must still improve it."""
+"""The policy of format 1 must not damage its starting model, and must still improve it."""
 
 import numpy as np
 import pytest
 
-from fedpace.policy.adaptive.divergence import Guard
-from fedpace.policy.adaptive.initialization import detect_untrained
-from fedpace.policy.adaptive.policy import AdaptivePolicy
 from fedpace.policy.interface import StepContext
-from tests.policy.quadratic import (
-    SIDE,
-    QuadraticFleet,
-    create_random_weights,
-    create_trained_weights,
-)
+from fedpace.policy.legacy.divergence import Guard
+from fedpace.policy.legacy.initialization import detect_untrained
+from fedpace.policy.legacy.policy import LegacyPolicy
+from tests.policy.legacy.fleet import QuadraticFleet
+from tests.policy.quadratic import SIDE, create_random_weights, create_trained_weights
 
 
 def create_layers(initializer):
@@ -52,7 +48,7 @@ def test_thin_model_with_zero_bias_is_not_untrained():
 @pytest.mark.parametrize(("version", "expected"), [(0, True), (7, False)])
 def test_untrained_start_does_not_apply_after_rollback(version, expected):
     context = create_context([create_trained_weights().reshape(SIDE, SIDE)], version)
-    state = AdaptivePolicy(untrained_start=True).initialize_state(context)
+    state = LegacyPolicy(untrained_start=True).initialize_state(context)
     assert state["is_untrained"] == expected
 
 

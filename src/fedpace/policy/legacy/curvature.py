@@ -19,10 +19,10 @@ from fedpace.model.arithmetic import (
     sum_values,
 )
 from fedpace.model.schema import Vector
-from fedpace.policy.adaptive.weighting import Weighting, get_homogeneity
 from fedpace.policy.averaging import MovingAverages
 from fedpace.policy.blocks import MAX_FACTOR_SIZE, Block
 from fedpace.policy.interface import PolicyState
+from fedpace.policy.legacy.weighting import Weighting, get_homogeneity
 from fedpace.policy.orthogonalization import WEIGHT_TO_UPDATE_RATIO
 
 # Covariance samples per version. Each weighs an update by (weight * age)^_SAMPLE_EXPONENT.

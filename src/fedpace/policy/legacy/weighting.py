@@ -20,9 +20,9 @@ from fedpace.model.arithmetic import (
     sum_values,
 )
 from fedpace.model.schema import Vector
-from fedpace.policy.adaptive.quantiles import add_to_histogram, get_quantile
 from fedpace.policy.averaging import MovingAverages
 from fedpace.policy.interface import PolicyState, UpdateBatch
+from fedpace.policy.legacy.quantiles import add_to_histogram, get_quantile
 
 # The minimum keeps the weight strictly decreasing in staleness.
 _MIN_EXPONENT, _EXPONENT_RANGE = 0.02, 0.7

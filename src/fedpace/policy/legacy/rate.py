@@ -19,11 +19,11 @@ from fedpace.model.arithmetic import (
     sum_values,
 )
 from fedpace.model.schema import Vector
-from fedpace.policy.adaptive.divergence import Guard
-from fedpace.policy.adaptive.quantiles import get_quantile
-from fedpace.policy.adaptive.weighting import Weighting
 from fedpace.policy.averaging import MovingAverages
 from fedpace.policy.interface import PolicyState, UpdateBatch
+from fedpace.policy.legacy.divergence import Guard
+from fedpace.policy.legacy.quantiles import get_quantile
+from fedpace.policy.legacy.weighting import Weighting
 
 # The scheduled rate is 1 / sqrt(1 + versions / _DECAY_VERSIONS) after a full restart.
 _DECAY_VERSIONS = 130

@@ -3,9 +3,10 @@
 import numpy as np
 from numpy.testing import assert_allclose
 
-from fedpace.policy.adaptive.dynamics import compute_gains, update_transient_offset
 from fedpace.policy.averaging import MovingAverages
-from tests.policy.quadratic import QuadraticFleet, create_cold_fleet, create_trained_weights
+from fedpace.policy.legacy.dynamics import compute_gains, update_transient_offset
+from tests.policy.legacy.fleet import QuadraticFleet, create_cold_fleet
+from tests.policy.quadratic import create_trained_weights
 
 
 def compute_last_offset(positions):

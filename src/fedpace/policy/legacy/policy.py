@@ -1,4 +1,4 @@
-"""The default policy: weighting, delay compensation, an orthogonalized step and averaging."""
+"""Weighting, delay compensation, an orthogonalized step and averaging, as in release 0.1.0."""
 
 import math
 from typing import Annotated, NamedTuple
@@ -8,13 +8,13 @@ import numpy as np
 
 from fedpace.model.arithmetic import Float64Array, compute_dot, compute_power, sum_values
 from fedpace.model.schema import Vector
-from fedpace.policy.adaptive import curvature, dynamics, pacing, rate, weighting
-from fedpace.policy.adaptive.divergence import Guard, update_guard
-from fedpace.policy.adaptive.initialization import detect_untrained
 from fedpace.policy.averaging import MovingAverages, blend_values
 from fedpace.policy.blocks import create_blocks
 from fedpace.policy.history import store_snapshot, sum_base_offsets
 from fedpace.policy.interface import Pace, PolicyState, StepContext, StepResult, UpdateBatch
+from fedpace.policy.legacy import curvature, dynamics, pacing, rate, weighting
+from fedpace.policy.legacy.divergence import Guard, update_guard
+from fedpace.policy.legacy.initialization import detect_untrained
 from fedpace.policy.orthogonalization import (
     LATEST_SHARE,
     apply_orthogonal_step,
@@ -50,7 +50,7 @@ class _Summary(NamedTuple):
     mean_age: float
 
 
-class AdaptivePolicy(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+class LegacyPolicy(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     # The step at the full rate, relative to the weights, for typical delays and a large fleet.
     learning_rate: Annotated[float, msgspec.Meta(gt=0, le=1)] = 0.1
     # The pace keeps a job of this length within the staleness bound before any has been seen.

@@ -9,10 +9,10 @@ import math
 import numpy as np
 
 from fedpace.model.arithmetic import compute_exponential, compute_power
-from fedpace.policy.adaptive.quantiles import add_to_histogram, get_quantile
-from fedpace.policy.adaptive.weighting import Weighting
 from fedpace.policy.averaging import MovingAverages
 from fedpace.policy.interface import Pace, PolicyState, StepContext, UpdateBatch
+from fedpace.policy.legacy.quantiles import add_to_histogram, get_quantile
+from fedpace.policy.legacy.weighting import Weighting
 
 BUFFER_SIZE = 9
 # The interval is q10^0.4 * q90^0.6 / 40, for those percentiles of the delay.

@@ -1,1 +1,0 @@
-"""The default policy. `policy` composes the other modules; docs/policy.md has the formulas."""

@@ -1,0 +1,1 @@
+"""The default policy: small parts with typed state, which `policy.py` composes."""

@@ -1,0 +1,20 @@
+"""The most recent values of a header field, and their quantiles."""
+
+import numpy as np
+
+from fedpace.model.arithmetic import Float64Array
+
+# A version adds at most this many values, so a burst of any size cannot replace the others.
+_MAX_COUNT_PER_VERSION = 8
+
+
+def append_recent(recent: Float64Array, values: Float64Array, capacity: int) -> Float64Array:
+    """Return the last `capacity` values, after evenly spaced ones of `values` have been added."""
+    stride = max(1, -(-len(values) // _MAX_COUNT_PER_VERSION))
+    return np.concatenate([recent, values[::stride]])[-capacity:]
+
+
+def compute_quantiles(values: Float64Array, *probabilities: float) -> list[float]:
+    """Return the elements of non-empty `values` at or below each rank, without interpolation."""
+    ordered = np.sort(values)
+    return [float(ordered[int(probability * (len(values) - 1))]) for probability in probabilities]

@@ -1,0 +1,90 @@
+"""The weighted sums that the policy asks for, and their moving averages."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from fedpace.model.arithmetic import Float64Array, sum_values
+from fedpace.model.schema import Vector
+from fedpace.policy.averaging import blend_values
+from fedpace.policy.default.curvature import Signals
+from fedpace.policy.default.weighting import Weighting
+from fedpace.policy.interface import StepContext, UpdateBatch
+
+# The rows of the weights and of their sums.
+MEAN, STALE, SAMPLES = 0, 1, slice(2, None)
+
+_SAMPLE_COUNT = 4
+_SAMPLE_CLIP_RATIO = 2.5  # Of the median norm.
+# In versions.
+_MOMENTUM_WINDOW, _CHANGE_WINDOW, _TREND_WINDOW = 2, 7, 20
+_LATEST_SHARE = 0.5  # Of the smoothed update; the rest is momentum.
+
+
+class SignalState(NamedTuple):
+    momentum: Vector
+    momentum_offset: Vector  # The base model of `momentum`, minus the current model.
+    stale_update: Vector
+    stale_base: Vector
+    trend: Vector  # In typical norms.
+
+
+def initialize_signals(parameters: Vector) -> SignalState:
+    zeros = np.zeros_like(parameters)
+    return SignalState(zeros, zeros, zeros, parameters, zeros)
+
+
+def build_weight_rows(
+    context: StepContext, batch: UpdateBatch, weighting: Weighting
+) -> Float64Array:
+    """Return the weights of the mean update, of the stale updates, and of the covariance samples.
+
+    Each update enters one sample with a pseudo-random sign, as in a count sketch. The samples'
+    outer products then add up to the updates' second moment, in expectation.
+    """
+    weights, count = weighting.weights, len(batch.norm)
+    rows = np.zeros((2 + _SAMPLE_COUNT, count))
+    if not (total := sum_values(weights)):
+        return rows
+    stale_weights = weights * (1 + batch.staleness)
+    rows[MEAN], rows[STALE] = weights, stale_weights / sum_values(stale_weights)
+    seeds = (batch.device_index + 7919 * context.version) % (1 << 31)
+    signs = 1 - 2 * (seeds * seeds % (1 << 31) * 2654435761 >> 40 & 1)
+    limit = _SAMPLE_CLIP_RATIO * weighting.typical_norm
+    sizes = np.sqrt(weights / total) * limit / np.maximum(batch.norm, limit)
+    indexes = np.arange(count)
+    rows[2 + indexes % _SAMPLE_COUNT, indexes] = signs * sizes
+    return rows
+
+
+def advance_signals(
+    state: SignalState,
+    context: StepContext,
+    sums: Vector,
+    offsets: Vector,
+    *,
+    start: Vector,
+    typical_norm: float,
+    trend_share: float,
+) -> tuple[SignalState, Signals]:
+    """`offsets` are the sums of (base model - current model) for the rows MEAN and STALE.
+
+    `trend_share`, at most 1, is how much this version counts in the trend.
+    """
+    stale_base, norm = context.parameters + offsets[STALE], np.float32(typical_norm)
+    change_share = 1 / _CHANGE_WINDOW if state.stale_update.any() else 1.0
+    state = SignalState(
+        blend_values(state.momentum, sums[MEAN], 1 / _MOMENTUM_WINDOW),
+        blend_values(state.momentum_offset, offsets[MEAN], 1 / _MOMENTUM_WINDOW),
+        blend_values(state.stale_update, sums[STALE], change_share),
+        blend_values(state.stale_base, stale_base, change_share),
+        blend_values(state.trend, sums[MEAN] / norm, trend_share / _TREND_WINDOW),
+    )
+    return state, Signals(
+        update=blend_values(state.momentum, sums[MEAN], _LATEST_SHARE),
+        base_offset=blend_values(state.momentum_offset, offsets[MEAN], _LATEST_SHARE),
+        update_change=sums[STALE] - state.stale_update,
+        base_change=stale_base - state.stale_base,
+        displacement=context.parameters - start,
+        trend=state.trend * norm,
+    )
