@@ -30,11 +30,11 @@ After a refusal the loop pauses, from one second doubling to an hour. Without th
 
 ## C
 
-The firmware could have received only the new conversion functions. But the encoding changes from version to version, and a mixed one differs by tensor, so every firmware would have needed its own offset arithmetic for five layouts. `fedpace_read_weights` and `fedpace_write_update` do it from a table of tensor sizes, 16 values at a time. The int8 scale precedes its values, so the writer asks a callback for each value twice instead of holding a tensor.
+The firmware could have received only the new conversion functions. But the encoding changes from version to version, and a mixed one differs by tensor, so every firmware would have needed its own offset arithmetic for seven layouts. `fedpace_read_weights` and `fedpace_write_update` do it from a table of tensor sizes, 16 values at a time. An integer tensor's scale precedes its values, so the writer asks a callback for each value twice instead of holding a tensor.
 
 | Cortex-M4, bytes | 0.1.0 | Now |
 |---|---|---|
-| Flash | 6,252 | 9,123 |
+| Flash | 6,252 | 9,305 |
 | `fedpace_client` | 1,120 | 1,120 |
 | Worst-case stack | 616 | 816 |
 
