@@ -1,10 +1,11 @@
-"""Retention by age. A test's versions are published on day 0 unless it gives another day."""
+"""Retention by age, on the nodes and in archives."""
 
 import msgspec
 import pytest
 
 from fedpace.extents.archive import Archive
 from fedpace.ledger import records
+from fedpace.ledger.erasure_clock import ErasureClock
 from fedpace.ledger.settings import RetentionSettings, Settings
 from tests.support.extent_cluster import VOTERS
 from tests.support.waiting import wait_until_async
@@ -103,11 +104,38 @@ async def test_nothing_is_erased_before_its_age(start_maintained, erase_after_da
     cluster = await start_maintained(max_file_bytes=1)
     payload, seal = await publish_at_age(cluster, 40)
     await cluster.set_retention(RetentionSettings(erase_after_days=erase_after_days))
-    record = records.EraseRecord(seal.sequence, seal.version, 0.0, 40.0 * DAY_SECONDS)
+    await cluster.commit_record(records.ErasureClockRecord(cluster.get_replica().clock.get_time()))
+    record = records.EraseRecord(
+        seal.sequence, seal.version, cluster.get_replica().state.get_current_entry().time_seconds
+    )
     assert not await cluster.commit_record(record)
     await cluster.advance_retention()
     await cluster.collect_garbage()
     assert cluster.stores.list_copies(payload) == VOTERS
+
+
+async def test_jump_of_the_clock_erases_nothing_until_it_is_confirmed(start_maintained):
+    cluster = await start_maintained(1, max_file_bytes=1)
+    payload, seal = await publish_at_age(cluster, 20)
+    await cluster.set_retention(RetentionSettings(erase_after_days=30))
+    await wait_until_async(lambda: cluster.metadata.erasure_clock)
+    clock, errors = cluster.get_replica().clock, cluster.stores["node1"].status.errors
+    clock.advance_to(clock.get_time() + 400 * DAY_SECONDS)
+    await wait_until_async(lambda: "390.0 days late" in errors.get("erasure", ""))
+    await cluster.collect_garbage()
+    assert (cluster.metadata.pruned_sequence, cluster.stores.list_copies(payload)) == (0, ["node1"])
+
+    await cluster.set_retention(RetentionSettings())
+    await cluster.set_retention(RetentionSettings(erase_after_days=30))
+    await wait_until_async(lambda: cluster.metadata.erased_sequence == seal.sequence)
+
+
+def test_age_counts_the_first_day_of_a_jump_and_everything_after_it():
+    clock, retention = ErasureClock(0.0), RetentionSettings(erase_after_days=30)
+    for day in (0.5, 1, 401, 401.5, 401.25):
+        clock.advance_to(day * DAY_SECONDS, retention)
+    ages = [clock.compute_age_seconds(day * DAY_SECONDS) / DAY_SECONDS for day in (0, 400, 401.25)]
+    assert ages == [2.5, 0.5, 0.25]
 
 
 @pytest.mark.parametrize(

@@ -164,7 +164,10 @@ class AdminClient:
         """Fetch the history, unless it is given."""
         if history is None:
             history = decode_value(await self._request_bytes("GET", "history"), History)
-        return HistorySource(history, self._read_extents)
+        return HistorySource(history, self._read_extents, self._read_pruned_sequence)
+
+    async def _read_pruned_sequence(self) -> int:
+        return (await self.get_metadata()).pruned_sequence
 
     async def _read_current_status(self, url: str) -> ClusterStatus:
         exchange = Exchange("GET", self._prefix + "status")

@@ -16,7 +16,7 @@ import psutil
 from threadpoolctl import threadpool_limits
 
 from fedpace.deployment.sources import open_history
-from fedpace.errors import FedpaceError
+from fedpace.errors import CorruptionError, FedpaceError
 from fedpace.history.reader import History, HistorySource
 from fedpace.history.verification import VerificationReport, find_replay_start, verify_range
 from fedpace.ledger.records import Seal
@@ -38,21 +38,39 @@ async def verify_in_parallel(
     process_count: int | None,
     on_progress: Callable[[int, int], None],
 ) -> VerificationReport:
-    """Raise the error of the first range that fails.
+    """Raise the error of the first range that fails, or start again if pruning caused it.
 
     `on_progress` receives the version up to which all is verified, and the last version.
     """
     async with open_history(directory) as source:
-        history, first_seal = source.history, await find_replay_start(source, from_version)
-        process_count = process_count or _choose_process_count(history)
-        seals = await _choose_boundaries(source, first_seal, _RANGES_PER_PROCESS * process_count)
-        if process_count == 1 or len(seals) == 1:
-            return await verify_range(
-                source,
-                first_seal,
-                None,
-                lambda item: on_progress(item.last_version, history.version),
-            )
+        while True:
+            try:
+                return await _verify_source(
+                    directory, source, from_version, process_count, on_progress
+                )
+            except CorruptionError:
+                if (remainder := await source.follow_pruning()) is None:
+                    raise
+                source = remainder
+
+
+async def _verify_source(
+    directory: Path,
+    source: HistorySource,
+    from_version: int,
+    process_count: int | None,
+    on_progress: Callable[[int, int], None],
+) -> VerificationReport:
+    history, first_seal = source.history, await find_replay_start(source, from_version)
+    process_count = process_count or _choose_process_count(history)
+    seals = await _choose_boundaries(source, first_seal, _RANGES_PER_PROCESS * process_count)
+    if process_count == 1 or len(seals) == 1:
+        return await verify_range(
+            source,
+            first_seal,
+            None,
+            lambda item: on_progress(item.last_version, history.version),
+        )
     sealed_history = msgspec.structs.replace(history, records=[])
     ranges = [*((sealed_history, *pair) for pair in pairwise(seals)), (history, seals[-1], None)]
     total = VerificationReport(first_seal.version, first_seal.version)

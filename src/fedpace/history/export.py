@@ -81,11 +81,16 @@ async def write_export(
             history, policy_state=None if copier.missing_extents else history.policy_state
         )
         copier.missing_extents.clear()
-    async for version, extents in iterate_exported_extents(source):
-        await copier.copy_extents(extents)
+
+    def report_progress(version: int) -> None:
         report.version = version
         if on_progress is not None:
             on_progress(report)
+
+    pruned_sequence = await copier.copy_history(report_progress)
+    history = msgspec.structs.replace(history, pruned_sequence=pruned_sequence)
+    # The source may prune the first snapshot at any time.
+    source = open_files(history, directory / FILES_DIRECTORY_NAME)
     encoder = msgspec.json.Encoder()
     with ExitStack() as stack:
         records_file, versions_file, updates_file = (
@@ -123,6 +128,32 @@ class _Copier:
         self._source, self._files = source, files
         self.byte_count = 0
         self.missing_extents: set[Extent] = set()
+
+    async def copy_history(self, on_progress: Callable[[int], None]) -> int:
+        """Return the `pruned_sequence` from which the copy is complete, apart from true losses."""
+        source, is_copied = self._source, False
+        while True:
+            try:
+                if is_copied:
+                    await self._forget_pruned_extents(source)
+                else:
+                    self.missing_extents.clear()
+                    async for version, extents in iterate_exported_extents(source):
+                        await self.copy_extents(extents)
+                        on_progress(version)
+                    is_copied = True
+                if not self.missing_extents or (remainder := await source.follow_pruning()) is None:
+                    return source.history.pruned_sequence
+            except CorruptionError:
+                if (remainder := await source.follow_pruning()) is None:
+                    raise
+            source = remainder
+
+    async def _forget_pruned_extents(self, source: HistorySource) -> None:
+        still_needed: set[Extent] = set()
+        async for _, extents in iterate_exported_extents(source):
+            still_needed |= self.missing_extents.intersection(extents)
+        self.missing_extents = still_needed
 
     async def copy_extents(self, extents: Iterable[Extent]) -> None:
         async def write_copies(copies: dict[Extent, bytes | memoryview]) -> None:

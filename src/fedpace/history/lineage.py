@@ -42,6 +42,7 @@ class UpdateSummary(msgspec.Struct, frozen=True):
     base_version: int
     digest: str
     sample_count: int
+    work_fraction: float
     norm: float
     training_loss: float | None
     arrival_time_seconds: float
@@ -165,6 +166,7 @@ def _summarize_updates(
                 base_version=row["base_version"],
                 digest=row["digest"].hex(),
                 sample_count=row["sample_count"],
+                work_fraction=row["work_fraction"],
                 norm=row["norm"],
                 training_loss=_replace_nan(row["training_loss"]),
                 arrival_time_seconds=row["arrival_time_seconds"],

@@ -6,7 +6,7 @@ from typing import NamedTuple, Protocol, TypeVar
 
 import msgspec
 
-from fedpace.errors import CorruptionError
+from fedpace.errors import CorruptionError, UnavailableError
 from fedpace.extents.local import describe_extent
 from fedpace.history.seal_index import ReadExtentFunction, SealIndex, open_seal_index
 from fedpace.ledger.machine import add_seal, apply_record
@@ -93,6 +93,22 @@ class HistorySource(NamedTuple):
     history: History
     # Returns verified bytes for each extent, or None where it is missing or corrupt.
     read_extents: Callable[[Sequence[Extent]], Awaitable[Sequence[bytes | memoryview | None]]]
+    # Only a running installation has one. It returns the current `pruned_sequence`.
+    read_pruned_sequence: Callable[[], Awaitable[int]] | None = None
+
+    async def follow_pruning(self) -> "HistorySource | None":
+        """Return the part of the history that is left, or None if no more has been pruned."""
+        history = self.history
+        if self.read_pruned_sequence is None:
+            return None
+        if (sequence := await self.read_pruned_sequence()) <= history.pruned_sequence:
+            return None
+        if sequence > history.seals[-1].sequence:
+            raise UnavailableError(
+                f"retention deleted the history through version={history.version} while it was "
+                "being read; keep more of it, or repeat the command while uploads are paused"
+            )
+        return self._replace(history=msgspec.structs.replace(history, pruned_sequence=sequence))
 
     async def read_extent(self, extent: Extent) -> bytes | memoryview:
         return require_content(extent, (await self.read_extents([extent]))[0])

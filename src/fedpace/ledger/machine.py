@@ -12,6 +12,7 @@ import numpy as np
 from fedpace.errors import InvariantError
 from fedpace.ledger import records
 from fedpace.ledger.arrivals import add_updates
+from fedpace.ledger.erasure_clock import ErasureClock
 from fedpace.ledger.records import Record, Seal, VersionEntry
 from fedpace.ledger.rows import Rows
 from fedpace.ledger.seal_pages import replace_with_page
@@ -111,9 +112,10 @@ def is_prunable(metadata: Metadata, sequence: int, version: int) -> bool:
 
 
 def is_erasable(metadata: Metadata, record: records.EraseRecord) -> bool:
-    age_seconds = record.time_seconds - record.version_time_seconds
+    clock, age_seconds = metadata.erasure_clock, metadata.settings.retention.erase_after_seconds
     return (
-        0 < metadata.settings.retention.erase_after_seconds <= age_seconds
+        clock is not None
+        and clock.compute_age_seconds(record.version_time_seconds) >= age_seconds
         and metadata.erased_sequence < record.sequence <= metadata.seals[-1].sequence
     )
 
@@ -178,6 +180,8 @@ def _apply_control_record(
                 metadata.versions[metadata.version] = msgspec.structs.replace(
                     state.get_current_entry(), pace=record.initial_pace
                 )
+            if not record.settings.retention.erase_after_days:
+                metadata.erasure_clock = None
             metadata.settings = record.settings
             if isinstance(record, records.UpgradeRecord):
                 metadata.format_version = max(metadata.format_version, record.format_version)
@@ -258,7 +262,11 @@ def _apply_metadata_record(metadata: Metadata, record: Record) -> bool:
             sequence > metadata.pruned_sequence and is_prunable(metadata, sequence, version)
         ):
             metadata.pruned_sequence, metadata.pruned_version = sequence, version
-        case records.EraseRecord() if is_erasable(metadata, record):
+        case records.ErasureClockRecord() if metadata.settings.retention.erase_after_days:
+            metadata.erasure_clock = metadata.erasure_clock or ErasureClock(record.time_seconds)
+            metadata.erasure_clock.advance_to(record.time_seconds, metadata.settings.retention)
+        case records.EraseRecord() if metadata.erasure_clock and is_erasable(metadata, record):
+            metadata.erasure_clock.discard_periods_before(record.version_time_seconds)
             metadata.erased_sequence = record.sequence
             metadata.pruned_sequence = max(metadata.pruned_sequence, record.sequence)
             metadata.pruned_version = max(metadata.pruned_version, record.version)

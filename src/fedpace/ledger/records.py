@@ -409,6 +409,12 @@ class PruneRecord(_Record, frozen=True, tag="prune"):
     version: int
 
 
+class ErasureClockRecord(_Record, frozen=True, tag="erasure_clock"):
+    """Advances the clock of retention by age; see `fedpace.ledger.erasure_clock`."""
+
+    time_seconds: float
+
+
 class EraseRecord(_Record, frozen=True, tag="erase"):
     """As PruneRecord, but by age: it waits for no archive, and allows deletion from every archive.
 
@@ -418,7 +424,6 @@ class EraseRecord(_Record, frozen=True, tag="erase"):
     sequence: int
     version: int
     version_time_seconds: float
-    time_seconds: float
 
 
 class ArchiveErasureRecord(_Record, frozen=True, tag="archive_erasure"):
@@ -463,6 +468,7 @@ Record = (
     | SealRecord
     | ArchiveRecord
     | PruneRecord
+    | ErasureClockRecord
     | EraseRecord
     | ArchiveErasureRecord
     | RestoreRecord

@@ -15,6 +15,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedpace.ledger.devices import DEVICE_DTYPE, Device, DeviceTable, compute_device_key
+from fedpace.ledger.erasure_clock import ErasureClock
 from fedpace.ledger.key_index import IntegerColumn
 from fedpace.ledger.records import (
     FORMAT_VERSION,
@@ -80,6 +81,7 @@ class Metadata(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     # At 1, release 0.1.0 may be a member, so every field below must keep its default.
     format_version: int = 1
     validation: Gate = msgspec.field(default_factory=Gate)
+    erasure_clock: ErasureClock | None = None  # None while `retention.erase_after_days` is 0.
     erased_sequence: int = 0  # At most `pruned_sequence`.
     archive_erasures: dict[str, ArchiveErasureRecord] = {}  # The latest one of each archive.
     timeline: Timeline | None = None  # None at format 1, and in the virtual simulator.

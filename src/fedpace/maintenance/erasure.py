@@ -5,7 +5,7 @@ between, the next publisher repeats the deletions. Garbage collection deletes th
 """
 
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import AsyncIterator, Iterable
 from functools import partial
 
 from fedpace.errors import FedpaceError
@@ -17,13 +17,16 @@ from fedpace.history.retention import iterate_history_extents, list_live_extents
 from fedpace.history.seal_index import open_seal_index
 from fedpace.history.seal_reader import SealReader
 from fedpace.history.seal_spans import read_spans
+from fedpace.ledger.erasure_clock import get_erasure_interval
 from fedpace.ledger.machine import is_erasable
-from fedpace.ledger.records import ArchiveErasureRecord, EraseRecord, Seal
+from fedpace.ledger.records import ArchiveErasureRecord, EraseRecord, ErasureClockRecord, Seal
+from fedpace.ledger.settings import RetentionSettings
 from fedpace.ledger.snapshot import decode_snapshot_metadata
 
 _INTERVAL_SECONDS = 0.5
 # Bounds the memory and the duration of a pass.
 _MAX_SEAL_COUNT = 64
+_REPORTED_DELAY_SECONDS = 3600.0
 
 
 class Eraser:
@@ -32,29 +35,41 @@ class Eraser:
     def __init__(self, store: ExtentStore, ledger: LedgerView) -> None:
         self._store, self._ledger = store, ledger
         self._seal_reader = SealReader(store.read)
-        # The first seal that had not expired, as the record that will erase it.
-        self._next_record: EraseRecord | None = None
+        # The clock and settings of the last search that left nothing expired, and its last seal.
+        self._searched: tuple[float, RetentionSettings, int] | None = None
         # By URL, the ranges of the last pass. An upload in flight may have followed its deletions.
         self._previous_ranges: dict[str, list[ByteRange]] = {}
 
     async def erase_expired_seals(self) -> float:
         """Log the newest seal whose last version is older than `retention.erase_after_days`."""
         metadata, now_seconds = self._ledger.state.metadata, self._ledger.clock.get_time()
-        age_seconds = metadata.settings.retention.erase_after_seconds
-        if not (age_seconds and self._is_publisher()) or (
-            self._next_record and now_seconds < self._next_record.version_time_seconds + age_seconds
-        ):
+        retention, clock = metadata.settings.retention, metadata.erasure_clock
+        if not (retention.erase_after_days and self._is_publisher()):
             return _INTERVAL_SECONDS
-        seals, expired_record, self._next_record = list(metadata.seals), None, None
-        for seal in await self._list_seals(metadata.erased_sequence, seals[-1].sequence):
+        if clock is None or now_seconds >= clock.time_seconds + get_erasure_interval(retention):
+            await self._ledger.commit_record(ErasureClockRecord(now_seconds))
+            return 0.0
+        searched = clock.time_seconds, retention, metadata.seals[-1].sequence
+        if searched == self._searched:
+            return _INTERVAL_SECONDS
+        seals, expired_record, delay_seconds = list(metadata.seals), None, 0.0
+        async for seal in self._iterate_seals(metadata.erased_sequence, seals[-1].sequence):
             entry = await self._seal_reader.find_version_at_or_before(seals, seal.version)
-            record = EraseRecord(seal.sequence, seal.version, entry.time_seconds, now_seconds)
+            record = EraseRecord(seal.sequence, seal.version, entry.time_seconds)
             if not is_erasable(metadata, record):
-                self._next_record = record
+                age_seconds = clock.time_seconds - entry.time_seconds
+                delay_seconds = age_seconds - retention.erase_after_seconds
                 break
             expired_record = record
         if expired_record is not None:
             await self._ledger.commit_record(expired_record)
+        if delay_seconds > _REPORTED_DELAY_SECONDS:
+            raise FedpaceError(
+                f"erasure is {delay_seconds / 86400:.1f} days late, because downtime or a jump of "
+                "the clock does not count as age. If it was downtime, set "
+                f"retention.erase_after_days=0 and then {retention.erase_after_days:g} again"
+            )
+        self._searched = None if expired_record else searched
         return _INTERVAL_SECONDS
 
     async def erase_archives(self) -> float:
@@ -75,18 +90,17 @@ class Eraser:
     def _is_publisher(self) -> bool:
         return self._ledger.state.metadata.publisher in (None, self._store.topology.node_name)
 
-    async def _list_seals(self, after_sequence: int, last_sequence: int) -> list[Seal]:
-        index = open_seal_index(self._ledger.state.metadata.seals, self._store.read)
-        seals: list[Seal] = []
+    async def _iterate_seals(self, after_sequence: int, last_sequence: int) -> AsyncIterator[Seal]:
+        index, count = open_seal_index(self._ledger.state.seals, self._store.read), 0
         async for seal in index.iterate_seals_after(after_sequence):
-            if seal.sequence > last_sequence or len(seals) == _MAX_SEAL_COUNT:
-                break
-            seals.append(seal)
-        return seals
+            if seal.sequence > last_sequence or count == _MAX_SEAL_COUNT:
+                return
+            count += 1
+            yield seal
 
     async def _erase_archive(self, archive: Archive, previous: ArchiveErasureRecord) -> None:
         erased_sequence = self._ledger.state.metadata.erased_sequence
-        seals = await self._list_seals(previous.sequence, erased_sequence)
+        seals = [seal async for seal in self._iterate_seals(previous.sequence, erased_sequence)]
         ranges: list[ByteRange] = [Span(*item, 1, ()) for item in previous.deferred_objects]
         for seal in seals:
             ranges += await self._list_erasable_ranges(seal)

@@ -28,6 +28,7 @@ from fedpace.server.config import NodeConfig
 from fedpace.server.directory import NodeDirectory, lock_directory
 from fedpace.server.ingest.spool_files import SpoolFiles
 from fedpace.server.replica.replica import Replica
+from fedpace.server.replica.wall_clocks import synchronize_clock
 from fedpace.server.wiring import open_storage, start_services
 from fedpace.server.workers.front_end import FrontEnd
 from fedpace.transport.http.server import check_port_is_free
@@ -133,6 +134,8 @@ async def _serve_node(
             lambda error: _logger.warning("catching up with the ledger", cause=str(error)),
         )
         _check_not_replaced(directory, config, replica)
+        if storage.peer_client is not None:
+            await synchronize_clock(replica, storage.peer_client)
         await replica.start_incarnation()
         await spool_deletion
         services = start_services(

@@ -38,6 +38,7 @@ from fedpace.server.replica.heartbeats import HeartbeatMonitor
 from fedpace.server.replica.refusal_log import RefusalLog
 from fedpace.server.replica.replica import Replica
 from fedpace.server.replica.versions import VersionCatalog
+from fedpace.server.replica.wall_clocks import serve_wall_clock
 from fedpace.server.services import Services
 from fedpace.server.workers.front_end import FrontEnd
 from fedpace.transport.http.server import check_port_is_free
@@ -89,6 +90,7 @@ async def open_storage(
     log = EtcdLog(voters, config.name, tls) if voters else SqliteLog(directory.sqlite_path)
     stack.push_async_callback(log.close)
     if peer_server is not None and peer_client is not None:
+        serve_wall_clock(peer_server)
         await peer_server.start()
         if member.is_voter:
             supervisor = EtcdSupervisor(

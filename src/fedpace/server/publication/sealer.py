@@ -14,6 +14,7 @@ from fedpace.errors import CorruptionError, UnavailableError
 from fedpace.extents.store import ExtentStore
 from fedpace.history.seal_index import open_seal_index
 from fedpace.history.sealing import build_manifest, capture_seal_contents, write_seal
+from fedpace.ledger.erasure_clock import get_erasure_interval
 from fedpace.ledger.records import SealRecord
 from fedpace.ledger.state import LedgerState
 from fedpace.model.encoding import get_max_payload_length
@@ -36,8 +37,6 @@ _MAX_RECORD_COUNT = 20_000
 _MAX_VERSION_COUNT = 1000
 # With a voter missing, this many seals stay in the log before two copies are enough to trim them.
 _PRESSURE_SEAL_COUNT = 4
-# Erasure proceeds by whole seals, so they are at most this far apart, and a tenth of its age.
-_MAX_ERASURE_INTERVAL_SECONDS = 3600.0
 # Time for the other nodes to apply the sealed records, so that they need not load the snapshot.
 _TRIM_DELAY_SECONDS = 1.0
 
@@ -124,8 +123,9 @@ class Sealer:
             prune_count and version_count > prune_count // 2
         ):
             return True
-        if (age_seconds := settings.retention.erase_after_seconds) and self._replica.unsealed_bytes:
-            interval_seconds = min(age_seconds / 10, _MAX_ERASURE_INTERVAL_SECONDS)
+        # Erasure also proceeds by whole seals.
+        if settings.retention.erase_after_days and self._replica.unsealed_bytes:
+            interval_seconds = get_erasure_interval(settings.retention)
             if self._replica.clock.get_time() >= self._last_seal_seconds + interval_seconds:
                 return True
         # Only sealed payloads can be archived or pruned, and a full disk brings no more records.

@@ -12,5 +12,9 @@ class LedgerClock:
     def get_time(self) -> float:
         return time.monotonic() + self._offset_seconds
 
+    def set_time(self, time_seconds: float) -> None:
+        """Only a node that has appended nothing yet may call this."""
+        self._offset_seconds = time_seconds - time.monotonic()
+
     def advance_to(self, time_seconds: float) -> None:
         self._offset_seconds = max(self._offset_seconds, time_seconds - time.monotonic())

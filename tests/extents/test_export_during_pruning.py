@@ -1,0 +1,56 @@
+"""Pruning may delete the start of a history while an export copies it."""
+
+import pytest
+
+from fedpace.errors import UnavailableError
+from fedpace.history.export import open_export, write_export
+from fedpace.history.export_contents import check_export
+from fedpace.history.reader import HistorySource, capture_history
+from fedpace.ledger.settings import RetentionSettings
+
+
+async def open_pruned_source(cluster, trigger_extent, later_seal_count=0):
+    """Return a source whose first read of `trigger_extent` waits until that has been pruned."""
+    replica, store = cluster.get_replica(), cluster.stores["node1"]
+
+    async def read_extents(extents):
+        if trigger_extent in extents and not cluster.metadata.pruned_sequence:
+            for _ in range(later_seal_count):
+                await cluster.publish_version()
+                await cluster.seal_history()
+            await cluster.set_retention(RetentionSettings(prune_after_versions=1))
+            await cluster.wait_for_copies([trigger_extent], [])
+        return await store.read_extents(extents)
+
+    async def read_pruned_sequence():
+        return cluster.metadata.pruned_sequence
+
+    history = capture_history(replica.state, replica.get_unsealed_records())
+    return HistorySource(history, read_extents, read_pruned_sequence)
+
+
+async def create_history(start_maintained):
+    cluster = await start_maintained(1, max_file_bytes=1)
+    payload, seals = await cluster.upload_update(), []
+    for _ in range(3):
+        await cluster.publish_version()
+        seals.append(await cluster.seal_history())
+    return cluster, payload, seals
+
+
+@pytest.mark.parametrize("trigger", ["first snapshot", "payload"])
+async def test_export_starts_at_the_seal_that_pruning_left(start_maintained, tmp_path, trigger):
+    cluster, payload, seals = await create_history(start_maintained)
+    extent = payload if trigger == "payload" else cluster.metadata.seals[0].snapshot_metadata
+    report = await write_export(await open_pruned_source(cluster, extent), tmp_path / "export")
+    export = open_export(tmp_path / "export")
+    assert (report.missing_extent_count, report.update_count) == (0, 1)
+    assert export.history.pruned_sequence == seals[1].sequence
+    await check_export(export, await export.read_final_state(), allow_missing=False)
+
+
+async def test_export_that_pruning_overtakes_names_the_cause(start_maintained, tmp_path):
+    cluster, payload, _ = await create_history(start_maintained)
+    source = await open_pruned_source(cluster, payload, later_seal_count=2)
+    with pytest.raises(UnavailableError, match="retention deleted the history"):
+        await write_export(source, tmp_path / "export")

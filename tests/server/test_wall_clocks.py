@@ -1,0 +1,44 @@
+import time
+from types import SimpleNamespace
+
+import pytest
+
+from fedpace.errors import UnavailableError
+from fedpace.ledger.records import Member
+from fedpace.server.replica import wall_clocks
+from fedpace.server.replica.clock import LedgerClock
+
+YEAR_SECONDS = 365 * 86400
+
+
+@pytest.mark.parametrize(
+    ("peer_years", "record_years", "format_version", "expected_years"),
+    [
+        ([-1, -1], -2, 2, -1),  # This node's clock is ahead.
+        ([-1, None], -2, 2, -1),
+        ([1, 1], -2, 2, 1),  # It is behind.
+        ([1, 0], -2, 2, 0),  # Another's is ahead.
+        ([1, None], -2, 2, 0),
+        ([-5, None], -1, 2, -1),  # Time never trails the last record.
+        ([None, None], -2, 1, 0),  # The others run release 0.1.0.
+    ],
+)
+async def test_one_wrong_clock_does_not_move_ledger_time_ahead(
+    monkeypatch, peer_years, record_years, format_version, expected_years
+):
+    """Every time is in years from this node's clock. None: the voter does not answer."""
+
+    async def send_call(client, member, *_):
+        if (years := peer_years[int(member.name) - 1]) is None:
+            raise UnavailableError("no answer")
+        return time.time() + years * YEAR_SECONDS
+
+    monkeypatch.setattr(wall_clocks, "send_call", send_call)
+    state = SimpleNamespace(
+        members={name: Member(name, "localhost", 1, 2, 3, 4) for name in "012"},
+        format_version=format_version,
+        time_seconds=time.time() + record_years * YEAR_SECONDS,
+    )
+    replica = SimpleNamespace(node_name="0", state=state, clock=LedgerClock())
+    await wall_clocks.synchronize_clock(replica, None)
+    assert round((replica.clock.get_time() - time.time()) / YEAR_SECONDS) == expected_years
