@@ -1,8 +1,11 @@
 """The validation gate on real nodes. A device's loss is its distance from a target value."""
 
+import time
+
 import numpy as np
 import pytest
 
+from tests.support.installations import run_fedpace
 from tests.support.protocol_vectors import REPOSITORY_DIRECTORY
 from tests.support.raw_device import (
     IMMEDIATE_PUBLICATION,
@@ -131,6 +134,35 @@ def test_hook_compares_with_a_version_that_awaits_the_devices(connection):
             lambda: all(item["scores"] for item in list_versions(connection) if item["version"])
         )
     assert get_gate(connection)["candidate"]["version"] == 2
+
+
+def test_trial_outlasts_pruning_and_a_restart_and_then_verifies(start_cluster):
+    settings = ["seal_bytes=1024", "max_staleness=1", "retention.prune_after_versions=2"]
+    cluster = start_cluster(
+        settings=[*IMMEDIATE_PUBLICATION, *settings], node_assignments=["storage.max_file_bytes=1"]
+    )
+    device = ValidatingDevice(connection := cluster.connection)
+    for _ in range(2):
+        device.publish_update(create_payload())
+    device.check_in_to_validate()
+    for _ in range(2):  # Version 3 is on trial, and version 4 is the control.
+        device.publish_update(create_payload())
+        device.check_in_to_validate()
+
+    def is_control_deleted():
+        for _ in range(4):
+            device.publish_update(create_payload())
+        cluster.kill_node("node1")  # Empties the download cache.
+        cluster.start_node("node1")
+        cluster.wait_until_ready()
+        time.sleep(1)
+        return device.send_request("versions/4/inference").status == 410
+
+    wait_until(is_control_deleted)
+    assert run_trial(connection, target=10) == "accepted"
+    assert device.check_in()["inference_version"] == 3
+    device.publish_update(create_payload())
+    run_fedpace("verify", cluster.directory)
 
 
 def test_turning_the_gate_off_serves_the_latest_version(connection):
