@@ -42,6 +42,7 @@ async def verify_in_parallel(
 
     `on_progress` receives the version up to which all is verified, and the last version.
     """
+    configure_allocator()
     async with open_history(directory) as source:
         while True:
             try:

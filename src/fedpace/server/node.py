@@ -153,13 +153,13 @@ async def _serve_node(
             "serving",
             node=config.name,
             url=config.get_url(),
-            version=replica.state.metadata.version,
+            version=replica.state.version,
             worker_count=front_end.worker_count,
         )
         while True:
             await asyncio.sleep(_MEMBERSHIP_CHECK_SECONDS)
             _check_not_replaced(directory, config, replica)
-            storage.set_members(replica.state.metadata.members.values())
+            storage.set_members(replica.state.members.values())
             # A delayed copy of a StartRecord fences this node, and so does its removal.
             if replica.is_fenced():
                 await replica.start_incarnation()
@@ -171,7 +171,7 @@ def _check_not_replaced(directory: NodeDirectory, config: NodeConfig, replica: R
     The old machine would otherwise fence its replacement, count its own disk as the replacement's
     copy of an upload, and take over the etcd member whenever the replacement restarts.
     """
-    member, host = replica.state.metadata.members.get(config.name), config.get_own_member().host
+    member, host = replica.state.members.get(config.name), config.get_own_member().host
     if not replica.is_embedded and member is not None and member.host != host:
         directory.replaced_path.touch()
         raise FedpaceError(

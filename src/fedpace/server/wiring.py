@@ -123,7 +123,7 @@ def start_services(
         group.create_task(old_copy_guard.run())
     store, seal_reader = storage.store, SealReader(storage.store.read)
     broadcast = Broadcast(replica, storage.peer_server, storage.peer_client)
-    schema, activity = replica.state.metadata.schema, front_end.activity
+    schema, activity = replica.state.schema, front_end.activity
     spool = Spool(
         spool_files,
         config.limits,

@@ -44,7 +44,7 @@ class AdminApi:
         self._read_slots = asyncio.Semaphore(_MAX_CONCURRENT_READS)
 
     def get_routes(self) -> list[Route]:
-        prefix = get_model_prefix(self._replica.state.metadata.model_name) + "/admin"
+        prefix = get_model_prefix(self._replica.state.model_name) + "/admin"
         return [
             Route("metadata", f"{prefix}/metadata", {"GET": self._get_metadata}),
             Route("records", f"{prefix}/records", {"POST": self._commit_record}),
@@ -56,7 +56,7 @@ class AdminApi:
         """Return the metadata without its long lists: only the current version, and no seals."""
         await authorize_administrator(self._services, request, read_only=True)
         state = self._replica.state
-        versions = {state.metadata.version: state.get_current_entry()}
+        versions = {state.version: state.get_current_entry()}
         metadata = msgspec.structs.replace(
             state.metadata, versions=versions, segments={}, seals=[], evaluations=[]
         )
@@ -79,7 +79,7 @@ class AdminApi:
                 initial_pace=pace,
             )
         elif isinstance(record, records.MemberRecord):
-            _validate_member_record(record, self._replica.state.metadata.members)
+            _validate_member_record(record, self._replica.state.members)
         return build_json_response({"is_valid": await self._replica.commit_record(record)})
 
     async def _get_history(self, request: Request) -> Response:

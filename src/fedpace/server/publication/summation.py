@@ -66,7 +66,7 @@ class Summation:
         schema = plan.selection.schema
         totals = np.zeros((len(plan.fixed_point.integers), schema.size), np.int64)
         tasks = await asyncio.to_thread(build_segment_tasks, plan)
-        if self._replica.state.metadata.format_version >= 2:
+        if self._replica.state.format_version >= 2:
             tasks = await add_group_totals(self._scheduler, self._sum_on_group, tasks, totals)
         remaining_tasks = await self._scheduler.add_totals(tasks, totals)
         # What no reachable holder has may still be on another node or in the archive.
@@ -107,7 +107,7 @@ class Summation:
         request: RequestType,
         timeout_seconds: float,
     ) -> ResultType | None:
-        member = self._replica.state.metadata.members.get(name)
+        member = self._replica.state.members.get(name)
         if member is None or self._peer_client is None:
             return None
         result = send_call(self._peer_client, member, call, request, timeout_seconds)
@@ -134,7 +134,7 @@ class Summation:
             return None if is_abandoned.is_set() else self._store.read_local(extent)
 
         try:
-            schema = self._replica.state.metadata.schema
+            schema = self._replica.state.schema
             return await asyncio.to_thread(sum_segments, schema, tasks, read_segment)
         finally:
             is_abandoned.set()  # Once cancelled, further reads would only load a slow disk.

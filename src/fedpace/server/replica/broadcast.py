@@ -42,7 +42,7 @@ class Broadcast:
                 return None
 
         async def query_members(query: _Query) -> dict[str, _Answer | None]:
-            members = dict(self._replica.state.metadata.members)
+            members = dict(self._replica.state.members)
             calls = (query_member(member, query) for member in members.values())
             return dict(zip(members, await asyncio.gather(*calls), strict=True))
 

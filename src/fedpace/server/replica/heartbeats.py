@@ -54,7 +54,7 @@ class HeartbeatMonitor:
         probes: dict[str, asyncio.Task[None]] = {}
         async with asyncio.TaskGroup() as group:
             while True:
-                for name, member in self._replica.state.metadata.members.items():
+                for name, member in self._replica.state.members.items():
                     is_idle = name not in probes or probes[name].done()
                     if name != self._replica.node_name and self._peer_client and is_idle:
                         probes[name] = group.create_task(

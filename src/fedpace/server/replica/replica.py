@@ -84,7 +84,7 @@ class Replica:
             self._run_operation,
             max_batch_size=sys.maxsize,
             max_concurrent_batches=_MAX_CONCURRENT_OPERATIONS,
-            get_interval_seconds=lambda: compute_batch_interval(len(self.state.metadata.members)),
+            get_interval_seconds=lambda: compute_batch_interval(len(self.state.members)),
         )
 
     def get_unsealed_records(self) -> EncodedRecords:
@@ -126,18 +126,18 @@ class Replica:
             RETRY_SECONDS,
             lambda error: _logger.warning("catching up with the ledger", cause=str(error)),
         )
-        incarnation = self.state.metadata.incarnations.get(self.node_name)
+        incarnation = self.state.incarnations.get(self.node_name)
         if not is_valid or incarnation is None:
             raise FedpaceError(
                 f"node {self.node_name!r} is not a member of this cluster; "
-                f"the members are {sorted(self.state.metadata.members)}"
+                f"the members are {sorted(self.state.members)}"
             )
         self.incarnation = incarnation
         self._store.start_writing(incarnation)
         self.on_configuration_change()
 
     def is_fenced(self) -> bool:
-        return self.state.metadata.incarnations.get(self.node_name) != self.incarnation
+        return self.state.incarnations.get(self.node_name) != self.incarnation
 
     async def commit_record(self, record: Record) -> bool:
         return await self._commit_and_count(record) is not None
@@ -208,9 +208,9 @@ class Replica:
                     self.has_quorum, self._is_cut_off = False, True
 
     async def _run_operation(self, batch: list[_SegmentCommit | None]) -> None:
-        metadata, commits = self.state.metadata, dict[records.Extent, _SegmentCommit]()
+        state, commits = self.state, dict[records.Extent, _SegmentCommit]()
         incarnation = self.incarnation
-        closed_number = metadata.closed_file_numbers.get(self.node_name, 0)
+        closed_number = state.closed_file_numbers.get(self.node_name, 0)
         for commit in filter(None, batch):
             extent = commit.segment[0]
             # Such a segment would void the whole record.
@@ -237,7 +237,7 @@ class Replica:
 
         segments, now = [commit.segment for commit in commits.values()], self.clock.get_time()
         batch_records = build_segment_records(
-            self.node_name, incarnation, now, segments, metadata.format_version
+            self.node_name, incarnation, now, segments, state.format_version
         )
         errors = await asyncio.gather(*map(commit_segments, batch_records))
         if None in errors or len(commits) == len(batch):
@@ -257,18 +257,18 @@ class Replica:
     async def _wait_until_applied(self, sequence: int) -> None:
         try:
             async with asyncio.timeout(_APPLY_TIMEOUT_SECONDS):
-                while self.state.metadata.sequence < sequence:
+                while self.state.sequence < sequence:
                     await self._changed.wait()
         except TimeoutError:
             raise UnavailableError(
-                f"this node has applied sequence={self.state.metadata.sequence} of {sequence}"
+                f"this node has applied sequence={self.state.sequence} of {sequence}"
             ) from None
         self.has_quorum, self._is_cut_off = True, False
         self._answer_count += 1
 
     async def _follow_log(self) -> NoReturn:
         while True:
-            batches = self.log.follow_records(self.state.metadata.sequence)
+            batches = self.log.follow_records(self.state.sequence)
             try:
                 async with aclosing(batches):
                     async for batch in batches:
@@ -276,11 +276,11 @@ class Replica:
                             self._apply_record(data)
                         self._notify_change()
             except TrimmedError:
-                _logger.warning("behind a trim", sequence=self.state.metadata.sequence)
+                _logger.warning("behind a trim", sequence=self.state.sequence)
                 await self.load_state()
 
     def _apply_record(self, data: bytes) -> None:
-        sequence, record = self.state.metadata.sequence + 1, decode_record(data)
+        sequence, record = self.state.sequence + 1, decode_record(data)
         first_number = self.state.updates.next_number
         is_valid = apply_record(self.state, sequence, record)
         if (results := self._commit_results.get(data)) is not None:
@@ -313,13 +313,13 @@ class Replica:
         self._store.observe_extents(record.get_extents())
 
     def _configure_store(self) -> None:
-        metadata = self.state.metadata
-        self._store.set_members(dict(metadata.members))
-        for url in [*metadata.archive_urls, metadata.settings.retention.archive_url]:
+        state = self.state
+        self._store.set_members(dict(state.members))
+        for url in [*state.archive_urls, state.settings.retention.archive_url]:
             self._store.set_archive(url)
         self.on_configuration_change()
 
     def _notify_change(self) -> None:
-        self.clock.advance_to(self.state.metadata.time_seconds)
+        self.clock.advance_to(self.state.time_seconds)
         self._changed.set()
         self._changed = asyncio.Event()
