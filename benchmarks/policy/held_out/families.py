@@ -8,6 +8,7 @@ from benchmarks.policy.suite.autodiff import Variable, apply_relu, apply_silu, a
 from benchmarks.policy.suite.case import Problem
 from benchmarks.policy.suite.families import draw_data_conditions, draw_initialization
 from benchmarks.policy.suite.network import Initialization, Network, Scope
+from benchmarks.policy.suite.task import Pretraining
 
 
 def build_transformer(random: Random, initialization: Initialization) -> Problem:
@@ -57,7 +58,8 @@ def build_mixture_density(random: Random) -> Problem:
         return scope.apply_linear("output", autodiff.concatenate_features([inputs, hidden]), 12)
 
     loss, initialization = operations.compute_mixture_loss, draw_initialization(random)
-    return Problem(Network(forward, loss, (10,), initialization), population, 4)
+    network = Network(forward, loss, (10,), initialization)
+    return Problem(network, population, 4, pretraining=Pretraining(device_count=100, drift=-0.4))
 
 
 def build_experts(random: Random) -> Problem:
