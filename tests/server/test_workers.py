@@ -53,7 +53,7 @@ def pause_process(process):
 
 @pytest.mark.parametrize(
     ("core_count", "node_count", "expected_count"),
-    [(1, 1, 0), (2, 1, 2), (4, 1, 3), (8, 1, 6), (128, 1, 12), (4, 3, 0), (12, 3, 3)],
+    [(1, 1, 0), (2, 1, 2), (8, 1, 8), (128, 1, 16), (4, 3, 0), (12, 3, 4)],
 )
 def test_worker_count_follows_the_cores_of_each_node(
     monkeypatch, core_count, node_count, expected_count

@@ -5,6 +5,7 @@ import math
 import resource
 import socket
 import ssl
+import time
 from collections.abc import Awaitable, Callable
 from contextlib import ExitStack, closing, suppress
 from typing import NoReturn
@@ -24,7 +25,11 @@ _MAX_CONNECTION_COUNT = 32_768
 _RESERVED_DESCRIPTOR_COUNT = 1024
 # Per iteration of the event loop. Accepting is cheap, and keeps the kernel's backlog from
 # overflowing, which would delay a client by seconds without telling it.
-_ACCEPT_BATCH_SIZE, _START_BATCH_SIZE = 256, 8
+_ACCEPT_BATCH_SIZE = 256
+# Connections that start per iteration: fewer while iterations take longer than the target. An
+# upload needs about 25 iterations, and a client that times out adds another handshake.
+_START_COUNT_RANGE = (1, 8)
+_TARGET_ITERATION_SECONDS = 0.01
 _POLL_SECONDS = 0.02
 _HANDSHAKE_TIMEOUT_SECONDS = 60.0
 # Per server. It bounds the work ahead of a replication write or a peer's handshake in the threads.
@@ -159,13 +164,18 @@ class StreamServer:
     async def _queue_connections(
         self, listener: SocketStream, queue: ConnectionQueue, max_count: int
     ) -> NoReturn:
+        (minimum_start_count, max_start_count), start_count = _START_COUNT_RANGE, 1
         with closing(queue):
             while True:
                 if queue and self._handshake_count >= 2 * _MAX_HANDSHAKE_COUNT:
                     self._handshake_finished.clear()
                     await self._handshake_finished.wait()
                 elif queue:
+                    start_time = time.monotonic()
                     await asyncio.sleep(0)
+                    is_slow = time.monotonic() - start_time > _TARGET_ITERATION_SECONDS
+                    start_count += -1 if is_slow else 1
+                    start_count = min(max(start_count, minimum_start_count), max_start_count)
                 elif len(self._streams) >= max_count:
                     await asyncio.sleep(_POLL_SECONDS)
                 else:
@@ -176,7 +186,7 @@ class StreamServer:
                         queue.add_socket(stream_socket)
                 except OSError as error:
                     await _report_accept_error(error)
-                count = min(_START_BATCH_SIZE, 2 * _MAX_HANDSHAKE_COUNT - self._handshake_count)
+                count = min(start_count, 2 * _MAX_HANDSHAKE_COUNT - self._handshake_count)
                 for stream_socket in queue.take_sockets(count):
                     self._start_connection(stream_socket)
 

@@ -38,8 +38,10 @@ _INLINE_BYTES = 512 << 10
 _VALIDATION_THREAD_COUNT = 2
 # A worker has no idle core for a thread, which only keeps a large model from blocking its loop.
 _WORKER_INLINE_BYTES = _SEGMENT_BYTES
-# Each segment costs three fsyncs, and every worker writes its own.
-_WORKER_INTERVAL_SECONDS = 0.01
+# Each segment costs three fsyncs, and every worker writes its own. A busy worker waits longer, for
+# larger segments: so long for each upload of its last one, within the range.
+_WORKER_SECONDS_PER_UPLOAD = 0.0025
+_WORKER_INTERVAL_RANGE = (0.01, 0.03)
 
 
 @dataclass(slots=True)
@@ -64,15 +66,13 @@ class SegmentWriter:
         max_payload_length = get_max_payload_length(schema)
         self._threads = ThreadPoolExecutor(_VALIDATION_THREAD_COUNT, "validation")
         self._inline_bytes = _WORKER_INLINE_BYTES if is_in_worker else _INLINE_BYTES
-        minimum_seconds = _WORKER_INTERVAL_SECONDS if is_in_worker else 0.0
+        self._is_in_worker, self._last_upload_count = is_in_worker, 0
         self._throttle = CommitThrottle(reader.shared)
         self._batcher = Batcher(
             self._write_segment,
             max_batch_size=min(max(_SEGMENT_BYTES // max_payload_length, 1), _MAX_HEADER_COUNT),
             max_concurrent_batches=_MAX_CONCURRENT_SEGMENTS,
-            get_interval_seconds=lambda: max(
-                compute_batch_interval(len(reader.view.members)), minimum_seconds
-            ),
+            get_interval_seconds=self._compute_interval_seconds,
             wait_before_batch=self._throttle.wait_before_commit,
         )
 
@@ -98,7 +98,15 @@ class SegmentWriter:
             raise RefusedError(*upload.refusal.args)
         return upload.receipt
 
+    def _compute_interval_seconds(self) -> float:
+        seconds = compute_batch_interval(len(self._reader.view.members))
+        if not self._is_in_worker:
+            return seconds
+        lower, upper = _WORKER_INTERVAL_RANGE
+        return max(seconds, lower, min(self._last_upload_count * _WORKER_SECONDS_PER_UPLOAD, upper))
+
     async def _write_segment(self, uploads: list[_Upload]) -> None:
+        self._last_upload_count = len(uploads)
         arguments = uploads, (await self._reader.read_view()).max_update_norm
         if sum(len(upload.payload) for upload in uploads) <= self._inline_bytes:
             headers = _validate_uploads(*arguments)

@@ -30,7 +30,7 @@ from fedpace.transport.channel import SocketChannel
 
 WORKER_COUNT_VARIABLE = "FEDPACE_WORKER_COUNT"
 # The ledger process is the limit beyond this; see journal/worker-processes.md.
-_MAX_AUTOMATIC_COUNT = 12
+_MAX_AUTOMATIC_COUNT = 16
 _POLL_SECONDS = 0.25
 # A worker that answers no poll for this many intervals is killed: after the first number if it has
 # used no CPU time either. Counting intervals, not seconds, keeps a pause of the whole node from
@@ -54,10 +54,8 @@ def choose_worker_count(config: NodeConfig) -> int:
         return int(text)
     host = config.get_own_member().host
     core_count = get_core_count() // sum(member.host == host for member in config.members)
-    if core_count < 2:
-        return 0
-    # The other cores are for the ledger process, the sums and etcd.
-    return min(max(core_count * 3 // 4, 2), _MAX_AUTOMATIC_COUNT)
+    # Workers have a lower priority than the ledger process, the sums and etcd, and use the rest.
+    return min(core_count, _MAX_AUTOMATIC_COUNT) if core_count > 1 else 0
 
 
 @dataclass
