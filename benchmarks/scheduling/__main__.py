@@ -37,6 +37,7 @@ def run_benchmark(
     cases: Annotated[str, typer.Option(help="A regular expression for a suite's cases.")] = "",
     seed_count: Annotated[int, typer.Option(min=1)] = 1,
     day_count: Annotated[float, typer.Option(min=1, help="The length of the part week.")] = 7,
+    small_week_model: Annotated[bool, typer.Option(help="Faster; bytes are scaled up.")] = False,
     process_count: Annotated[int | None, typer.Option(min=1, help="Default: all cores.")] = None,
     worker_count: Annotated[int, typer.Option(min=0, help="For each run of woodmere.")] = 2,
 ) -> None:
@@ -70,7 +71,11 @@ def run_benchmark(
         }
 
     submitters = {
-        "week": lambda: executor.submit(woodmere.simulate_week, day_count, worker_count).result,
+        "week": lambda: (
+            executor.submit(
+                woodmere.simulate_week, day_count, worker_count, small_week_model
+            ).result
+        ),
         "woodmere": lambda: woodmere.measure_target(executor, worker_count),
         "deadlines": lambda: compare_lever(["correlated", "all_slow"], switch=levers.NO_DEADLINES),
         "deadline_harm": lambda: compare_lever(

@@ -4,6 +4,8 @@ import math
 from collections.abc import Sequence
 from concurrent.futures import Executor
 
+from msgspec.structs import replace
+
 from benchmarks.policy.builtin.cases import Case
 from benchmarks.policy.suite.comparison import Report
 from benchmarks.scheduling.levers import (
@@ -12,9 +14,11 @@ from benchmarks.scheduling.levers import (
     NO_DEADLINES,
     PendingReport,
 )
+from fedpace.ledger.data_usage import add_framing
 from fedpace.policy.legacy.policy import LegacyPolicy
 from fedpace.simulation.comparison.metrics import HOLD_SECONDS
 from fedpace.simulation.scenario import load_scenario
+from fedpace.simulation.tasks.registry import create_task
 from fedpace.simulation.virtual.engine import run_simulation
 from fedpace.simulation.virtual.results import Sample
 
@@ -77,8 +81,11 @@ def measure_target(executor: Executor, worker_count: int) -> PendingReport:
     return collect_report
 
 
-def simulate_week(day_count: float, worker_count: int) -> Report:
-    """The data drifts halfway. Monthly figures assume that every such period costs the same."""
+def simulate_week(day_count: float, worker_count: int, is_model_small: bool) -> Report:
+    """The data drifts halfway. Monthly figures assume that every such period costs the same.
+
+    A small model is four times as fast to simulate. Its bodies count at the real model's size.
+    """
     duration_seconds = day_count * _DAY_SECONDS
     scenario = load_scenario(
         "woodmere",
@@ -88,14 +95,27 @@ def simulate_week(day_count: float, worker_count: int) -> Report:
             f"drifts=[{{start_seconds={duration_seconds / 2},amount=2}}]",
         ],
     )
+    real_size = create_task(scenario.task).schema.size
+    if is_model_small:
+        scenario = replace(scenario, task=load_scenario("correlated").task)
+    size_ratio = real_size / create_task(scenario.task).schema.size
     samples = run_simulation(scenario, worker_count=worker_count, evaluate_training=False).samples
-    traffic, middle = samples[-1].traffic, len(samples) // 2
-    scale = 30 / day_count / scenario.device_count / 1e6
+    last, traffic, middle = samples[-1], samples[-1].traffic, len(samples) // 2
+
+    def scale_bytes(total_bytes: int, body_bytes: int) -> float:
+        total = total_bytes + (size_ratio - 1) * add_framing(body_bytes)
+        return total * 30 / day_count / scenario.device_count / 1e6
+
+    sent = scale_bytes(traffic.sent_bytes, last.uploaded_bytes)
+    received = scale_bytes(traffic.received_bytes, traffic.downloaded_bytes)
     return {
-        "megabytes_per_meter_month": scale * traffic.total_bytes,
-        "sent_megabytes_per_meter_month": scale * traffic.sent_bytes,
-        "inference_megabytes_per_meter_month": scale * traffic.inference_bytes,
-        "busiest_meter_megabytes": traffic.max_device_bytes / 1e6,
+        "megabytes_per_meter_month": sent + received,
+        "sent_megabytes_per_meter_month": sent,
+        "inference_megabytes_per_meter_month": scale_bytes(
+            add_framing(traffic.inference_bytes), traffic.inference_bytes
+        ),
+        "is_model_small": is_model_small,
+        "busiest_meter_megabytes": size_ratio * traffic.max_device_bytes / 1e6,
         "cap_megabytes": scenario.coordinator.scheduling.monthly_data_cap_bytes / 1e6,
         "loss_before_drift": samples[middle - 1].inference.loss,
         "final_loss": samples[-1].inference.loss,
@@ -115,6 +135,7 @@ def _describe_sample(sample: Sample | None) -> Report:
         "gigabytes": sample.traffic.total_bytes / 1e9,
         "loss": sample.inference.loss,
         "upload_count": sample.sum_cohorts().upload_count,
+        "validation_count": sample.validation_request_count,
         "check_in_count": sample.traffic.check_in_count,
         "job_rate_per_second": sample.job_rate_per_second,
         "deadline_seconds": sample.deadline_seconds,

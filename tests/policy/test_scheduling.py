@@ -36,16 +36,21 @@ def test_deadline_lets_100_updates_arrive_in_a_small_fleet():
 
 def test_noise_scale_is_the_ratio_of_power_to_signal():
     driver = Driver()
-    driver.run_versions(300, signal=1 / 8)
-    assert get_noise_scale(driver.state) == pytest.approx(65, rel=0.1)
+    driver.run_versions(300, signal=1 / 7)
+    assert get_noise_scale(driver.state) == pytest.approx(50, rel=0.1)
 
 
 def test_job_rate_falls_with_age_and_rises_after_drift():
     driver = Driver()
     assert driver.run_versions(20, signal=1).job_rate_per_second == 10
-    assert driver.run_versions(15, signal=1).job_rate_per_second == pytest.approx(64)
-    assert driver.run_versions(4000).job_rate_per_second == pytest.approx(5.12)
-    assert driver.run_versions(10, signal=0.4).job_rate_per_second >= 64
+    assert driver.run_versions(15, signal=1).job_rate_per_second == pytest.approx(
+        64 * np.exp(-3.5 / 40), rel=0.01
+    )
+    settled = driver.run_versions(3165)
+    assert settled == pytest.approx((8 * 64 / 100, 32_000 / 64))
+    drifted = driver.run_versions(10, signal=0.4)
+    assert drifted.job_rate_per_second > 60
+    assert drifted.deadline_seconds == pytest.approx(60)
 
 
 def test_idle_period_barely_changes_the_schedule():
@@ -59,3 +64,10 @@ def test_idle_period_barely_changes_the_schedule():
 @pytest.mark.parametrize("options", [{"count": 1}, {"delay": 0.0, "interval": 0.0}])
 def test_degenerate_versions_give_a_positive_finite_schedule(options):
     assert all(0 < value < np.inf for value in Driver().run_versions(50, **options))
+
+
+def test_job_rate_starts_again_after_a_rollback():
+    driver = Driver()
+    assert driver.run_versions(2000).job_rate_per_second < 6
+    driver.state = driver.state._replace(age_seconds=0.0)
+    assert driver.run_versions(1).job_rate_per_second > 60

@@ -24,16 +24,19 @@ _MIN_SECONDS = 1e-3
 # The deadline is this share of the round trip, and long enough for this many updates to arrive.
 # A delay that shorter training does not remove, such as a radio window, thus raises the deadline.
 _DEADLINE_SHARE, _DEADLINE_UPDATE_COUNT = 0.6, 100.0
+# A settled model changes slowly, and whole jobs then give the most samples per byte.
+_DEADLINE_AGE_SHARE = 1 / 64
 
-# The jobs per round trip are a multiple of the noise scale. The multiple keeps its first value for
-# _FULL_RATE_ROUND_TRIPS, and then falls in inverse proportion to the age.
-_MIN_NOISE_SCALE, _MAX_NOISE_SCALE = 32.0, 128.0
-_MAX_MULTIPLE, _MIN_MULTIPLE, _FULL_RATE_ROUND_TRIPS = 200.0, 4.0, 4.0
+# The jobs per round trip are a multiple of the noise scale. The multiple decays exponentially, with
+# a time constant in round trips.
+_MIN_NOISE_SCALE, _MAX_NOISE_SCALE = 32.0, 64.0
+_MAX_MULTIPLE, _MIN_MULTIPLE, _DECAY_ROUND_TRIPS = 200.0, 8.0, 40.0
 # Until then the slow updates may not have arrived, and the round trip is underestimated.
 _STARTUP_ROUND_TRIPS = 3.0
 # The age restarts when the recent signal exceeds the settled one by this ratio. Their windows are
 # in round trips.
 _DRIFT_RATIO, _RECENT_WINDOW, _SETTLED_WINDOW = 3.0, 1.0, 8.0
+_MIN_SIGNAL_SHARE = 0.01  # Of the power.
 
 
 class Schedule(NamedTuple):
@@ -60,7 +63,8 @@ class ScheduleState(NamedTuple):
     interval_seconds: float = 0.0
     update_count: float = 0.0  # Per version.
     total_seconds: float = 0.0
-    age_seconds: float = 0.0  # Since the start or the last drift.
+    age_seconds: float = 0.0  # Since the start or the last drift. Set it to 0 after a rollback.
+    convergence: float = 0.0  # Rises toward 1 with the round trips since then.
     # The signal is the squared norm of the expected update, and the power the expected squared
     # norm. Their ratio is the noise scale: the number of updates whose mean is half noise
     # (McCandlish et al., 2018).
@@ -78,9 +82,9 @@ def advance_schedule(
     deadline_seconds = max(
         _DEADLINE_SHARE * state.round_trip_seconds,
         _DEADLINE_UPDATE_COUNT * state.interval_seconds / state.update_count,
+        _DEADLINE_AGE_SHARE * state.age_seconds,
     )
-    decay = max(1.0, state.age_seconds / (_FULL_RATE_ROUND_TRIPS * state.round_trip_seconds))
-    job_count = max(_MIN_MULTIPLE, _MAX_MULTIPLE / decay) * get_noise_scale(state)
+    job_count = max(_MIN_MULTIPLE, _MAX_MULTIPLE * (1 - state.convergence)) * get_noise_scale(state)
     job_rate = job_count / state.round_trip_seconds
     if state.total_seconds < _STARTUP_ROUND_TRIPS * state.round_trip_seconds:
         job_rate = min(job_rate, INITIAL_SCHEDULE.job_rate_per_second)
@@ -108,11 +112,15 @@ def _measure_timing(
         # The first delays include the time for which version 0 waited for the fleet.
         delay_seconds = elapsed_seconds = _MAX_JUMP_RATIO * INITIAL_SCHEDULE.deadline_seconds
     share = 2 / (min(version_count, 2 * _VERSION_WINDOW - 1) + 1)
+    round_trip_seconds = _blend_values(state.round_trip_seconds, delay_seconds, share)
+    convergence = state.convergence if state.age_seconds else 0.0
+    decay_seconds = elapsed_seconds + _DECAY_ROUND_TRIPS * round_trip_seconds
     return state._replace(
         version_count=version_count,
+        convergence=_blend_values(convergence, 1.0, elapsed_seconds / decay_seconds),
         total_seconds=state.total_seconds + elapsed_seconds,
         age_seconds=state.age_seconds + elapsed_seconds,
-        round_trip_seconds=_blend_values(state.round_trip_seconds, delay_seconds, share),
+        round_trip_seconds=round_trip_seconds,
         interval_seconds=_blend_values(state.interval_seconds, elapsed_seconds, share),
         update_count=_blend_values(state.update_count, count, share),
     ), elapsed_seconds
@@ -142,11 +150,10 @@ def _measure_noise(
         ),
     )
     # A converged model's signal is lost in the noise of its estimate, so it has a lower bound.
-    usual_signal = max(state.settled_signal, state.settled_power / _MAX_NOISE_SCALE)
+    usual_signal = max(state.settled_signal, _MIN_SIGNAL_SHARE * state.settled_power)
     if state.recent_signal > _DRIFT_RATIO * usual_signal:
-        return state._replace(
-            age_seconds=min(state.age_seconds, _RECENT_WINDOW * state.round_trip_seconds)
-        )
+        age_seconds = min(state.age_seconds, _RECENT_WINDOW * state.round_trip_seconds)
+        return state._replace(age_seconds=age_seconds, convergence=0.0)
     return state
 
 
