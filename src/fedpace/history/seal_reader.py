@@ -10,8 +10,9 @@ from async_lru import alru_cache
 
 from fedpace.errors import InvariantError
 from fedpace.history.seal_index import ReadExtentFunction, SealIndex, read_page
-from fedpace.history.sealing import RECEIPT_DTYPE, BucketIndex
+from fedpace.history.sealing import BucketIndex
 from fedpace.ledger.records import Extent, SealEntry, VersionEntry, decode_value
+from fedpace.ledger.updates import RECEIPT_DTYPE
 from fedpace.runtime.slots import ReadSlots
 
 _CACHED_INDEX_COUNT = 64

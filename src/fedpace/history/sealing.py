@@ -29,10 +29,8 @@ from fedpace.ledger.rows import Rows
 from fedpace.ledger.seal_pages import build_page, replace_with_page, select_page_entries
 from fedpace.ledger.snapshot import encode_snapshot
 from fedpace.ledger.state import LedgerState
-from fedpace.ledger.updates import RECEIPT_FIELDS
 from fedpace.log.ledger_log import Manifest
 
-RECEIPT_DTYPE = np.dtype(RECEIPT_FIELDS)
 _RECEIPTS_PER_BUCKET = 1024
 # 28 MiB. A node copies, writes and reads one block at a time.
 DEVICE_BLOCK_ROW_COUNT = 1 << 19
@@ -65,7 +63,7 @@ class SealContents:
     update_count: int
     current_entry: VersionEntry
     records: EncodedRecords
-    updates: Rows
+    receipts: Rows
     versions: list[VersionEntry]
     snapshot: list[bytes]
     later_devices: DeviceCapture | None  # None if `snapshot` has every device.
@@ -85,7 +83,7 @@ def capture_seal_contents(state: LedgerState, records: EncodedRecords) -> SealCo
         update_count=update_count,
         current_entry=state.get_current_entry(),
         records=records,
-        updates=updates.copy_resolved_rows(update_count),
+        receipts=updates.copy_receipts(update_count),
         versions=[entry for entry in metadata.versions.values() if entry.version > sealed_version],
         snapshot=encode_snapshot(state, DEVICE_BLOCK_ROW_COUNT if has_blocks else None),
         later_devices=state.devices.capture_rows() if has_blocks else None,
@@ -100,9 +98,9 @@ async def write_seal(
 
     The seal gets its own copy of `policy_state`, since a version's is deleted once superseded.
     """
-    receipts, index = await asyncio.to_thread(_encode_receipts, contents.updates)
+    receipts, index = await _write_receipts(contents.receipts, store)
     spans = await encode_spans(contents.records)
-    base_versions = contents.updates["base_version"]
+    base_versions = contents.receipts["base_version"]
     # Before the snapshot, whose file number tells garbage collection that earlier files are closed.
     device_blocks = await _write_device_blocks(contents.later_devices, store)
     snapshot, metadata = await store.append("snapshot", contents.snapshot), contents.snapshot[0]
@@ -119,7 +117,7 @@ async def write_seal(
         ),
         pages=await _write_pages(list(contents.earlier_seals), store),
         spans=await store.append("ledger", [spans]),
-        receipts=await store.append("ledger", [receipts]),
+        receipts=receipts,
         index=await store.append("ledger", [encode_value(index)]),
         versions=await store.append(
             "ledger", [encode_value(contents.versions, contents.format_version)]
@@ -153,18 +151,20 @@ async def _write_pages(entries: list[SealEntry], store: ExtentStore) -> tuple[Se
     return tuple(pages)
 
 
-def _encode_receipts(updates: Rows) -> tuple[bytes, BucketIndex]:
-    bucket_count = len(updates) // _RECEIPTS_PER_BUCKET + 1
-    buckets = updates["device_index"] % bucket_count
+async def _write_receipts(receipts: Rows, store: ExtentStore) -> tuple[Extent, BucketIndex]:
+    data, index = await asyncio.to_thread(_sort_into_buckets, receipts)
+    # The final byte keeps the extent non-empty.
+    return await store.append("ledger", [data, b"\0"] if len(receipts) else [b"\0"]), index
+
+
+def _sort_into_buckets(receipts: Rows) -> tuple[memoryview, BucketIndex]:
+    bucket_count = len(receipts) // _RECEIPTS_PER_BUCKET + 1
+    buckets = receipts["device_index"] % bucket_count
     order = np.argsort(buckets, kind="stable")
-    receipts = np.empty(len(updates), RECEIPT_DTYPE)
-    for name, _ in RECEIPT_FIELDS:
-        receipts[name] = updates[name][order]
-    data = receipts.tobytes()
+    data = receipts.take(order).view(np.uint8).data
     offsets = np.searchsorted(buckets[order], np.arange(bucket_count + 1)) * receipts.itemsize
     index = [
-        (start, stop - start, compute_checksum(memoryview(data)[start:stop]))
+        (start, stop - start, compute_checksum(data[start:stop]))
         for start, stop in pairwise(offsets.tolist())
     ]
-    # The final byte keeps the extent non-empty.
-    return data + b"\0", index
+    return data, index

@@ -44,6 +44,7 @@ RECEIPT_FIELDS = [
     ("weight", "<f4"),
     ("previous_base_version", "<i8"),  # Of the same device's previous update, or -1.
 ]
+RECEIPT_DTYPE = np.dtype(RECEIPT_FIELDS)
 UPDATE_DTYPE = np.dtype(
     [
         *RECEIPT_FIELDS,
@@ -121,10 +122,12 @@ class UpdateTable:
     def get_pending_segment_ids(self) -> set[int]:
         return set(self._rows.array["segment"][self._get_pending_indexes()].tolist())
 
-    def copy_resolved_rows(self, stop_number: int) -> Rows:
-        """Return the resolved updates below `stop_number`."""
+    def copy_receipts(self, stop_number: int) -> Rows:
+        """Return the resolved updates below `stop_number`, as RECEIPT_DTYPE."""
         rows = self.get_range(0, stop_number)
-        return rows.compress(rows["outcome"] != Outcome.PENDING.value)
+        # A receipt is the start of a row, and NumPy copies opaque bytes fastest.
+        prefixes: Rows = rows.getfield(np.dtype((np.void, RECEIPT_DTYPE.itemsize)))
+        return prefixes[rows["outcome"] != Outcome.PENDING.value].view(RECEIPT_DTYPE)
 
     def append_update(self, row: tuple[Any, ...]) -> None:
         self._rows.append_row(row)

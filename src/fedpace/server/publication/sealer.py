@@ -33,6 +33,9 @@ _MINIMUM_SEAL_BYTES_PER_DEVICE = 10
 _SEAL_BYTES_PER_VERSION_ENTRY = 125
 # A starting node reads 7,000 to 17,000 records per second from etcd, however small they are.
 _MAX_RECORD_COUNT = 20_000
+# An unsealed update takes 250 bytes of memory, and twice that during its seal. Only a fleet of
+# over ten million devices reaches this count before its threshold in bytes.
+_MAX_UPDATE_COUNT = 1_000_000
 # An unsealed version takes about 2 KB of memory, which only matters where versions are tiny.
 _MAX_VERSION_COUNT = 1000
 # With a voter missing, this many seals stay in the log before two copies are enough to trim them.
@@ -131,6 +134,8 @@ class Sealer:
         # Only sealed payloads can be archived or pruned, and a full disk brings no more records.
         resolved_count = state.count_sealable_updates()
         if self._store.is_disk_space_low(resolved_count * get_max_payload_length(state.schema)):
+            return True
+        if resolved_count >= _MAX_UPDATE_COUNT:
             return True
         record_count = state.sequence - state.seals[-1].sequence
         threshold_bytes = compute_seal_threshold(state)
