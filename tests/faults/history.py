@@ -157,7 +157,7 @@ class LedgerUpdate(msgspec.Struct, gc=False):
     staleness: int | None = None
     weight: float | None = None
     reason: str | None = None
-    work_fraction: float | None = None
+    work_fraction: float = 1.0
 
 
 class LedgerPolicy(msgspec.Struct):

@@ -398,14 +398,16 @@ def test_failures_are_bounded_outside_faults(
     assert (not CHECKS[12](Evidence(history)).violations) == is_accepted
 
 
-@pytest.mark.parametrize(("staleness", "is_examined"), [(1, True), (0, False)])
+@pytest.mark.parametrize(
+    ("staleness", "weight", "is_examined"), [(1, 0.3, True), (0, 0.3, False), (1, 0, False)]
+)
 def test_policy_without_formula_needs_updates_of_different_staleness(
-    staleness: int, is_examined: bool
+    staleness: int, weight: float, is_examined: bool
 ) -> None:
     history = create_history()
     for version in (0, 2):
         history.versions[version].policy = LedgerPolicy("default")
-    get_row(history, "d").staleness = staleness
+    set_fields(get_row(history, "d"), staleness=staleness, weight=weight)
     assert (not CHECKS[9](Evidence(history)).violations) == is_examined
 
 

@@ -5,6 +5,9 @@ import bisect
 from tests.faults.checks.evidence import Evidence, Verdict
 from tests.faults.history import Event, Request
 
+# In the ledger, `fedpace` means the policy of release 0.1.0.
+_LEDGER_POLICY_NAMES: dict[object, str] = {"fedpace": "fedpace-2"}
+
 
 def check_control_commands(evidence: Evidence) -> Verdict:
     """18. A confirmed rollback, policy change or pause takes effect, and no rollback repeats."""
@@ -12,7 +15,7 @@ def check_control_commands(evidence: Evidence) -> Verdict:
     _check_rollbacks(evidence, verdict)
     for logged, expected in evidence.get_configured_values("set_policy"):
         verdict.require(
-            logged.policy.name == expected,
+            logged.policy.name == _LEDGER_POLICY_NAMES.get(expected, expected),
             "a version was published under another policy than the configured one",
             logged,
             expected,

@@ -78,7 +78,7 @@ def check_provenance(evidence: Evidence) -> Verdict:
             verdict.require(
                 update
                 and update.sample_count == row.sample_count
-                and row.work_fraction in (None, update.work_fraction)
+                and update.work_fraction == row.work_fraction
                 and math.isclose(
                     row.norm,
                     update.magnitude * math.sqrt(evidence.run.parameter_count),

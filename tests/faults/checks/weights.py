@@ -30,7 +30,7 @@ def check_weights(evidence: Evidence) -> Verdict:
     """9. Weights match the logged policy and, other inputs equal, never rise with staleness.
 
     The first policy, and each in `required_policies`, needs evidence of its own: a formula,
-    or two updates of one version that differ only in staleness.
+    or two updates of one version that differ only in staleness, and whose weights are not 0.
     """
     verdict, examined_policies = Verdict(), set()
     first_base_versions: dict[str, int] = {}
@@ -51,13 +51,7 @@ def check_weights(evidence: Evidence) -> Verdict:
         groups = defaultdict(list)
         for row in rows:
             if first_base_versions[row.device_id] == row.base_version:
-                key = (row.device_id, row.base_version), row.digest
-                work_fraction = (
-                    evidence.submissions[key][1].work_fraction
-                    if key in evidence.submissions
-                    else None
-                )
-                groups[row.sample_count, work_fraction, f"{row.norm:.6g}"].append(row)
+                groups[row.sample_count, row.work_fraction, f"{row.norm:.6g}"].append(row)
         for group in groups.values():
             group.sort(key=lambda row: (row.staleness, -(row.weight or 0)))
             for fresher, staler in itertools.pairwise(group):
@@ -67,7 +61,7 @@ def check_weights(evidence: Evidence) -> Verdict:
                     fresher,
                     staler,
                 )
-                if policy and fresher.staleness != staler.staleness:
+                if policy and staler.weight and fresher.staleness != staler.staleness:
                     examined_policies.add(policy.name)
     first_policies = [row.policy.name for row in evidence.history.versions[:1]]
     for name in {*first_policies, *evidence.run.required_policies}:
