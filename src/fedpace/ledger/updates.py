@@ -126,8 +126,9 @@ class UpdateTable:
         """Return the resolved updates below `stop_number`, as RECEIPT_DTYPE."""
         rows = self.get_range(0, stop_number)
         # A receipt is the start of a row, and NumPy copies opaque bytes fastest.
-        prefixes: Rows = rows.getfield(np.dtype((np.void, RECEIPT_DTYPE.itemsize)))
-        return prefixes[rows["outcome"] != Outcome.PENDING.value].view(RECEIPT_DTYPE)
+        prefixes = rows.getfield(np.dtype((np.void, RECEIPT_DTYPE.itemsize)))
+        receipts: Rows = prefixes[rows["outcome"] != Outcome.PENDING.value].view(RECEIPT_DTYPE)
+        return receipts
 
     def append_update(self, row: tuple[Any, ...]) -> None:
         self._rows.append_row(row)
