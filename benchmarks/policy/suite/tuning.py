@@ -52,6 +52,7 @@ def _list_jumps(family: str, point: Point) -> list[Point]:
         jumps += [
             {"exponent": 1, "learning_rate": rate},
             {"exponent": 2, "momentum": 0.8, "learning_rate": rate},
+            {"max_staleness": 1, "momentum": 0.5, "buffer_size": 16, "learning_rate": rate},
         ]
     return [point | jump for jump in jumps]
 
