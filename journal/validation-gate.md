@@ -19,7 +19,7 @@ The product needed more: no reserved devices, a lifelong gate with bounded traff
 | What is a speed class? | The device's last job delay; its report's latency | Latency. A new device has no job delay, and deadlines equalize it |
 | When do validators count as gone? | Never; after a time | After a week in mode `auto`, counted from the first version without a report, so that an outage of the whole fleet does not open the gate |
 
-Time constants are shares of the gate's *age* where possible. A trial may last 10% of it, waiting 3% of it is free, and the fleet gives 3,000 reports per age. So the lag is a fixed share of the time to any target, and the total number of reports grows with the logarithm of time.
+Time constants are shares of the gate's *age* where possible. A trial may last 10% of it, waiting 3% of it is free, and the fleet gives 1,000 reports per age. So the lag is a fixed share of the time to any target, and the total number of reports grows with the logarithm of time.
 
 ## Absurd reports
 
@@ -27,7 +27,7 @@ Medians, trimmed means and tight winsorizing were rejected on paper. The objecti
 
 ## Tuning
 
-The first version was measured end to end on 33 development cases with tuned FedBuff and Adam. Variants of it differed by less than two runs of one variant, because validation delays jobs and so changes the whole trajectory. I then recorded one ungated run per case, with every device's loss on every version, and replayed only the gate against it. The table is from those replays: 10 hours, one seed, geometric means. Differences of about 0.03 in lag are still noise.
+The first version was measured end to end on 33 development cases with tuned FedBuff and Adam. Variants of it differed by less than two runs of one variant, because validation delays jobs and so changes the whole trajectory. I then recorded one ungated run per case, with every device's loss on every version, and replayed only the gate against it. The table is from those replays: 10 hours, one seed, 3,000 reports per age, geometric means. Differences of about 0.03 in lag are still noise.
 
 *Lag* is the time at which the served model reaches and holds a loss, over the time at which the newest version does: *early* for the losses of 15 to 60 minutes, and *late* for those of 1 to 5 hours. *Final* compares the two losses in the last hour. *Asked* is the share of check-ins.
 
@@ -47,11 +47,12 @@ The first version was measured end to end on 33 development cases with tuned Fed
 | D with 8 instead of 12 reports at least | 1.33 | 1.08 | 1.034 | 0.76 |
 | D with 32 and 40 reports instead of 48 and 64 | 1.29 | 1.04 | 1.022 | 0.76 |
 | D, not waiting for 20% instead of 10% of the requests | 1.31 | 1.06 | 1.037 | 0.78 |
-| **Shipped:** B, a risk bound of 10%, 32 and 40 reports, a quorum | 1.36 | 1.05 | 1.027 | 0.70 |
+| **Shipped rules:** B, a risk bound of 10%, 32 and 40 reports, a quorum | 1.36 | 1.05 | 1.027 | 0.70 |
 
-- **Overlapping trials were a wrong guess.** An acceptance changes the served weights, which cancels every other open trial: a fifth of all trials in the first version. Commit 765befb has that design.
+- **Overlapping trials were a wrong guess.** An acceptance changes the served weights, which cancels every other open trial: 13% of all trials in the first version. Commit 765befb has that design.
 - **The lag is statistical, not procedural.** With 8 rows per device, a trial of 50 reports has a standard error of 2 to 10% of the loss, and it takes 4 to 7 minutes of check-ins. No threshold moved the early lag below 1.29. More rows per device, or more check-ins, would.
-- **Pooling is the one clear gain,** and it has a price. Without it, no acceptance left the served loss over 4% above its earlier minimum. With it, 3 of about 1,100 acceptances were 8 to 37% worse than the version that they replaced. All three were on one task whose loss is dominated by rare rows: the sampled devices had a quarter to three quarters of the fleet's mean loss. They stayed far below the starting loss.
+- **Pooling is the one clear gain,** and it has a price. Without it, no acceptance left the served loss over 5% above its earlier minimum. With the shipped rules, 8 of 1,130 acceptances were 6 to 49% worse than the version that they replaced. The four worst were on one task whose loss is dominated by rare rows: the sampled devices had 44 to 79% of the fleet's mean loss, and reported gains of 15 to 40%. All eight stayed below 52% of the starting loss.
+- With the default policy, end to end on 16 cases of 7 hours, 1,000 instead of 3,000 reports per age asked 23% fewer devices, for the same times to target (within 1%) and a final loss 0.3% higher. It is the shipped value. In the same runs, validation that takes no device time would reach the targets of 75 minutes to 3 hours 4 to 8% sooner.
 - Looser thresholds gained nothing measurable, and z = 1 let a cold start rise by 7%.
 - The groups' veto costs about 3% early and 1% of the final loss on these cases. On a real node it also withheld a model that was five times better overall, because the pretrained one was nearly optimal for one cohort. That is the rule as specified, so it became an operator's setting and a documented case.
 

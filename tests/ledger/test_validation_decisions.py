@@ -177,9 +177,9 @@ def test_requests_become_rare_on_a_plateau_and_frequent_again_after_a_gain():
         driver.request_count = 0
         driver.run_fleet(48 * HOUR, check_in_seconds=10, version_seconds=1800)
         counts.append(driver.request_count)
-    # Days five and six allow 3000 * ln(6 / 4) requests, and eight small trials of 40.
+    # Days five and six allow 1000 * ln(6 / 4) requests, and eight small trials of 40.
     assert counts[0] > counts[1] > counts[2]
-    assert counts[2] < 3000 * math.log(6 / 4) + 8 * 40 + MAX_REQUEST_COUNT
+    assert counts[2] < 1000 * math.log(6 / 4) + 8 * 40 + MAX_REQUEST_COUNT
     first_version, driver.request_count = driver.metadata.version, 0
     driver.get_loss = lambda _, version: 0.95 ** max(version - first_version, 0)
     driver.run_fleet(8 * HOUR, check_in_seconds=10, version_seconds=600)

@@ -29,9 +29,9 @@ from fedpace.ledger.validation.statistics import compute_relative_change, limit_
 MAX_SUMMARY_COUNT = 200
 _TREND_LENGTH = 16
 _RECENT_VALIDATOR_COUNT = 20
-# The fleet is asked for at most this many reports per age of the gate: 3,000 an hour at the age
-# of one hour, and 18 at the age of a week.
-_REQUESTS_PER_AGE = 3000
+# The fleet is asked for at most this many reports per age of the gate: 1,000 an hour at the age
+# of one hour, and 6 at the age of a week.
+_REQUESTS_PER_AGE = 1000
 _RESTART_GAIN_RATIO = 0.2  # A gain of this size resets the age; a smaller one, proportionally.
 _LOST_SHARE_WINDOW = 128  # Requests.
 _HOUR_SECONDS = 3600.0
