@@ -340,9 +340,16 @@ DEFAULT_SCENARIOS = {
     ),
     "data_cap": _CAPPED,
     # Nothing is 30 days old, no validator has been silent for a week, and no month has ended.
-    "future_clock": replace(
+    "future_clock.cluster": replace(
         _CAPPED,
         settings=(*_CAPPED.settings, "retention.erase_after_days=30"),
+        faults=[faults.start_with_future_clock],
+    ),
+    # An embedded node cannot tell this from downtime, so its data cap starts a new month.
+    "future_clock.embedded": replace(
+        _BASE,
+        node_count=1,
+        settings=(*FAST_SETTINGS, "retention.erase_after_days=30"),
         faults=[faults.start_with_future_clock],
     ),
     "erasure": replace(

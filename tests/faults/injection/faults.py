@@ -108,10 +108,14 @@ def jump_clock(cluster: Cluster) -> None:
 
 
 def start_with_future_clock(cluster: Cluster) -> None:
-    """A machine boots with its clock over a year ahead, until its time service corrects it."""
+    """A machine boots with its clock over a year ahead, until its time service corrects it.
+
+    Each offset exceeds the last, which ledger time may have followed.
+    """
     node = cluster.choose_node()
+    jump_count = 1 + sum(event.kind == "clock_jump" for event in cluster.run.events)
     with cluster.record_fault("clock_jump", node):
-        node.set_clock_offset(max(_CLOCK_OFFSETS_SECONDS))
+        node.set_clock_offset(jump_count * max(_CLOCK_OFFSETS_SECONDS))
         restart_nodes(cluster, "kill_node", [node])
         cluster.wait_until_restored()
         cluster.supervise_nodes(5, 10)
