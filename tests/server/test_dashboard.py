@@ -1,47 +1,95 @@
 """The dashboard in a real browser."""
 
-import shutil
+import re
+import signal
 
-import numpy as np
 import pytest
 
-from tests.support.traffic import FAST_SETTINGS, open_device
+from tests.support.browser import assert_fits_window, open_page
+from tests.support.installations import run_fedpace
+from tests.support.traffic import FAST_SETTINGS, upload_and_resolve, upload_constant
 from tests.support.waiting import wait_until
 
 pytestmark = pytest.mark.external
 
+MARKUP_ID = "<b>a/b?c#d</b>&version=1 " + "x" * 60
+HELD_BUFFER = ["minimum_interval_seconds=300", "maximum_interval_seconds=300"]
 
-def test_dashboard_shows_the_cluster_without_external_requests(start_cluster):
-    from playwright.sync_api import sync_playwright
 
+def open_dashboard(connection):
+    credentials = {"username": "operator", "password": connection.monitor_token}
+    return open_page(connection.node_urls["node1"] + "/dashboard", http_credentials=credentials)
+
+
+def list_heights(page):
+    """Return the curve's vertical coordinates, from 0 at the top to 100, for each of its parts."""
+    lines = page.get_attribute("path.training", "d").split("M")[1:]
+    return [list(map(float, re.findall(r",([\d.]+)", line))) for line in lines]
+
+
+def test_page_shows_losses_events_and_lookups_at_any_width(start_cluster):
+    cluster = start_cluster(settings=FAST_SETTINGS)
+    connection = cluster.connection
+    for loss in [8, 8, 8, 4, 1e30, 2, 1]:
+        upload_and_resolve(connection, MARKUP_ID, training_loss=loss)
+    with open_dashboard(connection) as page:
+        assert page.inner_text("#loss").split()[0] == "1"
+        (heights,) = list_heights(page)
+        assert (heights[0], heights[-1], heights) == (0, 100, sorted(heights))
+        assert page.locator("path.training").bounding_box()["height"] > 200
+
+        run_fedpace("config", "set", cluster.directory, *HELD_BUFFER, "--yes")
+        upload_constant(connection, MARKUP_ID)
+        run_fedpace("rollback", cluster.directory, 3, "--yes")
+        page.reload()
+        assert page.inner_text("#loss").split()[0] == "4"  # As reported on version 3.
+        assert page.locator("line.mark").count() == 2
+        assert "rollback to 3" in page.locator(".mark-label").all_inner_texts()
+        assert "minimum_interval_seconds: 0 to 300" in page.inner_text("#events")
+        assert sum(map(int, page.locator("#speeds td.rejected").all_inner_texts())) == 1
+
+        page.fill("[name=device]", MARKUP_ID)
+        page.click("button")
+        assert MARKUP_ID in page.inner_text("#device h2")
+        assert page.locator("#device td.rolled").all_inner_texts() == ["", *"8888", "", "", ""]
+        page.click("#device td.in >> text=5")
+        assert page.inner_text("#version-details td.rolled") == "8"
+        page.click("nav >> text=hour")
+        assert page.locator("#device, #version-details, path.training").count() == 3
+        for width in (1280, 920, 390):
+            assert_fits_window(page, width)
+        for text, expected in [("99", "was not published"), ("x", "must be an integer")]:
+            page.fill("[name=version]", text)
+            page.click("button")
+            assert expected in page.inner_text("#lookup")
+
+
+def test_refresh_keeps_the_position_and_a_frozen_node_shows_the_age(start_cluster):
     cluster = start_cluster(node_count=3, settings=FAST_SETTINGS)
     connection = cluster.connection
-    with open_device(connection, "meter") as device:
-        for version in range(3):
-            delta = np.ones(64, np.float32)
-            device.upload_update(
-                device.check_in(), delta, sample_count=1, training_loss=8 >> version
-            )
-            wait_until(lambda: device.check_in().action == "train")
-    cluster.kill_node("node3")
+    upload_and_resolve(connection, "meter")
+    with open_dashboard(connection) as page:
+        page.set_viewport_size({"width": 390, "height": 500})
+        page.fill("[name=device]", "half typed")
+        page.evaluate("scrollTo(0, 300)")
+        upload_and_resolve(connection, "meter")
+        page.wait_for_selector("#version:text-matches('^2')")
+        assert page.evaluate("scrollY") == 300
+        assert page.input_value("[name=device]") == "half typed"
+        assert page.is_visible("#healthy") and not page.is_visible("#stale")
 
-    url, requested_urls, console_messages = connection.node_urls["node1"] + "/dashboard", [], []
-    with sync_playwright() as playwright:
-        browser = playwright.chromium.launch(executable_path=shutil.which("chromium"))
-        page = browser.new_page(
-            http_credentials={"username": "operator", "password": connection.monitor_token}
-        )
-        page.on("request", lambda request: requested_urls.append(request.url))
-        page.on("console", lambda message: console_messages.append(message.text))
-        page.goto(url)
-        assert page.inner_text("#version").startswith("3 ")
-        # Losses 8, 4 and 2 are a straight line on the logarithmic axis.
-        points = page.get_attribute("polyline", "points").split()
-        assert points == ["0.0,0.0", "50.0,50.0", "100.0,100.0"]
-        assert page.locator("polyline").bounding_box()["width"] > 300
-        assert "down" in page.locator("tr", has_text="node3").inner_text()
-        page.set_viewport_size({"width": 360, "height": 800})
-        assert page.evaluate("document.documentElement.scrollWidth") <= 360
-        browser.close()
-    assert set(requested_urls) == {url}
-    assert console_messages == []
+        cluster.processes["node1"].send_signal(signal.SIGSTOP)
+        try:
+            page.wait_for_selector("#stale", timeout=60_000)
+            assert int(page.inner_text("#stale [data-age]").split()[0]) >= 15
+            assert int(page.inner_text("#version [data-age]").split()[0]) >= 15
+            assert not page.is_visible("#healthy")
+            links = page.eval_on_selector_all("#stale a", "links => links.map(link => link.href)")
+            assert links == [
+                f"{connection.node_urls[name]}/dashboard" for name in ("node2", "node3")
+            ]
+        finally:
+            cluster.processes["node1"].send_signal(signal.SIGCONT)
+        page.wait_for_selector("#stale", state="hidden", timeout=60_000)
+        cluster.kill_node("node3")
+        wait_until(lambda: "down" in page.locator("#nodes tr", has_text="node3").inner_text())

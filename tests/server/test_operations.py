@@ -32,6 +32,8 @@ ADMIN_ENDPOINTS = [
     ("GET", "admin/status"),
     ("GET", "admin/metadata"),
     ("GET", "admin/versions"),
+    ("GET", "admin/events"),
+    ("GET", "admin/decisions"),
     ("GET", "admin/devices/a"),
     ("GET", "/metrics"),
     ("GET", "/dashboard"),
@@ -40,7 +42,7 @@ ADMIN_ENDPOINTS = [
     ("POST", "admin/records"),
     ("POST", "admin/rollback"),
 ]
-READ_ONLY_COUNT = 6
+READ_ONLY_COUNT = 8
 
 
 def get_problem_codes(connection):
@@ -213,7 +215,7 @@ def test_admin_endpoints_refuse_missing_wrong_and_revoked_credentials(start_clus
         ]
 
     count, admin_token = len(ADMIN_ENDPOINTS), connection.admin_token
-    assert get_statuses(admin_token) == [200] * 7 + [400] * 3
+    assert get_statuses(admin_token) == [200] * 9 + [400] * 3
     assert get_statuses(None) == get_statuses(admin_token[:-4] + "0000") == [401] * count
     assert get_statuses(connection.get_device_token("a")) == [403] * count
     assert get_statuses(connection.gateway_token) == [403] * count

@@ -27,17 +27,17 @@ def open_device(connection, device_id, urls=None):
     )
 
 
-def upload_constant(connection, device_id, value=0.01, base=None):
+def upload_constant(connection, device_id, value=0.01, base=None, **options):
     """Upload a constant update on `base`, by default the current version. Return its receipt."""
     with open_device(connection, device_id) as device:
         base = base or device.check_in()
         delta = np.full(base.length // 4, value, np.float32)
-        return device.upload_update(base, delta, sample_count=1)
+        return device.upload_update(base, delta, sample_count=1, **options)
 
 
-def upload_and_resolve(connection, device_id, value=0.01):
+def upload_and_resolve(connection, device_id, value=0.01, **options):
     """Upload a constant update on the current version, and return its final receipt."""
-    base_version = upload_constant(connection, device_id, value).base_version
+    base_version = upload_constant(connection, device_id, value, **options).base_version
     with open_device(connection, device_id) as device:
         wait_until(lambda: device.get_receipt(base_version).status != "pending")
         return device.get_receipt(base_version)

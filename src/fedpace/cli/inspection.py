@@ -1,31 +1,36 @@
-"""`fedpace status`, `versions`, `receipt` and `lineage`."""
+"""`fedpace status`, `versions`, `events`, `decisions`, `receipt` and `lineage`."""
 
 import asyncio
-from typing import TYPE_CHECKING, Annotated
+from collections.abc import Callable, Sequence
+from typing import TYPE_CHECKING, Annotated, TypeVar
 
 import typer
 
 from fedpace.cli.options import InstallationArgument, JsonOption
-from fedpace.cli.output import format_time, print_json, print_table
+from fedpace.cli.output import print_json, print_table
+from fedpace.server.monitoring import tables
 
 if TYPE_CHECKING:
     from fedpace.history.lineage import LineageStep
     from fedpace.protocol.admin_messages import ClusterStatus
+    from fedpace.protocol.quality_status import QualityStatus
     from fedpace.protocol.scheduling_status import SchedulingStatus
 
 _CountOption = Annotated[int, typer.Option(min=1, max=1000, help="The most rows to show.")]
-_DIGEST_DIGITS = 12
+_Item = TypeVar("_Item")
 
 
 def register_commands(app: typer.Typer) -> None:
     app.command("status")(show_status)
     app.command("versions")(list_versions)
+    app.command("events")(list_events)
+    app.command("decisions")(list_decisions)
     app.command("receipt")(show_receipts)
     app.command("lineage")(show_lineage)
 
 
 def show_status(directory: InstallationArgument, as_json: JsonOption = False) -> None:
-    """Show quorum, publication, the buffer, refusals, every node, and any problem."""
+    """Show the model's quality, publication, refusals, every node, and any problem."""
     from fedpace.deployment.sources import call_admin_api
 
     status = call_admin_api(directory, lambda client: client.get_status(), read_only=True)
@@ -41,7 +46,7 @@ def list_versions(
     last: Annotated[int | None, typer.Option(min=0, help="The newest version to show.")] = None,
     as_json: JsonOption = False,
 ) -> None:
-    """List published versions, newest first."""
+    """List published versions with their losses, newest first."""
     from fedpace.deployment.sources import call_admin_api
 
     versions = call_admin_api(
@@ -50,19 +55,27 @@ def list_versions(
     if as_json:
         print_json(versions)
         return
-    print_table(
-        {
-            "version": item.version,
-            "published (UTC)": format_time(item.time_seconds),
-            "applied": item.applied_count,
-            "rejected": item.rejected_count,
-            "digest": item.digest[:_DIGEST_DIGITS],
-            "loss": (item.scores or {}).get("loss"),
-            "offered": item.is_accepted,
-            "restores": item.restored_version,
-        }
-        for item in versions
-    )
+    print_table(map(tables.build_version_row, versions))
+
+
+def list_events(
+    directory: InstallationArgument, count: _CountOption = 50, as_json: JsonOption = False
+) -> None:
+    """List rollbacks, changes of settings, pauses, starts and publishers, newest first."""
+    from fedpace.deployment.sources import call_admin_api
+
+    events = call_admin_api(directory, lambda client: client.list_events(), read_only=True)
+    _print_list(events, tables.build_event_row, count, "events", as_json)
+
+
+def list_decisions(
+    directory: InstallationArgument, count: _CountOption = 20, as_json: JsonOption = False
+) -> None:
+    """List the validation gate's decisions, newest first."""
+    from fedpace.deployment.sources import call_admin_api
+
+    decisions = call_admin_api(directory, lambda client: client.list_decisions(), read_only=True)
+    _print_list(decisions, tables.build_decision_row, count, "decisions", as_json)
 
 
 def show_receipts(
@@ -80,29 +93,19 @@ def show_receipts(
     if as_json:
         print_json(report)
         return
-    typer.echo("Acknowledged updates:" if report.receipts else "No acknowledged update.")
-    print_table(
-        {
-            "base version": item.base_version,
-            "status": item.status,
-            "in version": item.version,
-            "staleness": item.staleness,
-            "weight": item.weight,
-            "reason": item.reason,
-            "digest": item.digest[:_DIGEST_DIGITS],
-        }
-        for item in report.receipts
+    last_upload = ""
+    if report.last_upload_seconds is not None:
+        last_upload = f", the last at {tables.format_time(report.last_upload_seconds)} UTC"
+    typer.echo(
+        f"Acknowledged updates{last_upload}:" if report.receipts else "No acknowledged update."
     )
+    print_table(map(tables.build_receipt_row, report.receipts))
+    if report.has_more_receipts:
+        typer.echo(f"Showing the latest {len(report.receipts):,} updates; use --count for more.")
     typer.echo("Recent refusals:" if report.refusals else "No recent refusal on any running node.")
-    print_table(
-        {
-            "time (UTC)": format_time(item.time_seconds),
-            "node": item.node,
-            "base version": item.base_version,
-            "reason": item.reason,
-        }
-        for item in report.refusals
-    )
+    print_table(map(tables.build_refusal_row, report.refusals))
+    if report.has_more_refusals:
+        typer.echo(f"Showing the latest {len(report.refusals):,} refusals; use --count for more.")
 
 
 def show_lineage(
@@ -114,7 +117,8 @@ def show_lineage(
     """Show the updates that a version applied or rejected: outliers, then the heaviest."""
     from fedpace.deployment.sources import open_history
     from fedpace.history.lineage import find_lineage
-    from fedpace.history.outliers import OUTLIER_NORM_RATIO, rank_updates
+    from fedpace.history.outliers import rank_updates
+    from fedpace.ledger.timeline.outliers import OUTLIER_NORM_RATIO
 
     async def read_lineage() -> "LineageStep":
         async with open_history(directory) as source:
@@ -129,14 +133,15 @@ def show_lineage(
         if summary.restored_version is not None:
             origin = f"restores version {summary.restored_version}"
         typer.echo(
-            f"Version {version} ({origin}), published {format_time(summary.time_seconds)} UTC: "
+            f"Version {version} ({origin}), published "
+            f"{tables.format_time(summary.time_seconds)} UTC: "
             f"{summary.applied_count:,} applied, {summary.rejected_count:,} rejected"
         )
     ranked = rank_updates(step.updates)
     if outlier_count := sum(item.is_outlier for item in ranked):
         typer.echo(
             f"Outliers, listed first: {outlier_count:,}, whose norm differs from the median by a "
-            f"factor of {OUTLIER_NORM_RATIO:g} or more"
+            f"factor of {OUTLIER_NORM_RATIO:g} or more, or is large and has no weight"
         )
     print_table(
         {
@@ -149,10 +154,43 @@ def show_lineage(
             "samples": item.sample_count,
             "reason": item.reason,
         }
-        for item, norm_ratio in ranked[:count]
+        for item, norm_ratio, _ in ranked[:count]
     )
     if len(ranked) > count:
         typer.echo(f"Showing {count:,} of {len(ranked):,} updates; use --count or --json for more.")
+
+
+def _print_list(
+    items: Sequence[_Item],
+    build_row: Callable[[_Item], tables.Row],
+    count: int,
+    noun: str,
+    as_json: bool,
+) -> None:
+    if as_json:
+        print_json(items[:count])
+        return
+    print_table(map(build_row, items[:count]))
+    if not items:
+        typer.echo(f"No {noun}.")
+    elif len(items) > count:
+        typer.echo(f"Showing {count:,} of {len(items):,} {noun}; use --count for more.")
+
+
+def _describe_quality(quality: "QualityStatus") -> dict[str, str]:
+    served = quality.served
+    lines = {
+        "loss": f"{served.loss:.4g}, {tables.describe_estimate(served)}" if served else "none yet",
+        "by group": ", ".join(f"{name} {item.loss:.4g}" for name, item in quality.groups.items()),
+        "trend": f"{quality.trend}: {quality.explanation}",
+        "gate": quality.gate_explanation,
+    }
+    if quality.abnormal_devices:
+        lines["abnormal"] = (
+            f"{quality.abnormal_share:.1%} of the recent updates; `--json` names "
+            f"{len(quality.abnormal_devices)} devices"
+        )
+    return {label: text for label, text in lines.items() if text}
 
 
 def _describe_scheduling(status: "SchedulingStatus") -> dict[str, str]:
@@ -186,6 +224,7 @@ def _print_status(status: "ClusterStatus") -> None:
         "publisher": status.publisher or "none",
         "version": f"{status.version}, {status.version_age_seconds:,.1f} s old; "
         f"inference version {status.inference_version}",
+        **(_describe_quality(status.quality) if status.quality else {}),
         "buffer": f"{status.pending_count:,} of {status.buffer_size:,}",
         "staleness": f"{staleness}; bound {status.max_staleness}",
         "updates": format_counts(status.outcome_counts),

@@ -27,6 +27,7 @@ from fedpace.ledger.records import (
 )
 from fedpace.ledger.settings import Settings
 from fedpace.ledger.state import Metadata
+from fedpace.ledger.timeline.state import Event
 from fedpace.protocol.admin_messages import (
     ClusterStatus,
     DeviceReport,
@@ -35,6 +36,7 @@ from fedpace.protocol.admin_messages import (
     VersionReport,
 )
 from fedpace.protocol.messages import validate_device_id
+from fedpace.protocol.quality_status import DecisionReport
 
 _Result = TypeVar("_Result")
 
@@ -113,6 +115,12 @@ class AdminClient:
     async def list_versions(self, count: int, last_version: int | None) -> list[VersionReport]:
         query = f"count={count}" + ("" if last_version is None else f"&last={last_version}")
         return await self.request_json("GET", f"versions?{query}", list[VersionReport])
+
+    async def list_events(self) -> list[Event]:
+        return await self.request_json("GET", "events", list[Event])
+
+    async def list_decisions(self) -> list[DecisionReport]:
+        return await self.request_json("GET", "decisions", list[DecisionReport])
 
     async def get_device_report(self, device_id: str, count: int) -> DeviceReport:
         validate_device_id(device_id)

@@ -8,16 +8,15 @@ import msgspec
 import numpy as np
 
 from fedpace.errors import InputError
+from fedpace.history.device_names import DeviceIds, get_device_ids, read_device_ids
 from fedpace.history.reader import (
     HistorySource,
-    read_sealed_records,
     read_sealed_state,
     replay_record,
 )
 from fedpace.ledger import records
 from fedpace.ledger.machine import decode_resolutions
 from fedpace.ledger.records import Record, Seal, VersionEntry
-from fedpace.ledger.segments import get_record_sequence, list_segments
 from fedpace.ledger.state import LedgerState
 from fedpace.ledger.updates import Outcome, UpdateNumbers
 from fedpace.policy.interface import PolicySpec
@@ -68,21 +67,17 @@ class LineageStep(NamedTuple):
     updates: list[UpdateSummary]
 
 
-# The device identifier of each payload offset, by the segment's identifier.
-_DeviceIds = dict[int, dict[int, str]]
-
-
 async def trace_lineage(
     source: HistorySource, start_seal: Seal
 ) -> AsyncGenerator[LineageStep, None]:
     state = await read_sealed_state(source.read_extent, start_seal)
-    device_ids = await _read_pending_device_ids(source, state)
+    device_ids = await read_device_ids(source, state.metadata.segments)
     yield LineageStep(start_seal.sequence, None, _summarize_version(state), [])
     async for sequence, record in source.read_records(state):
         previous_version, numbers = state.metadata.version, np.empty(0, np.int64)
         match record:
             case records.SegmentRecord() | records.BatchRecord():
-                device_ids |= _get_device_ids(record, sequence)
+                device_ids |= get_device_ids(record, sequence)
             case records.PublicationRecord():
                 numbers = decode_resolutions(record)[0]
             case records.RollbackRecord() | records.RestoreRecord():
@@ -112,31 +107,6 @@ async def find_lineage(source: HistorySource, version: int) -> LineageStep:
     )
 
 
-async def _read_pending_device_ids(source: HistorySource, state: LedgerState) -> _DeviceIds:
-    sequences = set(map(get_record_sequence, state.metadata.segments))
-    device_ids: _DeviceIds = {}
-    if not sequences:
-        return {}
-    async for seal in source.open_seal_index().iterate_seals_after(min(sequences) - 1):
-        for sequence, record in await read_sealed_records(source.read_extent, seal):
-            if sequence in sequences and isinstance(
-                record, records.SegmentRecord | records.BatchRecord
-            ):
-                device_ids |= _get_device_ids(record, sequence)
-        if seal.sequence >= state.metadata.sequence:
-            break
-    return device_ids
-
-
-def _get_device_ids(
-    record: records.SegmentRecord | records.BatchRecord, sequence: int
-) -> _DeviceIds:
-    return {
-        segment_id: {header.offset: header.device_id for header in headers}
-        for segment_id, (_, headers) in list_segments(record, sequence).items()
-    }
-
-
 def _summarize_version(state: LedgerState) -> VersionSummary:
     entry: VersionEntry = state.get_current_entry()
     return VersionSummary(
@@ -153,7 +123,7 @@ def _summarize_version(state: LedgerState) -> VersionSummary:
 
 
 def _summarize_updates(
-    state: LedgerState, numbers: UpdateNumbers, device_ids: _DeviceIds
+    state: LedgerState, numbers: UpdateNumbers, device_ids: DeviceIds
 ) -> list[UpdateSummary]:
     rows, summaries = state.updates.copy_rows(numbers), []
     for values in rows.tolist():

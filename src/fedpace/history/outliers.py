@@ -1,22 +1,22 @@
-"""Finds the updates of one version whose size suggests a faulty device."""
+"""Orders the updates of one version so that those of faulty devices come first."""
 
-import math
-import statistics
 from collections.abc import Sequence
 from typing import NamedTuple
 
-from fedpace.history.lineage import UpdateSummary
+import numpy as np
 
-OUTLIER_NORM_RATIO = 10.0
+from fedpace.history.lineage import UpdateSummary
+from fedpace.ledger.timeline.outliers import (
+    OUTLIER_NORM_RATIO,
+    compute_norm_ratios,
+    find_abnormal_updates,
+)
 
 
 class RankedUpdate(NamedTuple):
     update: UpdateSummary
     norm_ratio: float  # To the median of the version's norms above 0.
-
-    @property
-    def is_outlier(self) -> bool:
-        return not 1 / OUTLIER_NORM_RATIO < self.norm_ratio < OUTLIER_NORM_RATIO
+    is_outlier: bool
 
 
 def rank_updates(updates: Sequence[UpdateSummary]) -> list[RankedUpdate]:
@@ -24,10 +24,13 @@ def rank_updates(updates: Sequence[UpdateSummary]) -> list[RankedUpdate]:
 
     A policy clips a large update by giving it a low weight, so weight alone would rank it last.
     """
-    median_norm = statistics.median([item.norm for item in updates if item.norm] or [math.inf])
-    ranked = [RankedUpdate(item, item.norm / median_norm) for item in updates]
+    norms = np.array([item.norm for item in updates])
+    weights = np.array([item.weight for item in updates], np.float64)  # NaN if it was rejected.
+    ratios, is_applied = compute_norm_ratios(norms, norms), ~np.isnan(weights)
+    is_outlier = (ratios >= OUTLIER_NORM_RATIO) | (ratios <= 1 / OUTLIER_NORM_RATIO)
+    is_outlier[is_applied] |= find_abnormal_updates(ratios[is_applied], weights[is_applied])
     return sorted(
-        ranked,
+        map(RankedUpdate, updates, ratios.tolist(), is_outlier.tolist()),
         key=lambda item: (
             (0, -item.norm_ratio) if item.is_outlier else (1, -(item.update.weight or 0))
         ),

@@ -3,6 +3,7 @@
 import msgspec
 
 from fedpace.protocol.messages import Receipt
+from fedpace.protocol.quality_status import DecisionReport, LossEstimate, QualityStatus
 from fedpace.protocol.reasons import Reason
 from fedpace.protocol.scheduling_status import SchedulingStatus
 from fedpace.protocol.storage_status import StorageStatus
@@ -40,6 +41,7 @@ class NodeStatus(msgspec.Struct, kw_only=True):
     spool_bytes: int
     etcd_database_bytes: int | None
     storage: StorageStatus
+    first_incarnation: int = 0  # Of the process that the counts belong to.
 
 
 class StalenessSummary(msgspec.Struct, frozen=True):
@@ -69,9 +71,10 @@ class ClusterStatus(msgspec.Struct, kw_only=True):
     max_staleness: int
     staleness: StalenessSummary | None
     outcome_counts: dict[str, int]
-    refusal_counts: dict[Reason, int]  # Summed over the nodes that answered.
+    refusal_counts: dict[Reason, int]  # Over all nodes, and their restarts.
     nodes: dict[str, NodeStatus | None]  # None: the node did not answer.
     scheduling: SchedulingStatus | None = None  # None: the node runs release 0.1.0.
+    quality: QualityStatus | None = None  # Likewise.
 
 
 class RecentRefusal(msgspec.Struct, frozen=True, gc=False):
@@ -82,12 +85,23 @@ class RecentRefusal(msgspec.Struct, frozen=True, gc=False):
     reason: Reason
 
 
+class ReceiptReport(Receipt, frozen=True):
+    """The times are those at which `base_version` and `version` were published."""
+
+    base_time_seconds: float | None = None
+    resolution_time_seconds: float | None = None
+    rolled_back_by: int | None = None  # The rollback that undid the version that applied it.
+
+
 class DeviceReport(msgspec.Struct, frozen=True):
     """Newest first. `refusals` is best effort: each node keeps its last 20,000 in memory."""
 
     device_id: str
-    receipts: list[Receipt]
+    receipts: list[ReceiptReport]
     refusals: list[RecentRefusal]
+    last_upload_seconds: float | None = None
+    has_more_receipts: bool = False
+    has_more_refusals: bool = False
 
 
 class VersionReport(msgspec.Struct, frozen=True):
@@ -99,7 +113,11 @@ class VersionReport(msgspec.Struct, frozen=True):
     rejected_count: int
     restored_version: int | None
     scores: dict[str, float] | None  # None: not evaluated, or too long ago.
-    is_accepted: bool | None
+    is_accepted: bool | None  # By the evaluation hook.
+    loss: LossEstimate | None = None
+    decision: DecisionReport | None = None  # None: it had no trial, or too long ago.
+    is_served: bool = False
+    rolled_back_by: int | None = None  # The rollback after which the model no longer includes it.
 
 
 class RollbackRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

@@ -1,10 +1,10 @@
-"""Recent activity, for status, metrics and the dashboard. Bounded, and lost at a restart."""
+"""This process's recent activity, for status and metrics. Bounded, and lost at a restart."""
 
 from bisect import bisect_right
 from collections import Counter, deque
-from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 from prometheus_client import Histogram
 
 from fedpace.ledger.records import VersionEntry
@@ -17,16 +17,7 @@ from fedpace.protocol.reasons import HTTP_STATUS, RETRYABLE_STATUSES, Reason
 # Holds a whole reconnect burst of 15,000 refusals.
 _RECENT_REFUSAL_COUNT = 20_000
 _RECENT_UPDATE_COUNT = 50_000
-_RECENT_VERSION_COUNT = 2000
 _DELAY_BOUNDS = list(DELAY_BUCKETS.values())
-_UPDATE_DTYPE = np.dtype(
-    [("staleness", "<i8"), ("delay_bucket", "u1"), ("weight", "<f4"), ("is_applied", "?")]
-)
-
-
-class ReportedLoss(NamedTuple):
-    version: int
-    mean_loss: float
 
 
 class Activity:
@@ -36,18 +27,17 @@ class Activity:
         self.worker_restart_count = 0
         self.delay_refusal_counts = [0] * len(_DELAY_BOUNDS)
         self.recent_refusals: deque[RecentRefusal] = deque(maxlen=_RECENT_REFUSAL_COUNT)
-        self.reported_losses: deque[ReportedLoss] = deque(maxlen=_RECENT_VERSION_COUNT)
         self.admission = JobAdmission()
         self.commit_seconds = Histogram(
             "fedpace_segment_commit_seconds",
             "Time to store a batch of uploads and apply its record.",
             registry=None,
         )
-        self._updates = np.zeros(_RECENT_UPDATE_COUNT, _UPDATE_DTYPE)  # A ring buffer.
+        self._staleness = np.zeros(_RECENT_UPDATE_COUNT, np.int64)  # A ring buffer.
         self._update_count = 0
 
-    def get_recent_updates(self) -> Rows:
-        return self._updates[: self._update_count]
+    def get_recent_staleness(self) -> NDArray[np.int64]:
+        return self._staleness[: self._update_count]
 
     def record_refused_connection(self) -> None:
         self.refusal_counts[Reason.OVERLOADED] += 1
@@ -60,13 +50,8 @@ class Activity:
 
     def record_publication(self, entry: VersionEntry, rows: Rows) -> None:
         """`rows` are the updates that `entry` resolved."""
-        rows = rows[-_RECENT_UPDATE_COUNT:]
-        indexes = (self._update_count + np.arange(len(rows))) % _RECENT_UPDATE_COUNT
-        updates = self._updates
-        updates["staleness"][indexes] = entry.version - 1 - rows["base_version"]
-        updates["delay_bucket"][indexes] = np.digitize(rows["delay_seconds"], _DELAY_BOUNDS)
-        updates["weight"][indexes] = rows["weight"]
-        updates["is_applied"][indexes] = rows["outcome"] == Outcome.APPLIED.value
-        self._update_count += len(rows)
-        if len(losses := rows["training_loss"][np.isfinite(rows["training_loss"])]):
-            self.reported_losses.append(ReportedLoss(entry.version, float(losses.mean())))
+        applied = rows["base_version"][rows["outcome"] == Outcome.APPLIED.value]
+        base_versions = applied[-_RECENT_UPDATE_COUNT:]
+        indexes = (self._update_count + np.arange(len(base_versions))) % _RECENT_UPDATE_COUNT
+        self._staleness[indexes] = entry.version - 1 - base_versions
+        self._update_count += len(base_versions)

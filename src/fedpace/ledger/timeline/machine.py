@@ -20,7 +20,7 @@ HARMFUL_REASONS = (DecisionReason.WORSE, DecisionReason.GROUP_WORSE)
 
 def start_timeline(metadata: Metadata) -> None:
     """Begin the timeline at an upgrade, with the last rollback if it is still a base version."""
-    timeline = metadata.timeline = Timeline(decision_count=metadata.validation.decision_count)
+    timeline = metadata.timeline = Timeline()
     # Which older entries are in memory depends on when this node applied the last seal.
     entry = metadata.versions.get(metadata.minimum_base_version)
     if entry is not None and entry.restored_version is not None:
@@ -79,11 +79,11 @@ def observe_record(
             append_event(timeline.events, event)
         case RefusalRecord():
             _add_refusals(metadata, timeline, record)
-    gate = metadata.validation
-    for decision in list_decisions(gate, timeline.decision_count, gate.decision_count):
+    gate, counts = metadata.validation, timeline.decision_counts
+    for decision in list_decisions(gate, sum(counts.values()), gate.decision_count):
+        counts[decision.reason.value] = counts.get(decision.reason.value, 0) + 1
         if decision.report_count:
             _add_decision(metadata, timeline, decision)
-    timeline.decision_count = gate.decision_count
 
 
 def count_unlogged_refusals(

@@ -6,6 +6,7 @@ from numpy.typing import NDArray
 from fedpace.model.arithmetic import Float64Array
 
 OUTLIER_NORM_RATIO = 10.0
+ABSURD_LOSS_RATIO = 100.0  # A loss above this multiple of the median magnitude is discarded.
 # A device with few rows or a short deadline has small updates. One this small did not train.
 _EMPTY_NORM_RATIO = 0.001
 # The policy has found an update abnormal if it is large, and has next to no weight.

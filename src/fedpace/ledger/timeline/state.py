@@ -128,7 +128,7 @@ class Timeline(msgspec.Struct, forbid_unknown_fields=True):
     # Of the latest applied updates. They are the reference for a version that has few.
     recent_losses: list[float] = []
     recent_norms: list[float] = []
-    decision_count: int = 0  # The gate's decisions that `periods` hold.
+    decision_counts: dict[str, int] = {}  # All of the gate's decisions, by reason.
     refusal_counts: dict[str, int] = {}  # By reason, over all nodes and their restarts.
     refusal_records: dict[str, RefusalRecord] = {}  # The last one of each member.
 

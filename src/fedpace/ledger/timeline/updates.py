@@ -5,6 +5,7 @@ from numpy.typing import NDArray
 
 from fedpace.ledger.rows import Rows
 from fedpace.ledger.timeline.outliers import (
+    ABSURD_LOSS_RATIO,
     compute_norm_ratios,
     find_abnormal_updates,
     get_lower_median,
@@ -17,8 +18,7 @@ MAX_SUSPECT_COUNT = 100
 # Among fewer values, the absurd one cannot be told from the others.
 _MINIMUM_REFERENCE_COUNT = 3
 _REFERENCE_COUNT = 32
-# As multiples of the median magnitude: a loss is discarded above the first, and cut to the second.
-_ABSURD_LOSS_RATIO, _MAX_LOSS_RATIO = 100.0, 10.0
+_MAX_LOSS_RATIO = 10.0  # A loss is cut to this multiple of the median magnitude.
 _MAX_NORM_RATIO = 1e30
 _DELAY_BOUNDS = np.array(list(DELAY_BUCKETS.values()))
 
@@ -32,7 +32,7 @@ def sum_speeds(
     losses = np.where(has_loss, rows["training_loss"], 0.0)
     magnitudes = _extend_reference(timeline.recent_losses, np.abs(losses[has_loss]))
     scale = get_lower_median(magnitudes)
-    has_loss &= np.abs(losses) <= _ABSURD_LOSS_RATIO * scale
+    has_loss &= np.abs(losses) <= ABSURD_LOSS_RATIO * scale
     has_loss &= len(magnitudes) >= _MINIMUM_REFERENCE_COUNT
     losses = has_loss * losses.clip(-_MAX_LOSS_RATIO * scale, _MAX_LOSS_RATIO * scale)
     columns = [is_applied, ~is_applied, is_applied * rows["weight"], has_loss, losses, losses**2]

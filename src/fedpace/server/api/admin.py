@@ -58,7 +58,7 @@ class AdminApi:
         state = self._replica.state
         versions = {state.version: state.get_current_entry()}
         metadata = msgspec.structs.replace(
-            state.metadata, versions=versions, segments={}, seals=[], evaluations=[]
+            state.metadata, versions=versions, segments={}, seals=[], evaluations=[], timeline=None
         )
         return build_json_response(records.convert_to_oldest_format(metadata)[1])
 

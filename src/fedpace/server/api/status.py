@@ -1,21 +1,41 @@
-"""Readiness, health, status, metrics and the dashboard. All but readiness need no quorum."""
+"""The read-only endpoints. Health, status, metrics and the dashboard need no quorum."""
+
+from urllib.parse import parse_qsl
 
 from prometheus_client import CONTENT_TYPE_LATEST
 
 from fedpace.errors import UnavailableError
+from fedpace.ledger.validation.history import list_trial_summaries
+from fedpace.server.api.admin import authorize_administrator
 from fedpace.server.http.routing import Route, get_model_prefix
-from fedpace.server.monitoring.dashboard import CONTENT_SECURITY_POLICY, render_dashboard
+from fedpace.server.monitoring.dashboard import (
+    answer_query,
+    get_content_security_policy,
+    render_dashboard,
+)
+from fedpace.server.monitoring.gate import build_decision_report
+from fedpace.server.monitoring.losses import get_timeline
 from fedpace.server.monitoring.metrics import render_metrics
 from fedpace.server.monitoring.problems import BLOCKING_CODES
+from fedpace.server.monitoring.reports import ReportCollector
 from fedpace.server.monitoring.status import StatusCollector
 from fedpace.server.services import Services
-from fedpace.transport.http.messages import Request, Response, build_json_response, build_response
+from fedpace.transport.http.messages import (
+    Request,
+    Response,
+    build_json_response,
+    build_response,
+    parse_integer,
+)
+
+_DEFAULT_COUNT = 20
+_MAX_COUNT = 1000
 
 
 class StatusApi:
     def __init__(self, services: Services) -> None:
         self._services, self._replica = services, services.replica
-        self._collector = StatusCollector(services)
+        self._collector, self._reports = StatusCollector(services), ReportCollector(services)
 
     def get_routes(self) -> list[Route]:
         prefix = get_model_prefix(self._replica.state.model_name)
@@ -25,6 +45,10 @@ class StatusApi:
             Route("metrics", "/metrics", {"GET": self._get_metrics}),
             Route("dashboard", "/(?:dashboard)?", {"GET": self._get_dashboard}),
             Route("status", f"{prefix}/admin/status", {"GET": self._get_status}),
+            Route("versions", f"{prefix}/admin/versions", {"GET": self._list_versions}),
+            Route("events", f"{prefix}/admin/events", {"GET": self._list_events}),
+            Route("decisions", f"{prefix}/admin/decisions", {"GET": self._list_decisions}),
+            Route("device", f"{prefix}/admin/devices/(.*)", {"GET": self._get_device_report}),
         ]
 
     async def _get_readiness(self, request: Request) -> Response:
@@ -50,21 +74,53 @@ class StatusApi:
     async def _get_metrics(self, request: Request) -> Response:
         self._authorize_request(request)
         node, problems = await self._collector.collect_node_status()
+        quality, quality_problems = await self._collector.quality.collect_quality()
         content = render_metrics(
-            self._services, node, problems, self._collector.summarize_staleness()
+            self._services,
+            node,
+            [*problems, *quality_problems],
+            self._collector.summarize_staleness(),
+            quality,
         )
         return build_response(CONTENT_TYPE_LATEST, content)
 
     async def _get_dashboard(self, request: Request) -> Response:
         self._authorize_request(request)
+        query = await answer_query(request.query_string, self._reports)
         status = await self._collector.collect_cluster_status()
-        evaluations = self._replica.state.evaluations
-        page = render_dashboard(status, self._services.activity, evaluations)
+        page = render_dashboard(status, self._replica.state, query, self._replica.clock.get_time())
         response = build_response("text/html; charset=utf-8", page.encode())
-        response.headers.append(("content-security-policy", CONTENT_SECURITY_POLICY))
+        response.headers.append(("content-security-policy", get_content_security_policy()))
+        response.headers.append(("cache-control", "no-store"))
         return response
+
+    async def _list_versions(self, request: Request) -> Response:
+        """Return up to `count` versions, newest first, from the query's `last` down."""
+        await authorize_administrator(self._services, request, read_only=True)
+        text = dict(parse_qsl(request.query_string)).get("last", str(self._replica.state.version))
+        last_version, count = parse_integer("last", text), _parse_count(request)
+        return build_json_response(await self._reports.list_versions(last_version, count))
+
+    async def _list_events(self, request: Request) -> Response:
+        await authorize_administrator(self._services, request, read_only=True)
+        return build_json_response(get_timeline(self._replica.state).events[::-1])
+
+    async def _list_decisions(self, request: Request) -> Response:
+        await authorize_administrator(self._services, request, read_only=True)
+        summaries = list_trial_summaries(self._replica.state.validation)
+        return build_json_response(list(map(build_decision_report, reversed(summaries))))
+
+    async def _get_device_report(self, request: Request, device_id: str) -> Response:
+        await authorize_administrator(self._services, request, read_only=True)
+        count = _parse_count(request)
+        return build_json_response(await self._reports.collect_device_report(device_id, count))
 
     def _authorize_request(self, request: Request) -> None:
         self._services.authenticator.authorize_administrator(
             self._replica.state.metadata, request.headers.get("authorization"), read_only=True
         )
+
+
+def _parse_count(request: Request) -> int:
+    text = dict(parse_qsl(request.query_string)).get("count", str(_DEFAULT_COUNT))
+    return parse_integer("count", text, _MAX_COUNT)

@@ -1,58 +1,108 @@
-"""The read-only dashboard: one HTML page with inline SVG, no script and no external asset."""
+"""The read-only dashboard: one HTML page with inline SVG and script, and no external asset."""
 
-from collections.abc import Sequence
+import base64
+import hashlib
+from collections.abc import Callable, Mapping, Sequence
+from dataclasses import dataclass
 from functools import cache
-from typing import NamedTuple
+from importlib.resources import files
+from typing import Any
+from urllib.parse import parse_qsl, urlencode
 
 import jinja2
-import numpy as np
 
-from fedpace.ledger.records import LOSS_NAME, EvaluationRecord
-from fedpace.ledger.rows import Rows
-from fedpace.protocol.admin_messages import DELAY_BUCKETS, ClusterStatus
-from fedpace.server.activity import Activity
+from fedpace.errors import FedpaceError, InputError
+from fedpace.ledger.records import Member
+from fedpace.ledger.state import LedgerState
+from fedpace.ledger.timeline.periods import merge_periods
+from fedpace.ledger.timeline.state import Period
+from fedpace.protocol.admin_messages import (
+    DELAY_BUCKETS,
+    ClusterStatus,
+    DeviceReport,
+    VersionReport,
+)
+from fedpace.server.monitoring import tables
+from fedpace.server.monitoring.chart import build_chart
+from fedpace.server.monitoring.losses import get_timeline
+from fedpace.server.monitoring.reports import ReportCollector
+from fedpace.transport.http.messages import parse_integer, shorten_text
 
-CONTENT_SECURITY_POLICY = "default-src 'none'; style-src 'unsafe-inline'"
+_RANGE_SECONDS = {"hour": 3600.0, "day": 86_400.0, "week": 604_800.0, "all": float("inf")}
+_ROW_COUNT = 10
 
 
-class _Chart(NamedTuple):
-    """Coordinates run from 0 to 100, with y pointing down."""
+@dataclass
+class Query:
+    """What the page's address asks for, and the answers to its lookups."""
 
-    title: str
-    points: list[tuple[float, float]]
-    held_back_points: list[tuple[float, float]]
-    version_range: tuple[int, int]
-    loss_range: tuple[float, float]
-    is_logarithmic: bool
+    parameters: dict[str, str]
+    errors: list[str]
+    device: DeviceReport | None = None
+    version: VersionReport | None = None
+
+    def build_link(self, **changes: object) -> str:
+        return "?" + urlencode(self.parameters | changes)
 
 
-class _SpeedRow(NamedTuple):
-    label: str
-    applied_count: int
-    update_share: float
-    weight_share: float
-    rejected_count: int
-    refused_count: int
+async def answer_query(query_string: str, reports: ReportCollector) -> Query:
+    """A lookup that fails becomes a message, so that the rest of the page still shows."""
+    fields = dict(parse_qsl(query_string))
+    query = Query({key: fields[key] for key in ("range", "device", "version") if key in fields}, [])
+    if (name := fields.get("range", "all")) not in _RANGE_SECONDS:
+        raise InputError(f"range must be one of {list(_RANGE_SECONDS)}, got {shorten_text(name)}")
+    try:
+        if device_id := fields.get("device"):
+            query.device = await reports.collect_device_report(device_id, _ROW_COUNT)
+    except FedpaceError as error:
+        query.errors.append(str(error))
+    try:
+        if text := fields.get("version", "").strip():
+            version = parse_integer("version", text)
+            (report,) = await reports.list_versions(version, 1)
+            if report.version != version:
+                raise InputError(f"version={version} was not published")
+            query.version = report
+    except FedpaceError as error:
+        query.errors.append(str(error))
+    return query
+
+
+@cache
+def get_content_security_policy() -> str:
+    digest = base64.b64encode(hashlib.sha256(_load_script().encode()).digest()).decode()
+    return (
+        f"default-src 'none'; style-src 'unsafe-inline'; script-src 'sha256-{digest}'; "
+        "connect-src 'self'; form-action 'self'"
+    )
 
 
 def render_dashboard(
-    status: ClusterStatus, activity: Activity, evaluations: Sequence[EvaluationRecord]
+    status: ClusterStatus, state: LedgerState, query: Query, now_seconds: float
 ) -> str:
-    updates = activity.get_recent_updates()
-    scored = [item for item in evaluations if LOSS_NAME in item.scores]
-    if scored:
-        series = [(item.version, item.scores[LOSS_NAME], item.is_accepted) for item in scored]
-        chart = _build_chart("Held-out loss", series)
-    else:
-        series = [(version, loss, True) for version, loss in activity.reported_losses]
-        chart = _build_chart("Mean training loss that devices report", series)
+    timeline, range_name = get_timeline(state), query.parameters.get("range", "all")
+    start_seconds = now_seconds - _RANGE_SECONDS[range_name]
+    periods = [item for item in timeline.periods if item.end_seconds >= start_seconds]
+    total = merge_periods(periods) if periods else None
     return _load_template().render(
         status=status,
-        chart=chart,
-        staleness_counts=_count_staleness(updates),
-        speed_rows=_build_speed_rows(status, updates),
-        recent_count=len(updates),
+        quality=status.quality,
+        query=query,
+        now_seconds=now_seconds,
+        range_name=range_name,
+        range_names=list(_RANGE_SECONDS),
+        chart=build_chart(periods, timeline.events),
+        events=timeline.events[::-1],
+        total=total,
+        staleness_counts=_label_staleness(total.staleness_counts if total else {}),
+        speed_rows=_build_speed_rows(total) if total else [],
+        node_links={name: _build_node_link(member) for name, member in state.members.items()},
     )
+
+
+@cache
+def _load_script() -> str:
+    return files(__package__).joinpath("dashboard.js").read_text(encoding="utf-8")
 
 
 @cache
@@ -62,52 +112,40 @@ def _load_template() -> jinja2.Template:
         autoescape=True,
         undefined=jinja2.StrictUndefined,
     )
-    environment.filters["count"] = "{:,}".format
+    environment.filters |= {"count": "{:,}".format, "time": tables.format_time, "rows": _build_rows}
+    environment.globals |= {"tables": tables, "script": _load_script(), "row_count": _ROW_COUNT}
     return environment.get_template("dashboard.html")
 
 
-def _build_chart(title: str, series: Sequence[tuple[int, float, bool]]) -> _Chart | None:
-    if not series:
-        return None
-    versions, losses, is_accepted = map(np.array, zip(*series, strict=True))
-    is_logarithmic = bool(losses.min() > 0)
-    heights = np.log(losses) if is_logarithmic else losses
-    horizontal = 100 * (versions - versions.min()) / (np.ptp(versions) or 1)
-    vertical = 100 * (heights.max() - heights) / (np.ptp(heights) or 1)
-    points = np.column_stack([horizontal, vertical]).round(2)
-    return _Chart(
-        title,
-        points.tolist(),
-        points[~is_accepted].tolist(),
-        (int(versions.min()), int(versions.max())),
-        (float(losses.min()), float(losses.max())),
-        is_logarithmic,
-    )
+def _build_rows(
+    items: Sequence[object], build_row: Callable[[Any], tables.Row]
+) -> list[tables.Row]:
+    return list(map(build_row, items))
 
 
-def _count_staleness(updates: Rows) -> dict[str, int]:
-    """Return the applied updates per power-of-two range of staleness."""
-    counts = np.bincount(np.frexp(updates["staleness"][updates["is_applied"]])[1]).tolist()
+def _build_node_link(member: Member) -> str:
+    """Every node has the scheme of this page."""
+    host = f"[{member.host}]" if ":" in member.host else member.host
+    return f"//{host}:{member.port}/dashboard"
+
+
+def _label_staleness(counts: Mapping[int, int]) -> dict[str, int]:
     return {
-        str(index) if index < 2 else f"{2 ** (index - 1)} to {2**index - 1}": count
-        for index, count in enumerate(counts)
+        str(index) if index < 2 else f"{2 ** (index - 1)} to {2**index - 1}": counts.get(index, 0)
+        for index in range(max(counts, default=-1) + 1)
     }
 
 
-def _build_speed_rows(status: ClusterStatus, updates: Rows) -> list[_SpeedRow]:
-    applied, rows = updates[updates["is_applied"]], []
-    for index, label in enumerate(DELAY_BUCKETS):
-        weights = applied["weight"][applied["delay_bucket"] == index]
-        row = _SpeedRow(
-            label,
-            applied_count=len(weights),
-            update_share=len(weights) / (len(applied) or 1),
-            weight_share=float(weights.sum() / (applied["weight"].sum() or 1)),
-            rejected_count=int(np.sum(updates["delay_bucket"] == index)) - len(weights),
-            refused_count=sum(
-                node.delay_refusal_counts[index] for node in status.nodes.values() if node
-            ),
-        )
-        if row.applied_count or row.rejected_count or row.refused_count:
-            rows.append(row)
-    return rows
+def _build_speed_rows(total: Period) -> list[tables.Row]:
+    labels, weight = list(DELAY_BUCKETS), sum(item.weight for item in total.speeds.values())
+    return [
+        {
+            "delay": labels[bucket],
+            "applied": f"{item.applied_count:,}",
+            "of updates": f"{item.applied_count / (total.applied_count or 1):.1%}",
+            "of weight": f"{item.weight / (weight or 1):.1%}",
+            "rejected": f"{item.rejected_count:,}",
+            "refused": f"{item.refused_count:,}",
+        }
+        for bucket, item in total.speeds.items()
+    ]

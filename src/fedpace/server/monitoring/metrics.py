@@ -1,15 +1,21 @@
-"""This node's Prometheus metrics. Labels hold fixed names only, never a device identifier."""
+"""This node's Prometheus metrics. Labels hold fixed names and cohorts, never a device's name."""
 
 from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass
+from typing import get_args
 
 import psutil
 from prometheus_client import generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 
+from fedpace.ledger.records import DecisionReason
+from fedpace.ledger.timeline.state import Timeline
+from fedpace.ledger.timeline.updates import MAX_SUSPECT_COUNT
 from fedpace.ledger.updates import Outcome
 from fedpace.protocol.admin_messages import NodeStatus, Problem, StalenessSummary
+from fedpace.protocol.quality_status import QualityStatus, Trend
 from fedpace.protocol.reasons import Reason
+from fedpace.server.monitoring.losses import get_timeline
 from fedpace.server.monitoring.scheduling import build_scheduling_metrics, summarize_scheduling
 from fedpace.server.services import Services
 
@@ -29,10 +35,12 @@ def render_metrics(
     node: NodeStatus,
     problems: list[Problem],
     staleness: StalenessSummary | None,
+    quality: QualityStatus,
 ) -> bytes:
     metrics = [
         *_build_gauges(services, node),
         *_build_labelled_metrics(services, problems, staleness),
+        *_build_quality_metrics(get_timeline(services.replica.state), quality),
         *build_scheduling_metrics(summarize_scheduling(services)),
         CounterMetricFamily(
             _PREFIX + "backpressure_seconds",
@@ -112,6 +120,37 @@ def _build_labelled_metrics(
                 ("100",): staleness.maximum,
             },
         )
+
+
+def _build_quality_metrics(timeline: Timeline, quality: QualityStatus) -> Iterator[Metric]:
+    yield _fill_metric(
+        GaugeMetricFamily(_PREFIX + "served_loss", "Of the served model.", labels=["source"]),
+        {(quality.served.source,): quality.served.loss} if quality.served else {},
+    )
+    yield _fill_metric(
+        GaugeMetricFamily(
+            _PREFIX + "group_loss", "By speed class or cohort.", labels=["source", "group"]
+        ),
+        {(item.source, name): item.loss for name, item in quality.groups.items()},
+    )
+    yield _fill_metric(
+        GaugeMetricFamily(_PREFIX + "loss_trend", "1 for the current trend.", labels=["trend"]),
+        {(trend,): trend == quality.trend for trend in get_args(Trend)},
+    )
+    yield _fill_metric(
+        CounterMetricFamily(_PREFIX + "gate_decisions", "Cluster-wide.", labels=["reason"]),
+        {(item.value,): timeline.decision_counts.get(item.value, 0) for item in DecisionReason},
+    )
+    yield CounterMetricFamily(
+        _PREFIX + "abnormal_updates",
+        "Applied updates with an abnormal norm, cluster-wide.",
+        value=sum(period.abnormal_count for period in timeline.periods),
+    )
+    yield GaugeMetricFamily(
+        _PREFIX + "abnormal_devices",
+        f"Active devices whose last update was abnormal; at most {MAX_SUSPECT_COUNT}.",
+        value=len(quality.abnormal_devices),
+    )
 
 
 def _fill_metric(

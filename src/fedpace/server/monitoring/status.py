@@ -2,13 +2,19 @@
 
 import asyncio
 from collections import Counter
+from collections.abc import Mapping
 from contextlib import suppress
 
 import numpy as np
 
 from fedpace.errors import UnavailableError
+from fedpace.ledger.records import RefusalRecord
+from fedpace.ledger.timeline.machine import count_unlogged_refusals
 from fedpace.protocol.admin_messages import ClusterStatus, NodeStatus, Problem, StalenessSummary
+from fedpace.protocol.reasons import Reason
+from fedpace.server.monitoring.losses import get_timeline
 from fedpace.server.monitoring.problems import find_ledger_problems, find_storage_problems
+from fedpace.server.monitoring.quality import QualityCollector
 from fedpace.server.monitoring.scheduling import summarize_scheduling
 from fedpace.server.services import Services
 
@@ -18,6 +24,7 @@ _QUORUM_TIMEOUT_SECONDS = 1.5
 class StatusCollector:
     def __init__(self, services: Services) -> None:
         self._services, self._replica = services, services.replica
+        self.quality = QualityCollector(services)
         self._query_nodes = services.broadcast.register_query(
             "status", self._answer_query, type(None), NodeStatus
         )
@@ -56,6 +63,7 @@ class StatusCollector:
             spool_bytes=services.spool.used_bytes,
             etcd_database_bytes=etcd.database_bytes if etcd else None,
             storage=storage,
+            first_incarnation=services.refusal_log.first_incarnation,
         )
 
     def _find_ledger_problems(self) -> list[Problem]:
@@ -67,12 +75,11 @@ class StatusCollector:
         return node, [*node.problems, *self._find_ledger_problems()]
 
     async def collect_cluster_status(self) -> ClusterStatus:
-        nodes = await self._query_nodes(None)
-        state, own_status = self._replica.state, nodes.get(self._replica.node_name)
-        problems = self._find_ledger_problems()
-        refusal_counts = sum(
-            (Counter(node.refusal_counts) for node in nodes.values() if node), Counter()
+        nodes, (quality, quality_problems) = await asyncio.gather(
+            self._query_nodes(None), self.quality.collect_quality()
         )
+        state, own_status = self._replica.state, nodes.get(self._replica.node_name)
+        problems = [*self._find_ledger_problems(), *quality_problems]
         for name, node in nodes.items():
             if node is None:
                 problems.append(Problem("node_down", f"{name} is down, cut off or catching up"))
@@ -98,14 +105,25 @@ class StatusCollector:
             max_staleness=state.settings.max_staleness,
             staleness=self.summarize_staleness(),
             outcome_counts=dict(state.outcome_counts),
-            refusal_counts=dict(refusal_counts),
+            refusal_counts=self._count_refusals(nodes),
             nodes=nodes,
             scheduling=summarize_scheduling(self._services),
+            quality=quality,
         )
 
+    def _count_refusals(self, nodes: Mapping[str, NodeStatus | None]) -> dict[Reason, int]:
+        """Return the logged refusals, plus those that the running nodes have yet to log."""
+        timeline = get_timeline(self._replica.state)
+        counts = Counter(timeline.refusal_counts)
+        for name, node in nodes.items():
+            if node is not None:
+                reason_counts = {key.value: count for key, count in node.refusal_counts.items()}
+                record = RefusalRecord(name, 0, 0.0, node.first_incarnation, reason_counts, {})
+                counts.update(count_unlogged_refusals(timeline, record)[0])
+        return {Reason(name): count for name, count in sorted(counts.items())}
+
     def summarize_staleness(self) -> StalenessSummary | None:
-        updates = self._services.activity.get_recent_updates()
-        if len(staleness := updates["staleness"][updates["is_applied"]]) == 0:
+        if len(staleness := self._services.activity.get_recent_staleness()) == 0:
             return None
         return StalenessSummary(*map(int, np.percentile(staleness, [50, 99, 100])))
 

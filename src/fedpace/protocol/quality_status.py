@@ -1,0 +1,52 @@
+"""The served model's quality, as the administration API reports it."""
+
+from typing import Literal
+
+import msgspec
+
+LossSource = Literal["validation", "hook", "training"]
+Trend = Literal["unknown", "improving", "converged", "flat", "stalled", "rising"]
+
+
+class LossEstimate(msgspec.Struct, frozen=True):
+    """The mean of `report_count` reports, of which the latest is about `version`."""
+
+    source: LossSource
+    loss: float
+    report_count: int
+    version: int
+
+
+class DecisionReport(msgspec.Struct, frozen=True):
+    """The end of a validation trial. The losses are None if no device reported."""
+
+    time_seconds: float
+    candidate_version: int
+    served_version: int
+    reason: str
+    group: str | None  # The speed class or cohort that withheld the candidate.
+    report_count: int
+    served_loss: float | None
+    candidate_loss: float | None
+
+
+class AbnormalDevice(msgspec.Struct, frozen=True):
+    """A device whose last `abnormal_count` applied updates were abnormal, and the latest one."""
+
+    device_id: str | None  # None: the record that names it has not been read yet.
+    abnormal_count: int
+    version: int
+    norm_ratio: float  # To the median norm.
+    weight: float
+
+
+class QualityStatus(msgspec.Struct, frozen=True, kw_only=True):
+    # After a rollback, and until new reports arrive, it is that of the restored version.
+    served: LossEstimate | None
+    groups: dict[str, LossEstimate]  # By `speed:`, `cohort:` or `delay:` and the group's name.
+    trend: Trend
+    explanation: str
+    gate_explanation: str
+    decisions: list[DecisionReport]  # The latest ones, newest first.
+    abnormal_share: float  # Of the recent updates.
+    abnormal_devices: list[AbnormalDevice]  # The most persistent first.

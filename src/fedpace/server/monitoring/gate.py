@@ -1,0 +1,129 @@
+"""Explains the validation gate's decisions, and finds when it freezes the served model."""
+
+import statistics
+from collections import Counter
+from collections.abc import Iterator, Sequence
+from itertools import takewhile
+
+from fedpace.ledger.records import DecisionReason
+from fedpace.ledger.state import LedgerState
+from fedpace.ledger.timeline.machine import HARMFUL_REASONS
+from fedpace.ledger.validation.machine import is_gating
+from fedpace.ledger.validation.state import Estimate, TrialSummary
+from fedpace.protocol.admin_messages import Problem
+from fedpace.protocol.quality_status import DecisionReport
+
+# As a multiple of `validation.maximum_interval_seconds`: a day by default.
+_SILENCE_RATIO = 4
+_HARMFUL_RUN_COUNT, _GROUP_RUN_COUNT = 5, 3
+# Candidates around a converged model are a little worse than the luckiest one, which is served.
+_HARMFUL_CHANGE, _HARMFUL_CHANGE_AFTER_LEARNING = 0.1, 0.5
+_FORGONE_GAIN = 0.05
+
+
+def build_decision_report(summary: TrialSummary) -> DecisionReport:
+    decision, overall = summary.decision, summary.overall
+    return DecisionReport(
+        decision.time_seconds,
+        decision.candidate_version,
+        decision.served_version,
+        decision.reason.value,
+        decision.group,
+        overall.report_count if overall else 0,
+        overall.served_loss if overall else None,
+        overall.candidate_loss if overall else None,
+    )
+
+
+def explain_gate(state: LedgerState, summaries: Sequence[TrialSummary]) -> str:
+    if not is_gating(state.metadata):
+        is_off = state.settings.validation.mode == "off"
+        return "off" if is_off else "inactive, because no device validates"
+    parts = [f"serves version {state.inference_version}"]
+    if withheld := _list_withheld_trials(state, summaries):
+        counts = Counter(
+            " for ".join(filter(None, [item.decision.reason.value, item.decision.group]))
+            for item in withheld
+        )
+        reasons = ", ".join(f"{count} {reason}" for reason, count in counts.most_common(4))
+        parts.append(f"withheld since then: {reasons}")
+    if (trial := state.validation.get_open_trial()) is not None:
+        parts.append(
+            f"version {trial.candidate.version} is on trial, with {trial.report_count} of "
+            f"{len(trial.requests)} reports"
+        )
+    elif (candidate := state.validation.candidate) is not None:
+        parts.append(f"version {candidate.version} waits for a trial")
+    return "; ".join(parts)
+
+
+def explain_harm(
+    state: LedgerState, summaries: Sequence[TrialSummary], *, has_learned: bool
+) -> str | None:
+    """Describe a run of candidates that are all much worse than the served version."""
+    estimates = [
+        item.overall
+        for item in _list_measured_trials(state, summaries)[:_HARMFUL_RUN_COUNT]
+        if item.overall and item.decision.reason in HARMFUL_REASONS
+    ]
+    if len(estimates) < _HARMFUL_RUN_COUNT:
+        return None
+    change = statistics.median_low(map(_compute_change, estimates))
+    if change < (_HARMFUL_CHANGE_AFTER_LEARNING if has_learned else _HARMFUL_CHANGE):
+        return None
+    return (
+        f"training harms the model: the last {len(estimates)} candidates were all worse, the "
+        f"latest with a loss of {estimates[0].candidate_loss:.3g} against "
+        f"{estimates[0].served_loss:.3g}"
+    )
+
+
+def find_gate_problems(
+    state: LedgerState, summaries: Sequence[TrialSummary], now_seconds: float
+) -> Iterator[Problem]:
+    if not is_gating(state.metadata):
+        return
+    settings, silence_start = state.settings.validation, state.validation.silence_start_seconds
+    silence_seconds = 0.0 if silence_start is None else now_seconds - silence_start
+    if silence_seconds > _SILENCE_RATIO * settings.maximum_interval_seconds:
+        yield Problem(
+            "validators_silent",
+            f"no validation report has arrived for {silence_seconds / 3600:.3g} h, so devices keep "
+            f"inference version {state.inference_version}",
+        )
+    run = [
+        (item.overall, item.decision.group, item.groups)
+        for item in _list_measured_trials(state, summaries)[:_GROUP_RUN_COUNT]
+        if item.overall and item.decision.group and _compute_change(item.overall) <= -_FORGONE_GAIN
+    ]
+    if len(run) == _GROUP_RUN_COUNT:
+        overall, name, groups = run[0]
+        group = groups.get(name)
+        losses = f" from {group.served_loss:.3g} to {group.candidate_loss:.3g}" if group else ""
+        yield Problem(
+            "group_regressed",
+            f"the gate withholds candidates that lower the loss from {overall.served_loss:.3g} to "
+            f"{overall.candidate_loss:.3g}, because they raise that of {name}{losses}; "
+            f"validation.max_regression_ratio={settings.max_regression_ratio:g}",
+        )
+
+
+def _list_withheld_trials(
+    state: LedgerState, summaries: Sequence[TrialSummary]
+) -> list[TrialSummary]:
+    """Return the trials against the served version, newest first."""
+    trials = (
+        item for item in reversed(summaries) if item.decision.reason != DecisionReason.CANCELLED
+    )
+    version = state.inference_version
+    return list(takewhile(lambda item: item.decision.served_version == version, trials))
+
+
+def _list_measured_trials(
+    state: LedgerState, summaries: Sequence[TrialSummary]
+) -> list[TrialSummary]:
+    return [item for item in _list_withheld_trials(state, summaries) if item.overall]
+
+
+def _compute_change(estimate: Estimate) -> float:
+    return estimate.difference / (abs(estimate.served_loss) or 1.0)

@@ -1,0 +1,132 @@
+"""The served model's quality and its trend, from the ledger state, and the problems that follow."""
+
+import asyncio
+from collections.abc import Iterator, Mapping, Sequence
+from contextlib import suppress
+
+from fedpace.errors import FedpaceError
+from fedpace.ledger.state import LedgerState
+from fedpace.ledger.validation.history import list_trial_summaries
+from fedpace.ledger.validation.machine import is_gating
+from fedpace.ledger.validation.state import TrialSummary
+from fedpace.protocol.admin_messages import Problem
+from fedpace.protocol.quality_status import LossEstimate, QualityStatus
+from fedpace.server.monitoring import gate, losses, suspects
+from fedpace.server.monitoring.movement import MovementProbe
+from fedpace.server.monitoring.progress import Movement, Progress, apply_movement, assess_progress
+from fedpace.server.services import Services
+
+_DECISION_COUNT = 5
+# Status must answer without a quorum or an archive. A slower read goes on for the next request.
+_READ_TIMEOUT_SECONDS = 1.0
+
+
+class QualityAssessment:
+    """Reads the state only in its constructor and `build_status`, neither of which awaits."""
+
+    def __init__(self, state: LedgerState) -> None:
+        self._state, self._timeline = state, losses.get_timeline(state)
+        self._periods = losses.list_current_periods(self._timeline)
+        self._summaries = list_trial_summaries(state.validation)
+        self._served = self._estimate_served_loss()
+        source = self._served.source if self._served else None
+        self.progress = assess_progress(self._periods, source, len(state.devices))
+        has_learned = self.progress.trend in ("improving", "converged")
+        if source == "validation" and (
+            harm := gate.explain_harm(state, self._summaries, has_learned=has_learned)
+        ):
+            self.progress = Progress("stalled", harm)
+
+    def build_status(self, movement: Movement, names: Mapping[int, str]) -> QualityStatus:
+        state, served, progress = self._state, self._served, self.progress
+        if progress.depends_on_movement:
+            progress = apply_movement(progress, movement)
+        explanation = progress.explanation
+        if state.timeline is None:
+            explanation = "the ledger keeps losses once every member runs this release"
+        elif restart_version := self._timeline.restart_version:
+            explanation = f"since the rollback at version {restart_version}, {explanation}"
+        return QualityStatus(
+            served=served or self._estimate_restored_loss(),
+            groups=self._estimate_groups(),
+            trend=progress.trend,
+            explanation=explanation,
+            gate_explanation=gate.explain_gate(state, self._summaries),
+            decisions=list(
+                map(gate.build_decision_report, self._summaries[::-1][:_DECISION_COUNT])
+            ),
+            abnormal_share=suspects.compute_abnormal_share(state),
+            abnormal_devices=suspects.list_abnormal_devices(state, names),
+        )
+
+    def find_problems(self, quality: QualityStatus, now_seconds: float) -> Iterator[Problem]:
+        # With a held model, `training_diverges` names the cause.
+        is_held = self._state.get_current_entry().pace.is_model_held
+        if quality.trend in ("stalled", "rising") and not is_held:
+            yield Problem("training_stalled", quality.explanation)
+        yield from gate.find_gate_problems(self._state, self._summaries, now_seconds)
+        yield from suspects.find_device_problems(quality)
+
+    def _estimate_served_loss(self) -> LossEstimate | None:
+        state, version, estimate = self._state, self._state.inference_version, None
+        if is_gating(state.metadata):
+            estimate = losses.estimate_validation_loss(self._summaries, version)
+        if estimate is None and state.settings.evaluation.hook:
+            estimate = losses.find_hook_loss(state, version)
+        return estimate or losses.estimate_training_loss(self._periods)
+
+    def _estimate_restored_loss(self) -> LossEstimate | None:
+        for event in reversed(self._timeline.events):
+            if (
+                event.version == self._state.inference_version
+                and event.restored_version is not None
+            ):
+                return estimate_version_loss(self._state, self._summaries, event.restored_version)
+        return None
+
+    def _estimate_groups(self) -> dict[str, LossEstimate]:
+        if self._served is None or self._served.source != "validation":
+            return losses.estimate_training_groups(self._periods)
+        first_version = self._timeline.restart_version
+        summaries = [
+            item for item in self._summaries if item.decision.served_version >= first_version
+        ]
+        return losses.estimate_validation_groups(summaries)
+
+
+def estimate_version_loss(
+    state: LedgerState, summaries: Sequence[TrialSummary], version: int
+) -> LossEstimate | None:
+    return (
+        losses.estimate_validation_loss(summaries, version)
+        or losses.find_hook_loss(state, version)
+        or losses.estimate_past_training_loss(losses.get_timeline(state), version)
+    )
+
+
+class QualityCollector:
+    def __init__(self, services: Services) -> None:
+        self._replica = services.replica
+        self._probe, self._suspect_names = MovementProbe(services), suspects.SuspectNames(services)
+        self._movement, self._reading = Movement.UNKNOWN, set[asyncio.Task[None]]()
+
+    async def collect_quality(self) -> tuple[QualityStatus, list[Problem]]:
+        sequence, assessment = self._replica.state.sequence, QualityAssessment(self._replica.state)
+        if not self._reading:  # Requests must not queue up behind an archive that hangs.
+            task = asyncio.create_task(self._read_details(assessment.progress))
+            task.add_done_callback(self._reading.discard)
+            self._reading.add(task)
+        await asyncio.wait(self._reading, timeout=_READ_TIMEOUT_SECONDS)
+        if self._replica.state.sequence != sequence:
+            assessment = QualityAssessment(self._replica.state)
+        quality = assessment.build_status(self._movement, self._suspect_names.names)
+        return quality, list(assessment.find_problems(quality, self._replica.clock.get_time()))
+
+    async def _read_details(self, progress: Progress) -> None:
+        with suppress(FedpaceError):
+            await self._suspect_names.read_names()
+        if not progress.depends_on_movement:
+            self._movement = Movement.UNKNOWN
+            return
+        with suppress(FedpaceError):
+            self._movement = await self._probe.measure_movement()

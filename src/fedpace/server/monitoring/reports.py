@@ -1,0 +1,102 @@
+"""Answers about versions and single devices, for the administration API and the dashboard."""
+
+import asyncio
+
+import msgspec
+
+from fedpace.ledger.timeline.events import find_undoing_version
+from fedpace.ledger.validation.history import list_trial_summaries
+from fedpace.protocol.admin_messages import (
+    DeviceReport,
+    ReceiptReport,
+    RecentRefusal,
+    VersionReport,
+)
+from fedpace.protocol.messages import Receipt, validate_device_id
+from fedpace.server.monitoring.gate import build_decision_report
+from fedpace.server.monitoring.losses import get_timeline
+from fedpace.server.monitoring.quality import estimate_version_loss
+from fedpace.server.replica.receipts import build_receipt, find_update
+from fedpace.server.services import Services
+
+
+class ReportCollector:
+    def __init__(self, services: Services) -> None:
+        self._services, self._replica = services, services.replica
+        self._query_refusals = services.broadcast.register_query(
+            "refusals", self._find_refusals, str, list[RecentRefusal]
+        )
+
+    async def list_versions(self, last_version: int, count: int) -> list[VersionReport]:
+        """Return up to `count` versions, newest first."""
+        state = self._replica.state
+        evaluations = {evaluation.version: evaluation for evaluation in state.evaluations}
+        summaries = list_trial_summaries(state.validation)
+        trials = {item.decision.candidate_version: item for item in summaries}
+        version, reports = min(last_version, state.version), list[VersionReport]()
+        while len(reports) < count and version >= 0:
+            entry = await self._services.versions.find_entry_at_or_before(version)
+            evaluation, trial = evaluations.get(entry.version), trials.get(entry.version)
+            reports.append(
+                VersionReport(
+                    version=entry.version,
+                    time_seconds=entry.time_seconds,
+                    digest=entry.training.digest.hex(),
+                    inference_digest=entry.inference.digest.hex(),
+                    applied_count=entry.applied_count,
+                    rejected_count=entry.rejected_count,
+                    restored_version=entry.restored_version,
+                    scores=evaluation.scores if evaluation else None,
+                    is_accepted=evaluation.is_accepted if evaluation else None,
+                    loss=estimate_version_loss(state, summaries, entry.version),
+                    decision=build_decision_report(trial) if trial else None,
+                    is_served=entry.version == state.inference_version,
+                    rolled_back_by=find_undoing_version(get_timeline(state).events, entry.version),
+                )
+            )
+            version = entry.version - 1
+            await asyncio.sleep(0)  # A thousand estimates must not hold up the devices' requests.
+        return reports
+
+    async def collect_device_report(self, device_id: str, count: int) -> DeviceReport:
+        validate_device_id(device_id)
+        state, receipts = self._replica.state, list[ReceiptReport]()
+        device = state.find_device(device_id)
+        base_version = device.history.base_version if device else -1
+        last_upload_seconds = device.history.arrival_time_seconds if device else None
+        while base_version >= 0 and len(receipts) < count:
+            device = state.find_device(device_id)
+            row = await find_update(state, self._services.seal_reader, device, base_version)
+            if row is None:
+                break
+            base_version = int(row["previous_base_version"])
+            receipts.append(await self._describe_receipt(build_receipt(row, state.version)))
+        answers = (await self._query_refusals(device_id)).values()
+        refusals = [refusal for answer in answers for refusal in answer or []]
+        return DeviceReport(
+            device_id,
+            receipts,
+            sorted(refusals, key=lambda item: -item.time_seconds)[:count],
+            last_upload_seconds=last_upload_seconds,
+            has_more_receipts=base_version >= 0,
+            has_more_refusals=len(refusals) > count,
+        )
+
+    async def _describe_receipt(self, receipt: Receipt) -> ReceiptReport:
+        find_entry = self._services.versions.find_entry_at_or_before
+        resolution_seconds = undoing_version = None
+        if receipt.version is not None:
+            resolution_seconds = (await find_entry(receipt.version)).time_seconds
+            if receipt.status == "applied":
+                events = get_timeline(self._replica.state).events
+                undoing_version = find_undoing_version(events, receipt.version)
+        return ReceiptReport(
+            **msgspec.structs.asdict(receipt),
+            base_time_seconds=(await find_entry(receipt.base_version)).time_seconds,
+            resolution_time_seconds=resolution_seconds,
+            rolled_back_by=undoing_version,
+        )
+
+    async def _find_refusals(self, device_id: str) -> list[RecentRefusal]:
+        refusals = self._services.activity.recent_refusals
+        return [refusal for refusal in refusals if refusal.device_id == device_id]

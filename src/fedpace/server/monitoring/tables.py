@@ -1,0 +1,137 @@
+"""The rows that both the commands and the dashboard show. It imports nothing heavy."""
+
+import datetime
+from collections.abc import Iterable, Mapping
+from typing import TYPE_CHECKING
+
+if TYPE_CHECKING:
+    from fedpace.ledger.timeline.state import Event
+    from fedpace.protocol.admin_messages import ReceiptReport, RecentRefusal, VersionReport
+    from fedpace.protocol.quality_status import AbnormalDevice, DecisionReport, LossEstimate
+
+Row = Mapping[str, object]
+
+_DIGEST_DIGITS = 12
+
+
+def format_time(time_seconds: float, pattern: str = "%Y-%m-%d %H:%M:%S") -> str:
+    return datetime.datetime.fromtimestamp(time_seconds, datetime.UTC).strftime(pattern)
+
+
+def format_cells(rows: Iterable[Row]) -> list[dict[str, str]]:
+    """`rows` must have equal keys. A column of only None is left out."""
+    rows = list(rows)
+    names = dict.fromkeys(
+        name for name in (rows[0] if rows else ()) if any(row[name] is not None for row in rows)
+    )
+    return [{name: _format_cell(row[name]) for name in names} for row in rows]
+
+
+def describe_estimate(estimate: "LossEstimate") -> str:
+    count, version = estimate.report_count, estimate.version
+    if estimate.source == "hook":
+        return f"the evaluation hook's score of version {version}"
+    if estimate.source == "validation":
+        return f"from {count:,} validation reports on version {version}"
+    return f"smoothed over {count:,} training losses up to version {version}"
+
+
+def build_group_row(name: str, estimate: "LossEstimate") -> Row:
+    return {
+        "group": name,
+        "loss": estimate.loss,
+        "reports": estimate.report_count,
+        "version": estimate.version,
+    }
+
+
+def build_decision_row(decision: "DecisionReport") -> Row:
+    return {
+        "time (UTC)": format_time(decision.time_seconds),
+        "candidate": decision.candidate_version,
+        "decision": _describe_decision(decision),
+        "its loss": decision.candidate_loss,
+        "against": decision.served_version,
+        "served loss": decision.served_loss,
+        "reports": decision.report_count,
+    }
+
+
+def build_abnormal_device_row(device: "AbnormalDevice") -> Row:
+    return {
+        "device": device.device_id or "(being read)",
+        "abnormal in a row": device.abnormal_count,
+        "last in version": device.version,
+        "norm / median": device.norm_ratio,
+        "weight": device.weight,
+    }
+
+
+def build_event_row(event: "Event") -> Row:
+    return {
+        "time (UTC)": format_time(event.time_seconds),
+        "version": event.version,
+        "event": event.kind.value,
+        "description": event.description,
+    }
+
+
+def build_version_row(version: "VersionReport") -> Row:
+    return {
+        "version": version.version,
+        "published (UTC)": format_time(version.time_seconds),
+        "applied": version.applied_count,
+        "rejected": version.rejected_count,
+        "digest": version.digest[:_DIGEST_DIGITS],
+        "loss": version.loss.loss if version.loss else (version.scores or {}).get("loss"),
+        "source": version.loss.source if version.loss else None,
+        "passed hook": version.is_accepted,
+        "gate": _describe_decision(version.decision) if version.decision else None,
+        "served": version.is_served or None,
+        "restores": version.restored_version,
+        "rolled back by": version.rolled_back_by,
+    }
+
+
+def build_receipt_row(receipt: "ReceiptReport") -> Row:
+    return {
+        "base version": receipt.base_version,
+        "base published (UTC)": _format_optional_time(receipt.base_time_seconds),
+        "status": receipt.status,
+        "in version": receipt.version,
+        "resolved (UTC)": _format_optional_time(receipt.resolution_time_seconds),
+        "staleness": receipt.staleness,
+        "weight": receipt.weight,
+        "reason": receipt.reason,
+        "rolled back by": receipt.rolled_back_by,
+        "digest": receipt.digest[:_DIGEST_DIGITS],
+    }
+
+
+def build_refusal_row(refusal: "RecentRefusal") -> Row:
+    return {
+        "time (UTC)": format_time(refusal.time_seconds),
+        "node": refusal.node,
+        "base version": refusal.base_version,
+        "reason": refusal.reason,
+    }
+
+
+def _describe_decision(decision: "DecisionReport") -> str:
+    return f"{decision.reason} ({decision.group})" if decision.group else decision.reason
+
+
+def _format_optional_time(time_seconds: float | None) -> str | None:
+    return None if time_seconds is None else format_time(time_seconds)
+
+
+def _format_cell(value: object) -> str:
+    match value:
+        case None:
+            return ""
+        case bool():
+            return "yes" if value else "no"
+        case float():
+            return f"{value:.4g}"
+        case _:
+            return str(value)
