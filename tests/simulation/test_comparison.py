@@ -17,7 +17,8 @@ from fedpace.simulation.comparison.metrics import (
     compute_time_to_target,
     get_horizons,
 )
-from fedpace.simulation.comparison.run import Entry, rank_entries
+from fedpace.simulation.comparison.report import describe_result, is_fastest
+from fedpace.simulation.comparison.run import Comparison, Entry, rank_entries
 from fedpace.simulation.comparison.search import GeometricAxis, ListedAxis, Point, search_minimum
 from fedpace.simulation.comparison.tuning import TrialRunner, TunedBaseline, tune_family
 from fedpace.simulation.scenario import load_scenario
@@ -152,3 +153,20 @@ def test_workers_end_after_sigkill_of_the_command(tmp_path):
             for child in children:
                 with contextlib.suppress(psutil.NoSuchProcess):
                     child.kill()
+
+
+@pytest.mark.parametrize(
+    ("own_losses", "expected_text", "expected_highlights"),
+    [
+        ([9, 3, 3, 3, 3, 3, 3, 3], "4.00 times as fast as the best", [True, False]),
+        ([9, 9, 9, 9, 9, 3, 3, 3], "took 1.25 times as long as the best", [False, True]),
+        ([9, 4, 4, 4, 4, 4, 4, 4], "did not reach the final target loss of 3", [False, True]),
+    ],
+)
+def test_report_states_and_highlights_the_true_result(
+    own_losses: list[float], expected_text: str, expected_highlights: list[bool]
+) -> None:
+    baseline = create_entry([9, 8, 7, 6, 3, 3, 3, 2], "fedbuff_adam")
+    ranking = rank_entries([create_entry(own_losses, None), baseline], HORIZON)
+    assert expected_text in describe_result(Comparison(load_scenario("demo"), [1], [ranking]))
+    assert [is_fastest(score, ranking) for score in ranking.scores] == expected_highlights

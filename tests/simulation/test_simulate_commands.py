@@ -3,6 +3,7 @@ from pathlib import Path
 
 import pytest
 
+from tests.support.browser import assert_fits_window, open_page
 from tests.support.installations import run_fedpace
 
 SCENARIO = r"""
@@ -56,10 +57,29 @@ def test_compare_writes_a_report_with_escaped_names(scenario_path: Path, tmp_pat
     assert "Tuning: 1 of 1" in result.stderr
     assert "search for fedbuff_adam stopped at --trials 2" in result.stderr
     assert (baseline["name"], baseline["speedup"]) == ("fedbuff_adam", 1)
-    assert f"<td>{own['held_loss']:.4g}</td>" in page
-    assert page.count('src="data:image/png;base64,') == 2
+    assert f">{own['held_loss']:.4g}</td>" in page
+    assert page.count('src="data:image/png;base64,') == 8
     assert "&lt;b&gt;pilot" in page
     assert "<b>" not in page
+    assert "search for fedbuff_adam stopped at --trials 2" in page
+    assert "--baselines fedbuff_adam --trials 2 --seeds 1" in page
+
+
+@pytest.mark.external
+def test_report_is_readable_in_a_narrow_window(scenario_path: Path, tmp_path: Path) -> None:
+    report_path = tmp_path / "report.html"
+    result = run_fedpace(
+        *("compare", scenario_path, "--baselines", "fedbuff_adam", "--trials", 2, "--seeds", 2),
+        *("--processes", 1, "--output", report_path, "--cache", tmp_path / "cache"),
+    )
+    with open_page(report_path.as_uri()) as page:
+        for width in (1280, 820, 390):
+            assert_fits_window(page, width)
+        assert page.inner_text("#result") in result.stdout
+        assert page.is_visible("#warning")
+        assert page.inner_text("#command").startswith("fedpace compare ")
+        columns = page.locator(".scores").first.locator("th").all_text_contents()
+        assert page.locator("#columns dt").all_inner_texts() == columns
 
 
 @pytest.mark.parametrize(

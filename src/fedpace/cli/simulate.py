@@ -1,5 +1,7 @@
 """`fedpace simulate` and `fedpace compare`."""
 
+import shlex
+import sys
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -128,24 +130,21 @@ def run_compare_command(
         )
     for result in comparison.rankings[-1].entries[0].results:  # The scenario's own policy.
         _report_failed_steps(result)
-    if unconverged_names := report.list_unconverged_families(comparison):
-        typer.echo(
-            f"warning: the search for {', '.join(unconverged_names)} stopped at --trials {trials}, "
-            "so speed-ups over them may be too high; a rerun with more reuses the cached trials",
-            err=True,
-        )
-    report.write_report(output, comparison)
+    if warning := report.describe_stopped_searches(comparison, trials):
+        typer.echo(f"warning: {warning}", err=True)
+    command = shlex.join(["fedpace", *sys.argv[1:]])
+    report.write_report(output, comparison, command=command, warning=warning)
     if as_json:
         print_json(report.summarize_comparison(comparison) | {"report_path": str(output)})
         return
     console = Console(markup=False, highlight=False, emoji=False, width=110)
     for ranking in comparison.rankings:
-        columns = [Column(name, justify="right") for name in report.COLUMNS[1:]]
-        table = Table(report.COLUMNS[0], *columns, box=None)
+        first_name, *names = report.COLUMNS
+        table = Table(first_name, *(Column(name, justify="right") for name in names), box=None)
         for score in ranking.scores:
             table.add_row(*report.format_row(score))
         console.print(report.format_title(ranking), table, "")
-    typer.echo(f"Report: {output}")
+    typer.echo(f"{report.describe_result(comparison)}\nReport: {output}")
 
 
 @contextmanager

@@ -14,20 +14,27 @@ from fedpace.simulation.comparison.run import Entry, Ranking
 
 # A diverged baseline must not flatten the other curves.
 _MAX_LOSS_RATIO = 1.5
+# Separate figures can stack in a narrow window.
+_DESCRIPTIONS = (
+    "Each policy's loss over time",
+    "Each policy's loss on the worst class over time",
+    "Each policy's loss over uploaded bytes",
+    "Each policy's weight by cohort",
+)
 
 
-def render_ranking(ranking: Ranking) -> str:
-    """Return a ranking's plots as a PNG data URL. Curves are medians over seeds."""
+def render_ranking(ranking: Ranking) -> dict[str, str]:
+    """Return a ranking's plots as PNG data URLs, by description. Curves are medians over seeds."""
     with matplotlib.rc_context({"text.parse_math": False}):
-        figure = Figure(figsize=(12, 8.5), layout="constrained")
-        (loss_axes, class_axes), (bytes_axes, weight_axes) = figure.subplots(2, 2)
+        figures = [Figure(figsize=(5.2, 4.6), layout="constrained") for _ in _DESCRIPTIONS]
+        loss_axes, class_axes, bytes_axes, weight_axes = (item.add_subplot() for item in figures)
         for index, entry in enumerate(ranking.entries):
             hours = entry.results[0].get_times() / 3600
             losses, worst_losses, gigabytes = _compute_median_curves(entry)
             color, width = (f"C{index - 1}", 1.2) if index else ("black", 2.4)
             loss_axes.plot(hours, losses, color=color, linewidth=width, label=entry.name)
-            class_axes.plot(hours, worst_losses, color=color, linewidth=width)
-            bytes_axes.plot(gigabytes, losses, color=color, linewidth=width)
+            class_axes.plot(hours, worst_losses, color=color, linewidth=width, label=entry.name)
+            bytes_axes.plot(gigabytes, losses, color=color, linewidth=width, label=entry.name)
         target = float(np.median(ranking.targets))
         loss_axes.axhline(target, color="0.4", linestyle="--", linewidth=1, label="target")
         start, end = ranking.horizon.time_seconds / 3600, ranking.horizon.end_seconds / 3600
@@ -36,9 +43,13 @@ def render_ranking(ranking: Ranking) -> str:
         _label_loss_axes(class_axes, "Fleet hours", "Loss of the worst class")
         _label_loss_axes(bytes_axes, "Uploaded GB", "Held-out loss")
         _plot_weight_shares(weight_axes, ranking)
-        figure.legend(*loss_axes.get_legend_handles_labels(), loc="outside upper center", ncols=5)
-        image = io.BytesIO()
-        figure.savefig(image, format="png", dpi=110)
+        return dict(zip(_DESCRIPTIONS, map(_encode_figure, figures), strict=True))
+
+
+def _encode_figure(figure: Figure) -> str:
+    figure.legend(loc="outside upper center", ncols=2, frameon=False)
+    image = io.BytesIO()
+    figure.savefig(image, format="png", dpi=140)
     return "data:image/png;base64," + base64.b64encode(image.getvalue()).decode()
 
 
@@ -76,4 +87,3 @@ def _plot_weight_shares(axes: Axes, ranking: Ranking) -> None:
         offsets += shares
     axes.set(xlabel="Share of applied weight by cohort (%)", xlim=(0, 100))
     axes.invert_yaxis()
-    axes.legend(loc="lower center", bbox_to_anchor=(0.5, 1), ncols=4, frameon=False)

@@ -10,15 +10,59 @@ import jinja2
 from fedpace.simulation.comparison.plots import render_ranking
 from fedpace.simulation.comparison.run import Comparison, Entry, Ranking, Score
 
-COLUMNS = (
-    "Policy",
-    "Held loss",
-    "Worst class",
-    "Time to target",
-    "Speed-up",
-    "Rejected",
-    "Uploads",
-)
+# The definition of each column, by its name.
+COLUMNS = {
+    "Policy": "The scenario's own policy, untuned, then each baseline, tuned for this target.",
+    "Held loss": "The highest held-out loss of the served weights while the target must be held.",
+    "Worst class": "The worst data class's loss at the start of that time, so it can be lower.",
+    "Time to target": "Fleet time until the loss reaches the target and stays at or below it.",
+    "Speed-up": "The fastest published baseline's time divided by the policy's, with the range "
+    "over seeds. Below 1 the policy is slower; a seed that misses the target counts as 0.",
+    "Rejected": "The share of uploads that were not applied, up to the start of the hold.",
+    "Uploads": "The bytes that the whole fleet uploaded, up to the same time.",
+}
+
+
+def describe_result(comparison: Comparison) -> str:
+    """Return one sentence on how the scenario's own policy did at the final target."""
+    ranking = comparison.rankings[-1]
+    own, target = ranking.scores[0], f"the final target loss of {median(ranking.targets):.4g}"
+    published = [
+        score
+        for entry, score in zip(ranking.entries, ranking.scores, strict=True)
+        if entry.sets_target
+    ]
+    best = min(published, key=lambda score: (score.time_to_target_seconds, score.held_loss))
+    baseline = f"the best published baseline ({best.name})"
+    if not math.isfinite(own.time_to_target_seconds):
+        return (
+            f"{own.name} did not reach {target} on {own.speedups.count(0)} of {len(own.speedups)} "
+            f"seeds: it held {own.held_loss:.4g}, and {baseline} held {best.held_loss:.4g}."
+        )
+    speed = f"{own.speedup:.2f} times as fast as"
+    if own.speedup < 1:
+        speed = f"which took {1 / own.speedup:.2f} times as long as"
+    return (
+        f"{own.name} reached {target} in {_format_hours(own.time_to_target_seconds)}, "
+        f"{speed} {baseline}."
+    )
+
+
+def describe_stopped_searches(comparison: Comparison, max_trial_count: int) -> str | None:
+    """Return a warning if the search for a baseline family ended at its trial limit."""
+    tunings = [entry.tuning for ranking in comparison.rankings for entry in ranking.entries]
+    names = dict.fromkeys(item.family for item in tunings if item and not item.is_converged)
+    if not names:
+        return None
+    return (
+        f"the search for {', '.join(names)} stopped at --trials {max_trial_count}, "
+        "so speed-ups over them may be too high; a rerun with more reuses the cached trials"
+    )
+
+
+def is_fastest(score: Score, ranking: Ranking) -> bool:
+    seconds = min(item.time_to_target_seconds for item in ranking.scores)
+    return math.isfinite(seconds) and score.time_to_target_seconds == seconds
 
 
 def format_title(ranking: Ranking) -> str:
@@ -48,12 +92,6 @@ def format_row(score: Score) -> list[str]:
     ]
 
 
-def list_unconverged_families(comparison: Comparison) -> list[str]:
-    """Return the baseline families whose search ended at its trial limit."""
-    tunings = [entry.tuning for ranking in comparison.rankings for entry in ranking.entries]
-    return list(dict.fromkeys(item.family for item in tunings if item and not item.is_converged))
-
-
 def summarize_comparison(comparison: Comparison) -> dict[str, Any]:
     """Return everything but the curves, for msgspec to encode."""
     horizons = {
@@ -68,7 +106,7 @@ def summarize_comparison(comparison: Comparison) -> dict[str, Any]:
     return {"scenario": comparison.scenario.name, "seeds": comparison.seeds, "horizons": horizons}
 
 
-def write_report(path: Path, comparison: Comparison) -> None:
+def write_report(path: Path, comparison: Comparison, *, command: str, warning: str | None) -> None:
     environment = jinja2.Environment(
         loader=jinja2.PackageLoader(__package__, "."),
         autoescape=True,
@@ -76,6 +114,10 @@ def write_report(path: Path, comparison: Comparison) -> None:
     )
     page = environment.get_template("report.html").render(
         comparison=comparison,
+        command=command,
+        warning=warning,
+        result=describe_result(comparison),
+        is_fastest=is_fastest,
         columns=COLUMNS,
         format_hours=_format_hours,
         format_options=_format_options,
