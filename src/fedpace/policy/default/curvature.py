@@ -19,6 +19,7 @@ from fedpace.model.arithmetic import Float64Array, multiply_matrices, sum_rows
 from fedpace.model.schema import Vector
 from fedpace.policy.averaging import blend_values
 from fedpace.policy.default.eigenbasis import refine_basis
+from fedpace.policy.orthogonalization import orthogonalize_matrix
 
 # In versions.
 _COVARIANCE_WINDOW, _VARIANCE_WINDOW, _LENGTH_WINDOW = 60, 40, 30
@@ -29,7 +30,8 @@ _VARIANCE_FLOOR = 1e-3
 _CORRECTION_SHARE = 0.8
 _MAX_CORRECTION_RATIO = 5.0  # Of the correction's norm to an update's.
 _MIN_REGRESSION_COUNT = 5
-_MAX_LENGTH_RATIO = 2.0  # Of a direction's length to the recent mean.
+_ORTHOGONAL_SHARE = 0.4
+_MAX_LENGTH_RATIO = 4.0  # Of a direction's length to the recent mean.
 _MIN_VARIANCE = 1e-30
 
 
@@ -121,7 +123,7 @@ def advance_block(
         gain = agreement / energy
     ratio = _CORRECTION_SHARE * gain * math.sqrt(correction_energy / size) / deviation
     multiplier = _CORRECTION_SHARE * gain / max(1.0, ratio / _MAX_CORRECTION_RATIO)
-    direction = (update + multiplier * correction) / (profile * deviation)
+    direction = _precondition_update((update + multiplier * correction) / deviation, roots)
 
     length = math.sqrt(_sum_matrices(direction * direction)[0] / size)
     window = min(state.version_count, _LENGTH_WINDOW)
@@ -134,6 +136,19 @@ def advance_block(
     importance = deviation * math.sqrt(deviation)
     distance *= importance * typical_norm * typical_norm
     return state, BlockStep(direction, gain / divisor, importance * total, distance, trend_power)
+
+
+def _precondition_update(update: Float64Array, roots: Float64Array) -> Float64Array:
+    """Return a blend of the Newton direction and Muon's (Jordan et al., 2024), given sqrt(v).
+
+    The first is better where noise limits progress. The second reacts at once to a direction that
+    starts to oscillate, which matters for wide layers under long delays.
+    """
+    damped = update / np.sqrt(roots)
+    newton, orthogonal = damped / roots, orthogonalize_matrix(damped)
+    newton_energy, energy = _sum_matrices(newton * newton, orthogonal * orthogonal)
+    ratio = math.sqrt(newton_energy / (energy or 1.0))
+    return blend_values(newton, ratio * orthogonal, _ORTHOGONAL_SHARE)
 
 
 def _update_bases(state: BlockState, samples: Vector, phase: int) -> BlockState:

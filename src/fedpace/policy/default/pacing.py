@@ -17,7 +17,7 @@ BUFFER_SIZE = 4
 # The interval is the geometric mean of the delays' 10th and 90th percentiles, over this count.
 _VERSIONS_PER_DELAY = 32
 # A partial buffer waits for this many intervals.
-_MAX_INTERVAL_RATIO = 5
+_MAX_INTERVAL_RATIO = 15
 # The staleness bound covers this many times the 98th percentile of the delays.
 _DELAY_MARGIN = 3
 # A delay includes up to one interval before the job starts. Pacing for a smaller bound than this

@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 from fedpace.model.arithmetic import Float64Array, compute_dot, compute_norm, sum_values
 from fedpace.model.schema import Vector
 from fedpace.policy import scheduling
+from fedpace.policy.averaging import blend_values
 from fedpace.policy.blocks import create_blocks
 from fedpace.policy.default import (
     constraints,
@@ -30,6 +31,8 @@ from fedpace.policy.interface import Pace, PolicyState, StepContext, StepResult,
 _MAX_SNAPSHOT_AGE = 1024
 # The curvature's gain is fitted over this many versions, plus a share of the schedule's age.
 _MIN_REGRESSION_WINDOW, _REGRESSION_AGE_SHARE = 20, 0.2
+# About FedBuff's discount at the staleness of a small fleet.
+_PLAIN_RATE = 0.5
 
 
 class ModelState(NamedTuple):
@@ -136,7 +139,7 @@ class DefaultPolicy(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         parameters, share = context.parameters, 0.0
         if sums.any():
             offsets = sum_base_offsets(state, context, batch.staleness, weights[:2])
-            saved, step = self._compute_step(saved, context, batch, factors, sums, offsets)
+            saved, step = self._compute_step(saved, context, batch, factors, weights, sums, offsets)
             share = 1 / rate.compute_averaging_window(saved.rate, factors.state.mean_staleness)
             saved, parameters = _move_model(saved, context, sums[signals.MEAN], step, share)
         is_held = self.divergence_guard and not context.is_validated
@@ -167,12 +170,15 @@ class DefaultPolicy(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         context: StepContext,
         batch: UpdateBatch,
         factors: weighting.Weighting,
+        weights: Float64Array,
         sums: Vector,
         offsets: Vector,
     ) -> tuple[_State, Vector]:
         root_count = math.sqrt(len(context.parameters))
         rate_state = rate.advance_rate(
-            saved.rate, compute_norm(sums[signals.SAMPLES]) / root_count, context.trials
+            saved.rate,
+            weight_size=compute_norm(saved.model.average) / root_count,
+            update_size=compute_norm(sums[signals.SAMPLES]) / root_count,
         )
         # A burst of old updates says that the model was wrong then, not that the data has drifted.
         staleness = compute_dot(factors.weights, batch.staleness) / sum_values(factors.weights)
@@ -186,7 +192,8 @@ class DefaultPolicy(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
             typical_norm=factors.typical_norm,
             trend_share=freshness * freshness,
         )
-        rows = np.vstack([*vectors, sums[signals.SAMPLES]]) / np.float32(factors.typical_norm)
+        samples = signals.center_samples(weights, sums, vectors.trend)
+        rows = np.vstack([*vectors, samples]) / np.float32(factors.typical_norm)
         blocks, block_states, steps = create_blocks(context.shapes), [], {}
         for index, (block, block_state) in enumerate(zip(blocks, saved.blocks, strict=True)):
             block_state, block_step = curvature.advance_block(
@@ -206,14 +213,16 @@ class DefaultPolicy(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         step_size = rate.compute_step_size(
             rate_state,
             self.learning_rate,
-            weight_size=compute_norm(saved.model.average) / root_count,
             distance=None if is_safe else math.sqrt(distance / (total_curvature or 1.0)),
+            base_distance=compute_norm(vectors.base_offset) / root_count,
         )
         step = np.zeros_like(context.parameters)
         for index, item in steps.items():
             step[blocks[index]] = (
                 rate.limit_step_size(step_size, item.newton_share) * item.direction
             )
+        plain_share = rate.compute_plain_share(factors.state.device_count)
+        step = blend_values(step, _PLAIN_RATE * sums[signals.MEAN], plain_share)
         value_count = max(1, int(np.count_nonzero(saved.model.is_updated)))
         trend_power = sum_values([item.trend_power for item in steps.values()])
         rate_state, has_drifted = rate.detect_drift(rate_state, trend_power, value_count)

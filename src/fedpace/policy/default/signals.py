@@ -4,7 +4,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fedpace.model.arithmetic import Float64Array, sum_values
+from fedpace.model.arithmetic import Float64Array, compute_norm, sum_rows, sum_values
 from fedpace.model.schema import Vector
 from fedpace.policy.averaging import blend_values
 from fedpace.policy.default.curvature import Signals
@@ -57,6 +57,12 @@ def build_weight_rows(
     return rows
 
 
+def center_samples(weights: Float64Array, sums: Vector, mean_update: Vector) -> Vector:
+    """Return the covariance samples without the mean update, which is signal and not curvature."""
+    totals = sum_rows(weights[SAMPLES].T).astype(np.float32)
+    return sums[SAMPLES] - totals[:, None] * mean_update
+
+
 def advance_signals(
     state: SignalState,
     context: StepContext,
@@ -72,13 +78,15 @@ def advance_signals(
     `trend_share`, at most 1, is how much this version counts in the trend.
     """
     stale_base, norm = context.parameters + offsets[STALE], np.float32(typical_norm)
+    # One large update must not look like a trend.
+    trend_divisor = np.float32(max(typical_norm, compute_norm(sums[MEAN])))
     change_share = 1 / _CHANGE_WINDOW if state.stale_update.any() else 1.0
     state = SignalState(
         blend_values(state.momentum, sums[MEAN], 1 / _MOMENTUM_WINDOW),
         blend_values(state.momentum_offset, offsets[MEAN], 1 / _MOMENTUM_WINDOW),
         blend_values(state.stale_update, sums[STALE], change_share),
         blend_values(state.stale_base, stale_base, change_share),
-        blend_values(state.trend, sums[MEAN] / norm, trend_share / _TREND_WINDOW),
+        blend_values(state.trend, sums[MEAN] / trend_divisor, trend_share / _TREND_WINDOW),
     )
     return state, Signals(
         update=blend_values(state.momentum, sums[MEAN], _LATEST_SHARE),

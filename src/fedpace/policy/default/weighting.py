@@ -18,10 +18,11 @@ from fedpace.policy.interface import StepContext, UpdateBatch
 _RECENT_AGE_SHARE, _AGE_OFFSET = 0.4, 30
 # Participation is the square root of the device's gap between jobs over the median gap.
 _MIN_GAP_RATIO, _FIRST_GAP_RATIO, _MAX_GAP_RATIO = 0.1, 3.0, 6.0
-# Multiples of the median norm. Poorly fitted data has large updates, so the clipping is loose.
-_CLIP_RATIO, _ABNORMAL_RATIO = 6.0, 4.0
-# An update is abnormal only if it also has this share of the norm of the weights.
-_ABNORMAL_WEIGHT_SHARE = 0.5
+# A multiple of the median norm. Poorly fitted data has the large updates, so tight clipping would
+# ignore rare devices, and make a classifier overconfident.
+_CLIP_RATIO = 40.0
+# An update is abnormal above both this multiple of the median and this share of the weights' norm.
+_ABNORMAL_RATIO, _ABNORMAL_WEIGHT_SHARE = 4.0, 0.5
 # A version carries at most this many times the usual total weight.
 _MAX_TOTAL_RATIO = 2.0
 _NORM_COUNT, _GAP_COUNT, _VERSION_WINDOW = 64, 256, 20
@@ -35,6 +36,7 @@ class WeightingState(NamedTuple):
     usual_total: float = 0.0  # Of a version's weights before their division; 0 before the first.
     mean_staleness: float = 0.0
     version_count: float = 0.0
+    device_count: float = 0.0
 
 
 class Weighting(NamedTuple):
@@ -76,6 +78,7 @@ def compute_weighting(
         state.usual_total + gain * (counted_total - state.usual_total),
         state.mean_staleness + gain * (staleness - state.mean_staleness),
         count,
+        max(state.device_count, int(batch.device_index.max()) + 1),
     )
     return Weighting(shares * scaling * clipping / divisor, typical_norm, clipping, state)
 
