@@ -11,6 +11,8 @@ from tests.support.core import MemoryCoordinator
 class Node:
     """One update is pending, and its version has just become due."""
 
+    last_step_seconds = 0.0
+
     def __init__(self, monkeypatch):
         self.coordinator = MemoryCoordinator()
         self.add_update("first")
@@ -39,6 +41,14 @@ def test_both_limits_begin_once_a_version_is_overdue(monkeypatch):
     assert node.backpressure.total_seconds == pytest.approx(1.0, abs=0.15)
     node.coordinator.publish_version()
     assert node.poll_limits(1) == (False, False)
+
+
+@pytest.mark.parametrize(("last_step_seconds", "poll_count"), [(2.0, 49), (60.0, 59)])
+def test_long_step_delays_the_limits_by_a_bounded_time(monkeypatch, last_step_seconds, poll_count):
+    node = Node(monkeypatch)
+    node.last_step_seconds = last_step_seconds
+    assert node.poll_limits(poll_count) == (False, False)
+    assert node.poll_limits(2) == (True, True)
 
 
 def test_few_pending_updates_do_not_limit_commits(monkeypatch):

@@ -71,10 +71,11 @@ class Backpressure:
         self.is_limiting_requests = is_overdue or self._saturated_share > _OVERLOAD_SHARE
 
     def _compute_excess_seconds(self) -> float:
-        state, threshold_time = (
-            self._replica.state,
-            self._replica.clock.get_time() - _OVERDUE_SECONDS,
-        )
+        replica, state = self._replica, self._replica.state
+        # A version is due from the start of its parent's step. On a busy network a step takes
+        # seconds whatever its size, and a limit would cost throughput without shortening it.
+        allowed_seconds = _OVERDUE_SECONDS + min(replica.last_step_seconds, _OVERDUE_SECONDS)
+        threshold_time = replica.clock.get_time() - allowed_seconds
         if state.get_publication_time() >= threshold_time:
             return 0.0  # Without a scan of the pending updates.
         return state.compute_overdue_seconds(threshold_time)

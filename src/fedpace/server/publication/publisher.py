@@ -6,6 +6,7 @@ checkpoint, and never builds on a state that the ledger did not accept.
 """
 
 import asyncio
+import time
 from dataclasses import replace
 
 import numpy as np
@@ -35,6 +36,7 @@ class Publisher:
         self._replica, self._store, self._summation = replica, store, summation
         self._last_published: tuple[VersionEntry, Checkpoint] | None = None
         self._missing = missing
+        self._sum_seconds = 0.0  # Of the last step.
 
     async def publish_version(self) -> None:
         """Resolve the pending updates in a new version, unless the ledger moves on first."""
@@ -49,6 +51,7 @@ class Publisher:
         parent, publication = step
         reach_failpoint("publication.after_sums")
 
+        store_time = time.monotonic()
         schema, checkpoint = selection.schema, publication.checkpoint
         vectors = [checkpoint.training]
         if checkpoint.inference is not checkpoint.training:
@@ -81,6 +84,8 @@ class Publisher:
                 applied_count=entry.applied_count,
                 rejected_count=entry.rejected_count,
                 duration_seconds=round(replica.clock.get_time() - entry.time_seconds, 3),
+                sum_seconds=round(self._sum_seconds, 3),
+                store_seconds=round(time.monotonic() - store_time, 3),
             )
 
     def _is_current(self, selection: Selection) -> bool:
@@ -126,7 +131,9 @@ class Publisher:
                 return skip_step(selection, parent)
             try:
                 plan = await asyncio.to_thread(plan_step, selection, parent)
+                start_time = time.monotonic()
                 totals, unreadable_sequences = await self._summation.compute_totals(plan)
+                self._sum_seconds = time.monotonic() - start_time
                 if not unreadable_sequences:
                     return await asyncio.to_thread(finish_step, plan, totals)
             except StepFailedError as error:
