@@ -39,9 +39,7 @@ async def test_each_segment_is_added_once(monkeypatch, fault, faulty_name):
         return decode_value(encode_value(reply), sum_tree.GroupReply)
 
     scheduler = SumScheduler(lambda extent: list(extent.holders), sum_on_node)
-    monkeypatch.setattr(
-        scheduler, "compute_hedge_seconds", lambda _: 0.1 if fault == "hung" else 1e6
-    )
+    monkeypatch.setattr(scheduler, "compute_hedge_seconds", lambda _: 1e6)
     totals, group_sizes = np.zeros((1, 64), np.int64), []
     remaining = await sum_tree.add_group_totals(scheduler, call_group, TASKS, totals)
     assert group_sizes == [4] * 4

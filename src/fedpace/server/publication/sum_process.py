@@ -5,8 +5,10 @@ journal/ingest-performance.md. The children only read.
 """
 
 import asyncio
+from collections import deque
 from collections.abc import Callable
-from functools import partial
+from concurrent.futures import ThreadPoolExecutor
+from itertools import islice
 from multiprocessing.connection import Connection
 from pathlib import Path
 
@@ -15,6 +17,7 @@ from threadpoolctl import threadpool_limits
 
 from fedpace.aggregation.segments import SegmentTask, SumResult, sum_segments
 from fedpace.extents.local import LocalFiles
+from fedpace.ledger.records import Extent
 from fedpace.model.schema import ModelSchema
 from fedpace.runtime.child_process import ChildExitedError, ChildProcess, serve_calls
 
@@ -24,6 +27,8 @@ _BASE_TIMEOUT_SECONDS = 2.0
 _MINIMUM_BYTES_PER_SECOND = 50e6
 # Each process returns its own totals, which costs as much as summing about 30 updates.
 _MINIMUM_UPDATES_PER_PROCESS = 400
+# A read waits behind the disk's writes for longer than its segment takes to sum.
+_READ_AHEAD_COUNT = 6
 
 _logger = structlog.get_logger()
 
@@ -100,6 +105,18 @@ class SumProcesses:
 
 
 def _serve_sums(connection: Connection, directory: Path, schema: ModelSchema) -> None:
-    read_segment = LocalFiles(directory).read_extent
+    files, threads = LocalFiles(directory), ThreadPoolExecutor(_READ_AHEAD_COUNT)
+
+    def sum_tasks(tasks: list[SegmentTask]) -> SumResult:
+        # `sum_segments` reads each task's segment once, in order.
+        new_reads = (threads.submit(files.read_extent, task.extent) for task in tasks)
+        reads = deque(islice(new_reads, _READ_AHEAD_COUNT))
+
+        def read_segment(_: Extent) -> memoryview | None:
+            reads.extend(islice(new_reads, 1))
+            return reads.popleft().result()
+
+        return sum_segments(schema, tasks, read_segment)
+
     with threadpool_limits(1):
-        serve_calls(connection, partial(sum_segments, schema, read_segment=read_segment))
+        serve_calls(connection, sum_tasks)

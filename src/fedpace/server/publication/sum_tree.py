@@ -6,7 +6,9 @@ holders directly. Integer totals are equal in any grouping. See journal/sum-tree
 
 import asyncio
 import math
-from collections.abc import Awaitable, Callable
+import time
+from collections.abc import Awaitable, Callable, Iterable
+from typing import TypeVar
 
 import msgspec
 import numpy as np
@@ -20,6 +22,11 @@ from fedpace.transport.calls import Call
 MINIMUM_HOLDER_COUNT = 8
 # The publisher waits this much longer for a group than the group's first holder waits for the rest.
 _RETURN_SECONDS = 1.0
+# Once half of the calls have ended, the others get as long again, and at least this long. A holder
+# with a saturated link takes seconds to return its totals, and would delay every version.
+_MINIMUM_HOLDER_GRACE_SECONDS, _MINIMUM_GROUP_GRACE_SECONDS = 0.7, 1.5
+
+_Result = TypeVar("_Result")
 
 
 class GroupRequest(msgspec.Struct):
@@ -51,8 +58,11 @@ async def add_group_totals(
     timeout_seconds = max(scheduler.compute_hedge_seconds(share) for _, share in shares)
     count = math.isqrt(len(shares))
     requests = [GroupRequest(dict(shares[index::count]), timeout_seconds) for index in range(count)]
-    replies = await asyncio.gather(
-        *(call_group(request, timeout_seconds + _RETURN_SECONDS) for request in requests)
+    timeout_seconds += _RETURN_SECONDS
+    replies = await _gather_timely_results(
+        (call_group(request, timeout_seconds) for request in requests),
+        timeout_seconds,
+        _MINIMUM_GROUP_GRACE_SECONDS,
     )
     summed_sequences: set[int] = set()
     for request, reply in zip(requests, replies, strict=True):
@@ -68,18 +78,14 @@ async def add_group_totals(
 async def sum_group(sum_on_node: SumFunction, request: GroupRequest) -> GroupReply:
     """The first holder's end."""
     timeout_seconds = request.timeout_seconds
-    calls = {
-        holder: asyncio.create_task(sum_on_node(holder, share, timeout_seconds))
-        for holder, share in request.shares.items()
-    }
-    try:
-        done, _ = await asyncio.wait(calls.values(), timeout=timeout_seconds)
-    finally:
-        for call in calls.values():
-            call.cancel()
+    results = await _gather_timely_results(
+        (sum_on_node(holder, share, timeout_seconds) for holder, share in request.shares.items()),
+        timeout_seconds,
+        _MINIMUM_HOLDER_GRACE_SECONDS,
+    )
     totals, reply = None, GroupReply(memoryview(b""), [], [])
-    for holder, call in calls.items():
-        if call not in done or (result := call.result()) is None:
+    for holder, result in zip(request.shares, results, strict=True):
+        if result is None:
             reply.failed_holders.append(holder)
             reply.remaining_sequences += [task.sequence for task in request.shares[holder]]
         else:
@@ -88,3 +94,23 @@ async def sum_group(sum_on_node: SumFunction, request: GroupRequest) -> GroupRep
     if totals is not None:
         reply.totals = totals.astype("<i8", copy=False).data.cast("B")
     return reply
+
+
+async def _gather_timely_results(
+    calls: Iterable[Awaitable[_Result | None]], timeout_seconds: float, grace_seconds: float
+) -> list[_Result | None]:
+    """Return None for each call that is late."""
+    futures, start_time = list(map(asyncio.ensure_future, calls)), time.monotonic()
+    pending, deadline = set(futures), start_time + timeout_seconds
+    try:
+        while pending and (wait_seconds := deadline - time.monotonic()) > 0:
+            _, pending = await asyncio.wait(
+                pending, timeout=wait_seconds, return_when=asyncio.FIRST_COMPLETED
+            )
+            if 2 * len(pending) <= len(futures):
+                now = time.monotonic()
+                deadline = min(deadline, now + max(now - start_time, grace_seconds))
+    finally:
+        for future in pending:
+            future.cancel()
+    return [None if future in pending else future.result() for future in futures]
