@@ -48,6 +48,7 @@ def check_rollout(cluster, output):
     losses = {name: float(loss) for name, loss in re.findall(r"(?m)^(\w+ \S+) loss=(.*)", output)}
     assert losses["served heat-pump"] < losses["pretrained heat-pump"] / 2
     assert losses["served standard"] < losses["pretrained standard"] * 1.05
+    assert re.search(r"loss +\S+, from \d+ validation reports", output)
     assert int(re.search(r"(\d+) validation reports", output)[1]) > 0
     # In the mode "required", only an accepted trial raises it.
     metadata = get_metadata(cluster)
