@@ -2,14 +2,17 @@
 
 import asyncio
 
+import msgspec
 import pytest
 
 from fedpace.aggregation.checkpoint import decode_policy, encode_policy
+from fedpace.deployment.connection import load_connection
 from fedpace.errors import CorruptionError
 from fedpace.history.export import open_export
 from fedpace.history.verification import verify_range
+from fedpace.ledger.records import decode_value, encode_value
 from tests.server.test_history import UPDATE_COUNT, start_with_history
-from tests.support.installations import run_fedpace
+from tests.support.installations import run_fedpace, send_request
 from tests.support.traffic import run_json, upload_and_resolve
 
 
@@ -64,3 +67,22 @@ def test_seal_that_differs_from_the_replay_is_reported(directories, field, chang
         asyncio.run(
             verify_range(source._replace(read_extents=read_changed_extents), first_seal, last_seal)
         )
+
+
+def test_extents_need_an_administrator_and_a_missing_one_is_null(directories):
+    connection = load_connection(directories["installation"])
+    present = open_export(directories["export"]).history.seals[-1].records
+    absent = msgspec.structs.replace(present, file_name="ledger-node1-1-0-99999999")
+
+    def read_extents(extents, token):
+        body = encode_value(extents)
+        return send_request(connection, "admin/extents", token=token, method="POST", body=body)
+
+    tokens = [None, connection.monitor_token, connection.gateway_token]
+    assert [read_extents([present], token).status for token in tokens] == [401, 403, 403]
+    local, forwarded = (
+        decode_value(read_extents(extents, connection.admin_token).body, list[bytes | None])
+        for extents in ([present, present], [present, absent])
+    )
+    assert len(local[0]) == present.length
+    assert (local, forwarded) == ([local[0], local[0]], [local[0], None])

@@ -40,7 +40,7 @@ def apply_record(state: LedgerState, sequence: int, record: Record) -> bool:
         and metadata.incarnations.get(record.node) != record.incarnation
     ):
         return False
-    if isinstance(record, records.SegmentRecord | records.BatchRecord):
+    if isinstance(record, (records.SegmentRecord, records.BatchRecord)):
         closed_number = metadata.closed_file_numbers.get(record.node)
         if closed_number is not None and any(
             extent.file_number < closed_number for extent in record.get_extents()

@@ -6,14 +6,21 @@ from typing import Any
 
 import msgspec
 
-from fedpace.errors import CorruptionError, InputError
-from fedpace.history.reader import MAX_GROUP_SIZE, capture_history
+from fedpace.errors import InputError
+from fedpace.history.reader import capture_history
 from fedpace.ledger import records
-from fedpace.ledger.records import Extent, decode_value, encode_value
+from fedpace.ledger.records import encode_value
 from fedpace.log.ledger_log import MAX_RECORD_BYTES
 from fedpace.policy.interface import Pace
 from fedpace.policy.resumption import is_resumable_change
 from fedpace.server.config import validate_member
+from fedpace.server.http.extent_messages import (
+    ACCESS_PATTERN,
+    BINARY_TYPE,
+    EXTENTS_PATTERN,
+    build_contents_response,
+    decode_extent_list,
+)
 from fedpace.server.http.routing import Route, get_model_prefix
 from fedpace.server.services import Services
 from fedpace.server.settings_check import validate_data_cap, validate_settings
@@ -24,7 +31,6 @@ _CONTROL_RECORD_TYPE: Any = (
 )
 # An export or a verification must leave threads and disk time for the devices.
 _MAX_CONCURRENT_READS = 3
-_BINARY_TYPE = "application/octet-stream"
 
 
 async def authorize_administrator(
@@ -44,12 +50,14 @@ class AdminApi:
         self._read_slots = asyncio.Semaphore(_MAX_CONCURRENT_READS)
 
     def get_routes(self) -> list[Route]:
-        prefix = get_model_prefix(self._replica.state.model_name) + "/admin"
+        model_prefix = get_model_prefix(self._replica.state.model_name)
+        prefix = model_prefix + "/admin"
         return [
             Route("metadata", f"{prefix}/metadata", {"GET": self._get_metadata}),
             Route("records", f"{prefix}/records", {"POST": self._commit_record}),
             Route("history", f"{prefix}/history", {"GET": self._get_history}),
-            Route("extents", f"{prefix}/extents", {"POST": self._read_extents}),
+            Route("extents", model_prefix + EXTENTS_PATTERN, {"POST": self._read_extents}),
+            Route("access", model_prefix + ACCESS_PATTERN, {"GET": self._check_access}),
         ]
 
     async def _get_metadata(self, request: Request) -> Response:
@@ -85,20 +93,19 @@ class AdminApi:
     async def _get_history(self, request: Request) -> Response:
         await authorize_administrator(self._services, request)
         history = capture_history(self._replica.state, self._replica.get_unsealed_records())
-        return build_response(_BINARY_TYPE, encode_value(history))
+        return build_response(BINARY_TYPE, encode_value(history))
+
+    async def _check_access(self, request: Request) -> Response:
+        await authorize_administrator(self._services, request)
+        return build_json_response({})
 
     async def _read_extents(self, request: Request) -> Response:
         """Return each requested extent's bytes, or null where every copy is corrupt or gone."""
         await authorize_administrator(self._services, request)
-        try:
-            extents = decode_value(await request.read_body(MAX_RECORD_BYTES), list[Extent])
-        except CorruptionError as error:
-            raise InputError(f"the body is not a list of extents: {error}") from error
-        if len(extents) > MAX_GROUP_SIZE:
-            raise InputError(f"at most {MAX_GROUP_SIZE} extents are allowed, got {len(extents)}")
+        extents = decode_extent_list(await request.read_body(MAX_RECORD_BYTES))
         async with self._read_slots:
             contents = await self._services.store.read_extents(extents)
-        return build_response(_BINARY_TYPE, encode_value(contents))
+        return build_contents_response(contents)
 
 
 def _validate_member_record(

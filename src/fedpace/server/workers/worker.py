@@ -24,6 +24,7 @@ from fedpace.server.activity import Activity
 from fedpace.server.authentication import Authenticator
 from fedpace.server.config import NodeConfig
 from fedpace.server.directory import NodeDirectory
+from fedpace.server.http.extent_messages import EXTENTS_PATTERN
 from fedpace.server.http.routing import Route, Router, get_model_prefix
 from fedpace.server.ingest.spool_files import SpoolFiles
 from fedpace.server.ingest.uploads import UPDATE_PATTERN, Ingest
@@ -32,6 +33,7 @@ from fedpace.server.workers import calls
 from fedpace.server.workers.check_ins import CHECK_IN_PATTERN, CheckInBatcher
 from fedpace.server.workers.download_cache import DownloadCache
 from fedpace.server.workers.forwarding import Forwarder
+from fedpace.server.workers.local_extents import LocalExtents
 from fedpace.transport.channel import SocketChannel
 from fedpace.transport.http.messages import Request, Response
 from fedpace.transport.http.server import serve_http
@@ -113,6 +115,7 @@ class _Worker:
         )
         self._router, self._forwarder = Router(self._activity), Forwarder(ledger)
         self._check_ins = CheckInBatcher(authenticator, self._reader, ledger, self._forwarder)
+        self._extents = LocalExtents(self._store.topology.disk, self._forwarder)
         self._is_open, self._reported_error_count = False, 0
         ledger.add_handler(calls.POLL_WORKER, self._build_report)
         ledger.add_handler(calls.DRAIN_WORKER, self._drain_requests)
@@ -170,6 +173,7 @@ class _Worker:
                     "check_in", prefix + CHECK_IN_PATTERN, {"GET": self._check_ins.handle_check_in}
                 ),
                 Route("update", prefix + UPDATE_PATTERN, {"PUT": self._ingest.handle_upload}),
+                Route("extents", prefix + EXTENTS_PATTERN, {"POST": self._extents.handle_request}),
             ]
             for name, pattern in view.download_patterns:
                 routes.append(Route(name, pattern, {"GET": self._downloads.handle_download}))

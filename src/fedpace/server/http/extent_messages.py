@@ -1,0 +1,27 @@
+"""The administrator's bulk read of extents, which the ledger process and the workers both serve."""
+
+from collections.abc import Sequence
+
+from fedpace.errors import CorruptionError, InputError
+from fedpace.history.reader import MAX_GROUP_SIZE
+from fedpace.ledger.records import Extent, decode_value, encode_value
+from fedpace.transport.http.messages import Response, build_response
+
+EXTENTS_PATTERN = "/admin/extents"
+# It answers 200 to an administrator, after a read barrier.
+ACCESS_PATTERN = "/admin/access"
+BINARY_TYPE = "application/octet-stream"
+
+
+def decode_extent_list(body: bytes) -> list[Extent]:
+    try:
+        extents = decode_value(body, list[Extent])
+    except CorruptionError as error:
+        raise InputError(f"the body is not a list of extents: {error}") from error
+    if len(extents) > MAX_GROUP_SIZE:
+        raise InputError(f"at most {MAX_GROUP_SIZE} extents are allowed, got {len(extents)}")
+    return extents
+
+
+def build_contents_response(contents: Sequence[memoryview | None]) -> Response:
+    return build_response(BINARY_TYPE, encode_value(contents))
