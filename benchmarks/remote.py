@@ -77,6 +77,7 @@ def generate_burst(
     device_count: options.DeviceCount = 15_000,
     is_compact: options.IsCompact = True,
     is_slow: Annotated[bool, Option("--slow", help="Links of 20 to 250 kbit/s.")] = False,
+    audit_stride: options.AuditStride = 1,
     process_count: options.ProcessCount = 2,
 ) -> None:
     """Send this machine's share of a burst, with `Expect`. Devices are a total over machines."""
@@ -92,6 +93,7 @@ def generate_burst(
         ),
         start_time,
         process_count,
+        audit_stride=audit_stride,
         machine_index=machine_index,
         machine_count=machine_count,
     )
