@@ -136,6 +136,20 @@ def test_one_of_five_validators_does_not_decide_while_the_others_are_offline():
     assert driver.metadata.inference_version == 1
 
 
+def test_five_devices_decide_nothing_without_the_one_that_holds_the_loss():
+    def get_loss(validator, version):
+        return 100.0 * (1 + version) if validator is FLEET[0] else 0.7**version
+
+    driver = GateDriver(FLEET[:5], get_loss)
+    driver.check_in(FLEET[0])
+    driver.publish_version()
+    driver.check_in(FLEET[0])
+    driver.run_fleet(HOUR, check_in_seconds=60)
+    assert driver.gate.decisions[-1].reason == "not_better"
+    driver.validators = FLEET[1:5]
+    assert driver.run_trial(check_in_seconds=60).reason == "too_few_reports"
+
+
 def test_rapid_trials_do_not_outrun_the_slow_devices_reports():
     validators = create_validators(8000) + create_validators(2000, "slow", latency_seconds=500)
 

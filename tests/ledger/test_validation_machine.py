@@ -54,13 +54,21 @@ def test_required_mode_holds_the_first_version_without_any_validator():
 def test_auto_mode_serves_again_a_week_after_the_validators_vanished():
     driver = create_driver()
     driver.run_trial()
-    driver.now_seconds += 30 * DAY  # An outage of the whole fleet does not count.
-    for day_count in (6, 2):
+    for _ in range(7 * 4 + 1):
         driver.publish_version()
-        assert driver.metadata.inference_version == 1
-        driver.now_seconds += day_count * DAY
+        driver.now_seconds += DAY / 4
+    assert driver.metadata.inference_version == 1
     driver.publish_version()
-    assert driver.metadata.inference_version == 4
+    assert driver.metadata.inference_version == driver.metadata.version
+
+
+def test_downtime_does_not_count_as_silence():
+    driver = create_driver()
+    driver.run_trial()
+    for _ in range(5):
+        driver.publish_version()
+        driver.now_seconds += 365 * DAY
+    assert driver.metadata.inference_version == 1
 
 
 def test_turning_the_gate_off_cancels_the_trial_and_serves_the_latest_version():
@@ -188,13 +196,12 @@ def test_policy_learns_of_the_gate_from_the_first_report_until_a_long_silence():
     record = driver.coordinator.prepare_publication()
     driver.run_fleet(5)
     assert driver.apply_record(record)
-    for _ in range(3):
+    for _ in range(18):
         driver.publish_version()
-        driver.now_seconds += 2 * DAY
-    driver.publish_version()
+        driver.now_seconds += DAY / 4
     _, selections = replay_log(driver.coordinator, driver.coordinator.log)
-    # A step sees the state as of its parent, and the fifth version follows four days of silence.
-    assert [item.is_validated for item in selections] == [False, False, True, True, True, False]
+    # A step sees the state as of its parent. The silence reaches 3.5 days at the 17th version.
+    assert [item.is_validated for item in selections] == [False] * 2 + [True] * 15 + [False] * 3
 
 
 def replay_log(coordinator, log):

@@ -3,6 +3,9 @@ import random
 
 import pytest
 
+from fedpace.ledger.records import Decision, DecisionReason
+from fedpace.ledger.validation.hypotheses import is_better
+from fedpace.ledger.validation.state import Estimate, Gate
 from fedpace.ledger.validation.statistics import MAX_LOSS, estimate_losses, limit_loss
 
 
@@ -58,3 +61,11 @@ def test_candidate_that_is_not_finite_on_most_devices_is_worse():
 def test_real_regression_on_a_tenth_of_the_devices_is_not_trimmed():
     estimate = estimate_losses(create_pairs(0.95, 90) + create_pairs(4, 10, seed=1))
     assert estimate.difference == pytest.approx(0.9 * -0.05 + 0.1 * 3, abs=0.05)
+
+
+@pytest.mark.parametrize(("gain_credit", "expected"), [(0.0, False), (0.2, True)])
+def test_insignificant_gain_is_accepted_only_at_the_risk_of_earlier_gains(gain_credit, expected):
+    earlier = Decision(0, 0.0, 1, 0, DecisionReason.NOT_BETTER, None, 40, 1.0, 0.95, 0.03)
+    gate = Gate(decisions=[earlier] * 5, gain_credit=gain_credit)
+    estimate = Estimate(40, 1.0, 0.975, 0.03, median_difference=0.0, worse_count=20)
+    assert is_better(estimate, gate, tolerance=0.02, is_complete=True) == expected

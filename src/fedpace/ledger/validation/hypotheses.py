@@ -4,7 +4,7 @@ import math
 from collections.abc import Sequence
 
 from fedpace.ledger.records import Decision
-from fedpace.ledger.validation.state import Estimate, Trend
+from fedpace.ledger.validation.state import Estimate, Gate, Trend
 from fedpace.ledger.validation.statistics import compute_mean_and_error
 
 GROUP_REPORT_COUNT = 6
@@ -12,15 +12,14 @@ _FEW_REPORT_COUNT = 8
 _POOLED_REPORT_COUNT = 24
 # As shares of the served loss.
 _MARGIN_RATIO = 0.01  # A regression of this size must be improbable after any number of reviews.
-_POOLED_MARGIN_RATIO = 0.1  # The same, if earlier trials provide part of the evidence.
+# The same if earlier trials provide part of the evidence, and earlier gains are twice as large.
+_POOLED_MARGIN_RATIO = 0.1
 _CLEAR_GAIN_RATIO = 0.1  # Such a gain on every device needs no further evidence.
 _NEGLIGIBLE_GAIN_RATIO = 0.002
 _POOLING_DECAY, _POOLED_DECISION_COUNT, _MAX_SCORE = 0.8, 24, 3.0
 
 
-def is_better(
-    estimate: Estimate, earlier: Sequence[Decision], *, tolerance: float, is_complete: bool
-) -> bool:
+def is_better(estimate: Estimate, gate: Gate, *, tolerance: float, is_complete: bool) -> bool:
     """`is_complete` says that no more devices will be asked, so this is the last review."""
     count, difference, error = estimate.report_count, estimate.difference, estimate.standard_error
     scale = abs(estimate.served_loss)
@@ -41,11 +40,22 @@ def is_better(
     elif count < _POOLED_REPORT_COUNT:
         return False
     score = _compute_score(difference, error, count)
+    margin_ratio = min(_MARGIN_RATIO + gate.gain_credit / 2, _POOLED_MARGIN_RATIO)
     return (
         score < (0 if is_complete else -1)
-        and difference + 2 * error < _POOLED_MARGIN_RATIO * scale
-        and _pool_scores(score, earlier) < -2
+        and difference + 2 * error < margin_ratio * scale
+        and _pool_scores(score, gate.decisions) < -2
     )
+
+
+def is_representative(estimate: Estimate, earlier: Sequence[Decision], served_version: int) -> bool:
+    """Return False if the few devices that hold most of the served loss have not reported."""
+    losses = [
+        item.served_loss if item.served_version == served_version else item.candidate_loss
+        for item in earlier
+        if item.report_count and served_version in (item.served_version, item.candidate_version)
+    ]
+    return not losses or 2 * abs(estimate.served_loss) * len(losses) >= abs(math.fsum(losses))
 
 
 def is_futile(estimate: Estimate) -> bool:

@@ -34,6 +34,8 @@ _RECENT_VALIDATOR_COUNT = 20
 _REQUESTS_PER_AGE = 1000
 _RESTART_GAIN_RATIO = 0.2  # A gain of this size resets the age; a smaller one, proportionally.
 _LOST_SHARE_WINDOW = 128  # Requests.
+_MAX_GAP_RATIO = 0.05  # Of `validator_timeout_seconds`: the most silence between two versions.
+_MAX_GAIN_CREDIT = 0.5
 _HOUR_SECONDS = 3600.0
 
 
@@ -66,9 +68,14 @@ def offer_candidate(metadata: Metadata, candidate: Candidate) -> None:
     """Serve a version that needs no hook or has passed it, or else keep it for the next trial."""
     gate, now_seconds = metadata.validation, metadata.time_seconds
     if is_gating(metadata):
+        timeout_seconds = metadata.settings.validation.validator_timeout_seconds
         if gate.silence_start_seconds is None:
             gate.silence_start_seconds = now_seconds
-        timeout_seconds = metadata.settings.validation.validator_timeout_seconds
+        else:
+            # Devices cannot report during downtime, a pause or a jump of the clock.
+            gap_seconds = now_seconds - gate.offer_time_seconds
+            gate.silence_start_seconds += max(0.0, gap_seconds - _MAX_GAP_RATIO * timeout_seconds)
+        gate.offer_time_seconds = now_seconds
         if now_seconds - gate.silence_start_seconds > timeout_seconds:
             _deactivate_gate(gate)
             _release_candidates(metadata)
@@ -107,7 +114,7 @@ def cancel_trial(metadata: Metadata) -> None:
     gate = metadata.validation
     if (trial := gate.get_open_trial()) is not None:
         _decide_trial(metadata, trial, DecisionReason.CANCELLED, Review(None))
-    gate.candidate = None
+    gate.candidate, gate.gain_credit = None, 0.0
     for trend in (gate.overall_trend, *gate.trends.values()):
         trend.changes.clear()
     _restart_age(gate)
@@ -173,11 +180,11 @@ def _serve_candidate(metadata: Metadata, candidate: Candidate) -> None:
 def _start_trial(metadata: Metadata, candidate: Candidate) -> None:
     gate, settings = metadata.validation, metadata.settings.validation
     now_seconds = metadata.time_seconds
-    if gate.first_trial_seconds is None:
-        gate.first_trial_seconds = now_seconds
     if gate.age_start_seconds is None:
         gate.age_start_seconds = now_seconds
     _discard_old_state(gate, settings, now_seconds)
+    if gate.first_trial_seconds is None or not gate.trends:
+        gate.first_trial_seconds = now_seconds
     # A trial that only `maximum_interval_seconds` has started looks for large changes.
     limit = MAX_REQUEST_COUNT if now_seconds >= gate.next_trial_seconds else SMALL_TRIAL_COUNT
     trial = Trial(gate.trial_count, candidate, metadata.inference_version, now_seconds, limit)
@@ -248,6 +255,7 @@ def _review_open_trial(metadata: Metadata) -> None:
     if review.reason == DecisionReason.ACCEPTED and review.overall is not None:
         _serve_candidate(metadata, trial.candidate)
         _reduce_age(gate, review.overall, now_seconds)
+        _update_gain_credit(gate, review.overall)
 
 
 def _schedule_review(metadata: Metadata, trial: Trial) -> None:
@@ -289,3 +297,10 @@ def _reduce_age(gate: Gate, accepted: Estimate, now_seconds: float) -> None:
     gate.age_start_seconds = now_seconds - kept_ratio * gate.get_age_seconds(now_seconds)
     wait_seconds = max(0.0, gate.next_trial_seconds - now_seconds)
     gate.next_trial_seconds = now_seconds + kept_ratio * wait_seconds
+
+
+def _update_gain_credit(gate: Gate, accepted: Estimate) -> None:
+    """An accepted estimate is optimistic by about one standard error, since it was selected."""
+    if accepted.served_loss:
+        gain_ratio = (-accepted.difference - accepted.standard_error) / abs(accepted.served_loss)
+        gate.gain_credit = max(0.0, min(gate.gain_credit + gain_ratio, _MAX_GAIN_CREDIT))

@@ -90,7 +90,13 @@ class _Reviewer:
             if not is_complete or has_stragglers:
                 return Review(overall, is_sampling=not is_complete)
             quorum = min(_QUORUM_COUNT, len(self._gate.recent_validators))
-            if overall is None or self._trial.report_count < quorum:
+            if (
+                overall is None
+                or self._trial.report_count < quorum
+                or not hypotheses.is_representative(
+                    overall, self._gate.decisions, self._trial.served_version
+                )
+            ):
                 return Review(overall, DecisionReason.TOO_FEW_REPORTS)
         if hypotheses.is_significantly_worse(overall, self._tolerance):
             return Review(overall, DecisionReason.WORSE)
@@ -98,7 +104,7 @@ class _Reviewer:
             if hypotheses.is_significantly_worse(estimate, self._tolerance):
                 return Review(overall, DecisionReason.GROUP_WORSE, name)
         if hypotheses.is_better(
-            overall, self._gate.decisions, tolerance=self._tolerance, is_complete=is_complete
+            overall, self._gate, tolerance=self._tolerance, is_complete=is_complete
         ):
             return self._review_groups(overall)
         if not (is_complete or hypotheses.is_futile(overall)):

@@ -95,8 +95,11 @@ class Gate(_State):
     has_reports: bool = False  # Whether one has reported since then.
     # For StepContext. Only records that invalidate a running step change it, so replay agrees.
     is_validated: bool = False
-    # The time of the first version that no report has followed.
+    # The time of the first version that no report has followed. Downtime moves it forward.
     silence_start_seconds: float | None = None
+    offer_time_seconds: float = 0.0  # Of the latest version that needed evidence.
+    # A low estimate of the accepted gains since the last rollback, as shares of the served loss.
+    gain_credit: float = 0.0
     candidate: Candidate | None = None  # The latest one that no trial has taken.
     trials: list[Trial] = []  # Oldest first. All but the last are decided, and await late reports.
     trial_count: int = 0
@@ -108,7 +111,7 @@ class Gate(_State):
     trends: dict[str, Trend] = {}  # By speed class and cohort.
     recent_validators: dict[str, float] = {}  # When each of the last few devices was asked.
     lost_share: float = 0.0  # Of the recent requests: those that no report answered.
-    first_trial_seconds: float | None = None
+    first_trial_seconds: float | None = None  # Of the last trial that knew no group.
     # The gate's age counts from here, and sets its time scales. A large gain moves it forward.
     age_start_seconds: float | None = None
     next_trial_seconds: float = 0.0  # Before this, only `maximum_interval_seconds` starts one.
