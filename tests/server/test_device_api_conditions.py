@@ -201,6 +201,18 @@ def test_client_leaves_a_paused_node(shared_cluster):
         process.send_signal(signal.SIGCONT)
 
 
+def test_node_that_knows_it_is_cut_off_refuses_an_upload_before_its_body(start_cluster):
+    cluster = start_cluster(node_count=3, settings=NO_PUBLICATION)
+    device = RawDevice(cluster.connection)
+    base = device.check_in()
+    cluster.kill_node("node2")
+    cluster.kill_node("node3")
+    wait_until(lambda: b"can reach" in device.get_receipt(base).body)
+    with device.start_upload(base, PAYLOAD) as stream:
+        refusal = assert_refusal(read_response(stream), "unavailable")
+    assert "no quorum" in refusal["message"]
+
+
 def test_node_without_a_quorum_gives_no_answer_that_could_be_outdated(start_cluster):
     cluster = start_cluster(node_count=3, settings=NO_PUBLICATION)
     accepted, device = RawDevice(cluster.connection), RawDevice(cluster.connection)
