@@ -31,8 +31,6 @@ from fedpace.policy.interface import Pace, PolicyState, StepContext, StepResult,
 _MAX_SNAPSHOT_AGE = 1024
 # The curvature's gain is fitted over this many versions, plus a share of the schedule's age.
 _MIN_REGRESSION_WINDOW, _REGRESSION_AGE_SHARE = 20, 0.2
-# About FedBuff's discount at the staleness of a small fleet.
-_PLAIN_RATE = 0.5
 
 
 class ModelState(NamedTuple):
@@ -140,8 +138,10 @@ class DefaultPolicy(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         if sums.any():
             offsets = sum_base_offsets(state, context, batch.staleness, weights[:2])
             saved, step = self._compute_step(saved, context, batch, factors, weights, sums, offsets)
-            share = 1 / rate.compute_averaging_window(saved.rate, factors.state.mean_staleness)
-            saved, parameters = _move_model(saved, context, sums[signals.MEAN], step, share)
+            # The direction is normalized, so a version of few or very old updates needs this.
+            mass = min(1.0, sum_values(weights[signals.MEAN]))
+            share = mass / rate.compute_averaging_window(saved.rate, factors.state.mean_staleness)
+            saved, parameters = _move_model(saved, context, sums[signals.MEAN], mass * step, share)
         is_held = self.divergence_guard and not context.is_validated
         is_held = is_held and progress.is_diverging(saved.progress)
 
@@ -208,21 +208,24 @@ class DefaultPolicy(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
                 steps[index] = block_step
 
         total_curvature = sum_values([item.total_curvature for item in steps.values()])
-        distance = sum_values([item.weighted_distance for item in steps.values()])
+        weighted_distance = sum_values([item.weighted_distance for item in steps.values()])
+        distance = math.sqrt(weighted_distance / (total_curvature or 1.0))
         is_safe = context.is_validated or saved.progress.has_improved
         step_size = rate.compute_step_size(
             rate_state,
             self.learning_rate,
-            distance=None if is_safe else math.sqrt(distance / (total_curvature or 1.0)),
+            distance=None if is_safe else distance,
             base_distance=compute_norm(vectors.base_offset) / root_count,
         )
         step = np.zeros_like(context.parameters)
         for index, item in steps.items():
             step[blocks[index]] = (
-                rate.limit_step_size(step_size, item.newton_share) * item.direction
+                rate.limit_step_size(rate_state, step_size, item.newton_share) * item.direction
             )
         plain_share = rate.compute_plain_share(factors.state.device_count)
-        step = blend_values(step, _PLAIN_RATE * sums[signals.MEAN], plain_share)
+        step = blend_values(
+            step, rate.compute_plain_rate(rate_state, distance) * sums[signals.MEAN], plain_share
+        )
         value_count = max(1, int(np.count_nonzero(saved.model.is_updated)))
         trend_power = sum_values([item.trend_power for item in steps.values()])
         rate_state, has_drifted = rate.detect_drift(rate_state, trend_power, value_count)

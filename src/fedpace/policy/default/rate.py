@@ -20,7 +20,10 @@ _DISTANCE_RATIO = 3.0
 _MAX_NEWTON_SHARE = 0.5
 # The step halves when the model is this share of the scale from the updates' base models.
 _TRUST_RADIUS = 0.3
-_SMALL_FLEET_SIZE = 12
+_SMALL_FLEET_SIZE = 8
+# About FedBuff's discount at the staleness of a small fleet.
+_PLAIN_RATE = 0.5
+_NEAR_START_SHARE = 0.2  # Of the weights' size.
 # The inference weights average over this share of the age, plus a share of the mean staleness.
 _AVERAGING_SHARE, _STALENESS_SHARE, _MAX_AVERAGING_WINDOW = 0.12, 0.4, 1000
 # The data has drifted when the trend's power exceeds its settled value by this ratio.
@@ -73,28 +76,37 @@ def compute_step_size(
     `base_distance` is how far the model has moved since the updates' base models.
     """
     scale = _compute_length(state.weight_size, _UPDATE_SCALE_RATIO * state.update_size)
-    ratio = base_distance / (_TRUST_RADIUS * scale) if scale else 0.0
+    annealing = 1 / math.sqrt(1 + state.age / _ANNEALING_AGE)
+    ratio = base_distance / (_TRUST_RADIUS * annealing * scale) if scale else 0.0
     learning_rate /= 1 + ratio * ratio * ratio
     if distance is not None:
         scale = min(scale, _DISTANCE_RATIO * _compute_length(distance, state.update_size))
-    schedule = min(1.0, state.age / _WARM_UP_COUNT) / math.sqrt(1 + state.age / _ANNEALING_AGE)
+    schedule = min(1.0, state.age / _WARM_UP_COUNT) * annealing
     return learning_rate * scale * schedule
 
 
-def limit_step_size(step_size: float, newton_share: float) -> float:
+def limit_step_size(state: RateState, step_size: float, newton_share: float) -> float:
     """A normalized step would otherwise keep overshooting as the updates vanish."""
-    return step_size / _compute_length(1.0, step_size * newton_share / _MAX_NEWTON_SHARE)
+    limit = _MAX_NEWTON_SHARE / math.sqrt(1 + state.age / _MAX_SCALING_AGE)
+    return step_size / _compute_length(1.0, step_size * newton_share / limit)
 
 
 def compute_plain_share(device_count: float) -> float:
-    """Return the share of a step that is FedBuff's: 1/2 for _SMALL_FLEET_SIZE devices.
+    """Return the share of a step that is FedBuff's: all of it in a very small fleet.
 
     The optimum of a few devices is far from the population's in exactly the flat directions along
     which preconditioning moves fast.
     """
-    ratio = device_count / _SMALL_FLEET_SIZE
-    square = ratio * ratio
-    return 1 / (1 + square * square * square)
+    return min(max(2 - device_count / _SMALL_FLEET_SIZE, 0.0), 1.0)
+
+
+def compute_plain_rate(state: RateState, distance: float) -> float:
+    """Return the multiplier of the mean update in FedBuff's share of a step.
+
+    It anneals only for a model that stays near its start, where a few devices mostly overfit.
+    """
+    ratio = distance / (_NEAR_START_SHARE * state.weight_size) if state.weight_size else 1.0
+    return _PLAIN_RATE * min(1.0, 1 / (1 + state.age / _ANNEALING_AGE) + ratio * ratio)
 
 
 def compute_averaging_window(state: RateState, mean_staleness: float) -> float:

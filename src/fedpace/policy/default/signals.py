@@ -18,6 +18,7 @@ _SAMPLE_COUNT = 4
 _SAMPLE_CLIP_RATIO = 2.5  # Of the median norm.
 # In versions.
 _MOMENTUM_WINDOW, _CHANGE_WINDOW, _TREND_WINDOW = 2, 7, 20
+_MIN_BASE_CHANGE = 1e-3  # Relative to the distance from the current model.
 _LATEST_SHARE = 0.5  # Of the smoothed update; the rest is momentum.
 
 
@@ -88,11 +89,15 @@ def advance_signals(
         blend_values(state.stale_base, stale_base, change_share),
         blend_values(state.trend, sums[MEAN] / trend_divisor, trend_share / _TREND_WINDOW),
     )
+    base_change = stale_base - state.stale_base
+    # Until a second base model is reported, the change is rounding error and would fit any gain.
+    if compute_norm(base_change) < _MIN_BASE_CHANGE * compute_norm(offsets[STALE]):
+        base_change = np.zeros_like(base_change)
     return state, Signals(
         update=blend_values(state.momentum, sums[MEAN], _LATEST_SHARE),
         base_offset=blend_values(state.momentum_offset, offsets[MEAN], _LATEST_SHARE),
         update_change=sums[STALE] - state.stale_update,
-        base_change=stale_base - state.stale_base,
+        base_change=base_change,
         displacement=context.parameters - start,
         trend=state.trend * norm,
     )

@@ -19,7 +19,8 @@ _RECENT_AGE_SHARE, _AGE_OFFSET = 0.4, 30
 # Participation is the square root of the device's gap between jobs over the median gap.
 _MIN_GAP_RATIO, _FIRST_GAP_RATIO, _MAX_GAP_RATIO = 0.1, 3.0, 6.0
 # A multiple of the median norm. Poorly fitted data has the large updates, so tight clipping would
-# ignore rare devices, and make a classifier overconfident.
+# ignore rare devices, and make a classifier overconfident. It falls to 1 with the discount, because
+# an update from a much worse model is large for that reason alone.
 _CLIP_RATIO = 40.0
 # An update is abnormal above both this multiple of the median and this share of the weights' norm.
 _ABNORMAL_RATIO, _ABNORMAL_WEIGHT_SHARE = 4.0, 0.5
@@ -63,8 +64,9 @@ def compute_weighting(
     recent_norms = append_recent(state.norms, norms[norms > _MIN_NORM], _NORM_COUNT)
     (typical_norm,) = compute_quantiles(recent_norms, 0.5) if len(recent_norms) else (1.0,)
     gaps = append_recent(state.gaps, batch.gap_seconds[batch.gap_seconds > 0], _GAP_COUNT)
-    shares = _compute_participation(gaps, batch) * compute_discount(batch, schedule_age)
-    clipping = _compute_clipping(norms, typical_norm, compute_norm(context.parameters))
+    discount = compute_discount(batch, schedule_age)
+    shares = _compute_participation(gaps, batch) * discount
+    clipping = _compute_clipping(norms, discount, typical_norm, compute_norm(context.parameters))
 
     # Dividing by the version's own total would cancel the discount when all of it is stale.
     total, count = sum_values(shares), state.version_count + 1
@@ -102,8 +104,10 @@ def _compute_participation(gaps: Float64Array, batch: UpdateBatch) -> Float64Arr
     return np.sqrt(np.where(np.isnan(ratios), _FIRST_GAP_RATIO, ratios))
 
 
-def _compute_clipping(norms: Float64Array, typical_norm: float, weight_norm: float) -> Float64Array:
+def _compute_clipping(
+    norms: Float64Array, discount: Float64Array, typical_norm: float, weight_norm: float
+) -> Float64Array:
     """Faulty firmware sends weights or garbage. Clipped, those would keep pushing one way."""
-    limit = _CLIP_RATIO * typical_norm
+    limit = typical_norm * (1 + _CLIP_RATIO * np.square(np.square(discount)))
     is_abnormal = norms > max(_ABNORMAL_RATIO * typical_norm, _ABNORMAL_WEIGHT_SHARE * weight_norm)
     return np.where(is_abnormal, 0.0, limit / np.maximum(norms, limit))
