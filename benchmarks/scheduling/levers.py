@@ -30,7 +30,7 @@ NO_COMPACT_TRANSFERS = "coordinator.scheduling.compact_transfers=false"
 NO_ADMISSION = "coordinator.scheduling.job_rate_per_second=0"
 
 # The fleets that replace a case's own, which is named "own".
-_DEVICE_COUNT = 2000
+_DEVICE_COUNT, _DURATION_SECONDS = 2000, 6 * 3600.0
 # A target leaves these shares of the improvement in the logarithm of the loss.
 _REMAINING_SHARES = (0.1, 0.03)
 _EVALUATION_INTERVAL_SECONDS = 120.0
@@ -42,11 +42,17 @@ def simulate_case(case: Case | str, fleet: str, seed: int, assignments: Sequence
     """`case` is one of the suite, or a built-in task's name. `fleet` is a scenario, or "own"."""
     if isinstance(case, str):
         scenario = BuiltinCase(case, fleet).create_scenario(seed)
+        scenario = replace(scenario, duration_seconds=_DURATION_SECONDS)
         task = create_task(scenario.task, seed)
     else:
         scenario, task = case.get_scenario(seed), case.create_task(seed)
         if fleet != "own":
-            scenario = replace(load_scenario(fleet), seed=seed, device_count=_DEVICE_COUNT)
+            scenario = replace(
+                load_scenario(fleet),
+                seed=seed,
+                device_count=_DEVICE_COUNT,
+                duration_seconds=_DURATION_SECONDS,
+            )
     scenario = replace(scenario, evaluation_interval_seconds=_EVALUATION_INTERVAL_SECONDS)
     return simulate_curve(apply_assignments(scenario, assignments), task)
 

@@ -27,11 +27,19 @@ class Driver:
 
 def test_deadline_is_a_share_of_the_slow_delays():
     delays = np.repeat([10.0, 400.0], [40, 10])
-    assert Driver().run_versions(5, delay=delays).deadline_seconds == pytest.approx(240)
+    assert Driver().run_versions(5, signal=1, delay=delays).deadline_seconds == pytest.approx(240)
 
 
 def test_deadline_lets_100_updates_arrive_in_a_small_fleet():
-    assert Driver().run_versions(5, count=2, interval=60).deadline_seconds == pytest.approx(3000)
+    assert Driver().run_versions(
+        5, signal=1, count=4, interval=60
+    ).deadline_seconds == pytest.approx(1500)
+
+
+def test_deadline_grows_with_the_noise():
+    # The noise scale is 50, and 5 updates arrive per second.
+    schedule = Driver().run_versions(300, signal=1 / 7)
+    assert schedule.deadline_seconds == pytest.approx(8 * 50 / 5, rel=0.1)
 
 
 def test_noise_scale_is_the_ratio_of_power_to_signal():
@@ -47,10 +55,14 @@ def test_job_rate_falls_with_age_and_rises_after_drift():
         64 * np.exp(-3.5 / 40), rel=0.01
     )
     settled = driver.run_versions(3165)
-    assert settled == pytest.approx((8 * 64 / 100, 32_000 / 64))
+    assert settled == pytest.approx((8 * 64 / 100, 4096 / 5))
     drifted = driver.run_versions(10, signal=0.4)
     assert drifted.job_rate_per_second > 60
-    assert drifted.deadline_seconds == pytest.approx(60)
+    assert drifted.deadline_seconds < 150
+
+
+def test_deadline_grows_with_the_age_of_a_settled_model():
+    assert Driver().run_versions(1280, signal=1).deadline_seconds == pytest.approx(200)
 
 
 def test_idle_period_barely_changes_the_schedule():

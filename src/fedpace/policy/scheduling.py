@@ -21,9 +21,12 @@ _SLOW_QUANTILE, _VERSION_WINDOW = 0.9, 20
 _MAX_JUMP_RATIO = 4.0
 _MIN_SECONDS = 1e-3
 
-# The deadline is this share of the round trip, and long enough for this many updates to arrive.
-# A delay that shorter training does not remove, such as a radio window, thus raises the deadline.
-_DEADLINE_SHARE, _DEADLINE_UPDATE_COUNT = 0.6, 100.0
+# The deadline is this share of the round trip. A delay that shorter training does not remove, such
+# as a radio window, thus raises the deadline.
+_DEADLINE_SHARE = 0.6
+# Where samples are scarcer than time, a deadline only loses them. It is therefore long enough for
+# this multiple of the noise scale to arrive, within these bounds on the update count.
+_DEADLINE_NOISE_MULTIPLE, _MIN_DEADLINE_COUNT, _MAX_DEADLINE_COUNT = 8.0, 100.0, 4096.0
 # A settled model changes slowly, and whole jobs then give the most samples per byte.
 _DEADLINE_AGE_SHARE = 1 / 64
 
@@ -79,12 +82,17 @@ def advance_schedule(
     """Return the state and the schedule after the version that applies `batch`."""
     state, elapsed_seconds = _measure_timing(state, context, batch)
     state = _measure_noise(state, batch, signals, elapsed_seconds)
+    noise_scale = get_noise_scale(state)
+    update_count = _clip_value(
+        _DEADLINE_NOISE_MULTIPLE * noise_scale, _MIN_DEADLINE_COUNT, _MAX_DEADLINE_COUNT
+    )
     deadline_seconds = max(
         _DEADLINE_SHARE * state.round_trip_seconds,
-        _DEADLINE_UPDATE_COUNT * state.interval_seconds / state.update_count,
+        update_count * state.interval_seconds / state.update_count,
         _DEADLINE_AGE_SHARE * state.age_seconds,
     )
-    job_count = max(_MIN_MULTIPLE, _MAX_MULTIPLE * (1 - state.convergence)) * get_noise_scale(state)
+    multiple = max(_MIN_MULTIPLE, _MAX_MULTIPLE * (1 - state.convergence))
+    job_count = multiple * _clip_value(noise_scale, _MIN_NOISE_SCALE, _MAX_NOISE_SCALE)
     job_rate = job_count / state.round_trip_seconds
     if state.total_seconds < _STARTUP_ROUND_TRIPS * state.round_trip_seconds:
         job_rate = min(job_rate, INITIAL_SCHEDULE.job_rate_per_second)
@@ -92,9 +100,10 @@ def advance_schedule(
 
 
 def get_noise_scale(state: ScheduleState) -> float:
-    if state.settled_power >= _MAX_NOISE_SCALE * state.settled_signal:
-        return _MAX_NOISE_SCALE
-    return max(_MIN_NOISE_SCALE, state.settled_power / state.settled_signal)
+    """Return 0 before the first measurement, and infinity if the updates show no signal."""
+    if state.settled_signal <= 0:
+        return math.inf if state.settled_power else 0.0
+    return state.settled_power / state.settled_signal
 
 
 def _measure_timing(
@@ -159,3 +168,7 @@ def _measure_noise(
 
 def _blend_values(average: float, value: float, share: float) -> float:
     return average + share * (value - average)
+
+
+def _clip_value(value: float, minimum: float, maximum: float) -> float:
+    return min(max(value, minimum), maximum)
