@@ -122,6 +122,21 @@ def test_suspects_come_from_norms_and_weights_and_leave_with_a_normal_update():
     assert driver.state.timeline.periods[-1].abnormal_count == 300
 
 
+def test_poorly_fitted_devices_are_no_suspects_when_the_median_norm_collapses():
+    driver = TimelineDriver()
+    for _ in range(3):
+        driver.publish_version([None] * 40)
+    driver.publish_version([None] * 40, norms=[0.01] * 38 + [1.0, 5.0])
+    assert list(driver.state.timeline.suspects) == [39]
+
+
+def test_fleet_with_dispersed_norms_has_only_extreme_or_unweighted_suspects():
+    driver = TimelineDriver()
+    norms = [0.0, *(2.0 ** (index / 3) for index in range(-20, 18)), 1e4, 100.0]
+    driver.publish_version([None] * 41, norms=norms, weights=[1] * 40 + [0])
+    assert list(driver.state.timeline.suspects) == [39, 40]
+
+
 def test_timeline_starts_at_the_upgrade_with_the_last_rollback():
     driver = TimelineDriver(MemoryCoordinator(format_version=1))
     state = driver.state

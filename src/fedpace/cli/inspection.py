@@ -141,7 +141,7 @@ def show_lineage(
     if outlier_count := sum(item.is_outlier for item in ranked):
         typer.echo(
             f"Outliers, listed first: {outlier_count:,}, whose norm differs from the median by a "
-            f"factor of {OUTLIER_NORM_RATIO:g} or more, or is large and has no weight"
+            f"factor of {OUTLIER_NORM_RATIO:g} or more, or which are large and got no weight"
         )
     print_table(
         {
@@ -178,10 +178,13 @@ def _print_list(
 
 
 def _describe_quality(quality: "QualityStatus") -> dict[str, str]:
-    served = quality.served
+    served, groups = quality.served, []
+    for name, item in quality.groups.items():
+        is_earlier = served and item.source == "validation" and item.version != served.version
+        groups.append(f"{name} {item.loss:.4g}" + f" (version {item.version})" * bool(is_earlier))
     lines = {
         "loss": f"{served.loss:.4g}, {tables.describe_estimate(served)}" if served else "none yet",
-        "by group": ", ".join(f"{name} {item.loss:.4g}" for name, item in quality.groups.items()),
+        "by group": ", ".join(groups),
         "trend": f"{quality.trend}: {quality.explanation}",
         "gate": quality.gate_explanation,
     }

@@ -8,8 +8,8 @@ import numpy as np
 from fedpace.history.lineage import UpdateSummary
 from fedpace.ledger.timeline.outliers import (
     OUTLIER_NORM_RATIO,
-    compute_norm_ratios,
     find_abnormal_updates,
+    get_median_norm,
 )
 
 
@@ -26,7 +26,7 @@ def rank_updates(updates: Sequence[UpdateSummary]) -> list[RankedUpdate]:
     """
     norms = np.array([item.norm for item in updates])
     weights = np.array([item.weight for item in updates], np.float64)  # NaN if it was rejected.
-    ratios, is_applied = compute_norm_ratios(norms, norms), ~np.isnan(weights)
+    ratios, is_applied = norms / get_median_norm(norms), ~np.isnan(weights)
     is_outlier = (ratios >= OUTLIER_NORM_RATIO) | (ratios <= 1 / OUTLIER_NORM_RATIO)
     is_outlier[is_applied] |= find_abnormal_updates(ratios[is_applied], weights[is_applied])
     return sorted(

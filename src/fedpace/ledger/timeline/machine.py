@@ -35,7 +35,7 @@ def observe_version(metadata: Metadata, timeline: Timeline, rows: Rows) -> None:
     )
     if entry.restored_version is not None:
         timeline.restart_version, timeline.recent_losses = entry.version, []
-        timeline.recent_norms = []
+        timeline.recent_norms, timeline.peak_norm = [], 0.0
     applied, applied_count = rows.compress(is_applied), metadata.outcome_counts.get("applied", 0)
     _add_period(
         metadata,

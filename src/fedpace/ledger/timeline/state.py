@@ -128,6 +128,8 @@ class Timeline(msgspec.Struct, forbid_unknown_fields=True):
     # Of the latest applied updates. They are the reference for a version that has few.
     recent_losses: list[float] = []
     recent_norms: list[float] = []
+    peak_norm: float = 0.0  # The highest median norm since the start or the last rollback.
+    norm_spread: float = 0.0  # A moving average of the median norm over the lower quartile.
     decision_counts: dict[str, int] = {}  # All of the gate's decisions, by reason.
     refusal_counts: dict[str, int] = {}  # By reason, over all nodes and their restarts.
     refusal_records: dict[str, RefusalRecord] = {}  # The last one of each member.

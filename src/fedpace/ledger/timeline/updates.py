@@ -6,9 +6,11 @@ from numpy.typing import NDArray
 from fedpace.ledger.rows import Rows
 from fedpace.ledger.timeline.outliers import (
     ABSURD_LOSS_RATIO,
-    compute_norm_ratios,
+    OUTLIER_NORM_RATIO,
+    find_abnormal_dispersed_updates,
     find_abnormal_updates,
     get_lower_median,
+    get_median_norm,
 )
 from fedpace.ledger.timeline.state import LossSum, SpeedTotals, Suspect, Timeline
 from fedpace.model.arithmetic import Float64Array
@@ -20,6 +22,11 @@ _MINIMUM_REFERENCE_COUNT = 3
 _REFERENCE_COUNT = 32
 _MAX_LOSS_RATIO = 10.0  # A loss is cut to this multiple of the median magnitude.
 _MAX_NORM_RATIO = 1e30
+# Once a classifier fits most devices, the median norm collapses, and the others are no fault. So a
+# large update must also be this multiple of the peak, whose growth per version is limited.
+_PEAK_NORM_RATIO, _MAX_PEAK_GROWTH = 3.0, 1.1
+# The median norm over the lower quartile is below 2 in most fleets, and 6 with such a classifier.
+_DISPERSED_SPREAD, _MAX_SPREAD, _SPREAD_GAIN = 3.0, 10.0, 0.1
 _DELAY_BOUNDS = np.array(list(DELAY_BUCKETS.values()))
 
 
@@ -56,9 +63,18 @@ def track_suspects(timeline: Timeline, applied: Rows, version: int, applied_coun
     reference = _extend_reference(timeline.recent_norms, applied["norm"])
     if len(reference) < _MINIMUM_REFERENCE_COUNT:
         return 0
+    median, peak = get_median_norm(reference), timeline.peak_norm
+    if len(reference) >= _REFERENCE_COUNT and median < np.inf:
+        timeline.peak_norm = max(peak, min(median, _MAX_PEAK_GROWTH * peak or median))
+        spread = min(median / get_median_norm(reference[reference <= median]), _MAX_SPREAD)
+        previous_spread = timeline.norm_spread or spread
+        timeline.norm_spread = previous_spread + _SPREAD_GAIN * (spread - previous_spread)
     with np.errstate(over="ignore"):
-        ratios = np.minimum(compute_norm_ratios(applied["norm"], reference), _MAX_NORM_RATIO)
-    is_abnormal = find_abnormal_updates(ratios, applied["weight"].astype(np.float64))
+        ratios = np.minimum(applied["norm"] / median, _MAX_NORM_RATIO)
+    large_ratio = max(OUTLIER_NORM_RATIO, _PEAK_NORM_RATIO * peak / median)
+    is_dispersed = timeline.norm_spread >= _DISPERSED_SPREAD
+    find_updates = find_abnormal_dispersed_updates if is_dispersed else find_abnormal_updates
+    is_abnormal = find_updates(ratios, applied["weight"].astype(np.float64), large_ratio)
     suspects, devices = timeline.suspects, applied["device_index"]
     abnormal_indexes = np.flatnonzero(is_abnormal)
     indexes = set(abnormal_indexes[-MAX_SUSPECT_COUNT:].tolist())

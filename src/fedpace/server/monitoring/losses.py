@@ -16,6 +16,7 @@ from fedpace.protocol.quality_status import LossEstimate
 # A training loss averages a tenth of the reports since the start, within these bounds.
 _SMOOTHING_COUNT_RANGE = (1, 200)
 _AVERAGED_TRIAL_COUNT, _GROUP_REPORT_COUNT = 8, 5
+_GROUP_TRIAL_COUNT = 32  # A group that is in none of the latest trials is left out.
 _BUCKET_NAMES = list(DELAY_BUCKETS)
 
 
@@ -97,7 +98,7 @@ def estimate_validation_loss(
 def estimate_validation_groups(summaries: Sequence[TrialSummary]) -> dict[str, LossEstimate]:
     """A group with few reports on its latest served version also gets those on earlier ones."""
     groups = defaultdict[str, list[LossEstimate]](list)
-    for summary in reversed(summaries):
+    for summary in reversed(summaries[-_GROUP_TRIAL_COUNT:]):
         decision = summary.decision
         is_accepted = decision.reason == DecisionReason.ACCEPTED
         version = decision.candidate_version if is_accepted else decision.served_version

@@ -55,7 +55,7 @@ class _Change(NamedTuple):
     after: float = 0.0
 
     def has_fallen(self, gain: float) -> bool:
-        return self.gain >= max(gain, 2 * self.error)
+        return self.gain >= max(gain, 3 * self.error)
 
     def has_risen(self, ratio: float) -> bool:
         return -self.gain >= max(1 - 1 / ratio, 3 * self.error)
@@ -100,7 +100,7 @@ def assess_progress(
             return Progress("rising", f"the loss rose from {rise.before:.3g} to {rise.after:.3g}")
         # The first reports show the whole fall, and the first quarter shows a small one precisely.
         total = _compare_losses(source, first, latest)
-        if not total.has_fallen(_LEARNED_GAIN):
+        if not total.has_fallen(_HIDDEN_GAIN):
             total = _compare_losses(source, quarters[0], quarters[3])
         recent = _compare_losses(source, quarters[1], quarters[3])
     extent = f"{version_count:,} versions and {update_count:,} updates"
@@ -111,7 +111,9 @@ def assess_progress(
         return Progress("converged", f"{fall}, and has levelled off")
     if not is_mature:
         return Progress("unknown", f"{extent} are too few to show a trend")
-    is_certain = total.gain < _LEARNED_GAIN and total.gain + 2 * total.error < _HIDDEN_GAIN
+    is_certain = (
+        total.gain < max(_LEARNED_GAIN, total.error) and total.gain + 2 * total.error < _HIDDEN_GAIN
+    )
     return Progress("flat", f"the loss has not measurably fallen over {extent}", is_certain)
 
 
@@ -122,7 +124,7 @@ def apply_movement(progress: Progress, movement: Movement) -> Progress:
         cause = "the weights creep in one direction, so the steps are probably too small"
         return Progress("stalled", f"{progress.explanation}; {cause}")
     if progress.trend == "flat" and movement is Movement.IRREGULAR:
-        cause = "the updates cancel out, as they do at an optimum"
+        cause = "the weights move in no steady direction, as they do at an optimum"
         return Progress("flat", f"{progress.explanation}; {cause}")
     return progress
 

@@ -13,7 +13,14 @@ from fedpace.protocol.admin_messages import Problem
 from fedpace.protocol.quality_status import LossEstimate, QualityStatus
 from fedpace.server.monitoring import gate, losses, suspects
 from fedpace.server.monitoring.movement import MovementProbe
-from fedpace.server.monitoring.progress import Movement, Progress, apply_movement, assess_progress
+from fedpace.server.monitoring.progress import (
+    Movement,
+    Progress,
+    apply_movement,
+    assess_progress,
+    compute_window_count,
+    take_last_updates,
+)
 from fedpace.server.services import Services
 
 _DECISION_COUNT = 5
@@ -86,7 +93,10 @@ class QualityAssessment:
 
     def _estimate_groups(self) -> dict[str, LossEstimate]:
         if self._served is None or self._served.source != "validation":
-            return losses.estimate_training_groups(self._periods)
+            # A delay that no update has had lately would show the loss of a much earlier version.
+            update_count = sum(period.applied_count for period in self._periods)
+            count = max(compute_window_count(len(self._state.devices)), update_count // 4)
+            return losses.estimate_training_groups(take_last_updates(self._periods, count))
         first_version = self._timeline.restart_version
         summaries = [
             item for item in self._summaries if item.decision.served_version >= first_version
