@@ -158,3 +158,45 @@ No limit was changed.
 | One `disk_full` refusal counted as false on separate machines | It ended 3.8 ms before the fault's logged start, on a node whose clock was at least 74 ms ahead of the recorder's | The injector logs the start 0.5 s before it acts. The check is unchanged |
 | Check 21 raised `KeyError` after an import | An import's seal has no record | The check derives that seal from the `restore` record |
 | One history of 186,000 updates on separate machines could not be checked | The next faults were started during its export | It is not counted |
+
+## Stricter checks for 0.2.0
+
+A code review found checks that a broken system could pass.
+
+| Gap | Options | Choice |
+|---|---|---|
+| The deadline took the longest interval between outages, so an outage of 1 ms every 4 s removed all five violations of a test history | | Checks 5, 16 and 24 sum the intervals |
+| Check 9 could pass on FedBuff's versions alone | Require evidence of every policy that appears: a policy that the operator sets for two seconds may have none | The initial policy and FedBuff. Before the load, new devices upload on two base versions until one version applies both with a weight above 0 |
+| Check 12 accepted any number of `unavailable` and `overloaded` | A minimum success rate over the run depends on the share of time under faults. One rate over all requests lets the final receipts hide failed uploads | At most 1% of each kind of request, outside each fault, its node's recovery and 2 s. Timeouts count too. On idle cores the share was 0 |
+| One power loss excused all of a node's corruption reports | Dating each extent from the ledger misses repairs, and pruned history | A fault lists the files that it damaged, or that were written from 2 s before it |
+| CI had a deadline margin of 120 s | The real margin beside seven other test processes; a fixed scenario; rotation by date, which a rerun would not repeat | The real margin everywhere. After the tests, one scenario runs alone; the commit's hash selects it and its seed |
+| `make fault-test` fitted 15 minutes by shortening and skipping scenarios, and lacked `unusable_voters` and `overload` | | Each scenario has its own duration, by default the 75 s that it had with four jobs. `unusable_voters` runs as four parts. `failover` and `overload` run last, on cores of their own |
+| The etcd fuzzer was not in the repository | | Rewritten from its description, so its seeds are new |
+
+The first version of check 12 also counted timeouts after the load, and failed in four runs on slow machines, with 1.3 to 5.5% of the final receipt queries. The recorder sends those in a closed loop of 64 per process, and lookups in sealed history serve the newest request first, so some starve by design and succeed when repeated. Timeouts now count only during the load, and refusals always.
+
+Workers, the sum process and the hook must see the injected clock, disk and failpoints. A wrapper around `fedpace serve` reaches forked children but not spawned ones, so the injection is a `sitecustomize` module. With the spool's writes in a thread, `slow_disks` delays writes again.
+
+| New check | How it avoids the product's own code |
+|---|---|
+| 28, the gate | A device's losses are a function of the candidate's digest: half of the candidates are better, a quarter worse, an eighth non-finite, and an eighth better overall but worse for one cohort. A fifth of the reports are followed by a false one, repeated or uninvited |
+| 30, compact weights | The recorder rounds each float32 download itself, and compares digests |
+| 31, the data cap | The allowance is recomputed from the documented shares and the recorder's clock |
+| 32, erasure | The files of every node and of the archive are searched for 500 regenerated payloads |
+| 19, with a paused worker | Sixteen connections download a cached version. One worker is paused, the token is revoked, and the same connections ask again before it resumes |
+
+Check 30 lacked evidence in 13 runs: the old default policy took such large steps from a zero model that no version was compact, and one outlier under FedBuff has the same effect. The updates before the load are now 16 times larger, and the recorder downloads their version.
+
+### Bugs found
+
+| Finding | Cause | Fix |
+|---|---|---|
+| One of three nodes started with its clock 400 days ahead. `erase_after_days=30` then erased history that was seconds old, and every data cap was reset | Ledger time followed the fastest clock. That was harmless while only the policy read it | A starting node takes the median of the voters' clocks, and erasure counts at most a day of any jump |
+| An embedded node served an unvalidated version after such a start, in 1 of 12 | The downtime counted towards `validator_timeout_seconds` | At most a twentieth of the timeout counts between two versions |
+| With a hook and validation, a version 7% above the best loss was served, against a limit of 5% | Each candidate carried the best loss at the time of its own score | The hook compares with the latest version that awaits the gate |
+| No download of 200 pruned versions was refused | The workers' caches had only a size limit | Pruning clears them |
+| `fedpace export` reported a lost snapshot | Erasure had deleted the seal at which it started | Export and `verify` follow pruning |
+| Under overload, no node answered `/ready` or a status request for 90 s | They were refused with the devices' connections | They skip the queue |
+| In `failover`, up to 66% of the uploads timed out long after a fault, against at most 4% before the connection queue | Probably handshakes for clients that left before their answer | Fewer connections start while a worker lags |
+
+The seeded `jump_clock` fault had passed with the first two bugs: it needs a forward jump, a restart and a setting that depends on time, together. `future_clock` does that every time.
