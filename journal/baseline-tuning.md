@@ -12,7 +12,7 @@ The objective is the highest loss during the two hours after the horizon, not th
 
 ## Results
 
-Held loss × 1,000 from hour 12, on the tuning seed. The best published family is bold. † marks a search that the trial limit stopped, and an empty cell a family that was not run. `benchmarks/policy/tuned_baselines.json` has every configuration.
+Held loss × 1,000 from hour 12, on the tuning seed. The best published family is bold. † marks a search that the trial limit stopped, and an empty cell a family that was not run. `benchmarks/policy/builtin/tuned_baselines.json` has every configuration.
 
 | Case | FedBuff Adam | Synchronous | FedBuff SGD | FedStaleWeight | CA2FL | FedAsync | FedBuff orthogonal |
 |---|---|---|---|---|---|---|---|
