@@ -26,11 +26,10 @@ _COVARIANCE_WINDOW, _VARIANCE_WINDOW, _LENGTH_WINDOW = 60, 40, 30
 _MIN_REFINEMENT_PERIOD, _MAX_REFINEMENT_PERIOD = 4, 32
 # Relative to the mean variance. It limits the step along directions that no update explores.
 _VARIANCE_FLOOR = 1e-3
-# Feedback biases the regression upward, so only this share of the fitted correction is applied.
-_CORRECTION_SHARE = 0.8
 _MAX_CORRECTION_RATIO = 5.0  # Of the correction's norm to an update's.
 _MIN_REGRESSION_COUNT = 5
-_ORTHOGONAL_SHARE = 0.4
+# The direction is all Muon's for a block whose shorter side has this length.
+_ORTHOGONAL_WIDTH = 48
 _MAX_LENGTH_RATIO = 4.0  # Of a direction's length to the recent mean.
 _MIN_VARIANCE = 1e-30
 
@@ -121,8 +120,8 @@ def advance_block(
     gain = 0.0
     if agreement > 0 and energy > 0 and state.version_count > _MIN_REGRESSION_COUNT:
         gain = agreement / energy
-    ratio = _CORRECTION_SHARE * gain * math.sqrt(correction_energy / size) / deviation
-    multiplier = _CORRECTION_SHARE * gain / max(1.0, ratio / _MAX_CORRECTION_RATIO)
+    ratio = gain * math.sqrt(correction_energy / size) / deviation
+    multiplier = gain / max(1.0, ratio / _MAX_CORRECTION_RATIO)
     direction = _precondition_update((update + multiplier * correction) / deviation, roots)
 
     length = math.sqrt(_sum_matrices(direction * direction)[0] / size)
@@ -148,7 +147,7 @@ def _precondition_update(update: Float64Array, roots: Float64Array) -> Float64Ar
     newton, orthogonal = damped / roots, orthogonalize_matrix(damped)
     newton_energy, energy = _sum_matrices(newton * newton, orthogonal * orthogonal)
     ratio = math.sqrt(newton_energy / (energy or 1.0))
-    return blend_values(newton, ratio * orthogonal, _ORTHOGONAL_SHARE)
+    return blend_values(newton, ratio * orthogonal, min(1.0, min(update.shape) / _ORTHOGONAL_WIDTH))
 
 
 def _update_bases(state: BlockState, samples: Vector, phase: int) -> BlockState:

@@ -19,6 +19,7 @@ from fedpace.policy.default import (
     pacing,
     progress,
     rate,
+    reversal,
     signals,
     weighting,
 )
@@ -46,6 +47,7 @@ class _State:
     signals: signals.SignalState
     rate: rate.RateState
     progress: progress.ProgressState
+    reversal: reversal.ReversalState
     pacing: pacing.PacingState
     schedule: scheduling.ScheduleState
     blocks: tuple[curvature.BlockState, ...]
@@ -94,6 +96,7 @@ class DefaultPolicy(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
             signals.initialize_signals(parameters),
             rate.RateState(),
             progress.initialize_progress()._replace(has_improved=float(is_untrained)),
+            reversal.initialize_reversal(parameters),
             pacing.initialize_pacing(),
             scheduling.ScheduleState(),
             tuple(map(curvature.initialize_block, shapes, sizes)),
@@ -103,9 +106,7 @@ class DefaultPolicy(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         """Keep the curvature, the rate and the pace, and drop every earlier position."""
         saved = _State.load(state, context)
         return replace(
-            saved,
-            model=saved.model._replace(average=context.parameters),
-            signals=signals.initialize_signals(context.parameters),
+            _restore_model(saved, context.parameters),
             progress=progress.initialize_progress(),
             schedule=saved.schedule._replace(age_seconds=0.0),
         ).store()
@@ -142,6 +143,14 @@ class DefaultPolicy(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
             mass = min(1.0, sum_values(weights[signals.MEAN]))
             share = mass / rate.compute_averaging_window(saved.rate, factors.state.mean_staleness)
             saved, parameters = _move_model(saved, context, sums[signals.MEAN], mass * step, share)
+        is_current = weighting.compute_discount(batch, saved.rate.age) > 0.5
+        reversal_state, is_reversed = reversal.advance_reversal(
+            saved.reversal, batch.training_loss[is_current], saved.model.average
+        )
+        saved = replace(saved, reversal=reversal_state)
+        if is_reversed:
+            parameters = reversal_state.best_average
+            saved = replace(_restore_model(saved, parameters), rate=rate.halve_rate(saved.rate))
         is_held = self.divergence_guard and not context.is_validated
         is_held = is_held and progress.is_diverging(saved.progress)
 
@@ -231,7 +240,12 @@ class DefaultPolicy(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         rate_state, has_drifted = rate.detect_drift(rate_state, trend_power, value_count)
         if has_drifted:
             model = saved.model._replace(start=saved.model.average)
-            saved = replace(saved, model=model, progress=progress.initialize_progress())
+            saved = replace(
+                saved,
+                model=model,
+                progress=progress.initialize_progress(),
+                reversal=reversal.initialize_reversal(model.average),
+            )
         return replace(
             saved, rate=rate_state, signals=signal_state, blocks=tuple(block_states)
         ), step
@@ -250,6 +264,15 @@ def _compute_weighting(
     saved = load_part(state, "weighting", weighting.WeightingState)
     age = load_part(state, "rate", rate.RateState).age
     return weighting.compute_weighting(saved, context, batch, age)
+
+
+def _restore_model(saved: _State, parameters: Vector) -> _State:
+    return replace(
+        saved,
+        model=saved.model._replace(average=parameters),
+        signals=signals.initialize_signals(parameters),
+        reversal=reversal.initialize_reversal(parameters),
+    )
 
 
 def _move_model(

@@ -13,14 +13,13 @@ from typing import NamedTuple
 import numpy as np
 
 from fedpace.model.arithmetic import Float64Array, sum_values
-from fedpace.policy.default.recent import append_recent, compute_quantiles
+from fedpace.policy.default.recent import append_recent, compute_quantiles, limit_outliers
 from fedpace.policy.interface import UpdateBatch
 
 _SAMPLE_COUNT, _MIN_SAMPLE_COUNT = 64, 8
 _IMPROVED_RATIO = 0.75
 # Training diverges if this quantile of the steepness exceeds a multiple of the lower quartile.
 _TAIL_PROBABILITY, _TAIL_RATIO = 0.85, 6.0
-_MAX_LOSS_RATIO = 10.0  # To the median, in a mean.
 
 
 class ProgressState(NamedTuple):
@@ -82,5 +81,4 @@ def _append_first(first: Float64Array, values: Float64Array) -> Float64Array:
 
 
 def _compute_robust_mean(losses: Float64Array) -> float:
-    limit = _MAX_LOSS_RATIO * compute_quantiles(losses, 0.5)[0]
-    return sum_values(np.minimum(losses, limit)) / len(losses)
+    return sum_values(limit_outliers(losses)) / len(losses)

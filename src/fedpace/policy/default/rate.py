@@ -19,7 +19,7 @@ _UPDATE_SCALE_RATIO, _FIRST_UPDATE_COUNT = 10.0, 30
 _DISTANCE_RATIO = 3.0
 _MAX_NEWTON_SHARE = 0.5
 # The step halves when the model is this share of the scale from the updates' base models.
-_TRUST_RADIUS = 0.3
+_TRUST_RADIUS = 0.25
 _SMALL_FLEET_SIZE = 8
 # About FedBuff's discount at the staleness of a small fleet.
 _PLAIN_RATE = 0.5
@@ -62,6 +62,10 @@ def detect_drift(state: RateState, trend_power: float, value_count: int) -> tupl
         ), True
     settled += (trend_power - settled) / min(max(state.age / 2, 1), _SETTLED_WINDOW)
     return state._replace(settled_trend_power=settled), False
+
+
+def halve_rate(state: RateState) -> RateState:
+    return state._replace(age=min(4 * state.age, _MAX_AGE))
 
 
 def compute_step_size(

@@ -6,6 +6,7 @@ from fedpace.model.arithmetic import Float64Array
 
 # A version adds at most this many values, so a burst of any size cannot replace the others.
 _MAX_COUNT_PER_VERSION = 8
+_MAX_OUTLIER_RATIO = 10.0  # To the median.
 
 
 def append_recent(recent: Float64Array, values: Float64Array, capacity: int) -> Float64Array:
@@ -18,3 +19,8 @@ def compute_quantiles(values: Float64Array, *probabilities: float) -> list[float
     """Return the elements of non-empty `values` at or below each rank, without interpolation."""
     ordered = np.sort(values)
     return [float(ordered[int(probability * (len(values) - 1))]) for probability in probabilities]
+
+
+def limit_outliers(values: Float64Array) -> Float64Array:
+    """Return positive `values`, limited so that a few absurd ones cannot set their mean."""
+    return np.minimum(values, _MAX_OUTLIER_RATIO * min(compute_quantiles(values, 0.5)[0], 1e30))

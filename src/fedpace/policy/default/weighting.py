@@ -21,7 +21,7 @@ _MIN_GAP_RATIO, _FIRST_GAP_RATIO, _MAX_GAP_RATIO = 0.1, 3.0, 6.0
 # A multiple of the median norm. Poorly fitted data has the large updates, so tight clipping would
 # ignore rare devices, and make a classifier overconfident. It falls to 1 with the discount, because
 # an update from a much worse model is large for that reason alone.
-_CLIP_RATIO = 40.0
+_CLIP_RATIO = 10.0
 # An update is abnormal above both this multiple of the median and this share of the weights' norm.
 _ABNORMAL_RATIO, _ABNORMAL_WEIGHT_SHARE = 4.0, 0.5
 # A version carries at most this many times the usual total weight.

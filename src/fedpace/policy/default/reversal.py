@@ -1,0 +1,48 @@
+"""Undoes a stretch of training after which the devices report clearly higher losses.
+
+Updates need not be gradients. A local optimizer such as Adam biases them, and following that bias
+raises the loss without any sign in the updates themselves. After a reversal the loss is measured
+anew, so a rise that the data caused costs one reversal and no more.
+"""
+
+import math
+from typing import NamedTuple
+
+import numpy as np
+
+from fedpace.model.arithmetic import Float64Array, compute_dot, sum_values
+from fedpace.model.schema import Vector
+from fedpace.policy.default.recent import append_recent, limit_outliers
+
+_PERIOD_LOSS_COUNT = 256
+# A period's mean loss has risen if it exceeds the lowest one by this share and standard errors.
+_MAX_RISE, _STANDARD_ERROR_COUNT = 0.15, 3.0
+
+
+class ReversalState(NamedTuple):
+    losses: Float64Array  # Of the current period.
+    best_average: Vector  # The inference weights at the end of the period with the lowest loss.
+    best_loss: float = 0.0  # 0 before the first period has ended.
+    best_variance: float = 0.0  # Of `best_loss`.
+
+
+def initialize_reversal(average: Vector) -> ReversalState:
+    return ReversalState(np.empty(0), average)
+
+
+def advance_reversal(
+    state: ReversalState, losses: Float64Array, average: Vector
+) -> tuple[ReversalState, bool]:
+    """Return the next state, and whether the model must return to its `best_average`."""
+    losses = append_recent(state.losses, losses[losses > 0], _PERIOD_LOSS_COUNT)
+    if len(losses) < _PERIOD_LOSS_COUNT:
+        return state._replace(losses=losses), False
+    losses = limit_outliers(losses)
+    mean = sum_values(losses) / len(losses)
+    variance = compute_dot(losses - mean, losses - mean) / (len(losses) * len(losses))
+    if not 0 < state.best_loss <= mean:
+        return ReversalState(np.empty(0), average, mean, variance), False
+    error = math.sqrt(variance + state.best_variance)
+    if mean > (1 + _MAX_RISE) * state.best_loss + _STANDARD_ERROR_COUNT * error:
+        return initialize_reversal(state.best_average), True
+    return state._replace(losses=np.empty(0)), False
