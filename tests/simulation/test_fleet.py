@@ -59,6 +59,19 @@ def test_receipts_agree_with_the_ledger(cluster, tmp_path):
     assert plot_path.read_bytes().startswith(b"\x89PNG")
 
 
+@pytest.mark.parametrize("has_features", [True, False])
+def test_devices_use_the_features_of_their_cohort(start_cluster, has_features):
+    settings = ["minimum_interval_seconds=0.05", "maximum_interval_seconds=0.2"]
+    settings += ["scheduling.deadline_seconds=0.1"]
+    cluster = start_cluster(model=(TASK.schema, TASK.create_weights()), settings=settings)
+    options = [] if has_features else [f"--set=cohorts.{index}.features=[]" for index in (0, 1)]
+    result = run_json("fleet", cluster.directory, *SMALL_FLEET, "--time-scale", 1000, *options)
+    float32_bytes = 4 * TASK.schema.size * result["acknowledged_count"]
+    assert (result["uploaded_bytes"] < float32_bytes) == has_features
+    assert (result["shortened_job_count"] > 0) == has_features
+    assert (result["validation_count"] > 0) == has_features
+
+
 def test_model_of_another_task_is_refused(cluster):
     assert "init --scenario" in run_fedpace("fleet", cluster.directory, expected_status=1).stderr
 
