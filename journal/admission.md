@@ -41,3 +41,5 @@ The textbook rule, a batch in proportion to the noise scale, asks for *more* job
 | Exponential, over 40 round trips | Chosen. At 120,000 devices: 4.3 jobs/s after 4 hours, 3.1 after 12, 0.7 after 24 |
 
 After a drift of two hours, the noise scale fell only from about 100 to 38, which is within the noise of its estimate. The squared norm of the mean update rose about 30-fold. That is the drift test. It needs no reported loss.
+
+The first threshold was 3% of an update's squared norm. At hour 37 of a simulated week the rate went from 0.2 back to 11 jobs/s without any drift, and cost 130,000 jobs in three hours. A settled fleet's versions hold about four updates, whose few products estimate the signal no better than that. The threshold now grows with the estimate's error. A mild drift may go unnoticed, and is then learned at the lowest rate.

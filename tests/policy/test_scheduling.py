@@ -83,3 +83,9 @@ def test_job_rate_starts_again_after_a_rollback():
     assert driver.run_versions(2000).job_rate_per_second < 6
     driver.state = driver.state._replace(age_seconds=0.0)
     assert driver.run_versions(1).job_rate_per_second > 60
+
+
+def test_noise_of_small_versions_is_not_a_drift():
+    driver = Driver()
+    driver.run_versions(3000, count=3)
+    assert driver.state.age_seconds == 30_000

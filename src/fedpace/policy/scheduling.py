@@ -39,7 +39,7 @@ _STARTUP_ROUND_TRIPS = 3.0
 # The age restarts when the recent signal exceeds the settled one by this ratio. Their windows are
 # in round trips.
 _DRIFT_RATIO, _RECENT_WINDOW, _SETTLED_WINDOW = 3.0, 1.0, 8.0
-_MIN_SIGNAL_SHARE = 0.01  # Of the power.
+_MIN_SIGNAL_SHARE, _ERROR_RATIO = 0.01, 2.0
 
 
 class Schedule(NamedTuple):
@@ -158,8 +158,12 @@ def _measure_noise(
             state.settled_power, own_products / square_total, settled_share
         ),
     )
-    # A converged model's signal is lost in the noise of its estimate, so it has a lower bound.
-    usual_signal = max(state.settled_signal, _MIN_SIGNAL_SHARE * state.settled_power)
+    # A converged model's signal is lost in the error of its estimate, which falls with the number
+    # of products in the recent window.
+    version_count = _RECENT_WINDOW * state.round_trip_seconds / state.interval_seconds
+    product_count = max(1.0, version_count * state.update_count * (state.update_count - 1))
+    error_share = max(_MIN_SIGNAL_SHARE, _ERROR_RATIO / math.sqrt(product_count))
+    usual_signal = max(state.settled_signal, error_share * state.settled_power)
     if state.recent_signal > _DRIFT_RATIO * usual_signal:
         age_seconds = min(state.age_seconds, _RECENT_WINDOW * state.round_trip_seconds)
         return state._replace(age_seconds=age_seconds, convergence=0.0)
