@@ -28,8 +28,7 @@ _MIN_REFINEMENT_PERIOD, _MAX_REFINEMENT_PERIOD = 4, 32
 _VARIANCE_FLOOR = 1e-3
 _MAX_CORRECTION_RATIO = 5.0  # Of the correction's norm to an update's.
 _MIN_REGRESSION_COUNT = 5
-# The direction is all Muon's for a block whose shorter side has this length.
-_ORTHOGONAL_WIDTH = 48
+_WIDE_LENGTH = 64  # Of the shorter side of a wide block.
 _MAX_LENGTH_RATIO = 4.0  # Of a direction's length to the recent mean.
 _MIN_VARIANCE = 1e-30
 
@@ -78,6 +77,11 @@ def initialize_block(shape: tuple[int, ...], basis_sizes: tuple[int, int]) -> Bl
     return BlockState(
         0 * input_basis, 0 * output_basis, input_basis, output_basis, np.zeros(shape, np.float32)
     )
+
+
+def compute_width_share(shape: tuple[int, ...]) -> float:
+    """Return about 0 for a narrow block, and 1 for a wide one."""
+    return min(1.0, min(shape) / _WIDE_LENGTH)
 
 
 def advance_block(
@@ -147,7 +151,7 @@ def _precondition_update(update: Float64Array, roots: Float64Array) -> Float64Ar
     newton, orthogonal = damped / roots, orthogonalize_matrix(damped)
     newton_energy, energy = _sum_matrices(newton * newton, orthogonal * orthogonal)
     ratio = math.sqrt(newton_energy / (energy or 1.0))
-    return blend_values(newton, ratio * orthogonal, min(1.0, min(update.shape) / _ORTHOGONAL_WIDTH))
+    return blend_values(newton, ratio * orthogonal, compute_width_share(update.shape))
 
 
 def _update_bases(state: BlockState, samples: Vector, phase: int) -> BlockState:

@@ -225,6 +225,7 @@ class DefaultPolicy(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
             self.learning_rate,
             distance=None if is_safe else distance,
             base_distance=compute_norm(vectors.base_offset) / root_count,
+            width_share=max(curvature.compute_width_share(block.shape) for block in blocks),
         )
         step = np.zeros_like(context.parameters)
         for index, item in steps.items():

@@ -17,7 +17,7 @@ from fedpace.policy.default.recent import append_recent, compute_quantiles, limi
 from fedpace.policy.interface import UpdateBatch
 
 _SAMPLE_COUNT, _MIN_SAMPLE_COUNT = 64, 8
-_IMPROVED_RATIO = 0.75
+_IMPROVED_RATIO, _NORM_MARGIN = 0.85, 0.6
 # Training diverges if this quantile of the steepness exceeds a multiple of the lower quartile.
 _TAIL_PROBABILITY, _TAIL_RATIO = 0.85, 6.0
 
@@ -62,7 +62,7 @@ def advance_progress(state: ProgressState, batch: UpdateBatch) -> ProgressState:
         first, recent = (
             compute_quantiles(values, 0.1)[0] for values in (state.first_norms, state.recent_norms)
         )
-        first *= _IMPROVED_RATIO  # Norms are the weaker evidence.
+        first *= _NORM_MARGIN  # Norms are the weaker evidence.
     else:
         return state
     return state._replace(has_improved=float(recent < _IMPROVED_RATIO * first))

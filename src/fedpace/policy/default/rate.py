@@ -14,12 +14,13 @@ _WARM_UP_COUNT, _ANNEALING_AGE, _MAX_AGE = 5, 35, 20_000
 # Later growth of the weights is often mere diffusion, and following it would undo the annealing.
 _MAX_SCALING_AGE = 200
 # The scale is at least a multiple of the first updates' size, so that zero weights can grow.
-_UPDATE_SCALE_RATIO, _FIRST_UPDATE_COUNT = 10.0, 30
+_UPDATE_SCALE_RATIO, _FIRST_UPDATE_COUNT = 15.0, 30
 # Without evidence, the scale is at most this multiple of the distance and of the updates' size.
-_DISTANCE_RATIO = 3.0
+_DISTANCE_RATIO = 4.0
 _MAX_NEWTON_SHARE = 0.5
-# The step halves when the model is this share of the scale from the updates' base models.
-_TRUST_RADIUS = 0.25
+# The step halves when the model is this share of the scale from the updates' base models. The
+# share anneals with the rate. Wide layers need the second value, or they oscillate.
+_NARROW_TRUST_RADIUS, _WIDE_TRUST_RADIUS = 0.6, 0.22
 _SMALL_FLEET_SIZE = 8
 # About FedBuff's discount at the staleness of a small fleet.
 _PLAIN_RATE = 0.5
@@ -52,7 +53,7 @@ def advance_rate(state: RateState, *, weight_size: float, update_size: float) ->
 
 
 def detect_drift(state: RateState, trend_power: float, value_count: int) -> tuple[RateState, bool]:
-    """Return the state, restarted if the updates have suddenly begun to agree, and whether so."""
+    """Return the next state, and whether the updates have suddenly begun to agree."""
     settled = state.settled_trend_power
     # The mean of few values is noisy.
     ratio = _DRIFT_RATIO * (1 + 8 / math.sqrt(value_count))
@@ -74,14 +75,17 @@ def compute_step_size(
     *,
     distance: float | None,
     base_distance: float,
+    width_share: float,
 ) -> float:
     """Sizes are root mean squares. `distance` is None where large steps are known to be safe.
 
-    `base_distance` is how far the model has moved since the updates' base models.
+    `base_distance` is how far the model has moved since the updates' base models. `width_share`
+    goes from 0 for a model of narrow blocks to 1 for one of wide blocks.
     """
     scale = _compute_length(state.weight_size, _UPDATE_SCALE_RATIO * state.update_size)
     annealing = 1 / math.sqrt(1 + state.age / _ANNEALING_AGE)
-    ratio = base_distance / (_TRUST_RADIUS * annealing * scale) if scale else 0.0
+    radius = _NARROW_TRUST_RADIUS + width_share * (_WIDE_TRUST_RADIUS - _NARROW_TRUST_RADIUS)
+    ratio = base_distance / (radius * annealing * scale) if scale else 0.0
     learning_rate /= 1 + ratio * ratio * ratio
     if distance is not None:
         scale = min(scale, _DISTANCE_RATIO * _compute_length(distance, state.update_size))

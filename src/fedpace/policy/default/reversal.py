@@ -2,9 +2,10 @@
 
 Updates need not be gradients. A local optimizer such as Adam biases them, and following that bias
 raises the loss without any sign in the updates themselves. After a reversal the loss is measured
-anew, so a rise that the data caused costs one reversal and no more.
+anew. If it stays high, the data caused the rise.
 """
 
+import enum
 import math
 from typing import NamedTuple
 
@@ -19,11 +20,18 @@ _PERIOD_LOSS_COUNT = 256
 _MAX_RISE, _STANDARD_ERROR_COUNT = 0.15, 3.0
 
 
+class Verdict(enum.Enum):
+    CONTINUE = enum.auto()
+    REVERSE = enum.auto()  # The model must return to `best_average`.
+    DRIFT = enum.auto()  # The last reversal did not bring the loss back.
+
+
 class ReversalState(NamedTuple):
     losses: Float64Array  # Of the current period.
     best_average: Vector  # The inference weights at the end of the period with the lowest loss.
     best_loss: float = 0.0  # 0 before the first period has ended.
     best_variance: float = 0.0  # Of `best_loss`.
+    drift_loss: float = 0.0  # After a reversal, a higher first period shows drift. Otherwise 0.
 
 
 def initialize_reversal(average: Vector) -> ReversalState:
@@ -32,17 +40,20 @@ def initialize_reversal(average: Vector) -> ReversalState:
 
 def advance_reversal(
     state: ReversalState, losses: Float64Array, average: Vector
-) -> tuple[ReversalState, bool]:
-    """Return the next state, and whether the model must return to its `best_average`."""
+) -> tuple[ReversalState, Verdict]:
     losses = append_recent(state.losses, losses[losses > 0], _PERIOD_LOSS_COUNT)
     if len(losses) < _PERIOD_LOSS_COUNT:
-        return state._replace(losses=losses), False
+        return state._replace(losses=losses), Verdict.CONTINUE
     losses = limit_outliers(losses)
     mean = sum_values(losses) / len(losses)
     variance = compute_dot(losses - mean, losses - mean) / (len(losses) * len(losses))
     if not 0 < state.best_loss <= mean:
-        return ReversalState(np.empty(0), average, mean, variance), False
+        verdict = Verdict.DRIFT if 0 < state.drift_loss < mean else Verdict.CONTINUE
+        return ReversalState(np.empty(0), average, mean, variance), verdict
     error = math.sqrt(variance + state.best_variance)
     if mean > (1 + _MAX_RISE) * state.best_loss + _STANDARD_ERROR_COUNT * error:
-        return initialize_reversal(state.best_average), True
-    return state._replace(losses=np.empty(0)), False
+        drift_loss = (state.best_loss + mean) / 2
+        return ReversalState(
+            np.empty(0), state.best_average, drift_loss=drift_loss
+        ), Verdict.REVERSE
+    return state._replace(losses=np.empty(0)), Verdict.CONTINUE
