@@ -52,6 +52,7 @@ Training losses are compared within each delay bucket, because slow devices repo
 | Default policy, validation | 10 | 0 |
 | Restarted from its own final weights, loss within 1% | 4 | 0; all are `flat` |
 | The same, where the loss really rose 4.7 times (`mlp-2`) | 1 | 1, in 146 of 169 samples |
+| Restarted, with validation | 4 | 0 |
 | FedBuff at a rate of 0.0001, training losses only | 10 | 9; seven in at least 135 samples, the others in 38 and 13 |
 | The same with validation | 10 | 9; eight in at least 111 samples, one in 13 |
 
