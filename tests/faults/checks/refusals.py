@@ -52,7 +52,7 @@ def _list_disturbed_intervals(evidence: Evidence) -> list[Interval]:
 
 def _has_failed(request: Request, load_end: float) -> bool:
     """After `load_end`, only a refusal counts. The recorder then saturates the lookups in sealed
-    history, which serve the newest request first, and guarantee 15 requires the answers."""
+    history, which serve the newest request first, and guarantees 1 and 2 need the answers."""
     if request.http_status == INDETERMINATE and request.end < load_end:
         # The recorder itself drops the connection of some uploads, and retries none of those.
         return request.kind != "upload" or request.is_retried
