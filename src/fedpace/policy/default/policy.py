@@ -35,7 +35,7 @@ _MIN_REGRESSION_WINDOW, _REGRESSION_AGE_SHARE = 20, 0.2
 
 
 class ModelState(NamedTuple):
-    start: Vector  # The model at the start, or at the last drift.
+    start: Vector  # The model at the start, or at the last drift, reversal or rollback.
     average: Vector
     is_updated: NDArray[np.bool_]  # Whether any update has changed each value.
 
@@ -107,7 +107,7 @@ class DefaultPolicy(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         saved = _State.load(state, context)
         return replace(
             _restore_model(saved, context.parameters),
-            progress=progress.initialize_progress(),
+            reversal=reversal.initialize_reversal(context.parameters),
             schedule=saved.schedule._replace(age_seconds=0.0),
         ).store()
 
@@ -134,7 +134,7 @@ class DefaultPolicy(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     ) -> StepResult:
         saved = _State.load(state, context)
         factors = _compute_weighting(state, context, batch)
-        saved = replace(saved, progress=progress.advance_progress(saved.progress, batch))
+        saved = replace(saved, progress=progress.advance_progress(saved.progress, context, batch))
         parameters, share = context.parameters, 0.0
         if sums.any():
             offsets = sum_base_offsets(state, context, batch.staleness, weights[:2])
@@ -143,14 +143,7 @@ class DefaultPolicy(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
             mass = min(1.0, sum_values(weights[signals.MEAN]))
             share = mass / rate.compute_averaging_window(saved.rate, factors.state.mean_staleness)
             saved, parameters = _move_model(saved, context, sums[signals.MEAN], mass * step, share)
-        is_current = weighting.compute_discount(batch, saved.rate.age) > 0.5
-        reversal_state, is_reversed = reversal.advance_reversal(
-            saved.reversal, batch.training_loss[is_current], saved.model.average
-        )
-        saved = replace(saved, reversal=reversal_state)
-        if is_reversed:
-            parameters = reversal_state.best_average
-            saved = replace(_restore_model(saved, parameters), rate=rate.halve_rate(saved.rate))
+        saved, parameters = _check_losses(saved, batch, parameters)
         is_held = self.divergence_guard and not context.is_validated
         is_held = is_held and progress.is_diverging(saved.progress)
 
@@ -239,17 +232,8 @@ class DefaultPolicy(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         value_count = max(1, int(np.count_nonzero(saved.model.is_updated)))
         trend_power = sum_values([item.trend_power for item in steps.values()])
         rate_state, has_drifted = rate.detect_drift(rate_state, trend_power, value_count)
-        if has_drifted:
-            model = saved.model._replace(start=saved.model.average)
-            saved = replace(
-                saved,
-                model=model,
-                progress=progress.initialize_progress(),
-                reversal=reversal.initialize_reversal(model.average),
-            )
-        return replace(
-            saved, rate=rate_state, signals=signal_state, blocks=tuple(block_states)
-        ), step
+        saved = replace(saved, rate=rate_state, signals=signal_state, blocks=tuple(block_states))
+        return _restart_after_drift(saved) if has_drifted else saved, step
 
     def _add_schedule(self, pace: Pace, schedule: scheduling.Schedule) -> Pace:
         job_rate = schedule.job_rate_per_second if self.update_budget else 0.0
@@ -267,12 +251,33 @@ def _compute_weighting(
     return weighting.compute_weighting(saved, context, batch, age)
 
 
+def _check_losses(saved: _State, batch: UpdateBatch, parameters: Vector) -> tuple[_State, Vector]:
+    """Return the state and the training weights, after a reversal if the losses demand one."""
+    is_current = weighting.compute_discount(batch, saved.rate.age) > 0.5
+    state, verdict = reversal.advance_reversal(
+        saved.reversal, batch.training_loss[is_current], saved.model.average
+    )
+    saved = replace(saved, reversal=state)
+    if verdict is reversal.Verdict.REVERSE:
+        saved = _restore_model(saved, state.best_average)
+        return replace(saved, rate=rate.halve_rate(saved.rate)), state.best_average
+    return _restart_after_drift(saved) if verdict is reversal.Verdict.DRIFT else saved, parameters
+
+
 def _restore_model(saved: _State, parameters: Vector) -> _State:
+    model = saved.model._replace(start=parameters, average=parameters)
+    return replace(saved, model=model, signals=signals.initialize_signals(parameters))
+
+
+def _restart_after_drift(saved: _State) -> _State:
+    """The rate rises again, and the current model is protected as a starting model is."""
+    average = saved.model.average
     return replace(
         saved,
-        model=saved.model._replace(average=parameters),
-        signals=signals.initialize_signals(parameters),
-        reversal=reversal.initialize_reversal(parameters),
+        model=saved.model._replace(start=average),
+        rate=rate.restart_rate(saved.rate),
+        progress=progress.initialize_progress(),
+        reversal=reversal.initialize_reversal(average),
     )
 
 

@@ -14,7 +14,7 @@ import numpy as np
 
 from fedpace.model.arithmetic import Float64Array, sum_values
 from fedpace.policy.default.recent import append_recent, compute_quantiles, limit_outliers
-from fedpace.policy.interface import UpdateBatch
+from fedpace.policy.interface import StepContext, UpdateBatch
 
 _SAMPLE_COUNT, _MIN_SAMPLE_COUNT = 64, 8
 _IMPROVED_RATIO, _NORM_MARGIN = 0.85, 0.6
@@ -36,9 +36,11 @@ def initialize_progress() -> ProgressState:
     return ProgressState(empty, empty, empty, empty, empty)
 
 
-def advance_progress(state: ProgressState, batch: UpdateBatch) -> ProgressState:
-    if state.has_improved:
-        return state
+def advance_progress(
+    state: ProgressState, context: StepContext, batch: UpdateBatch
+) -> ProgressState:
+    if state.has_improved or any(trial.is_accepted for trial in context.trials):
+        return state._replace(has_improved=1.0)
     is_used = batch.norm > 0
     norms = (batch.norm / np.sqrt(batch.work_fraction))[is_used]
     has_loss = batch.training_loss[is_used] > 0

@@ -58,11 +58,13 @@ def detect_drift(state: RateState, trend_power: float, value_count: int) -> tupl
     # The mean of few values is noisy.
     ratio = _DRIFT_RATIO * (1 + 8 / math.sqrt(value_count))
     if state.age > _SETTLED_WINDOW and trend_power > ratio * settled > 0:
-        return state._replace(
-            age=state.age / _DRIFT_AGE_RATIO, settled_trend_power=trend_power
-        ), True
+        return state._replace(settled_trend_power=trend_power), True
     settled += (trend_power - settled) / min(max(state.age / 2, 1), _SETTLED_WINDOW)
     return state._replace(settled_trend_power=settled), False
+
+
+def restart_rate(state: RateState) -> RateState:
+    return state._replace(age=max(state.age / _DRIFT_AGE_RATIO, _WARM_UP_COUNT))
 
 
 def halve_rate(state: RateState) -> RateState:
