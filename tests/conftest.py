@@ -23,7 +23,7 @@ os.environ.setdefault("FEDPACE_WORKER_COUNT", "2")
 @pytest.hookimpl(optionalhook=True)
 def pytest_xdist_auto_num_workers() -> int:
     """xdist's own count ignores this process's CPU affinity."""
-    from fedpace.simulation.fleet.capacity import get_core_count
+    from fedpace.runtime.cores import get_core_count
 
     return get_core_count()
 

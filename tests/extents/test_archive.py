@@ -75,7 +75,7 @@ async def test_directory_that_the_nodes_do_not_share_is_not_trusted(
     cluster, url = await start_maintained(), str(tmp_path / "archive")
     for name, writer in zip(VOTERS, writers, strict=True):
         (tmp_path / f"archive-{name}").mkdir()
-        archive = cluster.stores[name].topology.archives[url] = Archive(f"{url}-{name}")
+        archive = cluster.stores[name].locations.archives[url] = Archive(f"{url}-{name}")
         await archive.read_extent(
             await cluster.upload_update(writer)
         )  # Opens the node's own directory.

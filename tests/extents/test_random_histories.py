@@ -102,6 +102,6 @@ async def test_needed_extents_survive_any_order(
         await driver.run_step(action)
         for extent in driver.list_needed_extents():
             if len(cluster.stores.list_copies(extent)) < 2:
-                archives = cluster.stores["node1"].topology.archives.values()
+                archives = cluster.stores["node1"].locations.archives.values()
                 assert any([await archive.read_extent(extent) for archive in archives]), extent
     assert cluster.metadata.pruned_version >= cluster.metadata.seals[-1].version > 0

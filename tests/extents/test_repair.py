@@ -178,18 +178,18 @@ async def test_repair_resumes_without_backoff_when_space_is_freed(
     async def scrub_nothing(_: replica_checker.ReplicaChecker) -> float:
         return 1e6
 
-    walk_if_needed = replica_checker.ReplicaChecker.walk_if_needed
+    scan_if_needed = replica_checker.ReplicaChecker.walk_if_needed
 
     async def walk_without_retry(auditor: replica_checker.ReplicaChecker) -> float:
         auditor._retry_time = math.inf
-        return await walk_if_needed(auditor)
+        return await scan_if_needed(auditor)
 
     monkeypatch.setattr(replica_checker.ReplicaChecker, "scrub_history", scrub_nothing)
-    monkeypatch.setattr(replica_checker.ReplicaChecker, "walk_if_needed", walk_without_retry)
+    monkeypatch.setattr(replica_checker.ReplicaChecker, "scan_if_needed", walk_without_retry)
     cluster = await start_maintained()
     store = cluster.stores["node3"]
     with monkeypatch.context() as patch:
-        patch.setattr(store.topology.disk.space, "has_free_space", lambda: False)
+        patch.setattr(store.locations.disk.space, "has_free_space", lambda: False)
         extent = await cluster.upload_update()
         await wait_until_async(
             lambda: (
@@ -221,4 +221,4 @@ async def test_old_disk_reports_missing_copies_during_its_walk(
     store = cluster.stores["node3"]
     await wait_until_async(lambda: store.get_status().missing_count == 0)
     assert min(missing_counts) > 0
-    assert store.topology.disk.space.restored_bytes > 0
+    assert store.locations.disk.space.restored_bytes > 0

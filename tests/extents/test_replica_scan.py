@@ -138,7 +138,7 @@ async def test_file_that_is_deleted_during_a_check_is_not_corrupt(
     start_stores: StartStores, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     store = (await start_stores(1))["node1"]
-    extent, files = await store.append("payload", [b"x"]), store.topology.disk.files
+    extent, files = await store.append("payload", [b"x"]), store.locations.disk.files
     find_incorrect_extents = files.find_incorrect_extents
 
     def delete_and_find(extents: list[Extent]) -> list[Extent]:
@@ -155,7 +155,7 @@ async def test_file_that_is_deleted_and_written_again_during_a_check_is_not_corr
 ) -> None:
     cluster = await start_stores()
     extent = await cluster.append_to_all_holders("node1", "state", [b"x"])
-    store, files = cluster["node3"], cluster["node3"].topology.disk.files
+    store, files = cluster["node3"], cluster["node3"].locations.disk.files
     find_incorrect_extents = files.find_incorrect_extents
 
     def find_between_deletion_and_write(extents: list[Extent]) -> list[Extent]:

@@ -207,7 +207,7 @@ async def test_archive_takes_the_seals_within_pages(
     history = await _History(cluster).add_seals(6)
     (tmp_path / "archive").mkdir()
     await cluster.wait_for_archive(history.seals[-1], str(tmp_path / "archive"))
-    [archive] = cluster.stores["node1"].topology.archives.values()
+    [archive] = cluster.stores["node1"].locations.archives.values()
     del history.seals[0]  # It has no records, and replay keeps its snapshot on the disks.
     assert all([await archive.read_extent(extent) for extent in history.list_extents()])
 

@@ -51,10 +51,10 @@ def test_segment_of_fenced_incarnation_is_ignored(coordinator):
 
 def test_second_publisher_of_one_parent_is_ignored(coordinator):
     coordinator.upload_updates(("a", 0, 1.0))
-    loser = coordinator.prepare_publication("second")
+    conflicting_record = coordinator.prepare_publication("second")
     coordinator.upload_updates(("b", 0, 3.0))
     coordinator.publish_version()
-    assert not coordinator.apply_record(loser)
+    assert not coordinator.apply_record(conflicting_record)
     assert coordinator.read_checkpoint().training.tolist() == [2.0] * 4
 
 

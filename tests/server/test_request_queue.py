@@ -49,10 +49,10 @@ async def clock(backpressure, monkeypatch):
 
 
 async def test_each_iteration_starts_a_bounded_number_in_order(queue):
-    turns = [queue.acquire_admission() for _ in range(3 * LIMIT + 1)]
+    admissions = [queue.acquire_admission() for _ in range(3 * LIMIT + 1)]
     for started_count in (LIMIT, 2 * LIMIT, 3 * LIMIT, 3 * LIMIT + 1):
-        is_started = [turn is None or turn.done() for turn in turns]
-        assert is_started == [index < started_count for index in range(len(turns))]
+        is_started = [admission is None or admission.done() for admission in admissions]
+        assert is_started == [index < started_count for index in range(len(admissions))]
         await asyncio.sleep(0)
     assert queue.acquire_admission() is None
 
@@ -73,18 +73,20 @@ async def test_long_wait_refuses_new_requests_until_the_queue_drains(queue, monk
     assert queue.acquire_admission() is None
 
 
-def list_started_indexes(turns):
-    return [index for index, turn in enumerate(turns) if turn is None or turn.done()]
+def list_started_indexes(admissions):
+    return [
+        index for index, admission in enumerate(admissions) if admission is None or admission.done()
+    ]
 
 
 async def test_backpressure_starts_the_newest_requests_after_each_timer(queue, clock):
-    turns = [queue.acquire_admission() for _ in range(3 * LIMIT)]
+    admissions = [queue.acquire_admission() for _ in range(3 * LIMIT)]
     await asyncio.sleep(0)
-    assert list_started_indexes(turns) == list(range(LIMIT))
+    assert list_started_indexes(admissions) == list(range(LIMIT))
     await clock.run_timer()
-    assert list_started_indexes(turns) == [*range(LIMIT), *range(2 * LIMIT, 3 * LIMIT)]
+    assert list_started_indexes(admissions) == [*range(LIMIT), *range(2 * LIMIT, 3 * LIMIT)]
     await clock.run_timer()
-    assert list_started_indexes(turns) == list(range(3 * LIMIT))
+    assert list_started_indexes(admissions) == list(range(3 * LIMIT))
 
 
 async def test_late_timers_delay_a_batch_until_the_maximum_period(queue, clock):
@@ -104,11 +106,11 @@ async def test_first_punctual_timer_starts_a_batch(queue, clock):
 
 
 async def test_limit_outlasts_backpressure_until_the_queue_is_empty(queue, clock, backpressure):
-    turns = [queue.acquire_admission() for _ in range(2 * LIMIT)]
+    admissions = [queue.acquire_admission() for _ in range(2 * LIMIT)]
     backpressure.is_active = False
-    turns.append(queue.acquire_admission())
+    admissions.append(queue.acquire_admission())
     await clock.run_timer()
-    assert turns[-1].done() and not turns[LIMIT].done()
+    assert admissions[-1].done() and not admissions[LIMIT].done()
     while clock.timers:
         await clock.run_timer()
     *_, last = [queue.acquire_admission() for _ in range(LIMIT + 1)]
@@ -129,15 +131,15 @@ async def test_backpressure_refuses_the_oldest_requests_instead_of_new_ones(queu
 async def test_backlog_extends_the_limit_only_for_a_bounded_time(queue, clock, backpressure):
     for _ in range(LIMIT + 1):
         queue.acquire_admission()
-    backpressure.is_active, turns = False, []
+    backpressure.is_active, admissions = False, []
     while clock.seconds < 20:
-        turns += [queue.acquire_admission() for _ in range(LIMIT + 1)]
+        admissions += [queue.acquire_admission() for _ in range(LIMIT + 1)]
         await clock.run_timer(lag_seconds=1)
     assert clock.timers
     with pytest.raises(RefusedError):
         queue.acquire_admission()
     await clock.run_timer()
-    await asyncio.gather(*turns, return_exceptions=True)
+    await asyncio.gather(*admissions, return_exceptions=True)
     assert not clock.timers
 
 

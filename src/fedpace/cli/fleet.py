@@ -98,7 +98,7 @@ def run_fleet_command(
     """Run simulated devices against a running installation. Their updates change its model."""
     from fedpace.deployment.connection import load_connection
     from fedpace.deployment.sources import call_admin_api
-    from fedpace.simulation.fleet.capacity import get_core_count
+    from fedpace.runtime.cores import get_core_count
     from fedpace.simulation.fleet.supervisor import run_fleet
     from fedpace.simulation.scenario import load_scenario
 

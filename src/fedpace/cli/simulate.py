@@ -56,7 +56,7 @@ def run_simulate_command(
 ) -> None:
     """Run a scenario on a virtual clock, through the coordinator's own ledger and policy."""
     from fedpace.model.files import save_model, validate_export_path
-    from fedpace.simulation.fleet.capacity import get_core_count
+    from fedpace.runtime.cores import get_core_count
     from fedpace.simulation.scenario import load_scenario
     from fedpace.simulation.tasks.registry import create_task, load_task_weights
     from fedpace.simulation.virtual.engine import run_simulation
@@ -108,10 +108,10 @@ def run_compare_command(
     from rich.console import Console
     from rich.table import Column, Table
 
+    from fedpace.runtime.cores import get_core_count
     from fedpace.simulation.comparison import report
     from fedpace.simulation.comparison.families import FAMILIES
     from fedpace.simulation.comparison.run import compare_policies
-    from fedpace.simulation.fleet.capacity import get_core_count
     from fedpace.simulation.scenario import load_scenario
 
     scenario = load_scenario(source, _prepend_policy(policy, assignments))

@@ -15,6 +15,7 @@ from functools import partial
 
 from fedpace.errors import CorruptionError, FedpaceError, UnavailableError
 from fedpace.extents.checksum import create_hasher
+from fedpace.extents.copy_locations import CopyLocations
 from fedpace.extents.local import describe_extent
 from fedpace.extents.runs import (
     MAX_READ_BYTES,
@@ -23,7 +24,6 @@ from fedpace.extents.runs import (
     build_span,
     extract_verified_extents,
 )
-from fedpace.extents.topology import Topology
 from fedpace.ledger.records import Extent
 from fedpace.transport.buffers import allocate_aligned
 
@@ -66,9 +66,9 @@ _ReadFunction = Callable[[str, _Attempt], Awaitable[memoryview | None]]
 
 class ExtentReader:
     def __init__(
-        self, topology: Topology, read_local: Callable[[Extent], memoryview | None]
+        self, locations: CopyLocations, read_local: Callable[[Extent], memoryview | None]
     ) -> None:
-        self._topology, self._read_local = topology, read_local
+        self._locations, self._read_local = locations, read_local
         self._sources: defaultdict[str, _Source] = defaultdict(_Source)  # By node name or URL.
 
     async def read(self, extent: Extent, *, includes_local: bool = True) -> memoryview:
@@ -101,7 +101,7 @@ class ExtentReader:
     ) -> memoryview:
         names, errors = self._list_sources(extent), []
         if not includes_local:
-            names.remove(self._topology.node_name)
+            names.remove(self._locations.node_name)
         running: dict[asyncio.Task[memoryview | None], _Attempt] = {}
         try:
             while names or running:
@@ -134,7 +134,7 @@ class ExtentReader:
         if errors:
             raise UnavailableError(f"cannot read {describe_extent(extent)}: {'; '.join(errors)}")
         # A node may have deleted its copy after an archive answered, but not before it had one.
-        for url in self._topology.list_archive_urls(extent):
+        for url in self._locations.list_archive_urls(extent):
             data = await self._read_source(url, read_copy, _Attempt(self._sources[url]))
             if data is not None:
                 return data
@@ -142,13 +142,13 @@ class ExtentReader:
 
     def _list_sources(self, extent: ByteRange) -> list[str]:
         """Order: this node, the holders, the archives, and then nodes that once were holders."""
-        topology, now = self._topology, time.monotonic()
-        holders, members = topology.placement.get_holders(extent), topology.placement.members
-        urls = topology.list_archive_urls(extent)
+        locations, now = self._locations, time.monotonic()
+        holders, members = locations.placement.get_holders(extent), locations.placement.members
+        urls = locations.list_archive_urls(extent)
         serving_urls = [
-            url for url in urls if topology.archives[url].has_served_file(extent.file_name)
+            url for url in urls if locations.archives[url].has_served_file(extent.file_name)
         ]
-        likely = [topology.node_name, *serving_urls, *holders]
+        likely = [locations.node_name, *serving_urls, *holders]
         likely.sort(key=lambda name: self._sources[name].demotion_end_time > now)
         others = sorted(members, key=lambda name: not members[name].is_voter)
         return list(dict.fromkeys([*likely, *urls, *others]))
@@ -163,29 +163,29 @@ class ExtentReader:
         return data
 
     async def _read_extent(self, extent: Extent, name: str, attempt: _Attempt) -> memoryview | None:
-        topology = self._topology
-        if name in topology.archives:
-            return await topology.archives[name].read_extent(extent)
-        if name != topology.node_name:
+        locations = self._locations
+        if name in locations.archives:
+            return await locations.archives[name].read_extent(extent)
+        if name != locations.node_name:
             return await self._read_peer(name, extent, attempt)
         attempt.progress_time += extent.length / _LOCAL_BYTES_PER_SECOND
-        return await topology.disk.run_read(self._read_local, extent)
+        return await locations.disk.run_read(self._read_local, extent)
 
     async def _read_span(self, span: Span, name: str, _: _Attempt) -> memoryview | None:
         """Return unverified bytes."""
-        topology = self._topology
-        if name in topology.archives:
-            return await topology.archives[name].read_span(span)
-        if name != topology.node_name:
-            return await topology.peers.read_span(topology.get_member(name), span)
-        return await topology.disk.run_read(topology.disk.files.read_span, span)
+        locations = self._locations
+        if name in locations.archives:
+            return await locations.archives[name].read_span(span)
+        if name != locations.node_name:
+            return await locations.peers.read_span(locations.get_member(name), span)
+        return await locations.disk.run_read(locations.disk.files.read_span, span)
 
     async def _read_peer(self, name: str, extent: Extent, attempt: _Attempt) -> memoryview | None:
-        member, hasher = self._topology.get_member(name), create_hasher()
+        member, hasher = self._locations.get_member(name), create_hasher()
         data = allocate_aligned(extent.length)
         for start in range(0, extent.length, MAX_READ_BYTES):
             length = min(MAX_READ_BYTES, extent.length - start)
-            chunk = await self._topology.peers.read_range(member, extent, start, length)
+            chunk = await self._locations.peers.read_range(member, extent, start, length)
             if len(chunk) != length:
                 return None
             attempt.progress_time = time.monotonic()

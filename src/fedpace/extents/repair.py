@@ -10,10 +10,10 @@ import structlog
 
 from fedpace.errors import FedpaceError
 from fedpace.extents.bandwidth import BandwidthLimiter
+from fedpace.extents.copy_locations import CopyLocations
 from fedpace.extents.local import describe_extent
 from fedpace.extents.reader import ExtentReader
 from fedpace.extents.runs import split_into_reads
-from fedpace.extents.topology import Topology
 from fedpace.ledger.records import Extent
 from fedpace.protocol.storage_status import StorageStatus
 
@@ -76,9 +76,13 @@ class RepairQueue:
 
 class Repairer:
     def __init__(
-        self, topology: Topology, reader: ExtentReader, status: StorageStatus, bytes_per_second: int
+        self,
+        locations: CopyLocations,
+        reader: ExtentReader,
+        status: StorageStatus,
+        bytes_per_second: int,
     ) -> None:
-        self._disk, self._reader, self._status = topology.disk, reader, status
+        self._disk, self._reader, self._status = locations.disk, reader, status
         self._rate_limiter = BandwidthLimiter(bytes_per_second)
         self._small_run_slots = asyncio.Semaphore(_CONCURRENT_SMALL_RUN_COUNT)
         self._large_run_slots = asyncio.Semaphore(_CONCURRENT_LARGE_RUN_COUNT)

@@ -14,6 +14,7 @@ import msgspec
 from fedpace.errors import FedpaceError, UnavailableError
 from fedpace.extents.allocation import FileAllocator
 from fedpace.extents.config import StorageConfig
+from fedpace.extents.copy_locations import CopyLocations
 from fedpace.extents.disk import LocalDisk
 from fedpace.extents.names import FileKind
 from fedpace.extents.placement import COPY_COUNT, Placement
@@ -22,7 +23,6 @@ from fedpace.extents.remote import RemoteDisks, add_handlers
 from fedpace.extents.repair import Repairer, RepairQueue
 from fedpace.extents.runs import split_into_reads
 from fedpace.extents.space import DiskFullError
-from fedpace.extents.topology import Topology
 from fedpace.extents.writer import ExtentWriter
 from fedpace.ledger.records import Extent, Member
 from fedpace.model.encoding import ByteBuffer
@@ -50,14 +50,14 @@ class ExtentStore:
         # A lower bound on the missing extents, until a walk has finished and counted them.
         self.uncounted_missing_count = int(not any(disk.files.iterate_file_names()))
         quorum_count = 1 if peer_client is None else 2
-        self.topology = Topology(
+        self.locations = CopyLocations(
             node_name, quorum_count, Placement(members), disk, RemoteDisks(peer_client)
         )
-        self.writer = ExtentWriter(self.topology, config)
-        self._reader = ExtentReader(self.topology, self._read_copy)
+        self.writer = ExtentWriter(self.locations, config)
+        self._reader = ExtentReader(self.locations, self._read_copy)
         self.repair_queue = RepairQueue(disk.confirm_recent_write)
         self.repairer = Repairer(
-            self.topology, self._reader, self.status, config.repair_bytes_per_second
+            self.locations, self._reader, self.status, config.repair_bytes_per_second
         )
         if peer_server is not None:
             add_handlers(
@@ -65,14 +65,14 @@ class ExtentStore:
             )
 
     def set_members(self, members: Mapping[str, Member]) -> None:
-        if members != self.topology.placement.members:
-            self.topology.placement = Placement(members)
+        if members != self.locations.placement.members:
+            self.locations.placement = Placement(members)
             self.repair_queue.needs_scan = True
 
     def set_archive(self, url: str) -> None:
         """Also read from this archive, besides the earlier ones. An empty `url` adds none."""
         if url:
-            self.topology.add_archive(url)
+            self.locations.add_archive(url)
 
     def start_writing(self, incarnation: int) -> FileAllocator:
         return self.writer.start_writing(incarnation)
@@ -112,46 +112,46 @@ class ExtentStore:
 
     async def verify_copies(self, extents: Iterable[Extent]) -> int:
         """Have each holder read back, or repair, its copies. Return the lowest count of copies."""
-        topology, copy_counts = self.topology, dict.fromkeys(extents, 0)
+        locations, copy_counts = self.locations, dict.fromkeys(extents, 0)
 
         async def verify_holder(holder: str) -> None:
             """Stop at the first failure, so that a paused holder costs one timeout."""
             with contextlib.suppress(FedpaceError):
                 for extent in [item for item in copy_counts if holder in self.get_holders(item)]:
-                    if holder == topology.node_name:
+                    if holder == locations.node_name:
                         await self.repairer.verify_copy(extent)
                     else:
-                        await topology.peers.verify_copy(topology.get_member(holder), extent)
+                        await locations.peers.verify_copy(locations.get_member(holder), extent)
                     copy_counts[extent] += 1
 
-        await asyncio.gather(*map(verify_holder, topology.placement.members))
+        await asyncio.gather(*map(verify_holder, locations.placement.members))
         return min(copy_counts.values(), default=COPY_COUNT)
 
     def get_holders(self, extent: Extent) -> list[str]:
         """Return the nodes that should hold the extent now, the writer first if it is one."""
-        return list(self.topology.placement.get_holders(extent))
+        return list(self.locations.placement.get_holders(extent))
 
     def observe_extents(self, extents: Iterable[Extent]) -> None:
         """Check possession of the extents of a valid record that was just applied."""
-        topology, allocator = self.topology, self.writer.allocator
+        locations, allocator = self.locations, self.writer.allocator
         for extent in extents:
             if allocator is not None:
                 allocator.observe_extent(extent)
-            if topology.is_holder(extent) and not topology.disk.confirm_recent_write(extent):
+            if locations.is_holder(extent) and not locations.disk.confirm_recent_write(extent):
                 self.repair_queue.add_extent(extent)
 
     def has_free_space(self) -> bool:
-        return self.topology.disk.space.has_free_space()
+        return self.locations.disk.space.has_free_space()
 
     def is_disk_space_low(self, unsealed_payload_bytes: int) -> bool:
         """Return whether to seal early, since only sealed payloads can be archived or pruned."""
-        member_count = len(self.topology.placement.members)
+        member_count = len(self.locations.placement.members)
         held_bytes = unsealed_payload_bytes * min(1.0, COPY_COUNT / member_count)
-        available_bytes = self.topology.disk.space.get_available_bytes()
+        available_bytes = self.locations.disk.space.get_available_bytes()
         return held_bytes >= max(available_bytes / 2, self.config.max_file_bytes)
 
     def get_status(self) -> StorageStatus:
-        space = self.topology.disk.space
+        space = self.locations.disk.space
         return msgspec.structs.replace(
             self.status,
             days_until_full=space.compute_days_until_full(),
@@ -168,11 +168,11 @@ class ExtentStore:
 
     async def close(self) -> None:
         await self.writer.close()
-        await self.topology.disk.close()
+        await self.locations.disk.close()
 
     def _read_copy(self, extent: Extent) -> memoryview | None:
         """Raise OSError where a lack of descriptors or memory leaves the copy's state unknown."""
-        data = self.topology.disk.files.read_extent(extent)
-        if data is None and self.topology.is_holder(extent):
+        data = self.locations.disk.files.read_extent(extent)
+        if data is None and self.locations.is_holder(extent):
             self.repair_queue.add_extent(extent)
         return data

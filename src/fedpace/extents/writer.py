@@ -15,10 +15,10 @@ from fedpace.errors import FedpaceError, UnavailableError
 from fedpace.extents.allocation import FileAllocator, OpenFile
 from fedpace.extents.checksum import create_hasher
 from fedpace.extents.config import StorageConfig
+from fedpace.extents.copy_locations import CopyLocations
 from fedpace.extents.names import FileKind
 from fedpace.extents.remote import compute_timeout_seconds
 from fedpace.extents.space import DiskFullError
-from fedpace.extents.topology import Topology
 from fedpace.extents.write_queue import WriteQueue
 from fedpace.ledger.records import Extent
 from fedpace.model.encoding import ByteBuffer
@@ -33,8 +33,8 @@ _CopyTask = asyncio.Task[FedpaceError | None]
 
 
 class ExtentWriter:
-    def __init__(self, topology: Topology, config: StorageConfig) -> None:
-        self._topology, self._config = topology, config
+    def __init__(self, locations: CopyLocations, config: StorageConfig) -> None:
+        self._locations, self._config = locations, config
         self.allocator: FileAllocator | None = None
         self._queues: defaultdict[str, WriteQueue] = defaultdict(WriteQueue)
         self._probe_times: dict[str, float] = {}
@@ -42,12 +42,12 @@ class ExtentWriter:
         self.other_failing_nodes: set[str] = set()  # As the node's worker processes find them.
 
     def start_writing(self, incarnation: int) -> FileAllocator:
-        node_name = self._topology.node_name
+        node_name = self._locations.node_name
         self.allocator = FileAllocator(node_name, incarnation, self._config, self._choose_holders)
         return self.allocator
 
     def list_failing_nodes(self) -> list[str]:
-        names = self._topology.placement.members
+        names = self._locations.placement.members
         return [
             name for name in names if self._is_failing(name) or name in self.other_failing_nodes
         ]
@@ -55,7 +55,7 @@ class ExtentWriter:
     def probe_failing_nodes(self, excluded_names: Sequence[str] = ()) -> None:
         """Where no write reaches a node, only a probe can show that it is back."""
         now = time.monotonic()
-        for name in filter(self._is_failing, self._topology.placement.members):
+        for name in filter(self._is_failing, self._locations.placement.members):
             if name not in excluded_names and now >= self._probe_times.get(name, 0.0):
                 self._probe_times[name] = now + _PROBE_INTERVAL_SECONDS
                 self._start_task(self._probe_node(name))
@@ -97,7 +97,7 @@ class ExtentWriter:
 
     async def _write_chunks(self, file: OpenFile, offset: int, views: list[memoryview]) -> int:
         """Return the checksum. Each chunk is copied first, so no write refers to `views`."""
-        hasher, required_count = create_hasher(), self._topology.quorum_count
+        hasher, required_count = create_hasher(), self._locations.quorum_count
         copies: dict[str, _CopyTask | None] = dict.fromkeys(file.holders)
         for chunk in split_into_chunks(views) if views else ():
             blocks = copy_to_blocks(chunk)
@@ -127,16 +127,16 @@ class ExtentWriter:
         queued_holders: set[str],
         previous: _CopyTask | None,
     ) -> FedpaceError | None:
-        queue, topology = self._queues[holder], self._topology
+        queue, locations = self._queues[holder], self._locations
         try:
             async with queue.admit_write(len(blocks)):
                 queued_holders.remove(holder)
                 try:
-                    if holder == topology.node_name:
-                        await topology.disk.write_blocks(file.name, offset, blocks)
+                    if holder == locations.node_name:
+                        await locations.disk.write_blocks(file.name, offset, blocks)
                     else:
-                        member = topology.get_member(holder)
-                        await topology.peers.write_blocks(member, file.name, offset, blocks)
+                        member = locations.get_member(holder)
+                        await locations.peers.write_blocks(member, file.name, offset, blocks)
                 except UnavailableError:
                     # A holder that keeps failing must not cost one new file per append.
                     is_only_copy = len(file.holders) == 1
@@ -148,8 +148,8 @@ class ExtentWriter:
         return None if previous is None else await previous
 
     def _choose_holders(self, kind: FileKind) -> tuple[str, ...]:
-        topology = self._topology
-        holders = topology.placement.choose_holders(kind, topology.node_name, self._is_failing)
+        locations = self._locations
+        holders = locations.placement.choose_holders(kind, locations.node_name, self._is_failing)
         if kind == "payload":
             self.probe_failing_nodes(holders)
         return holders
@@ -159,10 +159,10 @@ class ExtentWriter:
 
     async def _probe_node(self, name: str) -> None:
         with contextlib.suppress(UnavailableError):
-            if name == self._topology.node_name:
-                self._topology.disk.space.check_free_space()
+            if name == self._locations.node_name:
+                self._locations.disk.space.check_free_space()
             else:
-                await self._topology.peers.check_writable(self._topology.get_member(name))
+                await self._locations.peers.check_writable(self._locations.get_member(name))
             self._queues[name].has_failed = False
 
     def _start_task(self, coroutine: Coroutine[Any, Any, FedpaceError | None]) -> _CopyTask:

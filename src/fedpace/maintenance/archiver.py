@@ -46,7 +46,7 @@ class Archiver:
         )
         index = open_seal_index(metadata.seals, self._store.read)
         status.archived_sequence = metadata.archived_sequences.get(ALL_NODES, 0)
-        archives = self._store.topology.archives
+        archives = self._store.locations.archives
         for unused_url in archives.keys() - {url, *metadata.archive_urls}:
             del archives[unused_url]  # Such as a mistyped one, which would fail reads forever.
         status.unarchived_seal_count = (
@@ -58,7 +58,7 @@ class Archiver:
             )
         ):
             return _IDLE_SECONDS
-        archive = self._store.topology.add_archive(url)
+        archive = self._store.locations.add_archive(url)
         await self._write_marker(archive)
         shares = await self._read_shares(seal)
         await self._archive_shares(archive, seal, shares)
@@ -106,7 +106,7 @@ class Archiver:
                     ArchiveRecord(node_name, seal.sequence, archive.url)
                 )
                 taken_over.add(node_name)
-        self._absent_nodes = taken_over - {self._store.topology.node_name}
+        self._absent_nodes = taken_over - {self._store.locations.node_name}
 
     async def _archive_run(self, archive: Archive, run: list[Extent]) -> None:
         start = run[0].offset
@@ -122,7 +122,7 @@ class Archiver:
 
     async def _check_readable(self, archive: Archive, node_name: str, extent: Extent) -> None:
         # A share may have gone to an earlier archive, if the URL changed during this seal.
-        for candidate in dict.fromkeys([archive, *self._store.topology.archives.values()]):
+        for candidate in dict.fromkeys([archive, *self._store.locations.archives.values()]):
             if await candidate.read_extent(extent) is not None:
                 return
         raise UnavailableError(
@@ -131,13 +131,13 @@ class Archiver:
         )
 
     async def _write_marker(self, archive: Archive) -> None:
-        if len(self._store.topology.placement.members) > 1:
-            marker = _build_marker(archive, self._store.topology.node_name)
+        if len(self._store.locations.placement.members) > 1:
+            marker = _build_marker(archive, self._store.locations.node_name)
             await archive.write_range(marker.file_name, 0, memoryview(archive.url.encode()))
 
     async def _check_markers(self, archive: Archive) -> None:
-        topology = self._store.topology
-        other_names = [name for name in topology.placement.members if name != topology.node_name]
+        locations = self._store.locations
+        other_names = [name for name in locations.placement.members if name != locations.node_name]
         for name in other_names:
             if await archive.read_extent(_build_marker(archive, name)) is not None:
                 return
@@ -162,9 +162,9 @@ class Archiver:
         return self._get_rank(node_name) * self._store.config.archive_takeover_seconds
 
     def _get_rank(self, node_name: str) -> int:
-        topology = self._store.topology
-        return [*topology.placement.list_successors(node_name), topology.node_name].index(
-            topology.node_name
+        locations = self._store.locations
+        return [*locations.placement.list_successors(node_name), locations.node_name].index(
+            locations.node_name
         )
 
 

@@ -80,7 +80,7 @@ class Eraser:
             previous = metadata.get_archive_erasure(url)
             if self._is_publisher() and previous.sequence < metadata.erased_sequence:
                 try:
-                    await self._erase_archive(self._store.topology.add_archive(url), previous)
+                    await self._erase_archive(self._store.locations.add_archive(url), previous)
                 except FedpaceError as error:
                     failure = error
         if failure is not None:
@@ -88,7 +88,7 @@ class Eraser:
         return _INTERVAL_SECONDS
 
     def _is_publisher(self) -> bool:
-        return self._ledger.state.metadata.publisher in (None, self._store.topology.node_name)
+        return self._ledger.state.metadata.publisher in (None, self._store.locations.node_name)
 
     async def _iterate_seals(self, after_sequence: int, last_sequence: int) -> AsyncIterator[Seal]:
         index, count = open_seal_index(self._ledger.state.seals, self._store.read), 0

@@ -92,7 +92,7 @@ class GarbageCollector:
 
     async def collect_garbage(self) -> float:
         """Run one pass, and return the seconds until the next. Any failure deletes nothing."""
-        disk, self._last_pass = self._store.topology.disk, None
+        disk, self._last_pass = self._store.locations.disk, None
         retained = self._retention.capture_retained_set()
         replay_extents = await self._retention.read_replay_extents(retained)
         if retained.retention_start_sequence < self._retention_start_sequence:
@@ -163,7 +163,7 @@ class PolicyStateCollector:
     """Deletes superseded policy states. It reads no history, so it never waits for any."""
 
     def __init__(self, store: ExtentStore, ledger: LedgerView) -> None:
-        self._disk, self._ledger = store.topology.disk, ledger
+        self._disk, self._ledger = store.locations.disk, ledger
         self._highest_numbers = _HighestNumbers()
         self._seen_version = -1
         self._superseded_names: list[str] = []

@@ -30,7 +30,7 @@ async def run_maintenance(store: ExtentStore, ledger: LedgerView) -> None:
     """Repair, scrub, collect garbage, archive, prune and erase until cancelled."""
     retention = Retention(store, ledger)
     collector = GarbageCollector(store, retention)
-    auditor = ReplicaChecker(store, ledger, retention, collector)
+    checker = ReplicaChecker(store, ledger, retention, collector)
     eraser = Eraser(store, ledger)
 
     async def update_retention() -> float:
@@ -39,9 +39,9 @@ async def run_maintenance(store: ExtentStore, ledger: LedgerView) -> None:
         return _RETENTION_INTERVAL_SECONDS
 
     jobs = {
-        "repair": auditor.repair_queued_extents,
-        "walk": auditor.walk_if_needed,
-        "scrub": auditor.scrub_history,
+        "repair": checker.repair_queued_extents,
+        "scan": checker.scan_if_needed,
+        "scrub": checker.scrub_history,
         "garbage": collector.collect_garbage,
         "policy_state": PolicyStateCollector(store, ledger).collect_garbage,
         "archive": Archiver(store, ledger).archive_next_seal,
@@ -82,7 +82,7 @@ async def _repeat_job(
 
 async def _close_payload_files(store: ExtentStore, ledger: LedgerView) -> None:
     metadata, allocator = ledger.state.metadata, store.writer.allocator
-    retention, node_name = metadata.settings.retention, store.topology.node_name
+    retention, node_name = metadata.settings.retention, store.locations.node_name
     if (
         allocator is None
         or allocator.incarnation != metadata.incarnations.get(node_name)
@@ -97,7 +97,7 @@ async def _close_payload_files(store: ExtentStore, ledger: LedgerView) -> None:
 async def _prune_history(store: ExtentStore, ledger: LedgerView) -> None:
     """Any node may prune. Leaving it to the publisher only avoids duplicate records."""
     metadata = ledger.state.metadata
-    is_publisher = metadata.publisher in (None, store.topology.node_name)
+    is_publisher = metadata.publisher in (None, store.locations.node_name)
     if not (is_publisher and metadata.settings.retention.prune_after_versions):
         return
     seal = await open_seal_index(metadata.seals, store.read).find_seal_before(

@@ -71,7 +71,7 @@ class ReplicaChecker:
             await self._repair_or_request_walk(damaged)
         return 0.0 if extents else _POLL_SECONDS
 
-    async def walk_if_needed(self) -> float:
+    async def scan_if_needed(self) -> float:
         queue, status = self._store.repair_queue, self._store.status
         start_time, has_free_space = time.monotonic(), self._store.has_free_space()
         if has_free_space and not self._had_free_space and status.missing_count:
@@ -156,7 +156,7 @@ class ReplicaChecker:
         if new_extents := set(needed).difference(self._failures):
             self._store.uncounted_missing_count = len(new_extents)
         # Added before the writes, so that the forecast sees no peak.
-        space = self._store.topology.disk.space
+        space = self._store.locations.disk.space
         space.restored_bytes += sum(extent.length for extent in needed)
         failures = await self._repair_extents(needed)
         space.restored_bytes -= sum(extent.length for extent in failures)

@@ -51,7 +51,7 @@ class ReplicaScan:
         self, seals: AsyncIterator[Seal], target_bytes: int
     ) -> AsyncIterator[list[Extent]]:
         """A batch spans several seals if they are small, so that it needs few reads and fsyncs."""
-        is_holder = self._store.topology.is_holder
+        is_holder = self._store.locations.is_holder
         for extent_lists in (
             self._iterate_live_extents(),
             self._iterate_seal_extents(),
@@ -122,11 +122,11 @@ class ReplicaScan:
     async def _has_all_spans(self, seal: Seal, suspect_files: Set[str]) -> bool:
         if (spans := await read_spans(self._store.read, seal)) is None:
             return False
-        topology = self._store.topology
-        spans = list(filter(topology.is_holder, spans))
+        locations = self._store.locations
+        spans = list(filter(locations.is_holder, spans))
         if any(span.file_name in suspect_files for span in spans):
             return False
-        disk = topology.disk
+        disk = locations.disk
         return await disk.run_read(lambda: not disk.files.find_incomplete_ranges(spans))
 
     async def _read_records_if_possible(self, seal: Seal) -> Iterable[tuple[int, Record]]:

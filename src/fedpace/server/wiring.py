@@ -129,7 +129,7 @@ def start_services(
         config.limits,
         broadcast,
         get_max_payload_length(schema),
-        store.topology.disk.space.check_free_space,
+        store.locations.disk.space.check_free_space,
     )
     backpressure = Backpressure(replica)
     ingest = Ingest(

@@ -9,7 +9,7 @@ from fedpace.errors import UnavailableError
 from tests.support.etcd_cluster import NAMES, EtcdCluster, replace_bytes
 
 
-async def test_hard_case_waits_for_only_current_disk(cluster: EtcdCluster):
+async def test_cold_start_waits_for_the_only_current_disk(cluster: EtcdCluster):
     """node3 misses writes, and node2 forgets them. Those two alone would be a quorum."""
     cluster.save_running_disk("node2")
     cluster.kill_nodes("node3")
@@ -24,7 +24,7 @@ async def test_hard_case_waits_for_only_current_disk(cluster: EtcdCluster):
     await cluster.verify_recovery()
 
 
-async def test_lagging_survivor_is_not_elected_by_old_disk(cluster: EtcdCluster):
+async def test_running_member_with_an_old_log_is_not_elected_by_old_disk(cluster: EtcdCluster):
     """node1 lags but never stops. It and the old disk of node2 would elect node1."""
     cluster.save_running_disk("node2")
     cluster.signal_nodes(signal.SIGSTOP, "node1")

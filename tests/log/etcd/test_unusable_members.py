@@ -20,7 +20,7 @@ async def verify_recovery_around_full_disk(cluster: EtcdCluster, name: str) -> N
     await cluster.verify_recovery()
 
 
-async def leave_third_behind(cluster: EtcdCluster, third_state: str) -> None:
+async def make_third_member_lag(cluster: EtcdCluster, third_state: str) -> None:
     """Stop node3 so that it is no voter, or needs a snapshot."""
     await cluster.initialize_log(TEST_SNAPSHOT_COUNT="200")
     cluster.kill_nodes("node3")
@@ -37,7 +37,7 @@ async def leave_third_behind(cluster: EtcdCluster, third_state: str) -> None:
 async def test_damage_is_found_without_third_member(new_cluster: EtcdCluster, name, damage):
     """Every checksum and the sum of the versions stay valid."""
     cluster = new_cluster
-    await leave_third_behind(cluster, "behind")
+    await make_third_member_lag(cluster, "behind")
     path, sequence, record = await etcd_damage.store_records(cluster, name)
     earlier_database = path.read_bytes()
     await etcd_damage.store_records(cluster, name)
@@ -96,7 +96,7 @@ async def test_damage_in_two_members_is_repaired_from_third(new_cluster: EtcdClu
 async def test_full_disk_with_newest_log_is_left_out(new_cluster: EtcdCluster, third_state):
     """node2 has also lost its last entries, so that node1's disk alone has those records."""
     cluster = new_cluster
-    await leave_third_behind(cluster, third_state)
+    await make_third_member_lag(cluster, third_state)
     cluster.save_running_disk("node2")
     await cluster.append_records(8, record_bytes=1_300_000)
     cluster.kill_nodes("node1", "node2")
@@ -111,7 +111,7 @@ async def test_full_disk_with_newest_log_is_left_out(new_cluster: EtcdCluster, t
 
 async def test_start_without_full_disk_survives_coordinator_crashes(new_cluster: EtcdCluster):
     cluster = new_cluster
-    await leave_third_behind(cluster, "after_add")
+    await make_third_member_lag(cluster, "after_add")
     cluster.kill_nodes("node1", "node2")
     start_on_full_disk(cluster, "node2")
     cluster.start_nodes("node3")

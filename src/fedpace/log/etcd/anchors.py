@@ -35,7 +35,7 @@ class Versions(NamedTuple):
     manifest: int = 0
 
 
-def get_versions(root: keyspace.Root | None) -> Versions:
+def get_versions(root: keyspace.LogRoot | None) -> Versions:
     return Versions() if root is None else Versions(root.head.version, root.manifest_version)
 
 

@@ -66,7 +66,7 @@ class Position(NamedTuple):
     revision: int
 
 
-class Root(NamedTuple):
+class LogRoot(NamedTuple):
     head: Position
     # A record's sequence number is its version plus this.
     sequence_offset: int
@@ -116,7 +116,9 @@ async def create_root(gateway: Gateway, voter: Member, manifest: Manifest) -> No
     await _write_values(gateway, voter, values, manifest_version=0)
 
 
-async def replace_manifest(gateway: Gateway, voter: Member, root: Root, manifest: Manifest) -> None:
+async def replace_manifest(
+    gateway: Gateway, voter: Member, root: LogRoot, manifest: Manifest
+) -> None:
     """Store `manifest`, unless the manifest has changed since `root` was read."""
     values = {MANIFEST_KEY: encode_manifest(manifest)}
     await _write_values(gateway, voter, values, manifest_version=root.manifest_version)
@@ -131,7 +133,7 @@ async def read_head(gateway: Gateway, voter: Member) -> Position:
     return (await _run_transaction(gateway, voter, [], is_barrier=True))[1]
 
 
-async def read_root(gateway: Gateway, voter: Member, write: Request = _BARRIER) -> Root | None:
+async def read_root(gateway: Gateway, voter: Member, write: Request = _BARRIER) -> LogRoot | None:
     """Return the current root, or None before initialization.
 
     `write` is never executed. It makes etcd pass the transaction through Raft.
@@ -141,7 +143,7 @@ async def read_root(gateway: Gateway, voter: Member, write: Request = _BARRIER) 
     return _parse_root(gateway, voter, response.header, response.get_values())
 
 
-async def read_local_root(gateway: Gateway, voter: Member) -> Root | None:
+async def read_local_root(gateway: Gateway, voter: Member) -> LogRoot | None:
     """Return the member's own, possibly stale root. It works on a learner and above the quota."""
     request = {"key": b"fedpace/", "range_end": b"fedpace0", "serializable": True}
     response = await gateway.call(voter, "kv/range", request, RangeResponse)
@@ -221,7 +223,7 @@ def compute_read_count(records: list[bytes]) -> int:
     return max(1, min(_MAX_READ_COUNT, 4 * len(records), _TARGET_READ_BYTES // mean_bytes))
 
 
-async def compact_records(gateway: Gateway, voter: Member, root: Root) -> None:
+async def compact_records(gateway: Gateway, voter: Member, root: LogRoot) -> None:
     """Delete the records that the manifest of `root` covers, on every member."""
     try:
         position = await find_position(gateway, voter, root.trimmed_version, root.head)
@@ -281,14 +283,14 @@ async def _write_values(
 
 def _parse_root(
     gateway: Gateway, voter: Member, header: Header, values: list[KeyValue]
-) -> Root | None:
+) -> LogRoot | None:
     if not values:
         return None
     if len(values) != len(_READ_ROOT):
         raise CorruptionError(f"etcd on node={voter.name} has {len(values)} of 3 ledger keys")
     base, head, manifest = values
     _verify_numbering(gateway, voter, header, [head, manifest])
-    return Root(
+    return LogRoot(
         get_position(head),
         decode_manifest(base.value).sequence - 1,
         decode_manifest(manifest.value),

@@ -11,7 +11,7 @@ from fedpace.log.etcd import keyspace
 from fedpace.log.etcd.failover import Failover
 from fedpace.log.etcd.follower import RETRY_SECONDS, Follower
 from fedpace.log.etcd.gateway import CompactedError, Gateway
-from fedpace.log.etcd.keyspace import Position, Root
+from fedpace.log.etcd.keyspace import LogRoot, Position
 from fedpace.log.ledger_log import LedgerLog, Manifest, TrimmedError
 from fedpace.log.log_encoding import validate_record_size
 from fedpace.transport.tls import TlsFiles
@@ -88,7 +88,7 @@ class EtcdLog(LedgerLog):
             lambda voter: operation(self._gateway, voter, *arguments)
         )
 
-    async def _read_root(self) -> Root:
+    async def _read_root(self) -> LogRoot:
         root = await self._run_operation(keyspace.read_root)
         if root is None:
             raise UnavailableError("the ledger is not initialized")

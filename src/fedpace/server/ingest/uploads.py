@@ -48,7 +48,7 @@ class Ingest:
     ) -> None:
         self._schema, self._authenticator = schema, authenticator
         self._reader, self._ledger = reader, ledger
-        check_free_space = store.topology.disk.space.check_free_space
+        check_free_space = store.locations.disk.space.check_free_space
         self._receiver = Receiver(limits, spool_files, ledger, check_free_space)
         self._segment_writer = SegmentWriter(schema, reader, store, ledger, is_in_worker)
 

@@ -47,6 +47,11 @@ def render_metrics(
             "Time for which this node slowed requests, for an overdue version or overload.",
             value=services.backpressure.total_seconds,
         ),
+        CounterMetricFamily(
+            _PREFIX + "worker_restarts",
+            "Worker processes that died or stopped answering, and were replaced.",
+            value=services.activity.worker_restart_count,
+        ),
         *services.activity.commit_seconds.collect(),
     ]
     return generate_latest(_Collector(metrics))
@@ -76,7 +81,7 @@ def _build_gauges(services: Services, node: NodeStatus) -> Iterator[Metric]:
         ("unarchived_seals", "Seals not yet in the archive.", storage.unarchived_seal_count),
         ("spool_bytes", "Partial uploads on disk.", node.spool_bytes),
         ("etcd_database_bytes", "Size of this voter's etcd database.", node.etcd_database_bytes),
-        ("resident_memory_bytes", "Of the node's process.", psutil.Process().memory_info().rss),
+        ("resident_memory_bytes", "Of the ledger process.", psutil.Process().memory_info().rss),
     ]
     for name, description, value in gauges:
         if value is not None:

@@ -20,7 +20,7 @@ from fedpace.server.replica.replica import Replica
 from fedpace.server.replica.view import SharedValues, ViewReader, ViewWriter
 from fedpace.server.workers.calls import ANSWER_CHECK_INS, COUNT_REQUEST, CheckInRequest
 from fedpace.server.workers.forwarding import ForwardingServer
-from fedpace.server.workers.pool import WorkerPool, choose_worker_count
+from fedpace.server.workers.pool import WorkerSupervisor, choose_worker_count
 from fedpace.server.workers.worker import WorkerConfig
 from fedpace.transport.channel import Channel, SocketChannel
 from fedpace.transport.http.server import serve_http
@@ -44,7 +44,7 @@ class FrontEnd:
         self.activity, self.rate_limiter = Activity(), RateLimiter(config.limits)
         self.channel = Channel()  # For the uploads that the ledger process receives itself.
         self._router = Router(self.activity)
-        self._pool: WorkerPool | None = None
+        self._pool: WorkerSupervisor | None = None
 
     def start_listening(
         self,
@@ -68,7 +68,7 @@ class FrontEnd:
                 state.schema.tensors,
                 self.worker_count,
             )
-            self._pool = WorkerPool(self.fork_server, worker_config, store, self.activity)
+            self._pool = WorkerSupervisor(self.fork_server, worker_config, store, self.activity)
             self._pool.add_handlers(self._add_worker_handlers)
             group.create_task(self._pool.run(listener, descriptor))
             if peer_server is not None:

@@ -67,7 +67,7 @@ class _Worker:
     missed_poll_count: int = 0
 
 
-class WorkerPool:
+class WorkerSupervisor:
     def __init__(
         self,
         fork_server: ForkServer,
@@ -204,7 +204,7 @@ class WorkerPool:
         )
 
     def _record_write(self, write: tuple[str, int, int]) -> None:
-        disk = self._store.topology.disk
+        disk = self._store.locations.disk
         disk.record_write(*write)
         disk.space.written_bytes += write[2]
 

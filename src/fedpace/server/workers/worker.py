@@ -97,7 +97,9 @@ class _Worker:
             peer_server=self._peer_server,
             peer_client=peer_client,
         )
-        self._store.topology.disk.on_write = lambda *write: ledger.notify(calls.RECORD_WRITE, write)
+        self._store.locations.disk.on_write = lambda *write: ledger.notify(
+            calls.RECORD_WRITE, write
+        )
         authenticator = Authenticator(directory.credentials_directory)
         memory_bytes = node.limits.upload_memory_bytes // config.worker_count
         self._ingest = Ingest(
@@ -115,7 +117,7 @@ class _Worker:
         )
         self._router, self._forwarder = Router(self._activity), Forwarder(ledger)
         self._check_ins = CheckInBatcher(authenticator, self._reader, ledger, self._forwarder)
-        self._extents = LocalExtents(self._store.topology.disk, self._forwarder)
+        self._extents = LocalExtents(self._store.locations.disk, self._forwarder)
         self._is_open, self._reported_error_count = False, 0
         ledger.add_handler(calls.POLL_WORKER, self._build_report)
         ledger.add_handler(calls.DRAIN_WORKER, self._drain_requests)

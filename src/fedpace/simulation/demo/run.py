@@ -16,7 +16,7 @@ from fedpace.extents.config import StorageConfig
 from fedpace.history.verification import VerificationReport, verify_history
 from fedpace.ledger.state import Metadata
 from fedpace.log.etcd.process import find_etcd
-from fedpace.simulation.fleet.capacity import get_core_count
+from fedpace.runtime.cores import get_core_count
 from fedpace.simulation.fleet.reports import FleetResult
 from fedpace.simulation.fleet.supervisor import FleetObserver, run_fleet
 from fedpace.simulation.scenario import Scenario

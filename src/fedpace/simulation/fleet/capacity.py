@@ -1,7 +1,6 @@
 """Refuses a fleet that this machine cannot hold, before any process starts."""
 
 import contextlib
-import os
 import resource
 from pathlib import Path
 
@@ -20,12 +19,6 @@ _MODEL_COPIES_PER_REQUEST = 3
 _BURST_SHARE = 1 / 8
 _DESCRIPTORS_PER_PROCESS = 3
 _GIB = 1 << 30
-
-
-def get_core_count() -> int:
-    if hasattr(os, "sched_getaffinity"):
-        return len(os.sched_getaffinity(0))
-    return os.cpu_count() or 1
 
 
 def estimate_memory_bytes(process_count: int, device_count: int, model_bytes: int) -> int:

@@ -18,7 +18,7 @@ from fedpace.protocol.messages import CheckIn, Feature, Receipt
 from fedpace.protocol.reasons import Reason, RefusedError
 from fedpace.simulation.devices import DeviceModel, JobOrder, JobPlan
 from fedpace.simulation.fleet.model_cache import ModelCache
-from fedpace.simulation.fleet.reports import Activity
+from fedpace.simulation.fleet.reports import FleetActivity
 from fedpace.simulation.scenario import Scenario
 from fedpace.simulation.tasks.interface import (
     Task,
@@ -55,7 +55,7 @@ class DeviceHost:
     scenario: Scenario
     task: Task
     cache: ModelCache
-    activity: Activity = field(default_factory=Activity)
+    activity: FleetActivity = field(default_factory=FleetActivity)
     # A validation report is delayed independently of its device's job.
     report_tasks: asyncio.TaskGroup = field(default_factory=asyncio.TaskGroup)
     request_slots: asyncio.Semaphore = field(

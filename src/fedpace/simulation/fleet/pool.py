@@ -10,10 +10,10 @@ from fedpace.errors import UnavailableError
 from fedpace.runtime.child_process import ChildExitedError, ChildProcess, start_process
 from fedpace.simulation.fleet import worker
 from fedpace.simulation.fleet.device import FleetClock
-from fedpace.simulation.fleet.reports import Activity, WorkerFailure, WorkerResult
+from fedpace.simulation.fleet.reports import FleetActivity, WorkerFailure, WorkerResult
 
 
-class WorkerPool:
+class FleetProcesses:
     def __init__(self) -> None:
         self._processes: dict[Pipe, ChildProcess] = {}
 
@@ -38,7 +38,7 @@ class WorkerPool:
             self._receive_message(pipe)
 
     async def run_workers(
-        self, clock: FleetClock, on_activity: Callable[[Activity], None]
+        self, clock: FleetClock, on_activity: Callable[[FleetActivity], None]
     ) -> list[WorkerResult]:
         """Start the scenario and return the results, or raise the first worker's failure."""
         loop = asyncio.get_running_loop()
@@ -72,10 +72,10 @@ class WorkerPool:
             process.close()
         self._processes.clear()
 
-    def _receive_message(self, pipe: Pipe) -> Activity | WorkerResult | None:
+    def _receive_message(self, pipe: Pipe) -> FleetActivity | WorkerResult | None:
         process = self._processes[pipe]
         try:
-            message: Activity | WorkerResult | WorkerFailure | None = process.receive_message()
+            message: FleetActivity | WorkerResult | WorkerFailure | None = process.receive_message()
         except ChildExitedError:
             message = WorkerFailure(f"it exited with status {process.wait_for_exit()}")
         if isinstance(message, WorkerFailure):

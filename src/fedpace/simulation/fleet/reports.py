@@ -11,7 +11,7 @@ from fedpace.simulation.tasks.interface import Evaluation
 
 
 @dataclass
-class Activity:
+class FleetActivity:
     """What devices did since the previous report."""
 
     check_in_count: int = 0

@@ -16,9 +16,9 @@ from fedpace.deployment.sources import create_gateway_client
 from fedpace.errors import InputError, UnavailableError
 from fedpace.simulation.fleet.capacity import check_capacity
 from fedpace.simulation.fleet.device import FleetClock
-from fedpace.simulation.fleet.pool import WorkerPool
+from fedpace.simulation.fleet.pool import FleetProcesses
 from fedpace.simulation.fleet.reports import (
-    Activity,
+    FleetActivity,
     FleetResult,
     Sample,
     WorkerResult,
@@ -61,7 +61,7 @@ def run_fleet(
     )
     with (
         tempfile.TemporaryDirectory(prefix="fedpace-fleet-") as cache_directory,
-        contextlib.closing(WorkerPool()) as pool,
+        contextlib.closing(FleetProcesses()) as pool,
     ):
         configs = [
             WorkerConfig(
@@ -110,11 +110,11 @@ class _Monitor:
             proxy=False,
             retry_policy=RETRY_POLICY,
         )
-        self._total, self._recent = Activity(), Activity()
+        self._total, self._recent = FleetActivity(), FleetActivity()
         self._samples: list[Sample] = []
         self._sample_seconds = time.monotonic()
 
-    async def run_pool(self, pool: WorkerPool) -> FleetResult:
+    async def run_pool(self, pool: FleetProcesses) -> FleetResult:
         async with self._client:
             await self._take_sample(0.0)
             clock = FleetClock(time.monotonic(), self._scenario.time_scale)
@@ -128,7 +128,7 @@ class _Monitor:
                 await asyncio.wait([sampler, workers])
         return self._create_result(results)
 
-    def _record_activity(self, activity: Activity) -> None:
+    def _record_activity(self, activity: FleetActivity) -> None:
         self._total.merge_activity(activity)
         self._recent.merge_activity(activity)
 
@@ -155,7 +155,7 @@ class _Monitor:
         model = await self._client.download_inference_model(check_in)
         drift = self._scenario.get_drift(time_seconds)
         evaluation = await asyncio.to_thread(self._task.evaluate, model.weights, drift)
-        recent, self._recent = self._recent, Activity()
+        recent, self._recent = self._recent, FleetActivity()
         previous_seconds, self._sample_seconds = self._sample_seconds, time.monotonic()
         elapsed_seconds = self._sample_seconds - previous_seconds
         sample = Sample(

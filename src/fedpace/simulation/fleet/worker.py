@@ -1,6 +1,6 @@
 """A process that hosts many devices on one event loop.
 
-It sends None when it is ready and receives the FleetClock. It then sends Activity reports, and
+It sends None when it is ready and receives the FleetClock. It then sends FleetActivity reports, and
 last a WorkerResult or a WorkerFailure. It exits when the supervisor closes the pipe.
 """
 
@@ -25,7 +25,7 @@ from fedpace.errors import FedpaceError
 from fedpace.simulation.devices import create_devices, format_cohort_name
 from fedpace.simulation.fleet.device import DeviceHost, FleetClock, SimulatedDevice
 from fedpace.simulation.fleet.model_cache import ModelCache
-from fedpace.simulation.fleet.reports import Activity, WorkerFailure, WorkerResult
+from fedpace.simulation.fleet.reports import FleetActivity, WorkerFailure, WorkerResult
 from fedpace.simulation.scenario import Scenario
 from fedpace.simulation.tasks.registry import create_task
 
@@ -75,7 +75,7 @@ async def _run_devices(config: WorkerConfig, pipe: Pipe) -> WorkerResult:
 
     def send_activity() -> None:
         pipe.send(host.activity)
-        host.activity = Activity()
+        host.activity = FleetActivity()
 
     async def send_reports() -> None:
         while True:

@@ -13,7 +13,7 @@ from fedpace.ledger.records import Member
 
 
 @dataclass
-class Topology:
+class CopyLocations:
     node_name: str
     quorum_count: int
     placement: Placement
