@@ -165,6 +165,8 @@ class StreamServer:
         self, listener: SocketStream, queue: ConnectionQueue, max_count: int
     ) -> NoReturn:
         (minimum_start_count, max_start_count), start_count = _START_COUNT_RANGE, 1
+        if self._context is None:  # Without a handshake, a refusal costs almost as much as a start.
+            minimum_start_count = start_count = max_start_count
         with closing(queue):
             while True:
                 if queue and self._handshake_count >= 2 * _MAX_HANDSHAKE_COUNT:
