@@ -10,6 +10,7 @@ from fedpace.ledger.settings import Settings
 from fedpace.policy.admission import JobAdmission
 from fedpace.protocol.messages import Feature
 from tests.support.core import MEAN_POLICY, MemoryCoordinator
+from tests.support.monitoring import TimelineDriver
 
 FEATURES = frozenset(Feature)
 DAY_SECONDS = 86400
@@ -29,6 +30,17 @@ def upload_update(coordinator, day, downloaded_bytes):
 def test_reply_at_format_1_has_no_new_field():
     state = MemoryCoordinator(format_version=1).state
     assert build_check_in(state, FEATURES, 0.0) == build_check_in(state, frozenset(), 0.0)
+
+
+@pytest.mark.parametrize(("age_seconds", "expected"), [(0, 0), (600, 600), (10**5, DAY_SECONDS)])
+def test_only_inference_downloads_before_a_rollback_are_due_at_once(age_seconds, expected):
+    driver = TimelineDriver()
+    driver.publish_version([1.0])
+    assert build_check_in(driver.state, FEATURES, 0.0).inference_interval_seconds == DAY_SECONDS
+    driver.roll_back(0)
+    driver.now_seconds = driver.state.metadata.time_seconds
+    driver.publish_version([1.0], interval_seconds=age_seconds)
+    assert build_check_in(driver.state, FEATURES, 0.0).inference_interval_seconds == expected
 
 
 def test_month_follows_the_utc_calendar():

@@ -46,15 +46,25 @@ def get_offered_encoding(metadata: Metadata, weights: StoredWeights, features: S
 
 def get_inference_interval(metadata: Metadata, features: Set[Feature]) -> float:
     """Return the least time between a device's downloads of inference weights."""
-    scheduling = metadata.settings.scheduling
-    if not (cap_bytes := scheduling.monthly_data_cap_bytes):
-        return scheduling.inference_interval_seconds
+    interval_seconds = _limit_interval_after_rollback(metadata)
+    if not (cap_bytes := metadata.settings.scheduling.monthly_data_cap_bytes):
+        return interval_seconds
     encoding = get_offered_encoding(metadata, metadata.inference, features)
     length = get_payload_length(metadata.schema, encoding)
-    return max(
-        scheduling.inference_interval_seconds,
-        data_usage.compute_inference_interval(cap_bytes, length),
-    )
+    return max(interval_seconds, data_usage.compute_inference_interval(cap_bytes, length))
+
+
+def _limit_interval_after_rollback(metadata: Metadata) -> float:
+    """Return `inference_interval_seconds`, or the time since the last rollback if that is less.
+
+    Exactly the devices whose last download preceded the rollback then download again.
+    """
+    interval_seconds = metadata.settings.scheduling.inference_interval_seconds
+    for event in reversed(metadata.timeline.events if metadata.timeline else ()):
+        age_seconds = max(metadata.time_seconds - event.time_seconds, 0.0)
+        if age_seconds >= interval_seconds or event.restored_version is not None:
+            return min(age_seconds, interval_seconds)
+    return interval_seconds
 
 
 def compute_cap_wait(
