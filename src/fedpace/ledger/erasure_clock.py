@@ -4,6 +4,8 @@ The publisher logs the time at intervals. A much longer step is either downtime 
 and nothing can tell them apart. Erasure is irreversible, so only the start of such a step counts.
 """
 
+import math
+
 import msgspec
 
 from fedpace.ledger.settings import RetentionSettings
@@ -25,7 +27,8 @@ class ErasureClock(msgspec.Struct, forbid_unknown_fields=True):
 
     def compute_skipped_seconds(self, since_seconds: float) -> float:
         periods = self.skipped_periods
-        return sum(max(0.0, end - max(start, since_seconds)) for start, end in periods)
+        # Python 3.12 changed the rounding of `sum`, and every node must get the same result.
+        return math.fsum(max(0.0, end - max(start, since_seconds)) for start, end in periods)
 
     def compute_age_seconds(self, since_seconds: float) -> float:
         return self.time_seconds - since_seconds - self.compute_skipped_seconds(since_seconds)
