@@ -47,12 +47,14 @@ The first version was measured end to end on 33 development cases with tuned Fed
 | D with 8 instead of 12 reports at least | 1.33 | 1.08 | 1.034 | 0.76 |
 | D with 32 and 40 reports instead of 48 and 64 | 1.29 | 1.04 | 1.022 | 0.76 |
 | D, not waiting for 20% instead of 10% of the requests | 1.31 | 1.06 | 1.037 | 0.78 |
-| **Shipped rules:** B, a risk bound of 10%, 32 and 40 reports, a quorum | 1.36 | 1.05 | 1.027 | 0.70 |
+| B, a risk bound of 10%, 32 and 40 reports, a quorum (**E**) | 1.36 | 1.05 | 1.027 | 0.70 |
+| **Shipped:** E with 1,000 reports per age, and the risk bounded by earlier gains | 1.36 | 1.06 | 1.039 | 0.52 |
 
 - **Overlapping trials were a wrong guess.** An acceptance changes the served weights, which cancels every other open trial: 13% of all trials in the first version. Commit 765befb has that design.
 - **The lag is statistical, not procedural.** With 8 rows per device, a trial of 50 reports has a standard error of 2 to 10% of the loss, and it takes 4 to 7 minutes of check-ins. No threshold moved the early lag below 1.29. More rows per device, or more check-ins, would.
-- **Pooling is the one clear gain,** and it has a price. Without it, no acceptance left the served loss over 5% above its earlier minimum. With the shipped rules, 8 of 1,130 acceptances were 6 to 49% worse than the version that they replaced. The four worst were on one task whose loss is dominated by rare rows: the sampled devices had 44 to 79% of the fleet's mean loss, and reported gains of 15 to 40%. All eight stayed below 52% of the starting loss.
+- **Pooling is the one clear gain,** and it has a price. Without it, no acceptance left the served loss over 5% above its earlier minimum. With E, 8 of 1,130 acceptances were 6 to 49% worse than the version that they replaced. The four worst were on one task whose loss is dominated by rare rows: the sampled devices had 44 to 79% of the fleet's mean loss, and reported gains of 15 to 40%. All eight stayed below 52% of the starting loss.
 - With the default policy, end to end on 16 cases of 7 hours, 1,000 instead of 3,000 reports per age asked 23% fewer devices, for the same times to target (within 1%) and a final loss 0.3% higher. It is the shipped value. In the same runs, validation that takes no device time would reach the targets of 75 minutes to 3 hours 4 to 8% sooner.
+- The fixed risk bound of 10% was too loose at a pretrained start. A PyTorch autoencoder rose by 2.5% on an acceptance at z = 0.83, and so did a converged perceptron. The bound is now 1% plus half of the gains accepted so far. It does not help against rare rows, where the sample itself is wrong: in the replays, the worst rise above an earlier minimum was 74%, and no served loss exceeded its start.
 - Looser thresholds gained nothing measurable, and z = 1 let a cold start rise by 7%.
 - The groups' veto costs about 3% early and 1% of the final loss on these cases. On a real node it also withheld a model that was five times better overall, because the pretrained one was nearly optimal for one cohort. That is the rule as specified, so it became an operator's setting and a documented case.
 
@@ -60,6 +62,7 @@ The first version was measured end to end on 33 development cases with tuned Fed
 
 - **Errors add up.** With five devices and a loss that rises slowly, "z above 2, or all five improve" passes by chance in one of 15 trials. After 200 trials the served loss was 7.5% above its start. Fewer than eight reports now need the strict sequential test, a gain of 10% on every device, or support from earlier trials. The same test then stays under 2%.
 - **One device decided for five.** In the replays, every large rise (9 to 67%) came from a trial with one or two reports, on a day when the other devices were offline. A decision now needs three reports, unless fewer devices are known. The worst rise fell from 44% to 9%. That last case had only one device online from the start, which the gate cannot tell from a fleet of one.
+- **The missing device held all the loss.** One of five devices had a loss of 0.5 and the others 0.001. Its report was lost, the others improved, and the served loss rose by 41%. A trial with few reports now decides nothing if its served loss is under half of that in earlier trials.
 - **A trial cannot wait for a fleet whose size is unknown.** It ends once as many check-ins were repeats as were first ones, which is the Good-Turing sign that few devices remain unseen. Each device counts for at most three repeats; otherwise one that polls every second would end the trial alone.
 - Measured on the whole population's held-out data, five devices with skewed labels "raised" a loss 8 times. The model really was better for those five. The benchmark therefore scores them on unseen rows of their own.
 
@@ -67,8 +70,19 @@ The first version was measured end to end on 33 development cases with tuned Fed
 
 - With a trial every few seconds, the 32 retained trials covered less time than a slow report takes, so exactly those reports would have been dropped. A new trial now waits for the oldest one's outstanding reports.
 - A forced trial every six hours cost up to 512 reports on a plateau, 36 an hour. Forced trials now take 40.
+- The week of silence included downtime, so a restart after a week, or with a clock far ahead, served an unvalidated version. The fault suite found it. At most a twentieth of the timeout now passes between two versions.
 - The evaluation hook took its best loss from the served version. Two versions that awaited the gate were each compared with the same old one, so the bound drifted upward. The fault suite found it. The hook now compares with the latest candidate.
 
 ## End to end
 
+[The manual](../docs/validation.md#measured) has the figures for the default policy. They compare two runs, in which the policy also differs, since it uses a cautious rate without validation. Within one run, the served model reached the newest version's loss of one hour 15 to 20% later, and that of three hours 4 to 7% later.
 
+| Goal | Result |
+|---|---|
+| Served loss at most 2% above a pretrained or converged start | Met on 12 pretrained starts, 13 with five devices, and 7 of 8 converged ones. The miss is 11%, with 40 devices on a convolutional task. Its start is the sample with the lowest held-out loss, and the gate sees only 320 fixed rows; I did not separate these two causes |
+| Final loss within about 1% of the ungated one | The median is 1.4% from cold starts and 0.6% from pretrained ones. 8 of 30 cases are over 2%, and two convolutional ones 45% and 61%. In an earlier run, the gate's own lag on those two was 1 to 5%, so most of that is probably the other trajectory |
+| A gain of 0.5% is served | Yes, in a test whose reports have ten times that noise |
+
+With tuned FedBuff and Adam, and the rules E, the gate held all 33 cases within 1% of their start, where ungated runs peaked at up to 17.6 times it. The median time to 90% of the improvement was 1.09 times the ungated one from cold starts, and 0.87 from pretrained ones.
+
+Not built: a finite-population correction. When all five of five devices report, the spread between them is not sampling error, yet the test treats it as such. One run therefore withheld a gain of 40% for two days. Separating it from the noise of a device's rows needs a variance in each report.
