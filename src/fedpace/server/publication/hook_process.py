@@ -32,8 +32,8 @@ class HookProcess:
         """Return the hook's finite scores, which include LOSS_NAME, or raise HookError."""
         try:
             self._worker = self._worker or start_process("fedpace-hook", serve_calls, _call_hook)
-            call = self._worker.call(hook, schema.tensors, content)
-            scores: dict[str, float] = await asyncio.wait_for(call, _TIMEOUT_SECONDS)
+            async with asyncio.timeout(_TIMEOUT_SECONDS):
+                scores: dict[str, float] = await self._worker.call(hook, schema.tensors, content)
         except (ChildExitedError, OSError) as error:
             self.stop_worker()
             raise HookError(f"the hook's process died or timed out: {error!r}") from error

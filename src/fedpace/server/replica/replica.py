@@ -180,7 +180,8 @@ class Replica:
         if not self._is_cut_off:
             return await barrier
         try:
-            await asyncio.wait_for(barrier, _CUT_OFF_TIMEOUT_SECONDS)
+            async with asyncio.timeout(_CUT_OFF_TIMEOUT_SECONDS):
+                await barrier
         except TimeoutError:
             raise UnavailableError("the ledger has no quorum that this node can reach") from None
 
@@ -202,8 +203,10 @@ class Replica:
             count = self._answer_count
             await asyncio.sleep(_PROBE_INTERVAL_SECONDS)
             if count == self._answer_count and self.incarnation:
+                # Python 3.11's `wait_for` drops a cancellation that coincides with the result.
                 with suppress(FedpaceError, TimeoutError):
-                    await asyncio.wait_for(self._operations.submit(None), _PROBE_TIMEOUT_SECONDS)
+                    async with asyncio.timeout(_PROBE_TIMEOUT_SECONDS):
+                        await self._operations.submit(None)
                 if count == self._answer_count:
                     self.has_quorum, self._is_cut_off = False, True
 
