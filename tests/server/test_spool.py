@@ -188,3 +188,11 @@ async def test_complete_body_gets_memory_before_bodies_that_have_not_started():
     memory.release_bytes(1)
     await new
     assert not memory.is_contended()
+
+
+async def test_partial_uploads_expire_without_a_later_write(tmp_path):
+    node = Node(tmp_path, partial_upload_seconds=0.05)
+    for device_id in ("first", "second"):
+        await node.send_range(device_id, 0, 10)
+    await wait_until_async(lambda: node.spool.used_bytes == 0)
+    assert await node.count_files() == 0

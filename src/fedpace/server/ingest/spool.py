@@ -4,6 +4,7 @@ It bounds the spool's size and each device's part of it. A writer reports a file
 so the spool can exceed its limit only by the writes in progress.
 """
 
+import asyncio
 import time
 from collections import OrderedDict
 from collections.abc import Callable
@@ -47,6 +48,7 @@ class Spool:
         # Both have the least recently written first. An entry includes the time of its last write.
         self._entries: OrderedDict[str, tuple[PartialUpload, float]] = OrderedDict()
         self._device_keys: dict[str, list[str]] = {}
+        self._expiry_timer: asyncio.TimerHandle | None = None
         self.used_bytes = 0
 
     def add_handlers(self, channel: Channel) -> None:
@@ -74,8 +76,8 @@ class Spool:
         self.used_bytes += partial.length + _ENTRY_BYTES
         while len(own_keys) > (1 if self._is_full() else MAX_DEVICE_ENTRY_COUNT):
             self._discard_entry(own_keys[0])
-        while self._discard_oldest_entry(limits.partial_upload_seconds):
-            pass
+        if self._expiry_timer is None:
+            self._discard_expired_entries()
         while self._is_full():
             if not self._discard_oldest_entry(limits.body_idle_timeout_seconds):
                 self._discard_entry(partial.key)
@@ -83,6 +85,17 @@ class Spool:
                     Reason.OVERLOADED,
                     f"uploads in progress fill upload_spool_bytes={limits.upload_spool_bytes}",
                 )
+
+    def _discard_expired_entries(self) -> None:
+        """Run again at the next expiry. Erasure relies on it where no further upload is partial."""
+        lifetime_seconds, self._expiry_timer = self._limits.partial_upload_seconds, None
+        while self._discard_oldest_entry(lifetime_seconds):
+            pass
+        if self._entries:
+            _, write_time = next(iter(self._entries.values()))
+            self._expiry_timer = asyncio.get_running_loop().call_later(
+                write_time + lifetime_seconds - time.monotonic(), self._discard_expired_entries
+            )
 
     async def _find_partial(self, partial: PartialUpload) -> int:
         if (offset := self._get_length(partial.key)) < partial.length:
