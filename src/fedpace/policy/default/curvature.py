@@ -22,7 +22,7 @@ from fedpace.policy.default.eigenbasis import refine_basis
 from fedpace.policy.orthogonalization import orthogonalize_matrix
 
 # In versions.
-_COVARIANCE_WINDOW, _VARIANCE_WINDOW, _LENGTH_WINDOW = 60, 40, 30
+_COVARIANCE_WINDOW, _VARIANCE_WINDOW, _LENGTH_WINDOW, _ENERGY_WINDOW = 60, 40, 30, 8
 _MIN_REFINEMENT_PERIOD, _MAX_REFINEMENT_PERIOD = 4, 32
 # Relative to the mean variance. It limits the step along directions that no update explores.
 _VARIANCE_FLOOR = 1e-3
@@ -45,6 +45,8 @@ class BlockState(NamedTuple):
     # The gain is the quotient of these two moving averages.
     agreement: float = 0.0
     energy: float = 0.0
+    recent_energy: float = 0.0
+    mean_deviation: float = 0.0  # Of a version's samples.
     mean_length: float = 0.0
 
 
@@ -100,9 +102,11 @@ def advance_block(
     rotated = _rotate_rows(rows, state.input_basis.T, state.output_basis)
     update, base_offset, update_change, base_change, displacement, trend = rotated[:_SIGNAL_COUNT]
     squares = sum_rows(np.square(rotated[_SIGNAL_COUNT:]))
-    share = samples.any() / min(state.version_count, _VARIANCE_WINDOW)
+    share = bool(samples.any()) / min(state.version_count, _VARIANCE_WINDOW)
     variances = blend_values(state.variances, squares, share)
     size = variances.size
+    sample_deviation = math.sqrt(_sum_matrices(squares)[0] / size)
+    mean_deviation = state.mean_deviation + share * (sample_deviation - state.mean_deviation)
     mean_variance = max(_sum_matrices(variances)[0] / size, _MIN_VARIANCE)
     roots = np.sqrt(variances.astype(np.float64) / mean_variance + _VARIANCE_FLOOR)
     profile = roots * np.sqrt(roots)
@@ -119,11 +123,17 @@ def advance_block(
         profile * displacement * displacement,
         np.square(trend / (roots * deviation)),
     )
-    agreement = state.agreement + (agreement - state.agreement) / regression_window
-    energy = state.energy + (energy - state.energy) / regression_window
+    # Otherwise the large movements of the past, or of a burst, would outweigh the present.
+    recent_energy = state.recent_energy + (energy - state.recent_energy) / _ENERGY_WINDOW
+    share = 1 / (recent_energy or 1.0)
+    agreement = state.agreement + (share * agreement - state.agreement) / regression_window
+    energy = state.energy + (share * energy - state.energy) / regression_window
     gain = 0.0
     if agreement > 0 and energy > 0 and state.version_count > _MIN_REGRESSION_COUNT:
-        gain = agreement / energy
+        # A stable job undoes at most the whole offset, and only in the versions that reach the
+        # block. Without this bound, a small step inflates the fit, which shrinks the step further.
+        activity = min(1.0, mean_deviation * mean_deviation / mean_variance)
+        gain = min(agreement / energy, activity * size / (total * unit))
     ratio = gain * math.sqrt(correction_energy / size) / deviation
     multiplier = gain / max(1.0, ratio / _MAX_CORRECTION_RATIO)
     direction = _precondition_update((update + multiplier * correction) / deviation, roots)
@@ -134,7 +144,12 @@ def advance_block(
     divisor = max(mean_length, length / _MAX_LENGTH_RATIO, _MIN_VARIANCE)
     (direction,) = _rotate_rows(direction[None] / divisor, state.input_basis, state.output_basis.T)
     state = state._replace(
-        variances=variances, agreement=agreement, energy=energy, mean_length=mean_length
+        variances=variances,
+        agreement=agreement,
+        energy=energy,
+        recent_energy=recent_energy,
+        mean_deviation=mean_deviation,
+        mean_length=mean_length,
     )
     importance = deviation * math.sqrt(deviation)
     distance *= importance * typical_norm * typical_norm

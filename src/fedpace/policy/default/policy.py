@@ -8,7 +8,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from fedpace.model.arithmetic import Float64Array, compute_dot, compute_norm, sum_values
+from fedpace.model.arithmetic import Float64Array, compute_norm, sum_values
 from fedpace.model.schema import Vector
 from fedpace.policy import scheduling
 from fedpace.policy.averaging import blend_values
@@ -35,7 +35,8 @@ _MIN_REGRESSION_WINDOW, _REGRESSION_AGE_SHARE = 20, 0.2
 
 
 class ModelState(NamedTuple):
-    start: Vector  # The model at the start, or at the last drift, reversal or rollback.
+    start: Vector  # The model at the start, or at the last drift.
+    fallback: Vector  # Served while the model is held: `start`, or the last restored model.
     average: Vector
     is_updated: NDArray[np.bool_]  # Whether any update has changed each value.
 
@@ -91,7 +92,7 @@ class DefaultPolicy(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         shapes = (block.shape for block in create_blocks(context.shapes))
         is_untrained = self.untrained_start and context.version == 0
         return _State(
-            ModelState(parameters, parameters, np.zeros(len(parameters), np.bool_)),
+            ModelState(parameters, parameters, parameters, np.zeros(len(parameters), np.bool_)),
             weighting.initialize_weighting(),
             signals.initialize_signals(parameters),
             rate.RateState(),
@@ -163,7 +164,7 @@ class DefaultPolicy(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         max_age = min(_MAX_SNAPSHOT_AGE, context.max_staleness)
         state = store_snapshot(saved.store() | select_snapshots(state), context, max_age)
         if is_held:
-            return StepResult(state, parameters, pace, saved.model.start, 0.0)
+            return StepResult(state, parameters, pace, saved.model.fallback, 0.0)
         return StepResult(state, parameters, pace, saved.model.average, share)
 
     def _compute_step(
@@ -182,9 +183,6 @@ class DefaultPolicy(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
             weight_size=compute_norm(saved.model.average) / root_count,
             update_size=compute_norm(sums[signals.SAMPLES]) / root_count,
         )
-        # A burst of old updates says that the model was wrong then, not that the data has drifted.
-        staleness = compute_dot(factors.weights, batch.staleness) / sum_values(factors.weights)
-        freshness = min(1.0, 4 * (1 + saved.weighting.mean_staleness) / (1 + staleness))
         signal_state, vectors = signals.advance_signals(
             saved.signals,
             context,
@@ -192,7 +190,6 @@ class DefaultPolicy(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
             offsets,
             start=saved.model.start,
             typical_norm=factors.typical_norm,
-            trend_share=freshness * freshness,
         )
         samples = signals.center_samples(weights, sums, vectors.trend)
         rows = np.vstack([*vectors, samples]) / np.float32(factors.typical_norm)
@@ -265,7 +262,7 @@ def _check_losses(saved: _State, batch: UpdateBatch, parameters: Vector) -> tupl
 
 
 def _restore_model(saved: _State, parameters: Vector) -> _State:
-    model = saved.model._replace(start=parameters, average=parameters)
+    model = saved.model._replace(fallback=parameters, average=parameters)
     return replace(saved, model=model, signals=signals.initialize_signals(parameters))
 
 
@@ -274,7 +271,7 @@ def _restart_after_drift(saved: _State) -> _State:
     average = saved.model.average
     return replace(
         saved,
-        model=saved.model._replace(start=average),
+        model=saved.model._replace(start=average, fallback=average),
         rate=rate.restart_rate(saved.rate),
         progress=progress.initialize_progress(),
         reversal=reversal.initialize_reversal(average),
@@ -294,6 +291,6 @@ def _move_model(
     offset = saved.signals.momentum_offset - (parameters - current)
     return replace(
         saved,
-        model=ModelState(model.start, average, is_updated),
+        model=model._replace(average=average, is_updated=is_updated),
         signals=saved.signals._replace(momentum_offset=offset),
     ), parameters

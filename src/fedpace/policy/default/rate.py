@@ -17,7 +17,7 @@ _MAX_SCALING_AGE = 200
 _UPDATE_SCALE_RATIO, _FIRST_UPDATE_COUNT = 15.0, 30
 # Without evidence, the scale is at most this multiple of the distance and of the updates' size.
 _DISTANCE_RATIO = 4.0
-_MAX_NEWTON_SHARE = 0.5
+_MAX_NEWTON_SHARE = 1.0
 # The step halves when the model is this share of the scale from the updates' base models. The
 # share anneals with the rate. Wide layers need the second value, or they oscillate.
 _NARROW_TRUST_RADIUS, _WIDE_TRUST_RADIUS = 0.6, 0.22

@@ -72,12 +72,8 @@ def advance_signals(
     *,
     start: Vector,
     typical_norm: float,
-    trend_share: float,
 ) -> tuple[SignalState, Signals]:
-    """`offsets` are the sums of (base model - current model) for the rows MEAN and STALE.
-
-    `trend_share`, at most 1, is how much this version counts in the trend.
-    """
+    """`offsets` are the sums of (base model - current model) for the rows MEAN and STALE."""
     stale_base, norm = context.parameters + offsets[STALE], np.float32(typical_norm)
     # One large update must not look like a trend.
     trend_divisor = np.float32(max(typical_norm, compute_norm(sums[MEAN])))
@@ -87,7 +83,7 @@ def advance_signals(
         blend_values(state.momentum_offset, offsets[MEAN], 1 / _MOMENTUM_WINDOW),
         blend_values(state.stale_update, sums[STALE], change_share),
         blend_values(state.stale_base, stale_base, change_share),
-        blend_values(state.trend, sums[MEAN] / trend_divisor, trend_share / _TREND_WINDOW),
+        blend_values(state.trend, sums[MEAN] / trend_divisor, 1 / _TREND_WINDOW),
     )
     base_change = stale_base - state.stale_base
     # Until a second base model is reported, the change is rounding error and would fit any gain.

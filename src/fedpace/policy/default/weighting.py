@@ -6,6 +6,7 @@ The discount is mild, because the step corrects for staleness and a steep discou
 the data that only slow devices hold.
 """
 
+import math
 from typing import NamedTuple
 
 import numpy as np
@@ -26,6 +27,7 @@ _CLIP_RATIO = 10.0
 _ABNORMAL_RATIO, _ABNORMAL_WEIGHT_SHARE = 4.0, 0.5
 # A version carries at most this many times the usual total weight.
 _MAX_TOTAL_RATIO = 2.0
+_BURST_AGE_RATIO = 4.0
 _NORM_COUNT, _GAP_COUNT, _VERSION_WINDOW = 64, 256, 20
 # Smaller norms count as zero, so that their inverses fit in float32 with room to spare.
 _MIN_NORM = 1e-20
@@ -72,7 +74,12 @@ def compute_weighting(
     total, count = sum_values(shares), state.version_count + 1
     divisor = max(state.usual_total or total, total / _MAX_TOTAL_RATIO)
     gain = 1 / min(count, _VERSION_WINDOW)
-    staleness = compute_dot(shares, batch.staleness) / total
+    # A version that is mostly far older than usual is a burst. It counts little.
+    usual_age = _BURST_AGE_RATIO * (1 + state.mean_staleness) if state.version_count else math.inf
+    (median_age,) = compute_quantiles((1 + batch.staleness).astype(np.float64), 0.5)
+    burst_ratio = max(1.0, median_age / usual_age)
+    divisor *= burst_ratio * burst_ratio
+    staleness = compute_dot(shares, batch.staleness) / total / burst_ratio
     counted_total = min(total, _MAX_TOTAL_RATIO * (state.usual_total or total))
     state = WeightingState(
         recent_norms,

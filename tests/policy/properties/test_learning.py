@@ -1,0 +1,51 @@
+"""M2: the policy learns what plain FedBuff learns. M4: also from rare, slow devices."""
+
+import pytest
+
+from fedpace.model.schema import TensorSpec
+from fedpace.simulation.scenario import Distribution
+from fedpace.simulation.tasks.interface import MINORITY, DataClass
+from tests.policy.properties.fleets import PLAIN_FEDBUFF, create_cohort, simulate_fleet
+from tests.policy.properties.quadratic_task import (
+    REPORTINGS,
+    QuadraticTask,
+    draw_tensors,
+    for_each_seed,
+)
+
+# The initial scale, and the distance to the optimum.
+_STARTS = [(0.0, 1.0), (0.02, 30.0), (0.3, 100.0), (1.0, 0.01)]
+
+
+@pytest.mark.parametrize("seed", range(len(_STARTS)))
+def test_final_loss_matches_fedbuff_at_any_distance(seed):
+    scale, distance = _STARTS[seed]
+    task = QuadraticTask(
+        seed, REPORTINGS[seed % 3], scale=scale, distance=distance, noise=0.03 * distance
+    )
+    expected = simulate_fleet(task, seed, 12, coordinator=PLAIN_FEDBUFF).get_losses()
+    assert expected[-1] < 0.01 * expected[0]
+    assert simulate_fleet(task, seed, 12).get_losses()[-1] <= 1.02 * expected[-1]
+
+
+@for_each_seed
+def test_rare_slow_devices_are_not_ignored(seed, reporting):
+    """They send about 1% of the uploads, and only their loss depends on the tensor `rare`."""
+    task = QuadraticTask(seed, reporting, tensors=[*draw_tensors(seed), TensorSpec("rare", (8, 8))])
+    is_rare = task.get_tensor_mask("rare")
+    task.classes = [DataClass("common", 0.95), DataClass("rare", 0.05, MINORITY)]
+    task.masks = [~is_rare, task.masks[0]]
+    cohorts = (
+        create_cohort("fast", 1200, share=0.95, data_mix={"common": 1}),
+        create_cohort(
+            "slow", share=0.05, data_mix={"rare": 1}, training_seconds=Distribution(2400, 4800)
+        ),
+    )
+    expected, actual = (
+        simulate_fleet(task, seed, 10, device_count=60, cohorts=cohorts, **fields).samples[-1]
+        for fields in ({"coordinator": PLAIN_FEDBUFF}, {})
+    )
+    upload_share = actual.cohorts["slow"].upload_count / actual.sum_cohorts().upload_count
+    assert upload_share > 0.005
+    assert actual.compute_weight_shares()["slow"] >= 0.5 * upload_share
+    assert actual.inference.class_losses[1] <= 1.02 * expected.inference.class_losses[1]
