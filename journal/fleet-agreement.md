@@ -38,4 +38,15 @@ The scatter that remains is the training's own. The loss still falls by a fifth 
 
 After the change, six new seeds (11 to 16) gave real-to-virtual ratios of 1.10, 0.86, 0.98, 0.97, 1.05 and 0.86, with a geometric mean of 0.97.
 
-The figures with the released policy (`f7f74b6`) are in [docs/fleet.md](../docs/fleet.md#measured). Its real and virtual means also agree, but its three-hour loss scatters more. On seeds 11 to 16 its virtual three-hour loss is also 1.01 to 1.55 times that of the earlier policy, 1.29 as a geometric mean. That was not diagnosed.
+The figures with the released policy (`f7f74b6`) are below. Its real and virtual means also agree, but its three-hour loss scatters more. On seeds 11 to 16 its virtual three-hour loss is also 1.01 to 1.55 times that of the earlier policy, 1.29 as a geometric mean. That was not diagnosed.
+
+## Figures of release 0.1.0
+
+The comparison has not been repeated with the later default policy.
+
+| `fedpace fleet` on three nodes, against `fedpace simulate` | Real over virtual final loss, by seed | Geometric mean |
+|---|---|---|
+| 8 fleet hours at time scale 100; seeds 0 and 31 to 34 | 1.03, 1.01, 0.95, **1.102**, 1.02 | 1.02 |
+| 3 fleet hours at time scale 60; seeds 21 to 26 | **0.56**, 1.00, 0.93, 1.07, **1.49**, **1.38** | 1.02 |
+
+The goal of 10% holds for the mean, and for four of five single runs after 8 hours. After 3 hours the loss still falls fast, and half of the single runs miss it, in either direction. `init --scenario`, `fleet` and `simulate` all read one copy of `demo.toml`, with the seed, duration and time scale changed and both intervals kept at 54 and 540 fleet seconds. The 8-hour runs had pruning on.

@@ -35,3 +35,22 @@ In the check, all devices looked up their receipts at once, most of them sealed.
 Both failures point to the same gap, which was not confirmed by a profile: a node accepts more requests than it can serve, and continues with those whose clients have left. Clients then probe `/ready`, time out and resend to another node, which adds load.
 
 After [request admission](http-server.md) was added, the same command ran to its end with the fleet on its own 8-core machine and each node on one of 4 cores, without pruning: 45,256 acknowledged = 45,242 applied + 14 pending, none lost, 345 versions verified. The nodes peaked at 383 MiB. Time scale 8 was not repeated.
+
+## The whole outage
+
+Three runs of `woodmere` with 1,000 processes, validation, deadlines and compact transfers, on one shared machine. [docs/fleet.md](../docs/fleet.md#measured) has the last one's command and results. With its own schedule the policy admits nearly every device at first, which at time scale 20 is about 1,000 cycles a second, so each run fixed the job rate at 2 per fleet second.
+
+| Run | Result |
+|---|---|
+| 40 fleet minutes, the policy of 0.1.0; nodes and fleet on the same six cores | The scheduler gives each of 1,000 runnable processes the share of a node. 21,425 retries for 8,673 updates, none lost. Later runs lowered the fleet's priority |
+| The first version of the new policy, time scale 18; stopped after 4.3 fleet hours | It found two defects of the policy, below |
+| Both fixed (`53a1963`), nodes on their own four cores, time scale 20 | Complete: 62,542 updates, all applied; 1,699 versions verified |
+
+Neither defect had shown on the virtual clock, because both needed the late feedback of an overloaded start:
+
+- For the first 40 versions nearly every update came from the first few bases. The policy kept stepping along that gradient, and the training loss rose from 0.536 to 2.83. The gate withheld those versions.
+- After a later transient, the average was worse than the served model. Each rejected trial multiplied the schedule's age by 1.5, and the averaging window follows that age, so the average froze and the next trial was rejected too. At version 686 the training weights had a loss of 0.012, their average 0.108, and the served model 0.078.
+
+In the complete run the training loss still oscillated between 0.05 and 0.15 from version 90 to 500. The same showed in `fedpace simulate demo`, which stalled at 0.030; the policy's later changes brought that to 0.0055. The long run was not repeated with them. Its served loss rose once by more than 3%, from 0.0238 to 0.0272 over two samples at 2.8 hours.
+
+**A mistake in the set-up.** `woodmere` has a data cap of 50 MB a month, and under a cap a device that is told to wait waits at least 2,250 s. That is wall time, and the run took 1,710 s, so every device that was turned away once never returned. The fleet made only 157,015 check-ins, 17,655 devices contributed, and the outage held back about 600 jobs instead of thousands. The run shows that receipts and history survive the outage, not how the nodes carry a burst of 15,000. The cap should have been multiplied by the time scale.
