@@ -15,6 +15,7 @@ _WARM_UP_COUNT, _ANNEALING_AGE, _MAX_AGE = 5, 35, 20_000
 _MAX_SCALING_AGE = 200
 # The scale is at least a multiple of the first updates' size, so that zero weights can grow.
 _UPDATE_SCALE_RATIO, _FIRST_UPDATE_COUNT = 15.0, 30
+_MAX_UPDATE_SIZE_DROP = 10.0
 # Without evidence, the scale is at most this multiple of the distance and of the updates' size.
 _DISTANCE_RATIO = 4.0
 _MAX_NEWTON_SHARE = 1.0
@@ -47,7 +48,9 @@ def advance_rate(state: RateState, *, weight_size: float, update_size: float) ->
     if age <= _MAX_SCALING_AGE or weight_size < state.weight_size:
         state = state._replace(weight_size=weight_size)
     if (count := state.update_size_count + 1) <= _FIRST_UPDATE_COUNT:
-        mean_size = state.update_size + (update_size - state.update_size) / count
+        # A faulty first update must not set the scale for good.
+        previous = min(state.update_size, _MAX_UPDATE_SIZE_DROP * update_size)
+        mean_size = previous + (update_size - previous) / count
         state = state._replace(update_size=mean_size, update_size_count=count)
     return state._replace(age=min(age, _MAX_AGE))
 

@@ -12,6 +12,7 @@ from typing import NamedTuple
 import numpy as np
 
 from fedpace.model.arithmetic import Float64Array, compute_dot, compute_norm, sum_values
+from fedpace.model.schema import Vector
 from fedpace.policy.default.recent import append_recent, compute_quantiles
 from fedpace.policy.interface import StepContext, UpdateBatch
 
@@ -25,6 +26,7 @@ _MIN_GAP_RATIO, _FIRST_GAP_RATIO, _MAX_GAP_RATIO = 0.1, 3.0, 6.0
 _CLIP_RATIO = 10.0
 # An update is abnormal above both this multiple of the median and this share of the weights' norm.
 _ABNORMAL_RATIO, _ABNORMAL_WEIGHT_SHARE = 4.0, 0.5
+_MIN_MEDIAN_COUNT = 3
 # A version carries at most this many times the usual total weight.
 _MAX_TOTAL_RATIO = 2.0
 _BURST_AGE_RATIO = 4.0
@@ -68,7 +70,9 @@ def compute_weighting(
     gaps = append_recent(state.gaps, batch.gap_seconds[batch.gap_seconds > 0], _GAP_COUNT)
     discount = compute_discount(batch, schedule_age)
     shares = _compute_participation(gaps, batch) * discount
-    clipping = _compute_clipping(norms, discount, typical_norm, compute_norm(context.parameters))
+    limits = typical_norm * (1 + _CLIP_RATIO * np.square(np.square(discount)))
+    abnormal_norm = _compute_abnormal_norm(len(recent_norms), typical_norm, context.parameters)
+    clipping = np.where(norms > abnormal_norm, 0.0, limits / np.maximum(norms, limits))
 
     # Dividing by the version's own total would cancel the discount when all of it is stale.
     total, count = sum_values(shares), state.version_count + 1
@@ -111,10 +115,9 @@ def _compute_participation(gaps: Float64Array, batch: UpdateBatch) -> Float64Arr
     return np.sqrt(np.where(np.isnan(ratios), _FIRST_GAP_RATIO, ratios))
 
 
-def _compute_clipping(
-    norms: Float64Array, discount: Float64Array, typical_norm: float, weight_norm: float
-) -> Float64Array:
+def _compute_abnormal_norm(norm_count: int, typical_norm: float, parameters: Vector) -> float:
     """Faulty firmware sends weights or garbage. Clipped, those would keep pushing one way."""
-    limit = typical_norm * (1 + _CLIP_RATIO * np.square(np.square(discount)))
-    is_abnormal = norms > max(_ABNORMAL_RATIO * typical_norm, _ABNORMAL_WEIGHT_SHARE * weight_norm)
-    return np.where(is_abnormal, 0.0, limit / np.maximum(norms, limit))
+    weight_limit = _ABNORMAL_WEIGHT_SHARE * compute_norm(parameters)
+    if weight_limit and norm_count < _MIN_MEDIAN_COUNT:
+        return weight_limit  # The first update would be its own median.
+    return max(_ABNORMAL_RATIO * typical_norm, weight_limit)

@@ -1,0 +1,182 @@
+"""The default policy's behaviour on a quadratic loss, whose optimum is known."""
+
+import hashlib
+
+import numpy as np
+import pytest
+from numpy.testing import assert_allclose
+
+from fedpace.policy.default.curvature import BlockState
+from fedpace.policy.default.parts import load_part
+from fedpace.policy.default.rate import RateState
+from tests.policy.driver import PolicyDriver
+from tests.policy.quadratic import (
+    MIXED_STALENESS,
+    SIDE,
+    QuadraticFleet,
+    create_cold_fleet,
+    create_random_weights,
+    create_trained_weights,
+)
+
+# The driver numbers each version's devices from 0, and ten would count as a very small fleet.
+DEVICES = {"device_index": 100}
+
+
+def get_age(fleet):
+    return load_part(fleet.driver.state, "rate", RateState).age
+
+
+@pytest.mark.parametrize("scales", [{}, {"unit": 1000}, {"unit": 0.001}, {"update_scale": 0.001}])
+def test_untrained_model_converges_in_any_unit(scales):
+    assert create_cold_fleet(**scales).train(300, **DEVICES)[1, -1] < 0.03
+
+
+def test_curvature_is_measured_when_every_update_is_stale():
+    fleet = create_cold_fleet()
+    assert fleet.train(500, np.arange(35, 45), **DEVICES)[1, -1] < 0.1
+    block = load_part(fleet.driver.state, "block0", BlockState)
+    # An update is a tenth of the error. The variances are about equal, and a job's noise is 0.02.
+    # The step's own noise in the interpolated base models biases the fit downward.
+    assert 0.04 < block.agreement / block.energy * 0.02 < 0.12
+
+
+def test_burst_of_old_updates_barely_moves_served_model():
+    fleet = create_cold_fleet()
+    error = fleet.train(400, **DEVICES)[1, -1]
+    interval = fleet.result.pace.minimum_interval_seconds
+    for _ in range(3):
+        fleet.publish_version(np.full(5000, 400), **DEVICES)
+    assert fleet.result.pace.minimum_interval_seconds < 2 * interval
+    # The loss is the squared error plus the squared noise of 0.2.
+    assert fleet.train(40, **DEVICES)[1].max() ** 2 + 0.04 < 1.01 * (error**2 + 0.04)
+
+
+@pytest.mark.parametrize("version_count", [0, 200])
+def test_weight_strictly_decreases_with_staleness(version_count):
+    fleet = create_cold_fleet()
+    fleet.train(version_count)
+    assert (np.diff(fleet.compute_weights(np.arange(1001)).astype(np.float32)) < 0).all()
+
+
+def test_rare_device_weighs_more_than_frequent_one():
+    fleet = create_cold_fleet()
+    fleet.train(3, gap_seconds=1000.0)
+    frequent, rare = fleet.compute_weights([0, 0], gap_seconds=[250.0, 4000.0])
+    assert_allclose(rare / frequent, 4)
+
+
+def test_large_update_is_clipped_and_one_like_the_weights_is_ignored():
+    fleet = create_cold_fleet(update_scale=0.01)
+    fleet.train(20)
+    usual, large, larger, faulty = fleet.compute_weights([0] * 4, norm=[0.01, 1, 2, 12])
+    assert usual > large == pytest.approx(2 * larger)
+    assert faulty == 0
+
+
+def test_faulty_first_update_does_not_change_a_trained_model():
+    driver = PolicyDriver("fedpace", create_trained_weights())
+    weights = driver.parameters
+    assert driver.apply_updates([weights]).inference_parameters.tobytes() == weights.tobytes()
+
+
+def test_zero_model_recovers_from_a_faulty_first_update():
+    fleet = QuadraticFleet(np.zeros(SIDE * SIDE), create_random_weights(1))
+    fleet.diverging_count, fleet.divergence_sign = 1, -1000
+    fleet.publish_version([0])
+    fleet.diverging_count = 0
+    assert fleet.train(600, **DEVICES)[1, -1] < 0.05
+
+
+def measure_interval(elapsed_seconds=20.0, **options):
+    fleet = create_cold_fleet(**options)
+    fleet.train(150, elapsed_seconds=elapsed_seconds)
+    return fleet, fleet.result.pace.minimum_interval_seconds
+
+
+def test_interval_follows_delays():
+    intervals = [measure_interval(scale, admitted_delay_seconds=0)[1] for scale in (0.25, 32.0)]
+    assert_allclose(intervals[1] / intervals[0], 128)
+
+
+@pytest.mark.parametrize(("admitted_seconds", "expected_seconds"), [(0, 2 * 810), (5400, 5400)])
+def test_bound_covers_seen_and_unseen_delays(admitted_seconds, expected_seconds):
+    _, interval = measure_interval(max_staleness=100, admitted_delay_seconds=admitted_seconds)
+    assert 100 * interval >= expected_seconds
+
+
+def test_clock_jump_barely_changes_interval():
+    fleet, interval = measure_interval()
+    fleet.publish_version(elapsed_seconds=1e9)
+    for count in range(1, 41):
+        delays = 20 * (MIXED_STALENESS + 0.5) + 1e9 * (count <= MIXED_STALENESS)
+        fleet.publish_version(elapsed_seconds=20.0, delay_seconds=delays)
+    assert fleet.result.pace.minimum_interval_seconds < 3 * interval
+
+
+def test_job_rate_obeys_the_budget_options():
+    fleet, interval = measure_interval(target_update_count=3)
+    assert fleet.result.pace.job_rate_per_second == pytest.approx(3 / interval)
+    assert measure_interval(update_budget=False)[0].result.pace.job_rate_per_second == 0
+
+
+def test_drift_restarts_the_rate():
+    fleet = QuadraticFleet(create_trained_weights(), create_trained_weights())
+    assert fleet.train(400, **DEVICES)[1].max() < 0.02
+    fleet.optimum = fleet.optimum + 0.5 * create_random_weights(3)
+    assert fleet.train(200, **DEVICES)[1, -1] < 0.05
+    assert get_age(fleet) < 250
+
+
+@pytest.mark.parametrize("reports_loss", [True, False])
+def test_diverging_jobs_damage_the_served_model_only_without_the_guard(reports_loss):
+    def train(**options):
+        optimum = create_trained_weights() + 0.2 * create_random_weights(3)
+        fleet = QuadraticFleet(create_trained_weights(), optimum, **options)
+        fleet.diverging_count, fleet.reports_loss = 4, reports_loss
+        errors = fleet.train(300, **DEVICES)[1]
+        return errors.max() / np.std(
+            optimum - create_trained_weights()
+        ), fleet.result.pace.is_model_held
+
+    error_ratio, is_held = train()
+    assert error_ratio**2 < 1.05 and is_held
+    error_ratio, is_held = train(divergence_guard=False)
+    assert error_ratio > 2 and not is_held
+
+
+def test_training_that_raises_the_reported_loss_is_reversed():
+    fleet = create_cold_fleet()
+    fleet.train(100, training_loss=1.0, **DEVICES)
+    fleet.optimum = fleet.optimum + 0.01  # Too little for the trend to show drift.
+    averages = []
+    while get_age(fleet) < 300:
+        averages.append(fleet.result.inference_parameters.tobytes())
+        fleet.publish_version(training_loss=2.0, **DEVICES)
+    assert len(averages) < 70
+    assert fleet.result.parameters.tobytes() == fleet.result.inference_parameters.tobytes()
+    assert fleet.result.parameters.tobytes() not in averages[-20:]
+
+    # The loss stays high on the restored model, so the data caused the rise.
+    fleet.train(60, training_loss=2.0, **DEVICES)
+    assert get_age(fleet) < 100
+
+
+def test_rollback_replaces_the_model_that_the_guard_holds():
+    fleet = QuadraticFleet(create_trained_weights(), create_trained_weights())
+    fleet.diverging_count, driver = 4, fleet.driver
+    fleet.train(20, **DEVICES)
+    driver.parameters = restored = np.ones(SIDE * SIDE, np.float32)
+    driver.state = driver.policy.resume_state(driver.state, driver.build_context(1.0))
+    fleet.publish_version(**DEVICES)
+    assert fleet.result.pace.is_model_held
+    assert fleet.result.inference_parameters.tobytes() == restored.tobytes()
+
+
+def test_result_has_same_bits_on_every_machine():
+    """Published histories replay only while this digest holds: changed formulas need a new name."""
+    fleet = create_cold_fleet()
+    fleet.slow_shift, fleet.reports_loss = 0.3, True
+    fleet.train(100, gap_seconds=100.0 + MIXED_STALENESS, **DEVICES)
+    digest = hashlib.sha256(fleet.result.inference_parameters.tobytes()).hexdigest()
+    assert digest[:16] == "DIGEST"
