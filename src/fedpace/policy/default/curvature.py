@@ -28,6 +28,8 @@ _MIN_REFINEMENT_PERIOD, _MAX_REFINEMENT_PERIOD = 4, 32
 _VARIANCE_FLOOR = 1e-3
 _MAX_CORRECTION_RATIO = 5.0  # Of the correction's norm to an update's.
 _MIN_REGRESSION_COUNT = 5
+# The fit of a wide block is too low, so its correction is larger by this share.
+_WIDE_CORRECTION_SHARE = 0.0
 _WIDE_LENGTH = 64  # Of the shorter side of a wide block.
 _MAX_LENGTH_RATIO = 4.0  # Of a direction's length to the recent mean.
 _MIN_VARIANCE = 1e-30
@@ -134,8 +136,9 @@ def advance_block(
         # block. Without this bound, a small step inflates the fit, which shrinks the step further.
         activity = min(1.0, mean_deviation * mean_deviation / mean_variance)
         gain = min(agreement / energy, activity * size / (total * unit))
-    ratio = gain * math.sqrt(correction_energy / size) / deviation
-    multiplier = gain / max(1.0, ratio / _MAX_CORRECTION_RATIO)
+    multiplier = gain * (1 + _WIDE_CORRECTION_SHARE * compute_width_share(update.shape))
+    ratio = multiplier * math.sqrt(correction_energy / size) / deviation
+    multiplier /= max(1.0, ratio / _MAX_CORRECTION_RATIO)
     direction = _precondition_update((update + multiplier * correction) / deviation, roots)
 
     length = math.sqrt(_sum_matrices(direction * direction)[0] / size)

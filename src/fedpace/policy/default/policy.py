@@ -36,7 +36,7 @@ _MIN_REGRESSION_WINDOW, _REGRESSION_AGE_SHARE = 20, 0.2
 
 class ModelState(NamedTuple):
     start: Vector  # The model at the start, or at the last drift.
-    fallback: Vector  # Served while the model is held: `start`, or the last restored model.
+    fallback: Vector  # Served while the model is held: `start`, or the last rollback's.
     average: Vector
     is_updated: NDArray[np.bool_]  # Whether any update has changed each value.
 
@@ -104,10 +104,14 @@ class DefaultPolicy(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         ).store()
 
     def resume_state(self, state: PolicyState, context: StepContext) -> PolicyState:
-        """Keep the curvature, the rate and the pace, and drop every earlier position."""
+        """Keep the curvature, the age and the pace. Sizes and losses may be those of a fault."""
         saved = _State.load(state, context)
+        saved = replace(saved, model=saved.model._replace(fallback=context.parameters))
         return replace(
             _restore_model(saved, context.parameters),
+            weighting=saved.weighting._replace(norms=np.empty(0)),
+            rate=saved.rate._replace(weight_size=0.0, update_size=0.0, update_size_count=0.0),
+            progress=progress.initialize_progress(),
             reversal=reversal.initialize_reversal(context.parameters),
             schedule=saved.schedule._replace(age_seconds=0.0),
         ).store()
@@ -262,12 +266,14 @@ def _check_losses(saved: _State, batch: UpdateBatch, parameters: Vector) -> tupl
 
 
 def _restore_model(saved: _State, parameters: Vector) -> _State:
-    model = saved.model._replace(fallback=parameters, average=parameters)
+    model = saved.model._replace(average=parameters)
     return replace(saved, model=model, signals=signals.initialize_signals(parameters))
 
 
 def _restart_after_drift(saved: _State) -> _State:
     """The rate rises again, and the current model is protected as a starting model is."""
+    if progress.is_diverging(saved.progress):
+        return saved  # The average may be damaged, and diverging jobs also look like a trend.
     average = saved.model.average
     return replace(
         saved,

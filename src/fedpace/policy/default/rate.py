@@ -45,7 +45,7 @@ def advance_rate(state: RateState, *, weight_size: float, update_size: float) ->
     if not update_size:
         return state
     age = state.age + 1
-    if age <= _MAX_SCALING_AGE or weight_size < state.weight_size:
+    if age <= _MAX_SCALING_AGE or not 0 < state.weight_size <= weight_size:
         state = state._replace(weight_size=weight_size)
     if (count := state.update_size_count + 1) <= _FIRST_UPDATE_COUNT:
         # A faulty first update must not set the scale for good.

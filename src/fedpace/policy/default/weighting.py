@@ -118,6 +118,6 @@ def _compute_participation(gaps: Float64Array, batch: UpdateBatch) -> Float64Arr
 def _compute_abnormal_norm(norm_count: int, typical_norm: float, parameters: Vector) -> float:
     """Faulty firmware sends weights or garbage. Clipped, those would keep pushing one way."""
     weight_limit = _ABNORMAL_WEIGHT_SHARE * compute_norm(parameters)
-    if weight_limit and norm_count < _MIN_MEDIAN_COUNT:
+    if norm_count < _MIN_MEDIAN_COUNT:
         return weight_limit  # The first update would be its own median.
     return max(_ABNORMAL_RATIO * typical_norm, weight_limit)
