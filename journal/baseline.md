@@ -1,6 +1,6 @@
 # The baseline
 
-The tag `baseline` is commit `f9346870d91f6ed746fccc1744eb6351faa50d5e`: the first on which the whole job was checked end to end, before any profiling of the server. Later speed work is measured against it.
+The baseline is commit `f9346870d91f6ed746fccc1744eb6351faa50d5e`: the first on which the whole job was checked end to end, before any profiling of the server. Later speed work is measured against it.
 
 | Check on that commit, in a fresh clone | Result |
 |---|---|
@@ -17,4 +17,4 @@ Its policy is FedBuff. First load figures, from a few commits earlier, were sing
 | Flower 1.42 beside it | 605 | | |
 | Three nodes on one disk | 1,139 | 4.4 | 283 ms |
 
-To measure it again, check out the tag and run `python -m benchmarks throughput`.
+To measure it again, check out that commit and run `python -m benchmarks throughput`.

@@ -22,7 +22,7 @@ rows, which complicate every vector operation; and `fork` for the snapshot, in a
 
 `python -m benchmarks devices --known 40000000 --devices 1200000`: an embedded node with 64 parameters starts from a generated
 snapshot, takes uploads from 600,000 known and 600,000 new devices, seals, and is killed and restarted. Memory is the peak
-sum of its processes' resident sets. The runs alternated on six cores of an AMD EPYC VM whose load average was 60 to 95, so the
+sum of its processes' resident sets. The runs alternated on six cores of a virtual machine whose load average was 60 to 95, so the
 times are upper bounds. Only these three of the six planned runs were completed, at 7 to 12 minutes each.
 
 | Release | Peak MiB | Restart | Slowest acknowledgement |

@@ -2,20 +2,20 @@
 
 ## Problem
 
-The `baseline` tag spent over 4 CPU-ms per cycle on three nodes, against a budget of 1.5. A burst of 15,000 uploads took 26 s and 1.7 GiB. The arithmetic that cannot be avoided is about 0.2 ms (SHA-256 128 µs, one sum 64 µs), plus 0.23 ms of encryption for two replicas.
+The [baseline](baseline.md) spent over 4 CPU-ms per cycle on three nodes, against a budget of 1.5. A burst of 15,000 uploads took 26 s and 1.7 GiB. The arithmetic that cannot be avoided is about 0.2 ms (SHA-256 128 µs, one sum 64 µs), plus 0.23 ms of encryption for two replicas.
 
-## Total against `baseline`
+## Total against the baseline
 
 Alternating runs of the full benchmark, with every final receipt and `verify`. The baseline's policy is FedBuff, with one weighted sum; commit dd3ab88 runs the default policy, with six.
 
-| | `baseline` | dd3ab88 | Medians |
+| | Baseline | dd3ab88 | Medians |
 |---|---|---|---|
 | Embedded, cycles/s | 989, 987, 976 | 1584, 943, 1442 | 1.46× |
 | Embedded, CPU-ms | 1.42, 1.41, 1.43 | 0.90, 1.36, 0.97 | |
 | Flower, right after dd3ab88 | | 671, 600, 736 | |
 | Three nodes, cycles/s | 1174, 814, 1055 | 1832, 1698, 1774 | 1.68× |
 | Three nodes, CPU-ms | 3.99, 4.93, 4.57 | 2.73, 2.88, 2.79 | |
-| Failover burst, p99 in seconds | 26 (one run before the tag, busy machine, tmpfs) | 11.0, 13.4, 9.5 | |
+| Failover burst, p99 in seconds | 26 (one run before the baseline, busy machine, tmpfs) | 11.0, 13.4, 9.5 | |
 
 The host withheld CPU time during the second embedded pair and the first two three-node rounds. The burst is CPU-bound on the two surviving event loops.
 

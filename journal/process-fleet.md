@@ -51,6 +51,6 @@ Neither defect had shown on the virtual clock, because both needed the late feed
 - For the first 40 versions nearly every update came from the first few bases. The policy kept stepping along that gradient, and the training loss rose from 0.536 to 2.83. The gate withheld those versions.
 - After a later transient, the average was worse than the served model. Each rejected trial multiplied the schedule's age by 1.5, and the averaging window follows that age, so the average froze and the next trial was rejected too. At version 686 the training weights had a loss of 0.012, their average 0.108, and the served model 0.078.
 
-In the complete run the training loss still oscillated between 0.05 and 0.15 from version 90 to 500. The same showed in `fedpace simulate demo`, which stalled at 0.030; the policy's later changes brought that to 0.0055. The long run was not repeated with them. Its served loss rose once by more than 3%, from 0.0238 to 0.0272 over two samples at 2.8 hours.
+In the complete run the training loss still oscillated between 0.05 and 0.15 from version 90 to 500. The same showed in `fedpace simulate demo`, which stalled at 0.030; the policy's later changes brought that to 0.0055. The long run was not repeated with them. Its devices ran up to 86 s late. Its served loss rose once by more than 3%, from 0.0238 to 0.0272 over two samples at 2.8 hours.
 
 **A mistake in the set-up.** `woodmere` has a data cap of 50 MB a month, and under a cap a device that is told to wait waits at least 2,250 s. That is wall time, and the run took 1,710 s, so every device that was turned away once never returned. The fleet made only 157,015 check-ins, 17,655 devices contributed, and the outage held back about 600 jobs instead of thousands. The run shows that receipts and history survive the outage, not how the nodes carry a burst of 15,000. The cap should have been multiplied by the time scale.
