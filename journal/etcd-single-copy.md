@@ -2,7 +2,7 @@
 
 ## Problem
 
-Promise 16 had three known counterexamples, each with a single faulty disk. All three ended with a
+Guarantee 16 had three known counterexamples, each with a single faulty disk. All three ended with a
 cluster that waited for an operator:
 
 1. A database with a wrong applied index passes every checksum. Only the third voter could show which
