@@ -355,8 +355,12 @@ DEFAULT_SCENARIOS = {
     "erasure": replace(
         _BASE,
         settings=(*FAST_SETTINGS, f"retention.erase_after_days={_ERASURE_SECONDS / 86400}"),
-        # Erasure waits for the rest of a payload's file, so that time is compressed too.
-        node_settings=(*_BASE.node_settings, "storage.max_file_age_seconds=10"),
+        # An open file and the spool hold a payload for these times, so they are compressed too.
+        node_settings=(
+            *_BASE.node_settings,
+            "storage.max_file_age_seconds=10",
+            "limits.partial_upload_seconds=20",
+        ),
         faults=[
             faults.kill_node,
             faults.kill_all_nodes,
