@@ -29,7 +29,7 @@ _VARIANCE_FLOOR = 1e-3
 _MAX_CORRECTION_RATIO = 5.0  # Of the correction's norm to an update's.
 _MIN_REGRESSION_COUNT = 5
 # The fit of a wide block is too low, so its correction is larger by this share.
-_WIDE_CORRECTION_SHARE = 0.0
+_WIDE_CORRECTION_SHARE = 0.5
 _WIDE_LENGTH = 64  # Of the shorter side of a wide block.
 _MAX_LENGTH_RATIO = 4.0  # Of a direction's length to the recent mean.
 _MIN_VARIANCE = 1e-30

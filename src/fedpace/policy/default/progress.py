@@ -64,6 +64,9 @@ def advance_progress(
         first, recent = (
             compute_quantiles(values, 0.1)[0] for values in (state.first_norms, state.recent_norms)
         )
+        if recent <= first and is_diverging(state) and not _has_long_tail(state.recent_norms):
+            # Norms that fell fast at the start also look like a long tail.
+            state = state._replace(first_steepness=state.recent_norms)
         first *= _NORM_MARGIN  # Norms are the weaker evidence.
     else:
         return state
@@ -74,7 +77,11 @@ def is_diverging(state: ProgressState) -> bool:
     """Return whether local training diverged at the start, and has not improved the model yet."""
     if state.has_improved or len(state.first_steepness) < _MIN_SAMPLE_COUNT:
         return False
-    lower, upper = compute_quantiles(state.first_steepness, 0.25, _TAIL_PROBABILITY)
+    return _has_long_tail(state.first_steepness)
+
+
+def _has_long_tail(values: Float64Array) -> bool:
+    lower, upper = compute_quantiles(values, 0.25, _TAIL_PROBABILITY)
     return upper > _TAIL_RATIO * lower
 
 

@@ -21,7 +21,7 @@ _DISTANCE_RATIO = 4.0
 _MAX_NEWTON_SHARE = 1.0
 # The step halves when the model is this share of the scale from the updates' base models. The
 # share anneals with the rate. Wide layers need the second value, or they oscillate.
-_NARROW_TRUST_RADIUS, _WIDE_TRUST_RADIUS = 0.6, 0.22
+_NARROW_TRUST_RADIUS, _WIDE_TRUST_RADIUS = 0.6, 0.15
 _SMALL_FLEET_SIZE = 8
 # About FedBuff's discount at the staleness of a small fleet.
 _PLAIN_RATE = 0.5
@@ -29,7 +29,10 @@ _NEAR_START_SHARE = 0.2  # Of the weights' size.
 # The inference weights average over this share of the age, plus a share of the mean staleness.
 _AVERAGING_SHARE, _STALENESS_SHARE, _MAX_AVERAGING_WINDOW = 0.12, 0.4, 1000
 # The data has drifted when the trend's power exceeds its settled value by this ratio.
-_DRIFT_RATIO, _SETTLED_WINDOW, _DRIFT_AGE_RATIO = 2.5, 100, 16
+_DRIFT_RATIO, _SETTLED_WINDOW = 4.0, 100
+# Drift divides the age by this ratio. A younger schedule follows drift by itself, and each wave of
+# updates from slow devices with their own data would restart it.
+_DRIFT_AGE_RATIO, _MIN_DRIFT_AGE = 8, 1000
 
 
 class RateState(NamedTuple):
@@ -60,7 +63,7 @@ def detect_drift(state: RateState, trend_power: float, value_count: int) -> tupl
     settled = state.settled_trend_power
     # The mean of few values is noisy.
     ratio = _DRIFT_RATIO * (1 + 8 / math.sqrt(value_count))
-    if state.age > _SETTLED_WINDOW and trend_power > ratio * settled > 0:
+    if state.age > _MIN_DRIFT_AGE and trend_power > ratio * settled > 0:
         return state._replace(settled_trend_power=trend_power), True
     settled += (trend_power - settled) / min(max(state.age / 2, 1), _SETTLED_WINDOW)
     return state._replace(settled_trend_power=settled), False
