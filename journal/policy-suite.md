@@ -8,11 +8,13 @@ The first default policy was tuned and reported on the same four tasks, with new
 
 | Set | Cases | Cold | Speed tied to data | Outage | Drift | Use |
 |---|---|---|---|---|---|---|
-| Development | 36 in 10 families | 21 | 20 | 5 | 5 | Any tuning |
-| Held-out | 20 in 8 families | 12 | 12 | 3 | 4 | The headline; at most three runs |
+| Development | 38 in 11 families | 22 | 21 | 5 | 5 | Any tuning |
+| Held-out | 20 in 8 families | 12 | 11 | 3 | 4 | The headline; at most three runs |
 | Large | 3 | 2 | 1 | 0 | 0 | 16,000 and 120,000 devices |
 
 The held-out families have other architectures, data and, in part, losses. This file does not name them, because the policy's designer reads it. No policy was run on them while they were written. They share the development set's training loop and its distributions of fleets, local optimizers and pretraining, and all models have fewer than 3,000 values. So they test generalization to other models, not to other fleets or to large models.
+
+`density` was held out until it influenced the policy. Its two cases moved to the development set with the same names, local rates and baselines. A new family with one cold and one pretrained case replaced it, written and tuned without reading or running the default policy. Held-out results that include `density` are therefore from a different set. One remaining held-out family uses the data generator of `density`, with other parameters, another architecture and another loss, so it is less independent of the development set than the other seven.
 
 - **A case's name seeds its conditions:** width, activation, loss, initialization, input and target scale, conditioning, noise, skew, local optimizer, steps, batch size, rows per device, fleet size, delays, outage and drift. Nobody picked them to suit a policy. The run's seed selects the devices and the initial weights, while the true model and the held-out devices stay fixed, so settings tuned on seed 0 carry over.
 - **Each device has a fixed dataset** of 8 to 512 training rows and 8 validation rows. With fresh data in every job, a policy could not overfit, and the training loss would be as good as validation.
@@ -46,14 +48,14 @@ The jobs first reported their mean training loss. The protocol asks for the base
 
 All baselines serve averaged weights. The search is the pattern search of [baseline-tuning.md](baseline-tuning.md), on seed 0 and separately for hours 4 and 12. It scans the rate, moves along every axis up to a trial limit, and then moves in rate and buffer size until no neighbour is 0.2% better.
 
-| Family | Trials on all axes, per horizon | Wins of 72 development targets | Wins of 40 held-out targets | Median loss over Adam's, development and held-out |
+| Family | Trials on all axes, per horizon | Wins of 76 development targets | Wins of 40 held-out targets | Median loss over Adam's, development and held-out |
 |---|---|---|---|---|
-| FedBuff with Adam | Two passes of 24 to 36 | 70 | 33 | 1 |
-| Synchronous with Adam | 10; held-out 24 more | 1 | 7 | 1.08, 1.04 |
-| FedBuff with SGD | None (rate and buffer only); five cases 16 | 1 | 0 | 1.11, 1.06 |
+| FedBuff with Adam | Two passes of 24 to 36 | 74 | 31 | 1 |
+| Synchronous with Adam | 10; held-out and `density` 24 more | 1 | 9 | 1.07, 1.03 |
+| FedBuff with SGD | None (rate and buffer only); seven cases 16 | 1 | 0 | 1.11, 1.05 |
 
-- Adam's best rate spans 8,000× on the development set, from 0.000125 to 1.02, and its best buffer is 1 to 64. No staleness discount is best for 32 of 72 targets. A buffer of 1, the lowest possible, is best for 6 development and 4 held-out targets.
-- **One pass of the search is not enough.** The second pass also tries distant points: momentum with a doubled buffer, strong decay, strong discounts and, on the held-out set, fresh updates only. It lowered 11 of 62 development losses by more than 1%, two of them by 23% and 36%, and 6 of 38 held-out losses, by up to 11%. Better settings probably still exist, most of all for SGD.
+- Adam's best rate spans 8,000× on the development set, from 0.000125 to 1.02, and its best buffer is 1 to 64. No staleness discount is best for 32 of 76 targets. A buffer of 1, the lowest possible, is best for 8 development and 2 held-out targets.
+- **One pass of the search is not enough.** The second pass also tries distant points: momentum with a doubled buffer, strong decay, strong discounts and, on the held-out set, fresh updates only. Before `density` moved, it lowered 11 of 62 development losses by more than 1%, two of them by 23% and 36%, and 6 of 38 held-out losses, by up to 11%. On the replacement family it gained at most 0.13%. Better settings probably still exist, most of all for SGD.
 - Synchronous training beats Adam by 16% on one held-out case, so it cannot be left out.
 - `residual-4`, `embedding-2`, `torch-1` and one held-out case had one pass of Adam, and `torch-1` has no SGD baseline. The large set has Adam alone, with 10 trials.
 - **A large buffer can starve a small fleet.** A device that has contributed to the current version is told to wait until the next one is due, which for these baselines is a day. With 20 devices, doubling the buffer from 2 to 4 cut the uploads from 1,461 to 65. A 900 s interval removes that cliff. On five cases it changed the best loss by −1.1% to +2.2%, so the baselines keep the interval of a day.

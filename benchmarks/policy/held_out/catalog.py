@@ -15,8 +15,6 @@ def list_held_out_cases() -> list[Case]:
         _define("attention-2", PRETRAINED, families.build_transformer, initialization="glorot"),
         _define("graph-1", COLD, families.build_graph_network),
         _define("graph-2", PRETRAINED, families.build_graph_network),
-        _define("density-1", COLD, families.build_mixture_density),
-        _define("density-2", PRETRAINED, families.build_mixture_density),
         _define("experts-1", COLD, families.build_experts),
         _define("experts-2", PRETRAINED, families.build_experts),
         _define("experts-3", COLD, families.build_experts, device_count=3000),
@@ -31,4 +29,6 @@ def list_held_out_cases() -> list[Case]:
         _define("dynamics-3", COLD, families.build_differential_equation, device_count=40),
         _define("field-1", COLD, families.build_coordinate_network),
         _define("field-2", PRETRAINED, families.build_coordinate_network),
+        _define("ordinal-1", COLD, families.build_radial_basis_network),
+        _define("ordinal-2", PRETRAINED, families.build_radial_basis_network),
     ]

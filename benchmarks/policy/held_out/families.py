@@ -8,6 +8,7 @@ from benchmarks.policy.suite.autodiff import Variable, apply_relu, apply_silu, a
 from benchmarks.policy.suite.case import Problem
 from benchmarks.policy.suite.families import draw_data_conditions, draw_initialization
 from benchmarks.policy.suite.network import Initialization, Network, Scope
+from benchmarks.policy.suite.populations import RegimePopulation
 from benchmarks.policy.suite.task import Pretraining
 
 
@@ -50,20 +51,8 @@ def build_graph_network(random: Random) -> Problem:
     return Problem(network, population, 3, 256)
 
 
-def build_mixture_density(random: Random) -> Problem:
-    population = populations.Regimes(draw_data_conditions(random), 3, 1, sharpness=2.5)
-
-    def forward(scope: Scope, inputs: Variable) -> Variable:
-        hidden = apply_tanh(scope.apply_linear("hidden", inputs, 32))
-        return scope.apply_linear("output", autodiff.concatenate_features([inputs, hidden]), 12)
-
-    loss, initialization = operations.compute_mixture_loss, draw_initialization(random)
-    network = Network(forward, loss, (10,), initialization)
-    return Problem(network, population, 4, pretraining=Pretraining(device_count=100, drift=-0.4))
-
-
 def build_experts(random: Random) -> Problem:
-    population = populations.Regimes(draw_data_conditions(random), 6, 4, sharpness=25)
+    population = RegimePopulation(draw_data_conditions(random), 6, 4, sharpness=25)
 
     def forward(scope: Scope, inputs: Variable) -> Variable:
         rows = inputs.shape[:2]
@@ -134,3 +123,26 @@ def build_coordinate_network(random: Random) -> Problem:
         return scope.apply_linear("output", hidden, 2)
 
     return Problem(Network(forward, losses.compute_squared_error, (2,), "pytorch"), population, 5)
+
+
+def build_radial_basis_network(random: Random) -> Problem:
+    """Gaussian kernels with learned centers and widths give a score, and thresholds grade it."""
+    population, kernel_count = populations.Inspections(draw_data_conditions(random)), 32
+    feature_count, threshold_count = population.feature_count, len(population.thresholds)
+
+    def forward(scope: Scope, inputs: Variable) -> Variable:
+        centers = scope.get_tensor("centers", (kernel_count, feature_count), "embedding")
+        log_precisions = scope.get_tensor("log_precisions", (kernel_count,), "zeros")
+        thresholds = scope.get_tensor("thresholds", (threshold_count,), "zeros")
+        squared_distances = (
+            (inputs * inputs).sum(-1).reshape(*inputs.shape[:2], 1)
+            + (centers * centers).sum(-1).reshape(-1, 1, kernel_count)
+            - autodiff.apply_affine(inputs, centers) * 2.0
+        )
+        precisions = operations.apply_exponential(log_precisions).reshape(-1, 1, kernel_count)
+        kernels = operations.apply_exponential(squared_distances * precisions * -0.25)
+        scores = scope.apply_linear("score", kernels, 1, has_bias=False)
+        return scores - thresholds.reshape(-1, 1, threshold_count)
+
+    network = Network(forward, losses.compute_binary_cross_entropy, (feature_count,), "pytorch")
+    return Problem(network, population, 4, pretraining=Pretraining(device_count=100, drift=-0.6))

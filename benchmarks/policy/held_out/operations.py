@@ -1,19 +1,13 @@
 """Operations and losses that only the held-out families use."""
 
-import math
-
 import numpy as np
 
 from benchmarks.policy.suite.autodiff import Array, Variable, record_operation
-
-
-def _compute_softmax(values: Array) -> Array:
-    exponentials = np.exp(values - values.max(-1, keepdims=True))
-    return exponentials / exponentials.sum(-1, keepdims=True)
+from benchmarks.policy.suite.losses import compute_softmax
 
 
 def apply_softmax(inputs: Variable) -> Variable:
-    outputs = _compute_softmax(inputs.value)
+    outputs = compute_softmax(inputs.value)
 
     def compute_gradient(gradient: Array) -> Array:
         return outputs * (gradient - (gradient * outputs).sum(-1, keepdims=True))
@@ -46,22 +40,6 @@ def _limit_exponent(values: Array, limit: float) -> tuple[Array, Array]:
     """Return exp(values) continued by its tangent above `limit`, and its derivative."""
     slopes = np.exp(np.minimum(values, limit))
     return slopes * (1 + np.maximum(values - limit, 0)), slopes
-
-
-def compute_mixture_loss(outputs: Array, targets: Array) -> tuple[Array, Array]:
-    """The negative log-likelihood of a Gaussian mixture: logits, means and raw deviations."""
-    logits, means, raw_deviations = np.split(outputs, 3, axis=-1)
-    deviations = 0.05 + np.logaddexp(raw_deviations, 0)
-    shares, scores = _compute_softmax(logits), (targets - means) / deviations
-    joint = logits - 0.5 * scores * scores - np.log(deviations)
-    losses = np.logaddexp.reduce(logits, -1) - np.logaddexp.reduce(joint, -1)
-    posterior, slopes = _compute_softmax(joint), 0.5 + 0.5 * np.tanh(0.5 * raw_deviations)
-    gradients = [
-        shares - posterior,
-        -posterior * scores / deviations,
-        posterior * (1 - scores * scores) / deviations * slopes,
-    ]
-    return losses + 0.5 * math.log(2 * math.pi), np.concatenate(gradients, -1)
 
 
 def compute_poisson_deviance(outputs: Array, targets: Array) -> tuple[Array, Array]:

@@ -3,28 +3,17 @@
 import numpy as np
 
 from benchmarks.policy.suite.autodiff import Array
-from benchmarks.policy.suite.families import DataConditions
-from benchmarks.policy.suite.populations import draw_categories, rotate_pair
-from benchmarks.policy.suite.task import CLASSES, Rows
+from benchmarks.policy.suite.populations import (
+    DataConditions,
+    StyledPopulation,
+    draw_categories,
+    draw_choices,
+    rotate_pair,
+)
+from benchmarks.policy.suite.task import Rows
 
 
-def _draw_choices(generator: np.random.Generator, logits: Array) -> Array:
-    return (logits + generator.gumbel(size=logits.shape)).argmax(-1)
-
-
-class _Population:
-    """Each device has a style: its class's, plus its own in proportion to the skew."""
-
-    def __init__(self, conditions: DataConditions, style_size: int) -> None:
-        self._scale, self._noise, self._skew = conditions[1:]
-        self._styles = conditions.generator.normal(0, 0.6, (len(CLASSES), style_size))
-
-    def _draw_style(self, generator: np.random.Generator, class_index: int) -> Array:
-        style = self._styles[class_index]
-        return style + 0.6 * self._skew * generator.standard_normal(len(style))
-
-
-class EventLogs(_Population):
+class EventLogs(StyledPopulation):
     """The next event depends on the last one, and on which events occurred before it."""
 
     length, event_count = 5, 24
@@ -40,10 +29,10 @@ class EventLogs(_Population):
         last, earlier = rotate_pair(self._logits, drift)
         # The earlier event with the highest number decides.
         logits = last[events[:, -1]] + earlier[events[:, :-1].max(1)]
-        return events.astype(np.int16), _draw_choices(generator, logits)
+        return events.astype(np.int16), draw_choices(generator, logits)
 
 
-class Feeders(_Population):
+class Feeders(StyledPopulation):
     """A row is a graph: node features, then the normalized adjacency. Each node has a target."""
 
     node_count, feature_count = 6, 4
@@ -67,31 +56,7 @@ class Feeders(_Population):
         return inputs, targets.astype(np.float32)
 
 
-class Regimes(_Population):
-    """The inputs make one of several hidden linear regimes likely."""
-
-    feature_count = 10
-
-    def __init__(
-        self, conditions: DataConditions, regime_count: int, output_count: int, sharpness: float
-    ) -> None:
-        super().__init__(conditions, self.feature_count)
-        generator, count = conditions.generator, self.feature_count
-        self._gates = generator.normal(0, sharpness * count**-0.5, (count, regime_count))
-        self._slopes = generator.normal(0, 3 * count**-0.5, (2, regime_count, count, output_count))
-        self._offsets = generator.normal(0, 2, (regime_count, output_count))
-
-    def create_rows(self, generator, class_index, row_count, drift, is_held_out) -> Rows:
-        inputs = generator.standard_normal((row_count, self.feature_count))
-        inputs += self._draw_style(generator, class_index)
-        regimes = _draw_choices(generator, inputs @ self._gates)
-        slopes = rotate_pair(self._slopes, drift)[regimes]
-        targets = np.einsum("rf,rfo->ro", inputs, slopes) + self._offsets[regimes]
-        targets += (0.3 + self._noise) * generator.standard_normal(targets.shape)
-        return (self._scale * inputs).astype(np.float32), targets.astype(np.float32)
-
-
-class Signatures(_Population):
+class Signatures(StyledPopulation):
     """A row is a query and four candidates, of which one is another view of the same source."""
 
     shape, _SOURCE_SIZE = (5, 20), 5
@@ -111,7 +76,7 @@ class Signatures(_Population):
         return (self._scale * views).astype(np.float32), labels
 
 
-class Failures(_Population):
+class Failures(StyledPopulation):
     """Log-rates with pairwise interactions of half binary, half skewed features.
 
     Targets are counts, or the exposure and the event of each interval up to a censoring time.
@@ -147,7 +112,7 @@ class Failures(_Population):
         return np.hstack([np.minimum(waits, limits) * is_at_risk, events & is_at_risk])
 
 
-class Buildings(_Population):
+class Buildings(StyledPopulation):
     """Four zone temperatures follow heating and weather. A row is a state and its next inputs."""
 
     zone_count, step_count = 4, 4
@@ -172,7 +137,7 @@ class Buildings(_Population):
         return (self._scale * rows).astype(np.float32), (self._scale * targets).astype(np.float32)
 
 
-class Terrain(_Population):
+class Terrain(StyledPopulation):
     """Each device samples a smooth field around its own position; the classes are regions."""
 
     def __init__(self, conditions: DataConditions) -> None:
@@ -189,3 +154,26 @@ class Terrain(_Population):
         targets = waves @ rotate_pair(self._amplitudes, drift)
         targets += 0.5 * self._noise * generator.standard_normal(targets.shape)
         return positions.astype(np.float32), (self._scale * targets).astype(np.float32)
+
+
+class Inspections(StyledPopulation):
+    """Wear depends on the distances to reference operating points, and is reported as a grade.
+
+    Target `k` is 1 if the wear exceeds threshold `k`. Inputs are standardized.
+    """
+
+    feature_count, thresholds = 5, (-1.2, -0.5, 0.0, 0.7, 1.6)
+
+    def __init__(self, conditions: DataConditions) -> None:
+        super().__init__(conditions, self.feature_count)
+        self._references = conditions.generator.standard_normal((20, self.feature_count))
+        amplitudes = conditions.generator.normal(0, 2.5, (2, len(self._references)))
+        self._amplitudes = amplitudes - amplitudes.mean(1, keepdims=True)
+
+    def create_rows(self, generator, class_index, row_count, drift, is_held_out) -> Rows:
+        inputs = generator.standard_normal((row_count, self.feature_count))
+        inputs = (inputs + self._draw_style(generator, class_index)) / np.hypot(1, self._skew)
+        squared_distances = np.square(inputs[:, None] - self._references).sum(-1)
+        wear = (1 + squared_distances / 4) ** -2 @ rotate_pair(self._amplitudes, drift)
+        wear += 0.5 * self._noise * generator.logistic(size=row_count)
+        return inputs.astype(np.float32), (wear[:, None] > self.thresholds).astype(np.float32)

@@ -67,6 +67,8 @@ def _list_development_cases() -> list[Case]:
         _define(
             "adapter-3", PRETRAINED, adapter, kind="clusters", is_low_rank=False, is_declared=True
         ),
+        _define("density-1", COLD, families.build_mixture_density),
+        _define("density-2", PRETRAINED, families.build_mixture_density),
         readings("readings-1", COLD, families.build_household_network, is_forecast=False),
         readings("readings-2", PRETRAINED, families.build_household_network, is_forecast=True),
         _define(

@@ -1,7 +1,6 @@
 """The development families. Each function draws one problem from `random`."""
 
 from random import Random
-from typing import NamedTuple
 
 import numpy as np
 
@@ -11,6 +10,7 @@ from benchmarks.policy.suite.case import Problem
 from benchmarks.policy.suite.conditions import draw_log_uniform
 from benchmarks.policy.suite.households import HouseholdPopulation
 from benchmarks.policy.suite.network import Initialization, Network, Scope
+from benchmarks.policy.suite.populations import DataConditions
 from benchmarks.policy.suite.task import Population, Pretraining
 
 _REGRESSION_LOSSES = (
@@ -21,13 +21,6 @@ _REGRESSION_LOSSES = (
     losses.compute_pinball_loss,
 )
 _ACTIVATIONS = (apply_relu, apply_relu, apply_tanh, autodiff.apply_silu)
-
-
-class DataConditions(NamedTuple):
-    generator: np.random.Generator  # Draws the true model.
-    scale: float  # Of the inputs.
-    noise: float
-    skew: float
 
 
 def draw_data_conditions(random: Random) -> DataConditions:
@@ -204,6 +197,18 @@ def build_adapter(random: Random, kind: str, is_low_rank: bool, is_declared: boo
 
     pretraining = Pretraining(device_count=200, drift=-random.choice([0.5, 0.9]))
     return Problem(Network(forward, loss, (16,), "pytorch"), population, 4, pretraining=pretraining)
+
+
+def build_mixture_density(random: Random) -> Problem:
+    population = populations.RegimePopulation(draw_data_conditions(random), 3, 1, sharpness=2.5)
+
+    def forward(scope: Scope, inputs: Variable) -> Variable:
+        hidden = apply_tanh(scope.apply_linear("hidden", inputs, 32))
+        return scope.apply_linear("output", autodiff.concatenate_features([inputs, hidden]), 12)
+
+    loss, initialization = losses.compute_mixture_loss, draw_initialization(random)
+    network = Network(forward, loss, (10,), initialization)
+    return Problem(network, population, 4, pretraining=Pretraining(device_count=100, drift=-0.4))
 
 
 def build_household_network(random: Random, is_forecast: bool) -> Problem:

@@ -1,7 +1,7 @@
 """Synthetic device data. A drift is an angle that turns the true model towards another one."""
 
 import math
-from typing import Literal
+from typing import Literal, NamedTuple
 
 import numpy as np
 
@@ -9,6 +9,13 @@ from benchmarks.policy.suite.autodiff import Array
 from benchmarks.policy.suite.task import CLASSES, Rows
 
 TargetKind = Literal["real", "label", "binary"]
+
+
+class DataConditions(NamedTuple):
+    generator: np.random.Generator  # Draws the true model.
+    scale: float  # Of the inputs.
+    noise: float
+    skew: float
 
 
 def rotate_pair(pair: Array, drift: float) -> Array:
@@ -19,6 +26,10 @@ def rotate_pair(pair: Array, drift: float) -> Array:
 def draw_categories(generator: np.random.Generator, shares: Array, shape: tuple[int, ...]) -> Array:
     totals = shares.cumsum()
     return totals.searchsorted(generator.random(shape) * totals[-1])
+
+
+def draw_choices(generator: np.random.Generator, logits: Array) -> Array:
+    return (logits + generator.gumbel(size=logits.shape)).argmax(-1)
 
 
 def draw_labels(
@@ -217,3 +228,39 @@ class TokenPopulation:
         else:
             signals = vectors.sum(1) @ self._outputs * self._token_count**-0.5
         return tokens.astype(np.int16), draw_targets(generator, signals, self._kind, self._noise)
+
+
+class StyledPopulation:
+    """Each device has a style: its class's, plus its own in proportion to the skew."""
+
+    def __init__(self, conditions: DataConditions, style_size: int) -> None:
+        self._scale, self._noise, self._skew = conditions[1:]
+        self._styles = conditions.generator.normal(0, 0.6, (len(CLASSES), style_size))
+
+    def _draw_style(self, generator: np.random.Generator, class_index: int) -> Array:
+        style = self._styles[class_index]
+        return style + 0.6 * self._skew * generator.standard_normal(len(style))
+
+
+class RegimePopulation(StyledPopulation):
+    """The inputs make one of several hidden linear regimes likely."""
+
+    feature_count = 10
+
+    def __init__(
+        self, conditions: DataConditions, regime_count: int, output_count: int, sharpness: float
+    ) -> None:
+        super().__init__(conditions, self.feature_count)
+        generator, count = conditions.generator, self.feature_count
+        self._gates = generator.normal(0, sharpness * count**-0.5, (count, regime_count))
+        self._slopes = generator.normal(0, 3 * count**-0.5, (2, regime_count, count, output_count))
+        self._offsets = generator.normal(0, 2, (regime_count, output_count))
+
+    def create_rows(self, generator, class_index, row_count, drift, is_held_out) -> Rows:
+        inputs = generator.standard_normal((row_count, self.feature_count))
+        inputs += self._draw_style(generator, class_index)
+        regimes = draw_choices(generator, inputs @ self._gates)
+        slopes = rotate_pair(self._slopes, drift)[regimes]
+        targets = np.einsum("rf,rfo->ro", inputs, slopes) + self._offsets[regimes]
+        targets += (0.3 + self._noise) * generator.standard_normal(targets.shape)
+        return (self._scale * inputs).astype(np.float32), targets.astype(np.float32)
