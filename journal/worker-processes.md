@@ -48,6 +48,8 @@ The four changes of the fourth row were made together. The longer segment interv
 | Plain, float32 | 973 | 1,544 |
 | TLS, compact | 585 | 963 |
 
+The tile's times, the profiles below and the memory run are from a shared Intel Xeon VM.
+
 ## Wrong guesses
 
 - **"Two cores are too few for workers", and "leave a quarter of the cores free".** The tables above refute both. Workers have a lower priority, so a worker per core takes only what the ledger process, the sums and etcd leave.
