@@ -15,7 +15,7 @@ from tests.compatibility.create_fixture import RELEASES_DIRECTORY
 from tests.support.installations import create_test_installation, run_fedpace
 from tests.support.traffic import open_device, run_json, upload_and_resolve
 
-RELEASES = ["0.1.0"]
+RELEASES = ["0.1.0", "0.2.0"]
 
 
 @pytest.mark.parametrize("source", ["data", "export"])
