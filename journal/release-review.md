@@ -1,6 +1,6 @@
 # Review of release 0.2.0
 
-A reviewer who wrote none of this release checked the changed fault checks, upgraded installations of 0.1.0, and read the new code and every warning in the manual. [assumptions-review.md](assumptions-review.md) is the same review of 0.1.0.
+This review checked the changed fault checks, upgraded installations of 0.1.0, and read the new code and every warning in the manual. [assumptions-review.md](assumptions-review.md) is the same review of 0.1.0.
 
 ## Defects
 
