@@ -125,7 +125,8 @@ def collect_evidence(directory: Path, installation: Path, run: Run, replay_count
         run.errors.append(str(error))
     write_run(directory, run)
     evidence = Evidence(msgspec.structs.replace(load_history(directory), run=run))
-    asyncio.run(_measure_step_errors(installation, evidence))
+    if not run.erase_after_seconds or 8 in run.guarantees:  # Exported versions expire meanwhile.
+        asyncio.run(_measure_step_errors(installation, evidence))
     return evidence
 
 
