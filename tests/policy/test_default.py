@@ -156,15 +156,21 @@ def test_norms_that_fall_fast_do_not_hold_the_model_for_good():
 
 def test_training_that_raises_the_reported_loss_is_reversed():
     fleet = create_cold_fleet()
-    fleet.train(100, training_loss=1.0, **DEVICES)
+    earlier_served = []
+    for _ in range(104):  # Two periods.
+        fleet.publish_version(training_loss=1.0, **DEVICES)
+        earlier_served.append(fleet.result.inference_parameters.tobytes())
     fleet.optimum = fleet.optimum + 0.01  # Too little for the trend to show drift.
-    averages = []
-    while get_age(fleet) < 300:
-        averages.append(fleet.result.inference_parameters.tobytes())
-        fleet.publish_version(training_loss=2.0, **DEVICES)
-    assert len(averages) < 70
-    assert fleet.result.parameters.tobytes() == fleet.result.inference_parameters.tobytes()
-    assert fleet.result.parameters.tobytes() not in averages[-20:]
+    served = []
+    for _ in range(2):  # Each verdict sets the training weights to the inference weights.
+        for _ in range(60):
+            fleet.publish_version(training_loss=2.0, **DEVICES)
+            served.append(fleet.result.inference_parameters.tobytes())
+            if fleet.result.parameters.tobytes() == served[-1]:
+                break
+        assert fleet.result.parameters.tobytes() == served[-1]
+    assert get_age(fleet) > 400
+    assert served[-1] in earlier_served
 
     # The loss stays high on the restored model, so the data caused the rise.
     fleet.train(60, training_loss=2.0, **DEVICES)

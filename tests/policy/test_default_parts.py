@@ -102,11 +102,11 @@ def run_periods(*losses):
 
 
 def test_reversal_returns_to_the_period_with_the_lowest_loss():
-    state, verdicts = run_periods(2.0, 1.0, 1.1, 1.2)
-    assert verdicts == ["CONTINUE", "CONTINUE", "CONTINUE", "REVERSE"]
+    state, verdicts = run_periods(2.0, 1.0, 1.1, 1.2, 1.1, 1.2, 1.2)
+    assert verdicts == ["CONTINUE"] * 3 + ["SETTLE", "CONTINUE", "SETTLE", "REVERSE"]
     assert state.best_average == [1]
 
 
 @pytest.mark.parametrize(("loss", "expected"), [(1.1, "CONTINUE"), (1.9, "DRIFT")])
 def test_loss_that_stays_high_after_a_reversal_is_drift(loss, expected):
-    assert run_periods(1.0, 2.0, loss)[1] == ["CONTINUE", "REVERSE", expected]
+    assert run_periods(1.0, 2.0, 2.0, loss)[1] == ["CONTINUE", "SETTLE", "REVERSE", expected]

@@ -259,9 +259,11 @@ def _check_losses(saved: _State, batch: UpdateBatch, parameters: Vector) -> tupl
         saved.reversal, batch.training_loss[is_current], saved.model.average
     )
     saved = replace(saved, reversal=state)
+    if verdict is reversal.Verdict.SETTLE:
+        saved = _restore_model(saved, saved.model.average)
+        return replace(saved, rate=rate.halve_rate(saved.rate)), saved.model.average
     if verdict is reversal.Verdict.REVERSE:
-        saved = _restore_model(saved, state.best_average)
-        return replace(saved, rate=rate.halve_rate(saved.rate)), state.best_average
+        return _restore_model(saved, state.best_average), state.best_average
     return _restart_after_drift(saved) if verdict is reversal.Verdict.DRIFT else saved, parameters
 
 

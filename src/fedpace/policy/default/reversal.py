@@ -1,8 +1,13 @@
 """Undoes a stretch of training after which the devices report clearly higher losses.
 
 Updates need not be gradients. A local optimizer such as Adam biases them, and following that bias
-raises the loss without any sign in the updates themselves. After a reversal the loss is measured
-anew. If it stays high, the data caused the rise.
+raises the loss without any sign in the updates themselves. The losses are those of the training
+weights, which can rise while their average improves, so each period with a high loss goes one step
+further:
+
+1. Training continues from the average, at half the rate. The served model does not change.
+2. The average was worse too, so the model returns to its best average.
+3. That was no better either, so the data caused the rise.
 """
 
 import enum
@@ -22,6 +27,7 @@ _MAX_RISE, _STANDARD_ERROR_COUNT = 0.15, 3.0
 
 class Verdict(enum.Enum):
     CONTINUE = enum.auto()
+    SETTLE = enum.auto()  # Training must continue from the current average.
     REVERSE = enum.auto()  # The model must return to `best_average`.
     DRIFT = enum.auto()  # The last reversal did not bring the loss back.
 
@@ -32,6 +38,7 @@ class ReversalState(NamedTuple):
     best_loss: float = 0.0  # 0 before the first period has ended.
     best_variance: float = 0.0  # Of `best_loss`.
     drift_loss: float = 0.0  # After a reversal, a higher first period shows drift. Otherwise 0.
+    has_settled: float = 0.0  # 1 in the period after SETTLE.
 
 
 def initialize_reversal(average: Vector) -> ReversalState:
@@ -52,8 +59,10 @@ def advance_reversal(
         return ReversalState(np.empty(0), average, mean, variance), verdict
     error = math.sqrt(variance + state.best_variance)
     if mean > (1 + _MAX_RISE) * state.best_loss + _STANDARD_ERROR_COUNT * error:
+        if not state.has_settled:
+            return state._replace(losses=np.empty(0), has_settled=1.0), Verdict.SETTLE
         drift_loss = (state.best_loss + mean) / 2
         return ReversalState(
             np.empty(0), state.best_average, drift_loss=drift_loss
         ), Verdict.REVERSE
-    return state._replace(losses=np.empty(0)), Verdict.CONTINUE
+    return state._replace(losses=np.empty(0), has_settled=0.0), Verdict.CONTINUE
