@@ -185,7 +185,7 @@ Workers, the sum process and the hook must see the injected clock, disk and fail
 | 32, erasure | The files of every node and of the archive are searched for 500 regenerated payloads |
 | 19, with a paused worker | Sixteen connections download a cached version. One worker is paused, the token is revoked, and the same connections ask again before it resumes |
 
-Check 30 lacked evidence in 13 runs: the old default policy took such large steps from a zero model that no version was compact, and one outlier under FedBuff has the same effect. The updates before the load are now 16 times larger, and the recorder downloads their version.
+Check 30 lacked evidence in many runs: the old default policy took such large steps from a zero model that no version was compact, and one outlier under FedBuff has the same effect. The updates before the load are now 16 times larger, and the recorder downloads their version.
 
 ### Bugs found
 

@@ -34,3 +34,63 @@ Each cluster of separate machines had TLS, an S3 archive (moto), and an operator
 | Replay is bit-exact elsewhere | Every run's export, with Nehalem BLAS kernels, three threads and no AVX in NumPy |
 
 The journal has the designs that missed the deadline, on [starved](publisher-takeover.md) and on [overloaded](overload.md) nodes.
+
+## Release 0.2.0
+
+The frozen source is that of `69e76c4`. *Steal* is the share of a virtual machine's busy time that its host withheld.
+
+### Final runs
+
+| Run | Source | Faults | Acknowledged | Violations |
+|---|---|---|---|---|
+| Every default scenario (33), seed 1, on 16 cores in 22 minutes | `85e990a`; three files of the default policy changed afterwards | 364 | 662,450 | 0 |
+| Three separate machines of 8 cores; steal 29 to 57% | Frozen | 14 | 107,633 | 0 |
+@@SECOND@@
+| 16 scenarios on virtual machines of 8 cores, three of them for 200 s | Frozen | 243 | 347,461 | 1, the harness's; see below |
+| CI's rotation on two cores: `processes` and `lost_disks` | Frozen | 12 | 41,807 | 0 |
+@@MORE@@
+| The etcd fuzzer, seeds 1 to 20 | `0fafe20` | 20 | | 0 |
+
+None of these runs crashed at the failpoints `archive.before_record`, `extent.after_quorum` and `publication.after_sums`: a scenario's time ends before its shuffled list of faults does.
+
+The separate machines had the defaults (TLS, eight workers, `fedpace-2`, validation, deadlines, compact transfers), except `maximum_interval_seconds=5`. The load was 460 sessions/s of 120,000 devices on 4,728 parameters, and 23/s of the Python client of 0.1.0. An operator rolled back 8 times, paused 8 times, revoked 25 tokens and retired 6 keys. The faults were a destroyed and replaced machine, power loss of one and of all, a symmetric and two one-way partitions, a kill, a pause, killed and paused workers, two clock jumps, and a start with the clock 400 days ahead. The history has 62 decisions of the gate, 39,763 deadlines, 39,829 compact offers and 4,827 updates of the old client. All 153 versions replayed on the fourth machine.
+
+In that run the gate started no trial in the last 130 s, which had both power losses. From the code, the cause is its limit of 32 trials that await late reports: a request whose reply a fault had lost held the oldest for `report_timeout_seconds`, 900 s. That only delays the served model. The second run had 20 s instead, to cover the gate under those faults.
+
+| Measure | One machine | Separate machines |
+|---|---|---|
+| Longest time without an acknowledgement on a healthy node, while another is killed, paused or cut off | 0.6 s in `failover`, against 2 s | 4.8 s, and 6.8 s for the destroyed machine. These recorders wait 3 s for an answer, and have a bound on open sessions |
+| Longest time without a version then | 2.4 s, against 6 s | 8.0 s, against the deadline of 20 s |
+| Longest time without an acknowledgement after all three nodes stop | 4.8 s after SIGKILL in `memory` | 7.2 s from the power loss |
+| Acknowledgements under `overload` | 162/s, against 50 | |
+
+### What each promise rests on
+
+| Promise | Evidence |
+|---|---|
+| The README's five guarantees, and 1 to 16, 18 to 20, 23, 26 and 28 to 30 of [the manual](../docs/guarantees.md) | Both the separate machines and the scenarios |
+| 17, 21, 22, 24, 25, 27, 31 and 32; a full, slow, old or corrupt disk | The scenarios only |
+| The model's quality: untouched values, learning, the served loss, rare devices, changes of options | `tests/policy/properties/`. Random payloads cannot show them; the histories show only that the gate withholds a worse version, and that a rollback restores the served weights |
+| The upgrade from 0.1.0 | `tests/compatibility/`; no history under faults |
+| The C client, the caching proxy, admission shares, the shares of the data cap that depend on devices' waits, and the output of `status` | Their own tests; no history under faults |
+
+### Failed runs
+
+[fault-harness.md](fault-harness.md#bugs-found) explains the product's bugs. No run lost, duplicated or changed an acknowledged update, except where a wrong clock erased payloads early.
+
+| Source | Runs | Violation | Cause |
+|---|---|---|---|
+| `eab73fe` | 17 scenarios | 8, in the first version after a change of policy | Such a step now starts from the inference weights, as intended. The check follows |
+| `713f838`, `eab73fe` | Separate machines; `embedded`, `embedded_disk`, `failover` | 12: 1.3 to 6.9% of requests timed out | In the scenarios, the final receipt queries. On the separate machines also one node without workers, with 40% steal |
+| `eab73fe` to `ac52c51` | `overload`, 4 of 4 runs | A node was not restored in 90 s | Slow repair once; then health checks that overload delayed or refused. It passed at `1c49b17` with 60 acknowledgements/s |
+| `dea2592` | `workers.pruning` | 22 | The workers' caches |
+| `dea2592` | `import` | The check raised `KeyError` | An import's seal had moved by one record |
+| `dea2592` to `af71652` | Various | 30 had no evidence | No compact version under the old policy |
+| `ac52c51` | `future_clock`, `erasure`, `import` | Early erasure and a reset data cap; a failed export; 24 | Three bugs |
+| `dea2592` | `failover`, 6 of 8 runs on separate virtual machines | 12 in five runs with 5 to 50% steal; a stall of 2.55 s in one without | Starvation. The stall was not explained, and has not recurred on an idle machine |
+| `bd758e9`, `af71652` | `failover`, 5 of 6 runs there | 12: 1.6 to 90% of uploads; stalls of up to 7.3 s | The connection queue, and steal. After its fix, `failover` ran only on the faster local machine, and passed twice |
+| `2e1151a` | `processes`, `future_clock` | 18 | The check did not know the name `fedpace-2` |
+| `7176e7f` | `future_clock.embedded` | 28 | Downtime counted as the validators' silence |
+| `fa142a2` | `network_and_power` | 12: 2.6% of check-ins timed out, in the load's first 10 s | Three runs shared four cores |
+| `624d7f2`, `c5b126f` | `erasure`, seed 3 | 32: expired payloads in an open file, then in the spool | The scenario had not compressed these two documented delays |
+| Frozen | `erasure`, seed 1 | A version was not downloadable | The harness asked for it at the age of 49 s or more, against 40 s |

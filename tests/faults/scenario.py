@@ -17,7 +17,7 @@ from tests.faults.injection.cluster import Cluster
 from tests.faults.injection.faults import Fault, crash_at_failpoint, ensure_partition
 from tests.faults.injection.isolation import Disk, Network
 from tests.faults.injection.operator import STATUS_TIMEOUT_SECONDS, Changes, Operator, run_fedpace
-from tests.faults.injection.stored_payloads import search_payloads
+from tests.faults.injection.stored_payloads import read_stored_bytes, search_payloads
 from tests.faults.recording.devices import Workload
 from tests.faults.report import Report, create_report
 
@@ -81,6 +81,7 @@ def run_scenario(
     """Leave the history and the node logs in `directory`, and after a violation the data too."""
     cluster = create_cluster(scenario, directory, seed)
     run, installation = cluster.run, cluster.operator.directory
+    directories = [directory / "archive", *(node.data_directory for node in cluster.nodes)]
     try:
         if scenario.first_failpoint:
             crash_at_failpoint(cluster, scenario.first_failpoint, cluster.start_nodes)
@@ -107,10 +108,12 @@ def run_scenario(
                     archive_faults.wait_for_archived_version(cluster, sequence)
             except Exception:  # The history so far is still evidence.
                 run.errors.append(traceback.format_exc(limit=-3))
+            if ERASURE_GUARANTEE in scenario.guarantees:  # After the export, all may have expired.
+                stored_under_load = read_stored_bytes(directories)
         evidence = collect_evidence(directory, installation, run, scenario.replay_count)
         if ERASURE_GUARANTEE in scenario.guarantees:
-            directories = [directory / "archive", *(node.data_directory for node in cluster.nodes)]
-            run.payload_searches = search_payloads(evidence, directories)
+            for stored in (stored_under_load, read_stored_bytes(directories)):
+                run.payload_searches += search_payloads(evidence, stored)
     finally:
         cluster.stop_nodes()
         write_run(directory, run)
