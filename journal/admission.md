@@ -43,3 +43,25 @@ The textbook rule, a batch in proportion to the noise scale, asks for *more* job
 After a drift of two hours, the noise scale fell only from about 100 to 38, which is within the noise of its estimate. The squared norm of the mean update rose about 30-fold. That is the drift test. It needs no reported loss.
 
 The first threshold was 3% of an update's squared norm. At hour 37 of a simulated week the rate went from 0.2 back to 11 jobs/s without any drift, and cost 130,000 jobs in three hours. A settled fleet's versions hold about four updates, whose few products estimate the signal no better than that. The threshold now grows with the estimate's error. A mild drift may go unnoticed, and is then learned at the lowest rate.
+
+## The final measurement
+
+`woodmere`, seed 0, to the loss of 0.004292 that tuned FedBuff holds from hour 12:
+
+| Run | Commit | Hours | GB | Uploads |
+|---|---|---|---|---|
+| The 0.1.0 policy, float32 | a8667dc | 1.5 | 172 | 367,000 |
+| All devices, float32, deadlines | 47b1d17 | 1.05 | 140 | 297,000 |
+| Defaults | 47b1d17 | 1.15 | 8.6 | 29,600 |
+| Defaults | a8667dc | Not held within 6 | | |
+
+Even all devices take twice the 0.5 hours that were the goal, so admission is not what misses it. At this rate, half an hour costs 4.6 GB. With deadlines, the 0.1.0 policy reached the target in about 0.6 hours on 10,000 devices, without validation.
+
+No simulated week ran to its end. Two runs of the small autoencoder at 120,000 devices were stopped before their drift:
+
+| Commit | Uploads in 36 hours | MB per meter in them, at the real model's size | Estimate per month, for two such phases a week |
+|---|---|---|---|
+| cdf9897 | 213,000 | 0.6 | 7 MB |
+| cc58ef1 | 849,000 | 1.9 | 18 MB |
+
+Only the policy changed between them. In the second, the job rate rose again several times up to about hour 17, reaching 15 per second or more, with no drift in the data. The likely cause is that the drift test takes a passing disturbance of the training weights, or the outage's burst, for a drift. It is not fixed. Restarting only when the policy's own drift test agrees is the first thing to try.

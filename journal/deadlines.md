@@ -54,3 +54,18 @@ A minimum of 8 would reach 2.5× on the autoencoder, and shows three days in fou
 A job's end used to be computed ahead, with every slot. It now depends on the deadline and the encodings, so running jobs are in a heap and a device's plan is computed only when it is admitted. With the levers off, FedBuff on `outage` gives the same digest as before.
 
 An incomplete minibatch's step is scaled by its rows, so an update's expected size is proportional to its work. The prototype took a full step on four rows.
+
+## The final measurement
+
+At commit a8667dc, seed 1; the held-out cases were run once.
+
+| Cases | Speed-up | Worst | Over 10% slower |
+|---|---|---|---|
+| Autoencoder, `correlated` and `all_slow` | 2.44 and 1.82 | | |
+| Forecaster | 0.97 and 2.03 | | |
+| Fashion-MNIST | 2.86 and 1.82 | | |
+| Held-out, `correlated` and `all_slow` | 1.055 | 0.45 | 6 of 40 |
+| Held-out, own fleets and `radio_window` | 0.987 | 0.53 | 7 of 40 |
+| Held-out, compact transfers instead of deadlines | 0.978 | 0.51 | 4 of 20 |
+
+Rounding to 16 bits has as many slow outliers as deadlines do, which suggests that most are noise. No run with more seeds has confirmed that. The gain of the built-in tasks does not carry over: by the rule above, noisy tasks keep almost whole jobs, and a job of at most 16 samples cannot be cut at all.
