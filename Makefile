@@ -42,7 +42,7 @@ format: .venv/dev.stamp ## Format the code
 	$(BIN)/ruff check --fix-only .
 	$(BIN)/ruff format .
 
-fault-test: .venv/dev.stamp etcd ## Inject faults under load; about 15 minutes on 24 cores
+fault-test: .venv/dev.stamp etcd ## Inject faults under load; about 20 minutes on 16 cores
 	@# The partition, power-loss and full-disk scenarios run only as root.
 	@[ "$$(id -u)" != 0 ] || scripts/install_debian_packages.sh iproute2 util-linux e2fsprogs
 	@$(BIN)/python -m tests.faults $(ARGS)

@@ -37,7 +37,7 @@ The journal has the designs that missed the deadline, on [starved](publisher-tak
 
 ## Release 0.2.0
 
-The frozen source is that of `69e76c4`. *Steal* is the share of a virtual machine's busy time that its host withheld.
+The *frozen* source is that of `69e76c4`. The *final* one, of `03658be`, has one more fix in the default policy. *Steal* is the share of a virtual machine's busy time that its host withheld.
 
 ### Final runs
 
@@ -45,23 +45,27 @@ The frozen source is that of `69e76c4`. *Steal* is the share of a virtual machin
 |---|---|---|---|---|
 | Every default scenario (33), seed 1, on 16 cores in 22 minutes | `85e990a`; three files of the default policy changed afterwards | 364 | 662,450 | 0 |
 | Three separate machines of 8 cores; steal 29 to 57% | Frozen | 14 | 107,633 | 0 |
-@@SECOND@@
-| 16 scenarios on virtual machines of 8 cores, three of them for 200 s | Frozen | 243 | 347,461 | 1, the harness's; see below |
+| The same machines, with `validation.report_timeout_seconds=20` and an empty disk | Final | 8 | 54,748 | 0 |
+| The first of these two again; steal 21 to 32% | Final | 14 | 101,825 | 0 |
+| 17 scenarios on virtual machines of 8 cores, with `old_disk_hard_case` and `full_disk_cold_start` | Frozen | 303 | 401,720 | 1, the harness's; see below |
 | CI's rotation on two cores: `processes` and `lost_disks` | Frozen | 12 | 41,807 | 0 |
-@@MORE@@
+| Eight scenarios there | Final | 104 | 128,964 | 0 |
+| `erasure` there, six runs | Three frozen, three final | 128 | 172,612 | **Three runs failed;** see [below](#still-open) |
+| `failover` there, three runs | Final | 20 | 91,667 | **Two runs failed** check 12: 1.3 to 8% of requests timed out, with 10 and 16% steal. The third had 3% |
+| `long_history` with the default policy. On starved cores it reached 51,890 of its 100,000 versions. Memory grew by at most 4.7% | `7176e7f` | 4 | 364,586 | 0 |
 | The etcd fuzzer, seeds 1 to 20 | `0fafe20` | 20 | | 0 |
 
 None of these runs crashed at the failpoints `archive.before_record`, `extent.after_quorum` and `publication.after_sums`: a scenario's time ends before its shuffled list of faults does.
 
-The separate machines had the defaults (TLS, eight workers, `fedpace-2`, validation, deadlines, compact transfers), except `maximum_interval_seconds=5`. The load was 460 sessions/s of 120,000 devices on 4,728 parameters, and 23/s of the Python client of 0.1.0. An operator rolled back 8 times, paused 8 times, revoked 25 tokens and retired 6 keys. The faults were a destroyed and replaced machine, power loss of one and of all, a symmetric and two one-way partitions, a kill, a pause, killed and paused workers, two clock jumps, and a start with the clock 400 days ahead. The history has 62 decisions of the gate, 39,763 deadlines, 39,829 compact offers and 4,827 updates of the old client. All 153 versions replayed on the fourth machine.
+The separate machines had the defaults (TLS, eight workers, `fedpace-2`, validation, deadlines, compact transfers), except `maximum_interval_seconds=5`. The load was 460 sessions/s of 120,000 devices on 4,728 parameters, and 23/s of the Python client of 0.1.0. An operator rolled back 8 times, paused 8 times, revoked 25 tokens and retired 6 keys. The faults were a destroyed and replaced machine, power loss of one and of all, a symmetric and two one-way partitions, a kill, a pause, killed and paused workers, two clock jumps, and a start with the clock 400 days ahead. The first history has 62 decisions of the gate, 39,763 deadlines, 39,829 compact offers and 4,827 updates of the old client. All 153 versions replayed on the fourth machine.
 
-In that run the gate started no trial in the last 130 s, which had both power losses. From the code, the cause is its limit of 32 trials that await late reports: a request whose reply a fault had lost held the oldest for `report_timeout_seconds`, 900 s. That only delays the served model. The second run had 20 s instead, to cover the gate under those faults.
+In the first run the gate started no trial in the last 130 s, which had both power losses. From the code, the cause is its limit of 32 trials that await late reports: a request whose reply a fault had lost held the oldest for `report_timeout_seconds`, 900 s. That only delays the served model. The second run had 20 s instead, to cover the gate under those faults.
 
 | Measure | One machine | Separate machines |
 |---|---|---|
 | Longest time without an acknowledgement on a healthy node, while another is killed, paused or cut off | 0.6 s in `failover`, against 2 s | 4.8 s, and 6.8 s for the destroyed machine. These recorders wait 3 s for an answer, and have a bound on open sessions |
 | Longest time without a version then | 2.4 s, against 6 s | 8.0 s, against the deadline of 20 s |
-| Longest time without an acknowledgement after all three nodes stop | 4.8 s after SIGKILL in `memory` | 7.2 s from the power loss |
+| Longest time without an acknowledgement after all three nodes stop | 4.8 s after SIGKILL in `memory` | 6.1, 7.2 and 9.6 s from the power loss |
 | Acknowledgements under `overload` | 162/s, against 50 | |
 
 ### What each promise rests on
@@ -88,9 +92,16 @@ In that run the gate started no trial in the last 130 s, which had both power lo
 | `dea2592` to `af71652` | Various | 30 had no evidence | No compact version under the old policy |
 | `ac52c51` | `future_clock`, `erasure`, `import` | Early erasure and a reset data cap; a failed export; 24 | Three bugs |
 | `dea2592` | `failover`, 6 of 8 runs on separate virtual machines | 12 in five runs with 5 to 50% steal; a stall of 2.55 s in one without | Starvation. The stall was not explained, and has not recurred on an idle machine |
-| `bd758e9`, `af71652` | `failover`, 5 of 6 runs there | 12: 1.6 to 90% of uploads; stalls of up to 7.3 s | The connection queue, and steal. After its fix, `failover` ran only on the faster local machine, and passed twice |
+| `bd758e9`, `af71652` | `failover`, 5 of 6 runs there | 12: 1.6 to 90% of uploads; stalls of up to 7.3 s | The connection queue, and steal. After its fix, at most 8% timed out |
 | `2e1151a` | `processes`, `future_clock` | 18 | The check did not know the name `fedpace-2` |
 | `7176e7f` | `future_clock.embedded` | 28 | Downtime counted as the validators' silence |
 | `fa142a2` | `network_and_power` | 12: 2.6% of check-ins timed out, in the load's first 10 s | Three runs shared four cores |
 | `624d7f2`, `c5b126f` | `erasure`, seed 3 | 32: expired payloads in an open file, then in the spool | The scenario had not compressed these two documented delays |
 | Frozen | `erasure`, seed 1 | A version was not downloadable | The harness asked for it at the age of 49 s or more, against 40 s |
+| Frozen | `erasure`, seed 1 | 32 had no evidence | Every payload had expired before the only search. A second search now ends the load |
+
+### Still open
+
+- **An expired payload stayed in the archive** (`erasure`, seed 3, final source; guarantee 32). Its object was written 45 s after the acknowledgement, with an age of 40 s, and all nodes were killed 2 s later. It was still there after 153 s. From the code: an archiver does not know that its seal has been erased, so its write can follow the eraser's pass. The eraser repeats the previous pass once, but keeps that in memory. It should derive it from the ledger, and an archiver should skip an erased seal's payloads.
+- **An export that erasure overtakes fails** with a message that says so (`erasure`, seed 1, final source). On a slow machine, the scenario's age of 40 s does not always outlast the export.
+- **`failover` exceeds check 12's 1% on machines with 10% steal or more.** Its clients wait 1 s, and reconnect with P-384. Whether the nodes or the recorders are the limit was not established.
