@@ -48,3 +48,7 @@ downtime delays it. Status reports that, and the operator can confirm the downti
 
 Headers and validation reports stay in the sealed ledger, with device identifiers. Erasing them would need
 rewritten seals and pages, and late retries need the receipts. `docs/privacy.md` says so.
+
+## An upload that follows a pass
+
+A fault run left one expired payload in the archive. It was uploaded just after the pass that erased its seal, and all nodes were killed two seconds later. Each pass repeats the previous one for that reason, but the previous ranges were only in memory. After a restart or a takeover, the first pass now repeats the last 64 erased seals, which it finds in the ledger. Letting the archiver skip erased seals would only narrow the race, since an upload can hang for any time.

@@ -64,6 +64,22 @@ async def test_expired_data_leaves_the_archive_except_what_replay_needs(start_ma
     await check_erasure(await start_maintained(max_file_bytes=1), str(tmp_path / "archive"))
 
 
+async def test_upload_that_follows_a_pass_is_erased_after_a_restart(start_maintained, tmp_path):
+    (tmp_path / "archive").mkdir()
+    cluster, url = await start_maintained(1, max_file_bytes=1), str(tmp_path / "archive")
+    payload, first_seal = await publish_at_age(cluster, 40)
+    _, second_seal = await publish_at_age(cluster, 20)
+    await cluster.wait_for_archive(second_seal, url)
+    content = await Archive(url).read_extent(payload)
+    await erase_through(cluster, first_seal, 30, url)
+    await cluster.stop_node("node1")
+    await Archive(url).write_range(payload.file_name, payload.offset, memoryview(content))
+    assert await Archive(url).read_extent(payload) is not None
+    await cluster.start_node("node1")
+    await erase_through(cluster, second_seal, 10, url)
+    assert await Archive(url).read_extent(payload) is None
+
+
 async def test_object_of_a_later_seal_in_the_same_file_is_kept(start_maintained, tmp_path):
     (directory := tmp_path / "archive").mkdir()
     cluster = await start_maintained(1)

@@ -19,7 +19,13 @@ from fedpace.history.seal_reader import SealReader
 from fedpace.history.seal_spans import read_spans
 from fedpace.ledger.erasure_clock import get_erasure_interval
 from fedpace.ledger.machine import is_erasable
-from fedpace.ledger.records import ArchiveErasureRecord, EraseRecord, ErasureClockRecord, Seal
+from fedpace.ledger.records import (
+    ArchiveErasureRecord,
+    EraseRecord,
+    ErasureClockRecord,
+    Seal,
+    SealEntry,
+)
 from fedpace.ledger.settings import RetentionSettings
 from fedpace.ledger.snapshot import decode_snapshot_metadata
 
@@ -37,8 +43,8 @@ class Eraser:
         self._seal_reader = SealReader(store.read)
         # The clock and settings of the last search that left nothing expired, and its last seal.
         self._searched: tuple[float, RetentionSettings, int] | None = None
-        # By URL, the ranges of the last pass. An upload in flight may have followed its deletions.
-        self._previous_ranges: dict[str, list[ByteRange]] = {}
+        # By URL, the last sequence and the ranges of this process's last pass.
+        self._previous_passes: dict[str, tuple[int, list[ByteRange]]] = {}
 
     async def erase_expired_seals(self) -> float:
         """Log the newest seal whose last version is older than `retention.erase_after_days`."""
@@ -116,13 +122,31 @@ class Eraser:
                 deferred_objects.add((file_name, start))
             return not is_needed
 
-        repeated_ranges = self._previous_ranges.get(archive.url, [])
+        repeated_ranges = await self._list_previous_ranges(previous)
         for file_name, erased in _group_by_file([*repeated_ranges, *ranges]).items():
             await archive.delete_objects(file_name, partial(is_erased, erased))
-        self._previous_ranges[archive.url] = ranges
+        self._previous_passes[archive.url] = seals[-1].sequence, ranges
         await self._ledger.commit_record(
             ArchiveErasureRecord(archive.url, seals[-1].sequence, sorted(deferred_objects))
         )
+
+    async def _list_previous_ranges(self, previous: ArchiveErasureRecord) -> list[ByteRange]:
+        """An upload in flight may have followed the last pass's deletions, so they are repeated.
+
+        After a restart or a takeover, they are those of the most seals that a pass can cover.
+        """
+        sequence, ranges = self._previous_passes.get(previous.url, (0, []))
+        if sequence == previous.sequence:
+            return ranges
+        index = open_seal_index(self._ledger.state.seals, self._store.read)
+        sequence, ranges = previous.sequence, []
+        for _ in range(_MAX_SEAL_COUNT):
+            seal = await index.find_first_seal(partial(_reaches_sequence, sequence))
+            if sequence <= 0 or seal is None:
+                break
+            ranges += await self._list_erasable_ranges(seal)
+            sequence = seal.previous_sequence
+        return ranges
 
     async def _list_erasable_ranges(self, seal: Seal) -> list[ByteRange]:
         ranges: list[ByteRange] = [*set(seal.get_extents()).difference(seal.get_ledger_extents())]
@@ -144,6 +168,10 @@ class Eraser:
                 if entry.version > metadata.inference_version
             ]
         return ranges
+
+
+def _reaches_sequence(sequence: int, entry: SealEntry) -> bool:
+    return entry.sequence >= sequence
 
 
 def _group_by_file(ranges: Iterable[ByteRange]) -> defaultdict[str, list[ByteRange]]:
