@@ -178,14 +178,14 @@ async def test_repair_resumes_without_backoff_when_space_is_freed(
     async def scrub_nothing(_: replica_checker.ReplicaChecker) -> float:
         return 1e6
 
-    scan_if_needed = replica_checker.ReplicaChecker.walk_if_needed
+    scan_if_needed = replica_checker.ReplicaChecker.scan_if_needed
 
-    async def walk_without_retry(auditor: replica_checker.ReplicaChecker) -> float:
-        auditor._retry_time = math.inf
-        return await scan_if_needed(auditor)
+    async def scan_without_retry(checker: replica_checker.ReplicaChecker) -> float:
+        checker._retry_time = math.inf
+        return await scan_if_needed(checker)
 
     monkeypatch.setattr(replica_checker.ReplicaChecker, "scrub_history", scrub_nothing)
-    monkeypatch.setattr(replica_checker.ReplicaChecker, "scan_if_needed", walk_without_retry)
+    monkeypatch.setattr(replica_checker.ReplicaChecker, "scan_if_needed", scan_without_retry)
     cluster = await start_maintained()
     store = cluster.stores["node3"]
     with monkeypatch.context() as patch:
