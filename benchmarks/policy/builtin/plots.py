@@ -1,4 +1,4 @@
-"""Draws the two staleness failures for docs/policy.md, from the first seed."""
+"""Draws the two staleness failures, from the first seed."""
 
 from collections.abc import Sequence
 from pathlib import Path
@@ -18,7 +18,7 @@ from fedpace.policy.interface import PolicySpec
 from fedpace.simulation.scenario import Scenario
 from fedpace.simulation.virtual.results import SimulationResult
 
-_OUTPUT_DIRECTORY = Path(__file__).parents[3] / "docs" / "images"
+_OUTPUT_DIRECTORY = Path(__file__).parents[3] / "build" / "plots"
 _SPIRAL_BOUND = 300
 _BURST_POLICY = PolicySpec(
     "fedbuff",
@@ -49,7 +49,7 @@ def draw_plots(runner: Runner, seeds: Sequence[int]) -> PendingReport:
     )
 
     def collect_report() -> Report:
-        _OUTPUT_DIRECTORY.mkdir(exist_ok=True)
+        _OUTPUT_DIRECTORY.mkdir(parents=True, exist_ok=True)
         paths = [_OUTPUT_DIRECTORY / f"policy-{name}.png" for name in ("burst", "spiral")]
         _draw_burst([future.result() for future in bursts]).savefig(paths[0], dpi=90)
         _draw_spiral([future.result() for future in spirals]).savefig(paths[1], dpi=90)
