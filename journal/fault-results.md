@@ -37,7 +37,7 @@ The journal has the designs that missed the deadline, on [starved](publisher-tak
 
 ## Release 0.2.0
 
-The *frozen* source is that of `69e76c4`. The *final* one, of `03658be`, has one more fix in the default policy. *Steal* is the share of a virtual machine's busy time that its host withheld.
+The *frozen* source is that of `69e76c4`. The *final* one, of `03658be`, has one more fix in the default policy. The *released* one, of `68fd247`, also has a [fix of erasure](erasure.md). *Steal* is the share of a virtual machine's busy time that its host withheld.
 
 ### Final runs
 
@@ -47,11 +47,13 @@ The *frozen* source is that of `69e76c4`. The *final* one, of `03658be`, has one
 | Three separate machines of 8 cores; steal 29 to 57% | Frozen | 14 | 107,633 | 0 |
 | The same machines, with `validation.report_timeout_seconds=20` and an empty disk | Final | 8 | 54,748 | 0 |
 | The first of these two again; steal 21 to 32% | Final | 14 | 101,825 | 0 |
+| Once more; steal 25 to 33%. The longest gap between acknowledgements was 9.6 s, at a node's replacement | Released | 14 | 109,121 | 0 |
 | 17 scenarios on virtual machines of 8 cores, with `old_disk_hard_case` and `full_disk_cold_start` | Frozen | 303 | 401,720 | 1, the harness's; see below |
 | CI's rotation on two cores: `processes` and `lost_disks` | Frozen | 12 | 41,807 | 0 |
 | Eight scenarios there | Final | 104 | 128,964 | 0 |
 | `erasure` there, six runs | Three frozen, three final | 128 | 172,612 | **Three runs failed;** see [below](#still-open) |
-| `failover` there, three runs | Final | 20 | 91,667 | **Two runs failed** check 12: 1.3 to 8% of requests timed out, with 10 and 16% steal. The third had 3% |
+| `erasure` and `archive`, seed 3, on one machine | With the fix of erasure | 34 | 40,189 | 0 |
+| `failover` on the virtual machines, three runs | Final | 20 | 91,667 | **Two runs failed** check 12: 1.3 to 8% of requests timed out, with 10 and 16% steal. The third had 3% |
 | `long_history` with the default policy. On starved cores it reached 51,890 of its 100,000 versions. Memory grew by at most 4.7% | `7176e7f` | 4 | 364,586 | 0 |
 | The etcd fuzzer, seeds 1 to 20 | `0fafe20` | 20 | | 0 |
 
@@ -102,6 +104,6 @@ In the first run the gate started no trial in the last 130 s, which had both pow
 
 ### Still open
 
-- **An expired payload stayed in the archive** (`erasure`, seed 3, final source; guarantee 32). Its object was written 45 s after the acknowledgement, with an age of 40 s, and all nodes were killed 2 s later. It was still there after 153 s. From the code: an archiver does not know that its seal has been erased, so its write can follow the eraser's pass. The eraser repeats the previous pass once, but keeps that in memory. It should derive it from the ledger, and an archiver should skip an erased seal's payloads.
+- **An expired payload stayed in the archive, which is fixed in part** (`erasure`, seed 3, final source; guarantee 32). Its object was written 45 s after the acknowledgement, with an age of 40 s, and all nodes were killed 2 s later. It was still there after 153 s. From the code: an archiver does not know that its seal has been erased, so its write can follow the eraser's pass. The eraser repeated the previous pass once, but kept that in memory. It now derives it from the ledger. An upload that hangs for more than two passes can still remain, and the repeat runs only when another seal expires. From reading, and untested: after `import --allow-missing`, a recently erased seal that lacks both spans and records would block erasure in the archive.
 - **An export that erasure overtakes fails** with a message that says so (`erasure`, seed 1, final source). On a slow machine, the scenario's age of 40 s does not always outlast the export.
 - **`failover` exceeds check 12's 1% on machines with 10% steal or more.** Its clients wait 1 s, and reconnect with P-384. Whether the nodes or the recorders are the limit was not established.
