@@ -50,8 +50,7 @@ def measure_burst(
 ) -> None:
     """Time from the first attempt to the final answer, when all devices upload at once."""
     server_cpus, load_cpus = split_cpus(server_cpu_count)
-    arguments = [f"--nodes={node_count}", "--parameter-count=50000", *(init_options or [])]
-    arguments.append(installation.format_tls_option(uses_tls))
+    arguments = installation.format_init_arguments(node_count, 50_000, uses_tls, init_options or [])
     if kind is BurstKind.STALE:
         arguments.append(f"--set=max_staleness={_STALE_MAX_STALENESS}")
     with installation.run_local_cluster(parent_directory, server_cpus, arguments) as cluster:

@@ -32,8 +32,11 @@ def run_command(*arguments: str | Path) -> str:
     return process.stdout
 
 
-def format_tls_option(uses_tls: bool) -> str:
-    return f"--tls={'on' if uses_tls else 'proxy'}"
+def format_init_arguments(
+    node_count: int, parameter_count: int, uses_tls: bool, options: Sequence[str] = ()
+) -> list[str]:
+    tls_option = f"--tls={'on' if uses_tls else 'proxy'}"
+    return [f"--nodes={node_count}", f"--parameter-count={parameter_count}", *options, tls_option]
 
 
 def initialize_installation(directory: Path, options: Sequence[str]) -> None:

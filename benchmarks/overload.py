@@ -37,8 +37,7 @@ def measure_overload(
 ) -> None:
     """Goodput, the time until a refusal, and the longest interval between versions."""
     server_cpus, load_cpus = split_cpus(server_cpu_count)
-    arguments = [f"--nodes={node_count}", "--parameter-count=50000", *(init_options or [])]
-    arguments.append(installation.format_tls_option(uses_tls))
+    arguments = installation.format_init_arguments(node_count, 50_000, uses_tls, init_options or [])
     workload: Workload = CheckInBurst(device_count)
     if kind is not OverloadKind.MINUTE:
         workload = Cycles(

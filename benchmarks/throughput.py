@@ -48,8 +48,7 @@ def measure_throughput(
     workload = Cycles(
         duration_seconds, device_count, concurrency, rate, reconnects, is_compact=is_compact
     )
-    arguments = [f"--nodes={node_count}", f"--parameter-count={parameter_count}"]
-    arguments.append(installation.format_tls_option(uses_tls))
+    arguments = installation.format_init_arguments(node_count, parameter_count, uses_tls)
     with installation.run_local_cluster(
         parent_directory, server_cpus, [*arguments, *(init_options or [])]
     ) as cluster:
