@@ -177,7 +177,7 @@ async def test_member_that_differs_from_both_others_is_replaced(new_cluster: Etc
 async def test_two_members_that_cannot_commit_are_restarted_if_third_answers(
     new_cluster: EtcdCluster, status_count
 ):
-    """No etcd runs, so each barrier fails. A leader that cannot send its snapshot causes this."""
+    """Each barrier fails. A leader that cannot send its snapshot causes this."""
     running = SupervisorStatus("running", "", "", is_voting=True)
     statuses = {"node1": running, "node2": running, "node3": SupervisorStatus("waiting", "", "")}
     events = []
@@ -190,8 +190,14 @@ async def test_two_members_that_cannot_commit_are_restarted_if_third_answers(
         events.append("stop")
         raise UnavailableError("stopped")
 
+    async def request_barrier(_):
+        return False
+
     client = SimpleNamespace(
-        voters=new_cluster.voters, read_statuses=read_statuses, stop_member=stop_member
+        voters=new_cluster.voters,
+        read_statuses=read_statuses,
+        stop_member=stop_member,
+        request_barrier=request_barrier,
     )
     task = asyncio.create_task(ColdStartCoordinator(client, new_cluster.gateway).run())
     await wait_until_async(lambda: events.count("read") > 7)

@@ -14,6 +14,7 @@ The coordinator keeps no state on disk, and an interrupted attempt is repeated f
 """
 
 import asyncio
+import contextlib
 import secrets
 from collections.abc import Mapping
 
@@ -24,7 +25,7 @@ from fedpace.log.etcd import keyspace, log_transfer, recovery_plan
 from fedpace.log.etcd.gate_client import GateClient
 from fedpace.log.etcd.gate_messages import Command, StartCommand, StopReport, SupervisorStatus
 from fedpace.log.etcd.gateway import Gateway, get_peer_url
-from fedpace.log.etcd.membership import EtcdMember, list_members, map_peer_urls
+from fedpace.log.etcd.membership import EtcdMember, list_members, map_peer_urls, read_member_status
 from fedpace.log.etcd.process import InitialCluster
 from fedpace.runtime.failpoints import reach_failpoint
 
@@ -70,15 +71,25 @@ class ColdStartCoordinator:
     async def _is_cluster_running(self, statuses: Mapping[str, SupervisorStatus]) -> bool:
         """Two members do not count if one cannot commit, since the third needs both to rejoin."""
         voting_count = sum(status.is_voting for status in statuses.values())
-        running = [self._client.voters[name] for name, item in statuses.items() if item.is_running]
+        running = [name for name, status in statuses.items() if status.is_running]
         is_third_waiting = voting_count == 2 and len(statuses) == len(self._client.voters)
-        if is_third_waiting and (
-            await keyspace.select_committing_voters(self._gateway, running) != running
-        ):
+        if is_third_waiting and any(await asyncio.gather(*map(self._is_member_stalled, running))):
             self._failed_barrier_count += 1
         else:
             self._failed_barrier_count = 0
         return voting_count >= 2 and self._failed_barrier_count < _MAX_FAILED_BARRIER_COUNT
+
+    async def _is_member_stalled(self, name: str) -> bool:
+        """Return whether the member is known not to commit. Being unreachable is no evidence."""
+        with contextlib.suppress(UnavailableError):
+            return not await self._client.request_barrier(name)
+        # An earlier release lacks that call. Its member must answer this node, yet not commit.
+        voter = self._client.voters[name]
+        with contextlib.suppress(UnavailableError):
+            if not await keyspace.select_committing_voters(self._gateway, [voter]):
+                await read_member_status(self._gateway, voter)
+                return True
+        return False
 
     async def _start_cluster(self, attempt_count: int) -> None:
         reports = await self._stop_members()

@@ -11,6 +11,7 @@ import msgspec
 from fedpace.errors import UnavailableError
 from fedpace.ledger.records import Member
 from fedpace.log.etcd.gate_messages import (
+    BARRIER_CALL,
     EXTEND_LOG_CALL,
     READ_LOG_CALL,
     START_CALL,
@@ -30,6 +31,7 @@ from fedpace.transport.peers import PeerClient, PeerHandler
 _Message = TypeVar("_Message")
 
 _STATUS_TIMEOUT_SECONDS = 1.0
+_BARRIER_TIMEOUT_SECONDS = 5.0  # Longer than that of the barrier itself.
 # Stopping and starting read up to two WAL files of 64 MB, possibly from a slow disk.
 _COMMAND_TIMEOUT_SECONDS = 30.0
 
@@ -79,6 +81,10 @@ class GateClient:
                 + time.strftime("%Y-%m-%d", time.gmtime())
             )
         return causes
+
+    async def request_barrier(self, name: str) -> bool:
+        """Return whether the voter's own member commits a barrier. Releases before 0.3 raise."""
+        return await self._call_voter(name, BARRIER_CALL, None, bool, _BARRIER_TIMEOUT_SECONDS)
 
     async def stop_member(self, name: str) -> StopReport:
         return await self._call_voter(name, STOP_CALL, None, StopReport)

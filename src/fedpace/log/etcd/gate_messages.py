@@ -14,6 +14,7 @@ from fedpace.log.etcd.wal import WalState
 Phase = Literal["waiting", "joining", "starting", "running"]
 
 STATUS_CALL = "gate.status"
+BARRIER_CALL = "gate.barrier"
 STOP_CALL = "gate.stop"
 START_CALL = "gate.start"
 VERIFY_CALL = "gate.verify"

@@ -30,6 +30,7 @@ from fedpace.log.etcd.cold_start import POLL_SECONDS, ColdStartCoordinator
 from fedpace.log.etcd.directory import MemberDirectory
 from fedpace.log.etcd.gate_client import GateClient
 from fedpace.log.etcd.gate_messages import (
+    BARRIER_CALL,
     EXTEND_LOG_CALL,
     READ_LOG_CALL,
     START_CALL,
@@ -93,6 +94,7 @@ class EtcdSupervisor:
             )
         self._handlers: dict[str, PeerHandler] = {
             STATUS_CALL: self._handle_status,
+            BARRIER_CALL: self._handle_barrier,
             STOP_CALL: self._handle_stop,
             START_CALL: self._handle_start,
             VERIFY_CALL: self._handle_verify,
@@ -277,6 +279,10 @@ class EtcdSupervisor:
     async def _handle_status(self, _: bytes) -> bytes:
         self._get_task_group()
         return msgspec.msgpack.encode(self.get_status())
+
+    async def _handle_barrier(self, _: bytes) -> bytes:
+        committing = await keyspace.select_committing_voters(self._gateway, [self._member.voter])
+        return msgspec.msgpack.encode(bool(committing))
 
     async def _handle_stop(self, _: bytes) -> bytes:
         async with self._lock:

@@ -1,0 +1,56 @@
+"""A coordinator that cannot reach the other members does not stop their quorum."""
+
+import asyncio
+
+import msgspec
+import pytest
+
+from fedpace.errors import UnavailableError
+from fedpace.log.etcd.cold_start import ColdStartCoordinator
+from fedpace.log.etcd.gate_client import GateClient
+from fedpace.log.etcd.gate_messages import STATUS_CALL, SupervisorStatus
+from fedpace.transport.peers import PeerClient
+from tests.support.etcd_cluster import EtcdCluster
+from tests.support.waiting import wait_until_async
+
+
+class WaitingCoordinator(GateClient):
+    """The client of node1, whose own member is stopped. It only records stop commands."""
+
+    def __init__(self, voters, peer_client, has_barrier_call):
+        super().__init__("node1", voters, peer_client, {STATUS_CALL: self.handle_status})
+        self.has_barrier_call, self.poll_count, self.stopped_names = has_barrier_call, 0, []
+
+    async def handle_status(self, _):
+        self.poll_count += 1
+        return msgspec.msgpack.encode(SupervisorStatus("waiting", "", ""))
+
+    async def request_barrier(self, name):
+        if not self.has_barrier_call:
+            raise UnavailableError("no such handler")
+        return await super().request_barrier(name)
+
+    async def stop_member(self, name):
+        self.stopped_names.append(name)
+        raise UnavailableError("the test stops no member")
+
+
+@pytest.mark.parametrize("has_barrier_call", [True, False])
+async def test_unreachable_client_ports_cause_no_cold_start(cluster: EtcdCluster, has_barrier_call):
+    cluster.kill_nodes("node1")
+    await cluster.append_records(1)
+    closed_port = cluster.voters["node1"].etcd_client_port
+    voters = [
+        msgspec.structs.replace(voter, etcd_client_port=closed_port)
+        for voter in cluster.voters.values()
+    ]
+    peer_client = PeerClient(cluster.tls)
+    client = WaitingCoordinator(voters, peer_client, has_barrier_call)
+    task = asyncio.create_task(ColdStartCoordinator(client, cluster.gateway).run())
+    try:
+        await wait_until_async(lambda: client.poll_count > 8)
+    finally:
+        task.cancel()
+        await asyncio.wait([task])
+        await peer_client.close()
+    assert client.stopped_names == []
