@@ -1,10 +1,40 @@
 """Configures a node's logs: JSON lines, or coloured text on a terminal."""
 
+import io
 import logging
 import sys
+from contextlib import suppress
+from typing import Any
 
 import structlog
 from structlog.typing import Processor
+
+
+class _LossyFile(io.FileIO):
+    """Drops what it cannot write, as to a full disk or a closed pipe, instead of raising."""
+
+    _is_line_open = _has_dropped_bytes = False
+
+    def write(self, buffer: Any, /) -> int:
+        data = remainder = bytes(buffer)
+        if self._has_dropped_bytes and self._is_line_open:
+            remainder = b"\n" + data  # A truncated line must not corrupt the next one.
+        with suppress(OSError):
+            while remainder and (byte_count := super().write(remainder)):
+                self._is_line_open = not remainder.endswith(b"\n", 0, byte_count)
+                remainder = remainder[byte_count:]
+        self._has_dropped_bytes = bool(remainder)
+        return len(data)
+
+
+def ignore_standard_error_failures() -> None:
+    """Replace `sys.stderr` with a stream whose writes never raise."""
+    sys.stderr = io.TextIOWrapper(
+        _LossyFile(sys.stderr.fileno(), "w", closefd=False),
+        sys.stderr.encoding,
+        "backslashreplace",
+        write_through=True,
+    )
 
 
 def configure_logging(node_name: str, level: str) -> None:

@@ -10,7 +10,7 @@ from threadpoolctl import threadpool_limits
 
 from fedpace.deployment.bind_address import resolve_bind_host
 from fedpace.deployment.limits import raise_open_file_limit
-from fedpace.deployment.logs import configure_logging
+from fedpace.deployment.logs import configure_logging, ignore_standard_error_failures
 from fedpace.deployment.node_files import find_node_directory, load_node_config, sync_node_files
 from fedpace.server.node import run_node
 
@@ -21,6 +21,7 @@ def run_node_process(path: Path, *, log_level: str, stop_with_parent: bool) -> N
     directory = find_node_directory(path)
     config = load_node_config(directory)
     sync_node_files(directory)
+    ignore_standard_error_failures()
     configure_logging(config.name, log_level)
     raise_open_file_limit()
     if stop_with_parent:

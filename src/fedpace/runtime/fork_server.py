@@ -12,6 +12,7 @@ import socket
 import sys
 import traceback
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from multiprocessing.connection import Connection
 from typing import NoReturn
 
@@ -71,7 +72,7 @@ class ForkServer:
             try:
                 _fork_child("fedpace-child", _run_request, server_socket, *descriptors)
             except OSError:
-                traceback.print_exc()  # The requester finds its connection closed.
+                _print_traceback()  # The requester finds its connection closed.
             for descriptor in descriptors:
                 os.close(descriptor)
 
@@ -98,6 +99,11 @@ def _run_forked(
         if os.getppid() == parent_id:
             run_child(name, function, *arguments)
     except BaseException:
-        traceback.print_exc()
+        _print_traceback()
         os._exit(1)
     os._exit(0)
+
+
+def _print_traceback() -> None:
+    with suppress(OSError):  # Standard error may be on a full disk.
+        traceback.print_exc()

@@ -14,6 +14,7 @@ import structlog
 
 from fedpace.errors import InputError
 from fedpace.runtime.handler_errors import report_handler_error
+from fedpace.runtime.tasks import start_supervised_task
 from fedpace.transport.connection_queue import ConnectionQueue
 from fedpace.transport.socket_stream import SocketStream
 
@@ -123,17 +124,20 @@ class StreamServer:
         listener = SocketStream(listener_socket)
         max_count = _compute_connection_limit(process_count)
         self._listeners[
-            asyncio.create_task(
+            start_supervised_task(
+                "accept",
                 self._accept_connections(listener.accept_socket, max_count)
                 if queue is None
-                else self._queue_connections(listener, queue, max_count)
+                else self._queue_connections(listener, queue, max_count),
             )
         ] = listener
 
     def start_receiving(self, unix_socket: socket.socket) -> None:
         """Serve the connections whose descriptors another process sends."""
         source, max_count = SocketStream(unix_socket), _compute_connection_limit(1)
-        task = asyncio.create_task(self._accept_connections(source.receive_socket, max_count))
+        task = start_supervised_task(
+            "receive", self._accept_connections(source.receive_socket, max_count)
+        )
         self._listeners[task] = source
 
     async def close(self, grace_seconds: float = 0.0) -> None:

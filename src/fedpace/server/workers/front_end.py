@@ -10,6 +10,7 @@ from contextlib import AsyncExitStack
 from fedpace.extents.store import ExtentStore
 from fedpace.model.encoding import get_max_payload_length
 from fedpace.runtime.fork_server import ForkServer
+from fedpace.runtime.shared_memory import create_shared_memory
 from fedpace.server.activity import Activity
 from fedpace.server.config import NodeConfig
 from fedpace.server.directory import NodeDirectory
@@ -58,8 +59,9 @@ class FrontEnd:
         listener = create_listener(config.get_bind_host(), config.get_own_member().port)
         stack.enter_context(listener)
         if self.fork_server is not None and self.worker_count:
-            stack.callback(os.close, descriptor := os.memfd_create("fedpace-shared"))
-            os.ftruncate(descriptor, ctypes.sizeof(SharedValues))
+            stack.callback(
+                os.close, descriptor := create_shared_memory(ctypes.sizeof(SharedValues))
+            )
             shared = SharedValues.from_buffer(mmap.mmap(descriptor, 0))
             worker_config = WorkerConfig(
                 self._directory,

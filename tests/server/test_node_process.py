@@ -1,0 +1,76 @@
+"""A node serves whatever happens to its log, and stops if a background task fails."""
+
+import contextlib
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from tests.support.installations import create_test_installation
+from tests.support.raw_device import IMMEDIATE_PUBLICATION, RawDevice, create_payload
+from tests.support.waiting import TIMEOUT_SECONDS, wait_until
+
+FAILING_ACCEPT_TASK = """
+from fedpace.transport.connection_queue import ConnectionQueue
+ConnectionQueue.take_sockets = lambda *_: 1 / 0
+"""
+TRUNCATED_LOG_LINE = """
+import resource, sys
+from fedpace.deployment.logs import ignore_standard_error_failures
+ignore_standard_error_failures()
+limits = resource.getrlimit(resource.RLIMIT_FSIZE)
+resource.setrlimit(resource.RLIMIT_FSIZE, (5, limits[1]))
+sys.stderr.write("truncated\\n")
+sys.stderr.write("dropped\\n")
+resource.setrlimit(resource.RLIMIT_FSIZE, limits)
+sys.stderr.write("complete\\n")
+"""
+
+
+@contextlib.contextmanager
+def run_node(directory, *, preamble="", log_path=None, worker_count=1):
+    """Run `preamble` and then a node. Yield once the node is ready or has exited."""
+    connection = create_test_installation(directory / "site", settings=IMMEDIATE_PUBLICATION)
+    program = f"{preamble}\nfrom fedpace.cli.main import main\nmain()"
+    with (
+        (log_path or directory / "log").open("wb") as log_file,
+        subprocess.Popen(
+            [sys.executable, "-c", program, "serve", directory / "site"],
+            stderr=log_file,
+            env=os.environ | {"FEDPACE_WORKER_COUNT": str(worker_count)},
+        ) as node,
+    ):
+        try:
+            wait_until(lambda: node.poll() is not None or connection.is_node_ready("node1"), 60)
+            yield node, connection
+        finally:
+            node.kill()
+
+
+def test_node_serves_and_stops_cleanly_with_its_log_on_a_full_disk(tmp_path):
+    with run_node(tmp_path, log_path=Path("/dev/full")) as (node, connection):
+        RawDevice(connection).publish_update(create_payload())
+        node.terminate()
+        assert node.wait(TIMEOUT_SECONDS) == 0
+
+
+def test_truncated_log_line_does_not_corrupt_the_next(tmp_path):
+    with (tmp_path / "log").open("wb") as log_file:
+        subprocess.run([sys.executable, "-c", TRUNCATED_LOG_LINE], stderr=log_file, check=True)
+    assert (tmp_path / "log").read_text() == "trunc\ncomplete\n"
+
+
+@pytest.mark.parametrize("worker_count", [0, 1])
+def test_failed_accept_task_stops_the_node(tmp_path, worker_count):
+    with run_node(tmp_path, preamble=FAILING_ACCEPT_TASK, worker_count=worker_count) as (node, _):
+        assert node.returncode == 1
+    assert "task=accept failed: ZeroDivisionError" in (tmp_path / "log").read_text()
+
+
+def test_workers_start_on_a_python_without_memfd_create(tmp_path):
+    preamble = "import os; vars(os).pop('memfd_create', None)"
+    with run_node(tmp_path, preamble=preamble) as (_, connection):
+        RawDevice(connection).publish_update(create_payload())
+        assert RawDevice(connection).check_in()["version"] == 1
