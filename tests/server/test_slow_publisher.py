@@ -135,6 +135,7 @@ def create_standby_replica(coordinator, last_step_seconds):
         state=coordinator.state,
         clock=SimpleNamespace(get_time=lambda: 100.0),
         commit_record=commit_record,
+        run_read_barrier=lambda: asyncio.sleep(0),
         last_step_seconds=last_step_seconds,
     )
 

@@ -157,6 +157,7 @@ def start_cluster(
 ) -> None:
     """Start every node and etcd member on this machine. Ctrl-C stops them all."""
     from fedpace.deployment.launcher import LocalCluster
+    from fedpace.deployment.logs import ignore_standard_error_failures
     from fedpace.log.etcd.process import find_etcd
 
     if not directory.exists() or not any(directory.iterdir()):
@@ -167,6 +168,7 @@ def start_cluster(
     if nodes not in (None, node_count := len(cluster.connection.urls)):
         raise InputError(f"{directory} already holds {node_count} nodes, but --nodes is {nodes}")
     interrupt_on_sigterm()
+    ignore_standard_error_failures()
     typer.echo(f"Starting {node_count} nodes; logs are in {directory / 'logs'}")
     try:
         with cluster:

@@ -131,3 +131,23 @@ class FileAllocator:
             self._outstanding[file.name] = _Outstanding(file.number)
             self.unused_payload_number = file.number + 1
         return file
+
+
+class Reservation:
+    """The range of one extent, which a repetition of its failed write overwrites."""
+
+    def __init__(self) -> None:
+        self._range: tuple[OpenFile, int] | None = None
+
+    def get_range(
+        self, allocator: FileAllocator, kind: FileKind, length: int
+    ) -> tuple[OpenFile, int]:
+        # A file that its only holder has abandoned may never become writable again.
+        if self._range is None or (
+            self._range[0].is_abandoned and len(self._range[0].holders) == 1
+        ):
+            self._range = allocator.allocate_range(kind, length)
+        return self._range
+
+    def release_range(self) -> None:
+        self._range = None

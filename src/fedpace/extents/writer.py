@@ -12,7 +12,7 @@ from collections.abc import Coroutine, Sequence
 from typing import Any
 
 from fedpace.errors import FedpaceError, UnavailableError
-from fedpace.extents.allocation import FileAllocator, OpenFile
+from fedpace.extents.allocation import FileAllocator, OpenFile, Reservation
 from fedpace.extents.checksum import create_hasher
 from fedpace.extents.config import StorageConfig
 from fedpace.extents.copy_locations import CopyLocations
@@ -60,7 +60,11 @@ class ExtentWriter:
                 self._probe_times[name] = now + _PROBE_INTERVAL_SECONDS
                 self._start_task(self._probe_node(name))
 
-    async def append(self, kind: FileKind, parts: Sequence[ByteBuffer]) -> Extent:
+    async def append(
+        self, kind: FileKind, parts: Sequence[ByteBuffer], reservation: Reservation | None = None
+    ) -> Extent:
+        """Calls that share a `reservation` must have the same content and incarnation."""
+        reservation = reservation or Reservation()
         allocator = self.allocator
         if allocator is None:
             raise UnavailableError("this node has no writer incarnation yet")
@@ -68,7 +72,7 @@ class ExtentWriter:
         length = sum(map(len, views))
         tried_holders: set[str] = set()
         while True:
-            file, offset = allocator.allocate_range(kind, length)
+            file, offset = reservation.get_range(allocator, kind, length)
             checksum = None
             try:
                 checksum = await self._write_chunks(file, offset, views)
@@ -81,6 +85,7 @@ class ExtentWriter:
                 ):
                     raise
                 file.is_abandoned = True
+                reservation.release_range()
                 continue
             finally:
                 allocator.finish_range(file, offset, is_written=checksum is not None)

@@ -4,7 +4,7 @@ import asyncio
 
 from fedpace.aggregation.checkpoint import Checkpoint, decode_policy
 from fedpace.errors import CorruptionError
-from fedpace.extents.store import ExtentStore
+from fedpace.extents.retried_appends import ExtentAppender
 from fedpace.history.seal_index import ReadExtentFunction
 from fedpace.ledger.records import CompactForm, Extent, StoredWeights
 from fedpace.model.compact import round_weights
@@ -13,7 +13,7 @@ from fedpace.model.schema import ModelSchema, Vector
 
 
 async def write_weights(
-    store: ExtentStore, schema: ModelSchema, vector: Vector, rounding_tolerance: float = 0.0
+    store: ExtentAppender, schema: ModelSchema, vector: Vector, rounding_tolerance: float = 0.0
 ) -> StoredWeights:
     data = encode_vector(schema, vector)
     extent, compact = await asyncio.gather(

@@ -12,7 +12,7 @@ import msgspec
 import numpy as np
 
 from fedpace.extents.checksum import compute_checksum
-from fedpace.extents.store import ExtentStore
+from fedpace.extents.retried_appends import ExtentAppender
 from fedpace.history.reader import EncodedRecords
 from fedpace.history.seal_spans import encode_spans
 from fedpace.ledger.devices import DeviceCapture
@@ -92,7 +92,7 @@ def capture_seal_contents(state: LedgerState, records: EncodedRecords) -> SealCo
 
 
 async def write_seal(
-    contents: SealContents, policy_state: bytes | memoryview | None, store: ExtentStore
+    contents: SealContents, policy_state: bytes | memoryview | None, store: ExtentAppender
 ) -> Seal:
     """Make the contents durable. The seal counts only once a SealRecord or manifest names it.
 
@@ -132,7 +132,7 @@ async def write_seal(
 
 
 async def _write_device_blocks(
-    devices: DeviceCapture | None, store: ExtentStore
+    devices: DeviceCapture | None, store: ExtentAppender
 ) -> tuple[Extent, ...]:
     if devices is None:
         return ()
@@ -143,7 +143,7 @@ async def _write_device_blocks(
     return tuple(extents)
 
 
-async def _write_pages(entries: list[SealEntry], store: ExtentStore) -> tuple[SealPage, ...]:
+async def _write_pages(entries: list[SealEntry], store: ExtentAppender) -> tuple[SealPage, ...]:
     pages: list[SealPage] = []
     while selected := select_page_entries(entries):
         pages.append(build_page(selected, await store.append("ledger", [encode_value(selected)])))
@@ -151,7 +151,7 @@ async def _write_pages(entries: list[SealEntry], store: ExtentStore) -> tuple[Se
     return tuple(pages)
 
 
-async def _write_receipts(receipts: Rows, store: ExtentStore) -> tuple[Extent, BucketIndex]:
+async def _write_receipts(receipts: Rows, store: ExtentAppender) -> tuple[Extent, BucketIndex]:
     data, index = await asyncio.to_thread(_sort_into_buckets, receipts)
     # The final byte keeps the extent non-empty.
     return await store.append("ledger", [data, b"\0"] if len(receipts) else [b"\0"]), index

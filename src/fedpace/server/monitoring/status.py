@@ -53,6 +53,8 @@ class StatusCollector:
             problems += services.old_copy_guard.find_problems()
         if (failure := services.leadership.get_failure()) is not None:
             problems.append(Problem("publication_failing", failure))
+        for job, error in services.leadership.job_errors.items():
+            problems.append(Problem("maintenance_failing", f"{job}: {error}"))
         return NodeStatus(
             version=state.version,
             sequence=state.sequence,

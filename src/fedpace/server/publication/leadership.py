@@ -29,6 +29,7 @@ _POLICY_PAYLOAD_COUNT = 100
 _MAX_STALL_SECONDS = 30.0
 # After a failed attempt, a publisher reports for this long that another voter may take over.
 _FAILURE_MEMORY_SECONDS = 2.0
+_REPORTED_FAILURE_COUNT = 3  # In a row. An election can fail a job once or twice.
 
 _logger = structlog.get_logger()
 
@@ -39,6 +40,7 @@ class Leadership:
         self._failure_time = -_FAILURE_MEMORY_SECONDS
         # Why the last attempt to publish failed; None once the ledger has a newer version.
         self._failure: tuple[int, str] | None = None
+        self.job_errors: dict[str, str] = {}  # Of the jobs that keep failing, by name.
 
     def is_publisher(self) -> bool:
         return self._replica.state.publisher == self._replica.node_name
@@ -60,6 +62,7 @@ class Leadership:
                 if replica.state.publisher is None:
                     await replica.commit_record(ClaimRecord(replica.node_name, None))
                 elif not self.is_publisher():
+                    self._publisher.release_obsolete_results()
                     await self._watch_publisher()
                 elif wait_seconds > 0:
                     await replica.wait_for_change(min(wait_seconds, 1.0))
@@ -76,13 +79,18 @@ class Leadership:
         self, job: Callable[[], Awaitable[None]], *, retry_seconds: float
     ) -> NoReturn:
         """Call `job` several times a second whenever this node is the publisher."""
+        failure_count = 0
         while True:
             await asyncio.sleep(_POLL_SECONDS)
             try:
                 if self.is_publisher():
                     await job()
+                failure_count = 0
+                self.job_errors.pop(job.__name__, None)
             except FedpaceError as error:
                 _logger.warning("job failed", job=job.__name__, cause=str(error))
+                if (failure_count := failure_count + 1) >= _REPORTED_FAILURE_COUNT:
+                    self.job_errors[job.__name__] = str(error)
                 await asyncio.sleep(retry_seconds)
 
     def _get_seconds_until_due(self) -> float:
@@ -108,12 +116,18 @@ class Leadership:
             state, now = replica.state, time.monotonic()
             if (state.publisher, state.version) != (publisher, version):
                 return
-            if self._monitor.can_publish(publisher) or not self.can_publish():
+            # A node that reaches no other voter knows nothing, and could store no checkpoint.
+            is_cut_off = not self._is_majority_reachable()
+            if is_cut_off or self._monitor.can_publish(publisher) or not self.can_publish():
                 healthy_time = now
-            if self._get_seconds_until_due() > 0:
+            if is_cut_off or self._get_seconds_until_due() > 0:
                 stall_time = now + self._compute_stall_seconds()
-                if self._monitor.is_reachable(publisher) or not self._is_majority_reachable():
+                if self._monitor.is_reachable(publisher):
                     continue
+            if now > stall_time:
+                await replica.run_read_barrier()  # It may be this node's view that has stalled.
+                if replica.state.version != version:
+                    return
             is_stopped = self._monitor.is_stopped(publisher)
             takeover_seconds = base_seconds + (0 if is_stopped else extension_seconds)
             if now - healthy_time > takeover_seconds or now > stall_time:
@@ -122,5 +136,5 @@ class Leadership:
                 return
 
     def _is_majority_reachable(self) -> bool:
-        members = self._replica.state.members.values()
-        return sum(self._monitor.is_reachable(item.name) for item in members if item.is_voter) >= 2
+        voters = [item.name for item in self._replica.state.members.values() if item.is_voter]
+        return 2 * sum(map(self._monitor.is_reachable, voters)) >= len(voters)

@@ -8,6 +8,7 @@ checkpoint, and never builds on a state that the ledger did not accept.
 import asyncio
 import time
 from dataclasses import replace
+from typing import NamedTuple
 
 import numpy as np
 import structlog
@@ -16,6 +17,7 @@ from fedpace.aggregation.checkpoint import Checkpoint, SavedPolicy, decode_polic
 from fedpace.aggregation.selection import Selection, exclude_segments, select_updates
 from fedpace.aggregation.step import Publication, StepFailedError, finish_step, plan_step, skip_step
 from fedpace.errors import CorruptionError, UnavailableError
+from fedpace.extents.retried_appends import RetriedAppends
 from fedpace.extents.store import ExtentStore
 from fedpace.history.checkpoints import read_checkpoint, write_weights
 from fedpace.ledger.records import Extent, VersionEntry
@@ -29,17 +31,44 @@ from fedpace.server.replica.replica import Replica
 _logger = structlog.get_logger()
 
 
+class _Step(NamedTuple):
+    incarnation: int
+    selection: Selection
+    parent: Checkpoint
+    publication: Publication
+    appends: RetriedAppends
+
+
 class Publisher:
     def __init__(
         self, replica: Replica, store: ExtentStore, summation: Summation, missing: MissingSegments
     ) -> None:
         self._replica, self._store, self._summation = replica, store, summation
         self._last_published: tuple[VersionEntry, Checkpoint] | None = None
+        # Kept after a failed commit, so that a retry writes no second checkpoint.
+        self._step: _Step | None = None
         self._missing = missing
         self._sum_seconds = 0.0  # Of the last step.
 
     async def publish_version(self) -> None:
         """Resolve the pending updates in a new version, unless the ledger moves on first."""
+        self.release_obsolete_results()
+        self._step = self._step or await self._compute_step()
+        if self._step is not None:
+            await self._commit_step(self._step)
+            self._step = None
+
+    def release_obsolete_results(self) -> None:
+        """Free the uncommitted step and the cached checkpoint if the ledger has moved on."""
+        step, replica = self._step, self._replica
+        if step and not (
+            self._is_current(step.selection) and step.incarnation == replica.incarnation
+        ):
+            self._step = None
+        if self._last_published and self._last_published[0].version < replica.state.version:
+            self._last_published = None
+
+    async def _compute_step(self) -> _Step | None:
         replica = self._replica
         incarnation = replica.incarnation
         selection = select_updates(replica.state, replica.clock.get_time())
@@ -47,10 +76,14 @@ class Publisher:
         # step would delay the next version, and cause another takeover.
         step = await run_while(lambda: self._is_current(selection), self._run_step(selection))
         if step is None or not self._is_current(selection):
-            return
-        parent, publication = step
+            return None
         reach_failpoint("publication.after_sums")
+        return _Step(incarnation, selection, *step, RetriedAppends(self._store.writer))
 
+    async def _commit_step(self, step: _Step) -> None:
+        incarnation, selection, parent, publication, appends = step
+        replica = self._replica
+        appends.start_attempt()
         store_time = time.monotonic()
         schema, checkpoint = selection.schema, publication.checkpoint
         vectors = [checkpoint.training]
@@ -58,10 +91,8 @@ class Publisher:
             vectors.append(checkpoint.inference)
         tolerance = publication.rounding_tolerance
         weights, policy_state = await asyncio.gather(
-            asyncio.gather(
-                *(write_weights(self._store, schema, item, tolerance) for item in vectors)
-            ),
-            self._write_policy(checkpoint.policy),
+            asyncio.gather(*(write_weights(appends, schema, item, tolerance) for item in vectors)),
+            self._write_policy(appends, checkpoint.policy),
         )
         reach_failpoint("publication.after_checkpoint")
 
@@ -142,7 +173,9 @@ class Publisher:
             _logger.error("segments are unreadable", count=len(unreadable_sequences))
             self._missing.add_sequences(unreadable_sequences)
 
-    async def _write_policy(self, policy: SavedPolicy | None) -> Extent | None:
+    async def _write_policy(
+        self, appends: RetriedAppends, policy: SavedPolicy | None
+    ) -> Extent | None:
         if policy is None:
             return None
-        return await self._store.append("state", [encode_policy(policy)])
+        return await appends.append("state", [encode_policy(policy)])

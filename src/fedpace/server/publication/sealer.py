@@ -7,13 +7,15 @@ ledger's last seal.
 
 import asyncio
 import math
+from typing import NamedTuple
 
 import structlog
 
 from fedpace.errors import CorruptionError, UnavailableError
+from fedpace.extents.retried_appends import RetriedAppends
 from fedpace.extents.store import ExtentStore
 from fedpace.history.seal_index import open_seal_index
-from fedpace.history.sealing import build_manifest, capture_seal_contents, write_seal
+from fedpace.history.sealing import SealContents, build_manifest, capture_seal_contents, write_seal
 from fedpace.ledger.erasure_clock import get_erasure_interval
 from fedpace.ledger.records import SealRecord
 from fedpace.ledger.state import LedgerState
@@ -60,15 +62,33 @@ def compute_seal_threshold(state: LedgerState) -> int:
     )
 
 
+class _Draft(NamedTuple):
+    incarnation: int
+    contents: SealContents
+    policy_state: memoryview | None
+    appends: RetriedAppends
+
+
 class Sealer:
     def __init__(self, replica: Replica, store: ExtentStore, monitor: HeartbeatMonitor) -> None:
         self._replica, self._store, self._monitor = replica, store, monitor
+        # Kept after a failed commit, so that a retry writes no second set of files.
+        self._draft: _Draft | None = None
         self._trimmed_sequence = 0  # A lower bound: another voter may have trimmed further.
         self._last_seal_seconds = -math.inf  # Of this process's last seal, in ledger time.
 
     async def seal_if_due(self) -> None:
-        if not self._is_seal_due():
-            return
+        replica, draft = self._replica, self._draft
+        if draft is None or (draft.incarnation, draft.contents.previous_sequence) != (
+            replica.incarnation,
+            replica.state.seals[-1].sequence,
+        ):
+            draft = self._draft = await self._capture_draft() if self._is_seal_due() else None
+        if draft is not None:
+            await self._commit_draft(draft)
+            self._draft = None
+
+    async def _capture_draft(self) -> _Draft | None:
         replica, incarnation = self._replica, self._replica.incarnation
         contents = capture_seal_contents(replica.state, replica.get_unsealed_records())
         extent = contents.current_entry.policy_state
@@ -78,9 +98,14 @@ class Sealer:
             # A newer version deletes this policy state. The next call captures that version.
             await replica.run_read_barrier()
             if replica.state.get_current_entry().policy_state != extent:
-                return
+                return None
             raise
-        seal = await write_seal(contents, policy_state, self._store)
+        return _Draft(incarnation, contents, policy_state, RetriedAppends(self._store.writer))
+
+    async def _commit_draft(self, draft: _Draft) -> None:
+        replica, (incarnation, contents, policy_state, appends) = self._replica, draft
+        appends.start_attempt()
+        seal = await write_seal(contents, policy_state, appends)
         reach_failpoint("seal.after_files")
         if await replica.commit_record(SealRecord(replica.node_name, incarnation, seal)):
             self._last_seal_seconds = replica.clock.get_time()

@@ -19,6 +19,8 @@ _TIMEOUT_SECONDS = 1.5
 
 class Heartbeat(msgspec.Struct, frozen=True):
     can_publish: bool
+    # The publisher, if it is another node and its last heartbeat to the sender had `can_publish`.
+    healthy_publisher: str | None = None
 
 
 _HEARTBEAT = Call[None, Heartbeat]("heartbeat", None, Heartbeat)
@@ -34,7 +36,10 @@ class HeartbeatMonitor:
 
     def register_handler(self, peer_server: PeerServer, can_publish: Callable[[], bool]) -> None:
         async def answer_heartbeat(_: None) -> Heartbeat:
-            return Heartbeat(can_publish())
+            publisher = self._replica.state.publisher
+            heartbeat = self._heartbeats.get(publisher) if publisher else None
+            is_healthy = heartbeat is not None and heartbeat.can_publish
+            return Heartbeat(can_publish(), publisher if is_healthy else None)
 
         serve_call(peer_server, _HEARTBEAT, answer_heartbeat)
 
@@ -47,8 +52,10 @@ class HeartbeatMonitor:
         return name in self._stopped_names
 
     def can_publish(self, name: str) -> bool:
-        heartbeat = self._heartbeats.get(name, Heartbeat(can_publish=True))
-        return heartbeat is not None and heartbeat.can_publish
+        """Return the member's own answer, or if it is unreachable, that of the other voters."""
+        if (heartbeat := self._heartbeats.get(name, Heartbeat(can_publish=True))) is not None:
+            return heartbeat.can_publish
+        return any(item and item.healthy_publisher == name for item in self._heartbeats.values())
 
     async def run(self) -> NoReturn:
         probes: dict[str, asyncio.Task[None]] = {}
