@@ -1,4 +1,4 @@
-"""Release 0.1.0, taken from the repository's history."""
+"""The earlier releases, taken from the repository's history."""
 
 import contextlib
 import io
@@ -11,7 +11,7 @@ import pytest
 
 from fedpace.deployment.launcher import LocalCluster
 
-RELEASE_COMMIT = "101c4f5"
+RELEASE_COMMITS = {1: "101c4f5", 2: "c518c5e"}  # By format version.
 CREATE_INSTALLATION = """
 import pathlib, sys, numpy
 from tests.compatibility.create_fixture import SCHEMA
@@ -26,8 +26,8 @@ create_test_installation(
 
 
 class OldRelease:
-    def __init__(self, directory):
-        self.directory = directory
+    def __init__(self, directory, format_version):
+        self.directory, self.format_version = directory, format_version
         self.environment = {"PYTHONPATH": str(directory / "src")}
 
     def run_python(self, *arguments):
@@ -54,16 +54,17 @@ class OldRelease:
             cluster.stop_nodes(timeout_seconds=0)
 
 
-@pytest.fixture(scope="module")
-def old_release(tmp_path_factory):
+@pytest.fixture(scope="module", params=RELEASE_COMMITS, ids="format_{}".format)
+def old_release(request, tmp_path_factory):
+    commit = RELEASE_COMMITS[request.param]
     result = subprocess.run(
-        ["git", "archive", RELEASE_COMMIT, "src", "tests", "docs/clients.md", "clients"],
+        ["git", "archive", commit, "src", "tests", "docs/clients.md", "clients"],
         cwd=Path(__file__).parents[2],
         capture_output=True,
     )
     if result.returncode:
-        pytest.skip(f"release 0.1.0 (commit {RELEASE_COMMIT}) is not in this checkout's history")
+        pytest.skip(f"the release at commit={commit} is not in this checkout's history")
     directory = tmp_path_factory.mktemp("release")
     with tarfile.open(fileobj=io.BytesIO(result.stdout)) as archive:
         archive.extractall(directory, filter="data")
-    return OldRelease(directory)
+    return OldRelease(directory, request.param)

@@ -1,4 +1,4 @@
-"""A cluster of release 0.1.0 is upgraded one node at a time, while devices upload.
+"""A cluster of an earlier release is upgraded one node at a time, while devices upload.
 
 The old nodes and commands run the source of that release, taken from the repository's history.
 """
@@ -10,7 +10,6 @@ from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 
-from fedpace.policy.registry import resolve_name
 from fedpace.protocol.reasons import Reason, RefusedError
 from fedpace.server.publication.upgrader import MAX_FORMAT_VARIABLE
 from tests.support.installations import run_fedpace, send_request
@@ -18,6 +17,7 @@ from tests.support.traffic import call_admin, get_status, open_device, run_json,
 from tests.support.waiting import wait_until
 
 DEVICE_COUNT = 4
+ADDED_SETTINGS = {2: "retention.erase_after_days=30", 3: "policy.name=fedpace-3"}
 
 
 def restart_node(cluster, name, environment=None):
@@ -111,26 +111,27 @@ def test_cluster_upgrades_one_node_at_a_time_under_load(old_release, tmp_path):
             wait_for_seals(cluster)
 
         wait_until(lambda: have_equal_metadata(cluster))
-        old_metadata = get_metadata(cluster)
-        assert old_metadata.format_version == 1
+        assert get_metadata(cluster).format_version == old_release.format_version
         for status in run_json("status", tmp_path), get_old_status(old_release, tmp_path):
             assert all(status["nodes"].values())
         old_release.run_fedpace("verify", tmp_path)
-        arguments = "config", "set", tmp_path, "retention.erase_after_days=30", "--yes"
-        assert "needs format_version=2" in run_fedpace(*arguments, expected_status=1).stderr
+        for format_version, setting in ADDED_SETTINGS.items():
+            if format_version > old_release.format_version:
+                result = run_fedpace("config", "set", tmp_path, setting, "--yes", expected_status=1)
+                assert f"needs format_version={format_version}" in result.stderr
 
         with run_traffic(cluster.connection) as later_identities:
             restart_node(cluster, old_name)
-            wait_until(lambda: get_metadata(cluster).format_version == 2)
+            wait_until(lambda: get_metadata(cluster).format_version == 3)
             wait_for_seals(cluster)
         policy = get_metadata(cluster).settings.policy
-        assert policy.name == resolve_name(old_metadata.settings.policy).name
+        assert policy.name == "fedpace-3"
 
         cluster.stop_nodes([old_name])
         cluster.start_node(old_name, old_release.environment)
         assert wait_until(cluster.remove_exited_nodes) == {old_name: 1}
         last_line = cluster.get_log_path(old_name).read_text().splitlines()[-1]
-        assert "format_version=[2], but this release reads only 1" in last_line
+        assert "format_version=[3], but this release reads only 1" in last_line
 
         run_fedpace("pause", tmp_path, "--yes")
         statuses = []
@@ -145,9 +146,9 @@ def get_old_status(old_release, directory):
     return json.loads(old_release.run_fedpace("status", directory, "--json"))
 
 
-def test_limited_node_keeps_format_1_and_can_be_downgraded(old_release, tmp_path):
+def test_limited_node_keeps_its_format_and_can_be_downgraded(old_release, tmp_path):
     with old_release.start_cluster(tmp_path, 1) as cluster:
-        restart_node(cluster, "node1", {MAX_FORMAT_VARIABLE: "1"})
+        restart_node(cluster, "node1", {MAX_FORMAT_VARIABLE: str(old_release.format_version)})
         with run_traffic(cluster.connection):
             wait_for_seals(cluster)
         assert "upgrade_pending" in [item.code for item in get_status(cluster.connection).problems]

@@ -1,4 +1,4 @@
-"""Format 1 holds exactly what release 0.1.0 knows, and no reader ignores an unknown field."""
+"""A released format holds only what its release knows, and no reader ignores an unknown field."""
 
 import msgspec
 import numpy as np
@@ -9,7 +9,8 @@ from fedpace.errors import CorruptionError, InputError
 from fedpace.extents.runs import Span
 from fedpace.history.reader import History
 from fedpace.history.sealing import Root
-from fedpace.ledger import format_1, records
+from fedpace.ledger import format_1, format_2, records
+from fedpace.ledger.released_format import NotRepresentableError
 from fedpace.ledger.rows import convert_rows
 from fedpace.ledger.settings import Settings
 from fedpace.ledger.snapshot import SnapshotHeader, decode_snapshot, encode_snapshot
@@ -42,11 +43,14 @@ def test_every_stored_structure_refuses_unknown_fields():
     assert [name for name, config in configs.items() if not config.forbid_unknown_fields] == []
 
 
-@pytest.mark.parametrize("name", format_1.FIELD_NAMES)
-def test_structure_of_format_1_keeps_its_fields_and_added_ones_have_defaults(name):
+@pytest.mark.parametrize(
+    ("module", "name"),
+    [(module, name) for module in (format_1, format_2) for name in module.FIELD_NAMES],
+)
+def test_released_structure_keeps_its_fields_and_added_ones_have_defaults(module, name):
     fields, expected = (
         msgspec.structs.fields(STORED_TYPES[name]),
-        format_1.FIELD_NAMES[name].split(),
+        module.FIELD_NAMES[name].split(),
     )
     assert [field.name for field in fields if field.name in expected] == expected
     assert not any(field.required for field in fields if field.name not in expected)
@@ -84,20 +88,22 @@ def test_added_column_is_omitted_at_its_default_and_refused_otherwise():
     assert rows.tolist() == [(3.0, 1.0, 0)]
     assert format_1.remove_added_columns(rows, old_dtype).tolist() == [(3.0,)]
     rows["byte_count"] = 7
-    with pytest.raises(format_1.NotRepresentableError, match="byte_count"):
+    with pytest.raises(NotRepresentableError, match="byte_count"):
         format_1.remove_added_columns(rows, old_dtype)
 
 
-def test_snapshot_has_format_1_until_the_upgrade():
+def test_snapshot_keeps_its_format_until_the_upgrade():
     coordinator = MemoryCoordinator(format_version=1)
     coordinator.upload_updates(("first", 0, 1.0))
     coordinator.publish_version()
     coordinator.upload_updates(("second", 1, 1.0))
-    for expected_format in (1, 2):
+    for expected_format in (1, 2, 3):
+        if expected_format > 1:
+            record = upgrader.build_upgrade_record(coordinator.state.metadata, expected_format)
+            assert coordinator.apply_record(record)
         parts = encode_snapshot(coordinator.state)
         assert parts[0][8] == coordinator.state.metadata.format_version == expected_format
         assert encode_snapshot(decode_snapshot(b"".join(parts))) == parts
-        assert coordinator.apply_record(upgrader.build_upgrade_record(coordinator.state.metadata))
 
 
 def test_upgrade_is_void_after_a_change_of_members():
@@ -109,14 +115,17 @@ def test_upgrade_is_void_after_a_change_of_members():
     assert coordinator.state.metadata.format_version == 1
 
 
-def test_upgrade_replaces_the_policy_and_keeps_the_served_model():
+@pytest.mark.parametrize("format_version", [1, 2])
+def test_upgrade_replaces_the_policy_and_keeps_the_served_model(format_version):
     settings = Settings(policy=PolicySpec("fedpace", {"target_update_count": 64}))
-    coordinator = MemoryCoordinator(settings.resolve_defaults(1), format_version=1)
+    coordinator = MemoryCoordinator(
+        settings.resolve_defaults(format_version), format_version=format_version
+    )
     coordinator.upload_updates(("first", 0, 1.0))
     coordinator.publish_version()
     metadata = coordinator.state.metadata
     served_weights = metadata.inference
     assert coordinator.apply_record(upgrader.build_upgrade_record(metadata))
-    assert (metadata.settings.policy.name, metadata.inference) == ("fedpace-2", served_weights)
+    assert (metadata.settings.policy.name, metadata.inference) == ("fedpace-3", served_weights)
     assert metadata.settings.policy.options["target_update_count"] == 64
     assert metadata.settings == metadata.settings.resolve_defaults()

@@ -4,14 +4,10 @@ A field or column that they do not list was added later. Its default must mean w
 format 1 omits it while it has that default, and cannot represent any other value.
 """
 
-import functools
-from typing import Any, NamedTuple
-
-import msgspec
 import numpy as np
 
+from fedpace.ledger.released_format import NotRepresentableError, ReleasedFormat
 from fedpace.ledger.rows import Rows, convert_rows, get_column_default
-from fedpace.policy.interface import PolicySpec
 
 # By class name. A structure that is absent and is no record, such as a peer message, is not
 # converted: stored data can reach it only through an added field.
@@ -106,28 +102,7 @@ UPDATE_DTYPE = np.dtype(
         ("encoding", "u1"),
     ]
 )
-_BUILT_IN_POLICY_NAMES = ("fedpace", "fedbuff", "fedasync")
-_CONTAINER_TYPES = (msgspec.Struct, list, tuple, dict)
-
-
-class NotRepresentableError(Exception):
-    """The message names the record, field or column that format 1 lacks."""
-
-
-class _Layout(NamedTuple):
-    field_names: list[str]
-    added_defaults: dict[str, Any]
-
-
-def convert_value(value: Any) -> Any:
-    """Return `value` in a form that encodes to the MessagePack or JSON of release 0.1.0."""
-    if not isinstance(value, _CONTAINER_TYPES):
-        return value
-    if isinstance(value, msgspec.Struct):
-        return _convert_struct(value)
-    if isinstance(value, dict):
-        return {key: convert_value(item) for key, item in value.items()}
-    return [convert_value(item) for item in value]
+FORMAT = ReleasedFormat(FIELD_NAMES, ("fedpace", "fedbuff", "fedasync"))
 
 
 def remove_added_columns(rows: Rows, dtype: np.dtype[np.void]) -> Rows:
@@ -136,36 +111,3 @@ def remove_added_columns(rows: Rows, dtype: np.dtype[np.void]) -> Rows:
         if np.any(rows[name] != get_column_default(name)):
             raise NotRepresentableError(f"the column {name}")
     return convert_rows(rows, dtype)
-
-
-def _convert_struct(value: msgspec.Struct) -> Any:
-    config, type_name = value.__struct_config__, type(value).__name__
-    if type_name not in FIELD_NAMES:
-        if config.tag is not None:
-            raise NotRepresentableError(f"a record of type={config.tag!r}")
-        return value
-    layout = _get_layout(type(value))
-    for name, default in layout.added_defaults.items():
-        if (item := getattr(value, name)) != default:
-            raise NotRepresentableError(f"{name}={item!r:.100}")
-    if isinstance(value, PolicySpec) and not (
-        ":" in value.name or value.name in _BUILT_IN_POLICY_NAMES
-    ):
-        raise NotRepresentableError(f"policy.name={value.name!r}")
-    fields = {name: convert_value(getattr(value, name)) for name in layout.field_names}
-    if config.array_like:
-        return list(fields.values())
-    return fields if config.tag is None else {config.tag_field: config.tag, **fields}
-
-
-@functools.cache
-def _get_layout(struct_type: type[msgspec.Struct]) -> _Layout:
-    field_names = FIELD_NAMES[struct_type.__name__].split()
-    added_defaults = {
-        field.name: (
-            field.default if field.default_factory is msgspec.NODEFAULT else field.default_factory()
-        )
-        for field in msgspec.structs.fields(struct_type)
-        if field.name not in field_names
-    }
-    return _Layout(field_names, added_defaults)

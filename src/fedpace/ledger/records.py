@@ -4,21 +4,24 @@ Appends are unconditional and may be repeated after a timeout. Each record there
 the state machine needs to decide whether it is still valid; an invalid record changes nothing.
 
 A field or record type that `fedpace.ledger.format_1` does not list may be used only once
-`Metadata.format_version` is 2. Every stored structure refuses unknown fields.
+`Metadata.format_version` is 2, and one that `format_2` does not list only once it is 3. Every
+stored structure refuses unknown fields.
 """
 
+import contextlib
 import enum
 from typing import NamedTuple, TypeVar
 
 import msgspec
 
 from fedpace.errors import CorruptionError, InputError
-from fedpace.ledger import format_1
+from fedpace.ledger import format_1, format_2
+from fedpace.ledger.released_format import NotRepresentableError
 from fedpace.ledger.settings import Settings
 from fedpace.policy.interface import Pace
 
 # The latest format. The first byte of each stored value is the format that its reader needs.
-FORMAT_VERSION = 2
+FORMAT_VERSION = 3
 ALL_NODES = "*"
 VOTER_COUNT = 3
 LOSS_NAME = "loss"  # The key of `EvaluationRecord.scores` that decides.
@@ -307,9 +310,9 @@ class SettingsRecord(TimedRecord, frozen=True, tag="settings"):
 
 
 class UpgradeRecord(SettingsRecord, frozen=True, kw_only=True, tag="upgrade"):
-    """Raises the format version, and with it may replace the policy. Format 1 cannot represent it.
+    """Raises the format version, and with it may replace the policy. It is stored in that format.
 
-    A node of release 0.1.0 therefore stops at this record, or at any snapshot after it.
+    A node of an earlier release therefore stops at this record, or at any snapshot after it.
     """
 
     format_version: int
@@ -475,16 +478,17 @@ Record = (
 )
 
 _FORMAT_PREFIXES = {version: bytes([version]) for version in range(1, FORMAT_VERSION + 1)}
+_RELEASED_FORMATS = {1: format_1.FORMAT, 2: format_2.FORMAT}
 _ENCODER = msgspec.msgpack.Encoder()
 _RECORD_DECODER: msgspec.msgpack.Decoder[Record] = msgspec.msgpack.Decoder(Record)
 
 
 def convert_to_oldest_format(value: object) -> tuple[int, object]:
     """Return the oldest format that represents `value`, and its form for MessagePack or JSON."""
-    try:
-        return 1, format_1.convert_value(value)
-    except format_1.NotRepresentableError:
-        return FORMAT_VERSION, value
+    for format_version, released_format in _RELEASED_FORMATS.items():
+        with contextlib.suppress(NotRepresentableError):
+            return format_version, released_format.convert_value(value)
+    return FORMAT_VERSION, value
 
 
 def encode_value(value: object, format_version: int | None = None) -> bytes:
@@ -495,21 +499,23 @@ def encode_value(value: object, format_version: int | None = None) -> bytes:
     """
     if format_version is None:
         format_version, value = convert_to_oldest_format(value)
-    elif format_version == 1:
+    elif format_version in _RELEASED_FORMATS:
         try:
-            value = format_1.convert_value(value)
-        except format_1.NotRepresentableError as error:
+            value = _RELEASED_FORMATS[format_version].convert_value(value)
+        except NotRepresentableError as error:
             raise InputError(
-                f"{error} needs format_version={FORMAT_VERSION}, but the installation has "
-                "format_version=1 until every member runs this release"
+                f"{error} needs format_version={convert_to_oldest_format(value)[0]}, but the "
+                f"installation has format_version={format_version} until every member runs this "
+                "release"
             ) from None
     return _FORMAT_PREFIXES[format_version] + _ENCODER.encode(value)
 
 
 def encode_record(record: Record, format_version: int) -> bytes:
     """Return the form in which a log of `format_version` holds `record`, or raise InputError."""
-    is_upgrade = isinstance(record, UpgradeRecord)
-    return encode_value(record, FORMAT_VERSION if is_upgrade else format_version)
+    if isinstance(record, UpgradeRecord):
+        format_version = record.format_version
+    return encode_value(record, format_version)
 
 
 def decode_value(data: bytes | memoryview, value_type: type[_Value]) -> _Value:

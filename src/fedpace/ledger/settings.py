@@ -8,7 +8,7 @@ import msgspec
 
 from fedpace.ledger.scheduling_settings import SchedulingSettings
 from fedpace.policy.interface import Pace, PolicySpec
-from fedpace.policy.registry import resolve_options
+from fedpace.policy.registry import LATEST_FORMAT_VERSION, resolve_options
 from fedpace.policy.resumption import is_resumable_change
 
 _Positive = Annotated[float, msgspec.Meta(gt=0, le=sys.float_info.max)]
@@ -84,11 +84,13 @@ class Settings(_Section, frozen=True):
                 f"maximum_interval_seconds={self.maximum_interval_seconds}"
             )
 
-    def resolve_defaults(self, format_version: int = 2) -> "Settings":
+    def resolve_defaults(self, format_version: int = LATEST_FORMAT_VERSION) -> "Settings":
         """Return the settings as the ledger logs them, with every policy option spelled out."""
         return msgspec.structs.replace(self, policy=resolve_options(self.policy, format_version))
 
-    def list_irreversible_effects(self, changed: "Settings", format_version: int = 2) -> list[str]:
+    def list_irreversible_effects(
+        self, changed: "Settings", format_version: int = LATEST_FORMAT_VERSION
+    ) -> list[str]:
         """Describe what replacing these settings with `changed` destroys."""
         effects, prune_count = [], changed.retention.prune_after_versions
         # Pruning waits for an archive, so without it the same setting deletes the only copies.
@@ -110,8 +112,8 @@ class Settings(_Section, frozen=True):
                 f"Updates more than {changed.max_staleness} versions stale will be rejected, "
                 "including acknowledged ones."
             )
-        if changed.policy != self.policy and not (
-            format_version >= 2 and is_resumable_change(self.policy, changed.policy)
+        if changed.policy != self.policy and not is_resumable_change(
+            self.policy, changed.policy, format_version
         ):
             effects.append("The policy's state will be discarded; the served model is kept.")
         return effects

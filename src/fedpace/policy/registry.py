@@ -11,27 +11,30 @@ from fedpace.policy.fedbuff import FedBuff
 from fedpace.policy.interface import Policy, PolicySpec
 from fedpace.policy.legacy.policy import LegacyPolicy
 
-# By the name that the ledger logs. Only format 1 logs _DEFAULT_ALIAS.
-_DEFAULT_ALIAS, _DEFAULT_NAME = "fedpace", "fedpace-2"
+_DEFAULT_ALIAS = "fedpace"
+# The name under which a ledger of each format logs the default policy.
+DEFAULT_NAMES = {1: _DEFAULT_ALIAS, 2: "fedpace-2", 3: "fedpace-3"}
+LATEST_FORMAT_VERSION = max(DEFAULT_NAMES)
 BUILT_IN_POLICIES: dict[str, type[Policy]] = {
-    _DEFAULT_ALIAS: LegacyPolicy,
-    _DEFAULT_NAME: DefaultPolicy,
+    DEFAULT_NAMES[1]: LegacyPolicy,
+    DEFAULT_NAMES[2]: DefaultPolicy,
+    DEFAULT_NAMES[3]: DefaultPolicy,
     "fedbuff": FedBuff,
     "fedasync": FedAsync,
 }
 
 
-def resolve_name(spec: PolicySpec, format_version: int = 2) -> PolicySpec:
+def resolve_name(spec: PolicySpec, format_version: int = LATEST_FORMAT_VERSION) -> PolicySpec:
     """Return `spec` under its name in a ledger of `format_version`.
 
-    The default policy of release 0.1.0 has the same options as its successor.
+    The default policies of all releases have the same options.
     """
-    if spec.name == _DEFAULT_ALIAS and format_version >= 2:
-        return PolicySpec(_DEFAULT_NAME, spec.options)
+    if spec.name == _DEFAULT_ALIAS:
+        return PolicySpec(DEFAULT_NAMES[format_version], spec.options)
     return spec
 
 
-def create_policy(spec: PolicySpec, format_version: int = 2) -> Policy:
+def create_policy(spec: PolicySpec, format_version: int = LATEST_FORMAT_VERSION) -> Policy:
     """Return the policy, or raise InputError for an unknown name or an invalid option."""
     spec = resolve_name(spec, format_version)
     try:
@@ -54,7 +57,7 @@ def create_policy(spec: PolicySpec, format_version: int = 2) -> Policy:
     )
 
 
-def resolve_options(spec: PolicySpec, format_version: int = 2) -> PolicySpec:
+def resolve_options(spec: PolicySpec, format_version: int = LATEST_FORMAT_VERSION) -> PolicySpec:
     """Return `spec` with a built-in policy's defaults, which later releases may then change."""
     spec = resolve_name(spec, format_version)
     if spec.name not in BUILT_IN_POLICIES:

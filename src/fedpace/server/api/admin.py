@@ -77,8 +77,8 @@ class AdminApi:
             metadata = self._replica.state.metadata
             pace: Pace | None = validate_settings(record.settings, metadata.format_version)
             validate_data_cap(record.settings, metadata.schema)
-            if metadata.format_version >= 2 and is_resumable_change(
-                metadata.settings.policy, record.settings.policy
+            if is_resumable_change(
+                metadata.settings.policy, record.settings.policy, metadata.format_version
             ):
                 pace = None  # The pace that the policy has learned stays in force.
             record = msgspec.structs.replace(

@@ -4,6 +4,7 @@ A member of release 0.1.0 has no handler for the query, so it counts as one that
 """
 
 import asyncio
+import copy
 import os
 
 import msgspec
@@ -12,7 +13,7 @@ import structlog
 from fedpace.errors import InputError
 from fedpace.ledger.records import FORMAT_VERSION, UpgradeRecord
 from fedpace.ledger.state import Metadata
-from fedpace.policy.registry import resolve_name
+from fedpace.policy.registry import DEFAULT_NAMES
 from fedpace.server.replica.broadcast import Broadcast
 from fedpace.server.replica.replica import Replica
 from fedpace.server.settings_check import validate_policy
@@ -24,14 +25,15 @@ _RETRY_SECONDS = 1.0
 _logger = structlog.get_logger()
 
 
-def build_upgrade_record(metadata: Metadata) -> UpgradeRecord:
+def build_upgrade_record(metadata: Metadata, format_version: int = FORMAT_VERSION) -> UpgradeRecord:
     """Return the record that raises the format, and replaces a superseded default policy."""
     settings, initial_pace = metadata.settings, None
-    if (policy := resolve_name(settings.policy)) != settings.policy:
-        settings = msgspec.structs.replace(settings, policy=policy).resolve_defaults()
-        initial_pace = validate_policy(settings.policy)
+    if settings.policy.name == DEFAULT_NAMES[metadata.format_version]:
+        policy = msgspec.structs.replace(settings.policy, name=DEFAULT_NAMES[format_version])
+        settings = msgspec.structs.replace(settings, policy=policy).resolve_defaults(format_version)
+        initial_pace = validate_policy(settings.policy, format_version)
     return UpgradeRecord(
-        metadata.control_epoch, settings, initial_pace, format_version=FORMAT_VERSION
+        metadata.control_epoch, settings, initial_pace, format_version=format_version
     )
 
 
@@ -49,17 +51,20 @@ class Upgrader:
         if state.format_version >= FORMAT_VERSION:
             return
         # A change of the members after this line raises `control_epoch`, which voids the record.
-        record = build_upgrade_record(state.metadata)
+        metadata = copy.copy(state.metadata)
         answers = await self._query_formats(FORMAT_VERSION)
         names = sorted(name for name, answer in answers.items() if (answer or 1) < FORMAT_VERSION)
-        if names:
+        supported_version = min(FORMAT_VERSION, *(answer or 1 for answer in answers.values()))
+        if supported_version <= metadata.format_version:
             if names != self._waiting_names:
                 _logger.info("format upgrade waits for members", names=names)
             self._waiting_names = names
             await asyncio.sleep(_RETRY_SECONDS)
-        elif await self._replica.commit_record(record):
+            return
+        record = build_upgrade_record(metadata, supported_version)
+        if await self._replica.commit_record(record):
             _logger.info(
-                "upgraded", format_version=FORMAT_VERSION, policy=record.settings.policy.name
+                "upgraded", format_version=supported_version, policy=record.settings.policy.name
             )
 
     async def _announce_format(self, _: int) -> int:
