@@ -11,10 +11,9 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fedpace.model.arithmetic import Float64Array, compute_dot, compute_norm, sum_values
-from fedpace.model.schema import Vector
+from fedpace.model.arithmetic import Float64Array, compute_dot, sum_values
 from fedpace.policy.default.recent import append_recent, compute_quantiles
-from fedpace.policy.interface import StepContext, UpdateBatch
+from fedpace.policy.interface import UpdateBatch
 
 # The discount is 1/2 at this share of the schedule's age plus _AGE_OFFSET versions.
 _RECENT_AGE_SHARE, _AGE_OFFSET = 0.4, 30
@@ -59,7 +58,7 @@ def initialize_weighting() -> WeightingState:
 
 
 def compute_weighting(
-    state: WeightingState, context: StepContext, batch: UpdateBatch, schedule_age: float
+    state: WeightingState, batch: UpdateBatch, schedule_age: float, weight_norm: float
 ) -> Weighting:
     """`schedule_age` is the number of versions over which the model has been settling."""
     # The noise of a partial job falls with the square root of its work.
@@ -71,7 +70,7 @@ def compute_weighting(
     discount = compute_discount(batch, schedule_age)
     shares = _compute_participation(gaps, batch) * discount
     limits = typical_norm * (1 + _CLIP_RATIO * np.square(np.square(discount)))
-    abnormal_norm = _compute_abnormal_norm(len(recent_norms), typical_norm, context.parameters)
+    abnormal_norm = _compute_abnormal_norm(len(recent_norms), typical_norm, weight_norm)
     clipping = np.where(norms > abnormal_norm, 0.0, limits / np.maximum(norms, limits))
 
     # Dividing by the version's own total would cancel the discount when all of it is stale.
@@ -115,9 +114,9 @@ def _compute_participation(gaps: Float64Array, batch: UpdateBatch) -> Float64Arr
     return np.sqrt(np.where(np.isnan(ratios), _FIRST_GAP_RATIO, ratios))
 
 
-def _compute_abnormal_norm(norm_count: int, typical_norm: float, parameters: Vector) -> float:
+def _compute_abnormal_norm(norm_count: int, typical_norm: float, weight_norm: float) -> float:
     """Faulty firmware sends weights or garbage. Clipped, those would keep pushing one way."""
-    weight_limit = _ABNORMAL_WEIGHT_SHARE * compute_norm(parameters)
+    weight_limit = _ABNORMAL_WEIGHT_SHARE * weight_norm
     if norm_count < _MIN_MEDIAN_COUNT:
         return weight_limit  # The first update would be its own median.
     return max(_ABNORMAL_RATIO * typical_norm, weight_limit)

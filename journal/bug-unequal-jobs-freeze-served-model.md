@@ -1,0 +1,11 @@
+# Unequal dataset sizes froze the served model
+
+**Found by** an independent tester (a model), model.
+
+**Symptom.** Devices trained one epoch on 16 to 1,024 rows. Version 0 was still served after 4,622 versions.
+
+**Cause.** The policy took a long upper tail of the first updates' norms for diverging local training. A stable job's norm also grows with its sample count. The hold ended only after a 15% fall of the loss, which this start could not reach.
+
+**Fix.** `fedpace-3` divides each norm by the square root of the job's sample count before that test.
+
+**Test.** `test_unequal_dataset_sizes_are_not_divergence` in `tests/policy/properties/test_tensor_scales.py`.

@@ -1,0 +1,70 @@
+"""The blocks and the size of the values that devices train.
+
+Frozen tensors have no part in either, so their number, shapes and units do not affect learning.
+"""
+
+import math
+from functools import lru_cache
+from itertools import compress
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedpace.model.arithmetic import compute_norm
+from fedpace.model.schema import Shape, Vector, split_tensors
+from fedpace.policy.blocks import Block, create_blocks
+from fedpace.policy.default import curvature
+from fedpace.policy.default.eigenbasis import select_basis_sizes
+
+# Of the median magnitude. That is four standard deviations of normally distributed weights.
+_MAX_MAGNITUDE_RATIO = 6.0
+
+
+class Layout(NamedTuple):
+    blocks: tuple[Block, ...]  # Their indexes refer to all parameters.
+    basis_sizes: tuple[tuple[int, int], ...]
+    value_count: int
+
+
+@lru_cache(maxsize=4)
+def create_layout(shapes: tuple[Shape, ...], is_trained: tuple[bool, ...]) -> Layout:
+    """`is_trained` has one entry per tensor."""
+    trained_shapes = tuple(compress(shapes, is_trained))
+    if not trained_shapes:
+        return Layout((), (), 0)
+    indexes = np.flatnonzero(np.repeat(is_trained, list(map(math.prod, shapes))))
+    blocks = tuple(indexes[block] for block in create_blocks(trained_shapes))
+    return Layout(blocks, select_basis_sizes(trained_shapes), len(indexes))
+
+
+def find_updated_tensors(shapes: tuple[Shape, ...], update: Vector) -> NDArray[np.bool_]:
+    return np.array([tensor.any() for tensor in split_tensors(update, shapes)], np.bool_)
+
+
+def initialize_blocks(layout: Layout) -> tuple[curvature.BlockState, ...]:
+    shapes = (block.shape for block in layout.blocks)
+    return tuple(map(curvature.initialize_block, shapes, layout.basis_sizes))
+
+
+def transfer_blocks(
+    states: tuple[curvature.BlockState, ...], previous: Layout, layout: Layout
+) -> tuple[curvature.BlockState, ...]:
+    """Return a state for each block of `layout`: that of `states` if `previous` has the block."""
+    known_states = dict(zip(_list_block_keys(previous), states, strict=True))
+    pairs = zip(_list_block_keys(layout), initialize_blocks(layout), strict=True)
+    return tuple(known_states.get(key, initial_state) for key, initial_state in pairs)
+
+
+def _list_block_keys(layout: Layout) -> list[tuple[int, ...]]:
+    pairs = zip(layout.blocks, layout.basis_sizes, strict=True)
+    return [(block[0, 0], block[-1, -1], *block.shape, *sizes) for block, sizes in pairs]
+
+
+def compute_weight_size(values: Vector) -> float:
+    """Return the root mean square of `values`, which a minority in other units cannot dominate."""
+    if not len(values):
+        return 0.0
+    magnitudes, middle = np.abs(values, dtype=np.float64), len(values) // 2
+    limit = _MAX_MAGNITUDE_RATIO * np.partition(magnitudes, middle)[middle]
+    return compute_norm(np.minimum(magnitudes, limit)) / math.sqrt(len(values))
