@@ -24,7 +24,7 @@ LAYOUTS = {
 def create_driver(shapes, scale=1.0, **options):
     size = sum(map(math.prod, shapes))
     parameters = scale * np.random.default_rng(0).normal(size=size)
-    return PolicyDriver("fedpace", parameters, shapes=shapes, **options)
+    return PolicyDriver("fedpace-3", parameters, shapes=shapes, **options)
 
 
 def check_finite(driver, result):

@@ -6,6 +6,7 @@ import msgspec
 
 from fedpace.errors import InputError
 from fedpace.policy.default.policy import DefaultPolicy
+from fedpace.policy.default.policy_2 import DefaultPolicy2
 from fedpace.policy.fedasync import FedAsync
 from fedpace.policy.fedbuff import FedBuff
 from fedpace.policy.interface import Policy, PolicySpec
@@ -17,7 +18,7 @@ DEFAULT_NAMES = {1: _DEFAULT_ALIAS, 2: "fedpace-2", 3: "fedpace-3"}
 LATEST_FORMAT_VERSION = max(DEFAULT_NAMES)
 BUILT_IN_POLICIES: dict[str, type[Policy]] = {
     DEFAULT_NAMES[1]: LegacyPolicy,
-    DEFAULT_NAMES[2]: DefaultPolicy,
+    DEFAULT_NAMES[2]: DefaultPolicy2,
     DEFAULT_NAMES[3]: DefaultPolicy,
     "fedbuff": FedBuff,
     "fedasync": FedAsync,

@@ -24,7 +24,7 @@ def train_tensors(seed, *, frozen_shape=None, frozen_scale=0.0, bias_offset=0.0)
     shapes = list(map(np.shape, tensors))
     is_trained = np.repeat(flags, list(map(math.prod, shapes)))
     parameters = np.concatenate(list(map(np.ravel, tensors)))
-    driver = PolicyDriver("fedpace", parameters, shapes=shapes, untrained_start=True)
+    driver = PolicyDriver("fedpace-3", parameters, shapes=shapes, untrained_start=True)
     errors = [0.1 * generator.normal(size=is_trained.sum())]
     optimum = driver.parameters[is_trained] - errors[0]
     for _ in range(30):
