@@ -18,6 +18,10 @@ from fedpace.policy.history import sum_base_offsets
 from fedpace.policy.interface import PolicyState, StepContext, StepResult, UpdateBatch
 
 _FALLBACK_KEY = "model.fallback"
+# Replay compares the encoded state, so these keys and parts come first, in this order.
+_STORAGE_ORDER = (
+    f"model.start {_FALLBACK_KEY} model weighting signals rate progress reversal pacing schedule"
+)
 
 
 class GuardState(NamedTuple):
@@ -98,10 +102,16 @@ class DefaultPolicy2(PolicyOptions, frozen=True):
         entries, pace = timing.advance_timing(state, context, batch, mean, self)
         pace = msgspec.structs.replace(pace, is_model_held=is_held)
         entries |= replace(saved, weighting=factors.state).store() | guard.store()
-        entries |= optimizer.advance_snapshots(state, context)
+        entries = _sort_entries(entries) | optimizer.advance_snapshots(state, context)
         if is_held:
             return StepResult(entries, parameters, pace, guard.fallback, 0.0)
         return StepResult(entries, parameters, pace, saved.model.average, share)
+
+
+def _sort_entries(state: PolicyState) -> PolicyState:
+    ranks = {name: rank for rank, name in enumerate(_STORAGE_ORDER.split())}
+    keys = sorted(state, key=lambda key: ranks.get(key, ranks.get(key.split(".")[0], len(ranks))))
+    return {key: state[key] for key in keys}
 
 
 def _create_full_layout(context: StepContext) -> Layout:
