@@ -21,6 +21,7 @@ from tests.faults.injection.isolation import UNSHARE_COMMAND, is_isolation_avail
 from tests.faults.report import Report, format_report
 from tests.faults.scenario import run_scenario
 from tests.faults.suite import DEFAULT_SCENARIOS, ROTATING_SCENARIOS, SCENARIOS
+from tests.support.watchdog import kill_process_tree
 
 _CORES = sorted(os.sched_getaffinity(0))
 _CORES_PER_JOB = 3
@@ -76,10 +77,7 @@ def run_in_subprocess(
         try:
             process.wait(_OVERHEAD_SECONDS + (1 + _OVERHEAD_RATIO) * seconds)
         except subprocess.TimeoutExpired:
-            root = psutil.Process(process.pid)
-            for member in [root, *root.children(recursive=True)]:
-                with contextlib.suppress(psutil.NoSuchProcess):
-                    member.kill()
+            kill_process_tree(psutil.Process(process.pid))
     if process.returncode:
         print(
             f"{name}: VIOLATION ended with code {process.returncode}; see {directory}", flush=True

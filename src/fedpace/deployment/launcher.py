@@ -83,7 +83,7 @@ class LocalCluster:
                 start_new_session=True,  # Ctrl-C reaches only the launcher.
             )
 
-    def kill_node(self, name: str) -> None:
+    def kill_node(self, name: str, timeout_seconds: float = 120.0) -> None:
         """Send SIGKILL to the node and its etcd member, and wait until both have exited."""
         if (process := self.processes.pop(name, None)) is None:
             return
@@ -95,10 +95,12 @@ class LocalCluster:
         for child in children:
             with contextlib.suppress(psutil.NoSuchProcess):
                 child.kill()
+        deadline = time.monotonic() + timeout_seconds
+        while process.poll() is None or not all(map(has_terminated, children)):
+            if time.monotonic() > deadline:
+                raise self._create_error(name, f"has processes {timeout_seconds:g} s after SIGKILL")
+            time.sleep(0.01)
         process.communicate()
-        for child in children:
-            while not has_terminated(child):
-                time.sleep(0.01)
 
     def stop_nodes(self, names: Iterable[str] | None = None, timeout_seconds: float = 30.0) -> None:
         """Let the nodes (default: all) drain after SIGTERM, and kill them at the timeout."""

@@ -99,7 +99,8 @@ async def test_database_stays_bounded_and_recovers_from_quota(new_cluster: EtcdC
     await cluster.initialize_log(TEST_QUOTA_BYTES=str(quota_bytes))
     voter = cluster.voters["node1"]
 
-    # Barriers create no revision.
+    # Barriers create no revision. The first one makes the voter apply the initialization.
+    await keyspace.read_head(cluster.gateway, voter)
     revision = (await membership.read_member_status(cluster.gateway, voter)).header.revision
     for _ in range(20):
         await keyspace.read_head(cluster.gateway, voter)
