@@ -55,6 +55,11 @@ class TimelineDriver:
         )
         assert self.coordinator.apply_record(record)
 
+    def evaluate_version(self, loss):
+        entry = self.state.get_current_entry()
+        record = records.EvaluationRecord(entry.version, entry.inference, {"loss": loss}, True)
+        assert self.coordinator.apply_record(record)
+
     def roll_back(self, version):
         record = self.coordinator.prepare_rollback(self.state.versions[version])
         assert self.coordinator.apply_record(record)

@@ -30,6 +30,13 @@ def list_current_periods(timeline: Timeline) -> list[Period]:
     return [item for item in timeline.periods if item.restart_version == timeline.restart_version]
 
 
+def list_hook_periods(timeline: Timeline) -> list[Period]:
+    """Return the current periods since the hook was changed. Each hook has its own scale."""
+    changes = (item.version for item in timeline.events if "evaluation.hook:" in item.description)
+    change_version = max(changes, default=-1)
+    return [item for item in list_current_periods(timeline) if item.first_version > change_version]
+
+
 def compute_smoothing_count(losses: Iterable[LossSum | None]) -> int:
     lower, upper = _SMOOTHING_COUNT_RANGE
     return min(max(sum(loss.count for loss in losses if loss) // 10, lower), upper)

@@ -9,24 +9,28 @@ import math
 from collections.abc import Sequence
 from typing import NamedTuple
 
-import numpy as np
-
-from fedpace.ledger.timeline.periods import merge_periods
-from fedpace.ledger.timeline.state import LossSum, Period
+from fedpace.ledger.timeline.state import Period
 from fedpace.protocol.quality_status import LossSource, Trend
+from fedpace.server.monitoring.loss_changes import (
+    LossChange,
+    LossHistory,
+    compare_losses,
+    split_periods,
+)
 
 # Before this much training since the start or a rollback, nothing counts as a stall. The updates
 # are three for each device, within these bounds.
 _MINIMUM_VERSION_COUNT = 40
 _UPDATE_COUNT_RANGE = (200, 20_000)
-_FIRST_REPORT_COUNT = 20
+_LATEST_COUNT = 16  # The most trials or evaluations that the latest level averages.
 _REJECTED_RUN_COUNT = 50
 # Relative falls of the loss: since the start, over the latter half, and the largest that the noise
 # may hide in a stall.
 _LEARNED_GAIN, _RECENT_GAIN, _HIDDEN_GAIN = 0.02, 0.01, 0.1
-# Relative rises: over the start, and over a later level. Devices' data varies with the time of day.
-_START_RISE_RATIO, _RELAPSE_RATIO = 1.25, 3.0
-# A loss below this share of the first one has converged, however much it fluctuates.
+# Rises over an earlier level: the least that is reported, and the least that is a problem while the
+# loss is below its start. Devices' data varies with the time of day.
+_RISE_RATIO, _RELAPSE_RATIO = 1.25, 2.0
+# A loss below this share of the first one is no problem, however much it fluctuates.
 _CONVERGED_SHARE = 0.05
 
 
@@ -44,21 +48,7 @@ class Progress(NamedTuple):
     explanation: str
     # Whether `apply_movement` could find a stall. Reading the weights is not worth it otherwise.
     depends_on_movement: bool = False
-
-
-class _Change(NamedTuple):
-    """The fall of a loss and its standard error, relative to the larger of the two levels."""
-
-    gain: float = 0.0
-    error: float = math.inf
-    before: float = 0.0
-    after: float = 0.0
-
-    def has_fallen(self, gain: float) -> bool:
-        return self.gain >= max(gain, 3 * self.error)
-
-    def has_risen(self, ratio: float) -> bool:
-        return -self.gain >= max(1 - 1 / ratio, 3 * self.error)
+    is_minor_rise: bool = False  # It raises no problem.
 
 
 def compute_window_count(device_count: int) -> int:
@@ -90,19 +80,18 @@ def assess_progress(
     if source is None:
         explanation = "no device reports a loss, and no evaluation hook is set"
         return Progress("unknown", explanation, is_mature)
-    quarters = _split_into_quarters(periods, update_count)
-    if source == "validation":
+    history = LossHistory(source, periods, window_count if source == "training" else _LATEST_COUNT)
+    totals = history.list_total_changes()
+    if rise := _find_rise(totals, list(history.list_rises(_RISE_RATIO))):
+        return rise
+    quarters = split_periods(periods, 4, lambda period: period.applied_count)
+    # The first reports show the whole fall, and the first quarter shows a small one precisely.
+    fall = next((change for change in totals if change.has_fallen(_HIDDEN_GAIN)), None)
+    if source == "validation" and (not fall or _multiply_gains(periods).has_fallen(_LEARNED_GAIN)):
         total, recent = _multiply_gains(periods), _multiply_gains([*quarters[2], *quarters[3]])
     else:
-        first = _take_first_reports(periods, source)
-        latest = take_last_updates(periods, min(window_count, update_count // 4))
-        if is_mature and (rise := _find_rise(source, first, quarters, latest)):
-            return Progress("rising", f"the loss rose from {rise.before:.3g} to {rise.after:.3g}")
-        # The first reports show the whole fall, and the first quarter shows a small one precisely.
-        total = _compare_losses(source, first, latest)
-        if not total.has_fallen(_HIDDEN_GAIN):
-            total = _compare_losses(source, quarters[0], quarters[3])
-        recent = _compare_losses(source, quarters[1], quarters[3])
+        total = fall or compare_losses(source, quarters[0], quarters[3])
+        recent = compare_losses(source, quarters[1], quarters[3])
     extent = f"{version_count:,} versions and {update_count:,} updates"
     if total.has_fallen(_LEARNED_GAIN):
         fall = f"the loss fell by {min(total.gain, 0.99):.0%} over {extent}"
@@ -139,67 +128,18 @@ def _count_latest_rejections(periods: Sequence[Period]) -> int:
     return count
 
 
-def _split_into_quarters(periods: Sequence[Period], update_count: int) -> list[list[Period]]:
-    quarters: list[list[Period]] = [[], [], [], []]
-    earlier_count = 0
-    for period in periods:
-        quarters[min(4 * earlier_count // update_count, 3)].append(period)
-        earlier_count += period.applied_count
-    return quarters
-
-
-def _multiply_gains(periods: Sequence[Period]) -> _Change:
+def _multiply_gains(periods: Sequence[Period]) -> LossChange:
     """Each trial compares two versions on the same rows, so its gain has little noise."""
-    return _Change(1 - math.prod(max(1 - item.validation_gain, 0.01) for item in periods), 0.0)
+    return LossChange(1 - math.prod(max(1 - item.validation_gain, 0.01) for item in periods), 0.0)
 
 
-def _take_first_reports(periods: Sequence[Period], source: LossSource) -> Sequence[Period]:
-    missing_count = _FIRST_REPORT_COUNT if source == "training" else 1
-    for index, period in enumerate(periods):
-        missing_count -= sum(loss.count for loss in _list_strata(source, [period]).values())
-        if missing_count <= 0:
-            return periods[: index + 1]
-    return periods
-
-
-def _find_rise(
-    source: LossSource,
-    first: Sequence[Period],
-    quarters: Sequence[Sequence[Period]],
-    latest: Sequence[Period],
-) -> _Change | None:
-    start, *later = (_compare_losses(source, quarter, latest) for quarter in quarters)
-    overall = _compare_losses(source, first, latest)
-    if start.has_risen(_START_RISE_RATIO) and overall.gain < 0:
-        return start
-    if abs(overall.after) < _CONVERGED_SHARE * abs(overall.before):
+def _find_rise(totals: Sequence[LossChange], rises: Sequence[LossChange]) -> Progress | None:
+    if not rises:
         return None
-    return next((change for change in later if change.has_risen(_RELAPSE_RATIO)), None)
-
-
-def _list_strata(source: LossSource, periods: Sequence[Period]) -> dict[int, LossSum]:
-    if not periods:
-        return {}
-    total = merge_periods(periods)
-    if source == "hook":
-        return {0: total.hook_loss} if total.hook_loss else {}
-    losses = {bucket: totals.training_loss for bucket, totals in total.speeds.items()}
-    return {bucket: loss for bucket, loss in losses.items() if loss.count}
-
-
-def _compare_losses(
-    source: LossSource, earlier: Sequence[Period], later: Sequence[Period]
-) -> _Change:
-    """Compare within each delay bucket: slow devices report last, and may have other losses."""
-    first, second = _list_strata(source, earlier), _list_strata(source, later)
-    pairs = [(first[key], second[key]) for key in first if key in second]
-    if source == "training":  # A few reports do not show their own variance.
-        pairs = [pair for pair in pairs if min(pair[0].count, pair[1].count) >= 5]
-    if not pairs:
-        return _Change()
-    shares = np.array([old.count for old, _ in pairs], np.float64)
-    shares /= shares.sum()
-    before, after = (shares @ [[old.mean, new.mean] for old, new in pairs]).tolist()
-    errors = [math.hypot(old.standard_error, new.standard_error) for old, new in pairs]
-    scale = max(abs(before), abs(after)) or math.inf
-    return _Change((before - after) / scale, math.hypot(*(shares * errors)) / scale, before, after)
+    rise = min(rises, key=lambda change: change.gain + 3 * change.error)
+    has_converged = any(abs(rise.after) < _CONVERGED_SHARE * abs(item.before) for item in totals)
+    is_problem = all(item.gain < 0 for item in totals) or (
+        rise.has_risen(_RELAPSE_RATIO) and not has_converged
+    )
+    explanation = f"the loss rose from {rise.before:.3g} to {rise.after:.3g}"
+    return Progress("rising", explanation, is_minor_rise=not is_problem)

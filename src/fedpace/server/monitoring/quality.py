@@ -37,7 +37,8 @@ class QualityAssessment:
         self._summaries = list_trial_summaries(state.validation)
         self._served = self._estimate_served_loss()
         source = self._served.source if self._served else None
-        self.progress = assess_progress(self._periods, source, len(state.devices))
+        periods = losses.list_hook_periods(self._timeline) if source == "hook" else self._periods
+        self.progress = assess_progress(periods, source, len(state.devices))
         has_learned = self.progress.trend in ("improving", "converged")
         if source == "validation" and (
             harm := gate.explain_harm(state, self._summaries, has_learned=has_learned)
@@ -69,7 +70,11 @@ class QualityAssessment:
     def find_problems(self, quality: QualityStatus, now_seconds: float) -> Iterator[Problem]:
         # With a held model, `training_diverges` names the cause.
         is_held = self._state.get_current_entry().pace.is_model_held
-        if quality.trend in ("stalled", "rising") and not is_held:
+        if (
+            quality.trend in ("stalled", "rising")
+            and not self.progress.is_minor_rise
+            and not is_held
+        ):
             yield Problem("training_stalled", quality.explanation)
         yield from gate.find_gate_problems(self._state, self._summaries, now_seconds)
         yield from suspects.find_device_problems(quality)

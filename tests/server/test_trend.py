@@ -1,0 +1,119 @@
+"""The reported trend agrees with generated loss curves, whichever source reports the loss."""
+
+import msgspec
+import numpy as np
+import pytest
+
+from fedpace.ledger import records
+from fedpace.ledger.settings import EvaluationSettings, Settings
+from fedpace.ledger.timeline.periods import limit_periods
+from fedpace.ledger.timeline.state import LossSum, Period, SpeedTotals
+from fedpace.server.monitoring.progress import assess_progress
+from tests.support.core import MEAN_POLICY, MemoryCoordinator
+from tests.support.monitoring import TimelineDriver, assess_quality
+from tests.support.validation import GateDriver, create_validators
+
+SOURCES = ["training", "hook", "validation"]
+
+
+def create_periods(source, curve, generator):
+    """Each version has 20 updates. A device's loss scatters by 30%, and the hook's by 0.1%."""
+    periods = []
+    for version, level in enumerate(curve, 1):
+        reports = level * generator.lognormal(0, 0.3, 20)
+        score, mean = level * generator.normal(1, 0.001), reports.mean()
+        speeds = {0: SpeedTotals(20, 0, 0, 1.0, LossSum(20, 20, reports.sum(), reports @ reports))}
+        period = Period(
+            *(5.0 * version, 5.0 * version, version, version, 0, speeds),
+            hook_loss=LossSum(1, 1, score, score**2) if source == "hook" else None,
+            validation_loss=LossSum(1, 20, 20 * mean, 20 * mean**2),
+        )
+        periods = limit_periods([*periods, period])
+    return periods
+
+
+def create_curve(generator, final_ratio):
+    """Fall from 1 to a random level, and later move to `final_ratio` times that level."""
+    level, rise_start = 10 ** generator.uniform(-3, -0.3), generator.uniform(0.5, 0.85)
+    positions = [0, generator.uniform(0.05, 0.35), rise_start, generator.uniform(rise_start, 0.9)]
+    levels = np.log([1, level, level, final_ratio * level])
+    return np.exp(np.interp(np.linspace(0, 1, generator.integers(100, 600)), positions, levels))
+
+
+@pytest.mark.parametrize("device_count", [20, 120_000])
+@pytest.mark.parametrize("source", SOURCES)
+def test_generated_curve_is_rising_only_if_it_rose(source, device_count):
+    generator = np.random.default_rng(0)
+    for ratio in [0.5, 1, 1, 1, 1.05, 2, 3.5, 7, 20, 2000] * 3:
+        periods = create_periods(source, create_curve(generator, ratio), generator)
+        expected = ["rising"] if ratio >= 2 else ["improving", "converged"]
+        assert assess_progress(periods, source, device_count).trend in expected, ratio
+
+
+@pytest.mark.parametrize(("final_loss", "has_new_devices"), [(0.35, False), (0.7, True)])
+def test_training_loss_that_rises_after_a_fall_is_a_problem(final_loss, has_new_devices):
+    driver = TimelineDriver()
+    for version, loss in enumerate([1.0] * 25 + [0.1] * 20 + [final_loss] * 35):
+        device_ids = [f"meter-{version * has_new_devices}-{index}" for index in range(10)]
+        driver.publish_version([loss] * 10, device_ids=device_ids)
+    quality, problems = assess_quality(driver.state)
+    assert quality.trend == "rising"
+    assert problems == {"training_stalled": f"the loss rose from 0.1 to {final_loss}"}
+
+
+def test_small_rise_below_the_start_is_reported_without_a_problem():
+    driver = TimelineDriver()
+    for loss in [1.0] * 30 + [0.1] * 30 + [0.15] * 30:
+        driver.publish_version([loss] * 10)
+    quality, problems = assess_quality(driver.state)
+    assert (quality.trend, problems) == ("rising", {})
+
+
+def test_served_validation_loss_that_rises_after_an_accepted_gain_is_a_problem():
+    losses = [1.0, 0.107]
+    driver = GateDriver(
+        create_validators(200),
+        lambda _, version: losses[min(version, 1)],
+        maximum_interval_seconds=600,
+    )
+    driver.run_trial(900)
+    driver.run_trial(900)
+    losses[1] = 2.0
+    driver.run_trial(900)
+    quality, problems = assess_quality(driver.coordinator.state)
+    assert (quality.trend, list(problems)) == ("rising", ["training_stalled"])
+
+
+def test_early_gain_of_a_quarter_is_not_flat():
+    for seed in range(30):
+        periods = create_periods("training", [1.0] * 5 + [0.75] * 995, np.random.default_rng(seed))
+        assert assess_progress(periods, "training", 20).trend in ("converged", "improving")
+
+
+def publish_and_evaluate(driver, losses):
+    """A loss of None stands for a version that the hook skips."""
+    for loss in losses:
+        driver.publish_version([None] * 20)
+        if loss is not None:
+            driver.evaluate_version(loss)
+
+
+def create_hook_driver():
+    settings = Settings(policy=MEAN_POLICY, evaluation=EvaluationSettings("hooks:first"))
+    return TimelineDriver(MemoryCoordinator(settings))
+
+
+def test_gain_that_a_slow_hook_measured_is_not_flat():
+    publish_and_evaluate(driver := create_hook_driver(), [1.0, *[None] * 60, 0.09, *[None] * 60])
+    assert "the loss fell by 91%" in assess_quality(driver.state)[0].explanation
+
+
+def test_losses_of_a_replaced_hook_are_no_baseline():
+    publish_and_evaluate(driver := create_hook_driver(), [0.1] * 50)
+    evaluation = EvaluationSettings("hooks:second")
+    settings = msgspec.structs.replace(driver.state.settings, evaluation=evaluation)
+    assert driver.coordinator.apply_record(
+        records.SettingsRecord(driver.state.control_epoch, settings)
+    )
+    publish_and_evaluate(driver, [100.0 - index for index in range(50)])
+    assert assess_quality(driver.state)[0].trend == "improving"
