@@ -10,12 +10,17 @@ from pathlib import Path
 import pytest
 
 from fedpace.deployment.launcher import LocalCluster
+from fedpace.deployment.ports import find_free_ports
 
 RELEASE_COMMITS = {1: "101c4f5", 2: "c518c5e"}  # By format version.
 CREATE_INSTALLATION = """
 import pathlib, sys, numpy
 from tests.compatibility.create_fixture import SCHEMA
 from tests.support.installations import create_test_installation
+import fedpace.deployment.layout
+ports = map(int, sys.argv[4:])  # The caller reserved them, since this process exits.
+fedpace.deployment.layout.find_free_ports = lambda count: [next(ports) for _ in range(count)]
+SCHEMA = type(SCHEMA)(SCHEMA.tensors[: int(sys.argv[3])])
 create_test_installation(
     pathlib.Path(sys.argv[1]),
     node_count=int(sys.argv[2]),
@@ -42,8 +47,15 @@ class OldRelease:
         return self.run_python("-m", "fedpace", *arguments)
 
     @contextlib.contextmanager
-    def start_cluster(self, directory, node_count):
-        self.run_python("-c", CREATE_INSTALLATION, directory, node_count)
+    def start_cluster(self, directory, node_count, tensor_count=4):
+        self.run_python(
+            "-c",
+            CREATE_INSTALLATION,
+            directory,
+            node_count,
+            tensor_count,
+            *find_free_ports(4 * node_count),
+        )
         cluster = LocalCluster(directory)
         try:
             for name in cluster.connection.node_urls:

@@ -60,7 +60,9 @@ def count_acknowledgements(meter_path, encoding, connection, directory):
 
 @pytest.mark.external
 def test_c_meter_with_every_feature_trains_on_an_old_node(old_release, tmp_path):
-    with old_release.start_cluster(tmp_path / "installation", 1) as cluster:
+    # The example assumes one tensor, and a compact encoding depends on the layout.
+    tensor_count = 1 if old_release.format_version >= 2 else 4
+    with old_release.start_cluster(tmp_path / "installation", 1, tensor_count) as cluster:
         meter_path = C_DIRECTORY / "host" / "meter.c"
         assert count_acknowledgements(meter_path, "auto", cluster.connection, tmp_path) == 3
 

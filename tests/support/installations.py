@@ -19,6 +19,7 @@ from fedpace.deployment.overrides import override_settings
 from fedpace.ledger.settings import Settings
 from fedpace.model.schema import ModelSchema, Vector
 from fedpace.server.config import TlsMode
+from tests.support.ports import replace_base_port
 
 
 def create_test_installation(
@@ -52,7 +53,7 @@ def run_fedpace(
     *arguments: object, expected_status: int = 0, input_text: str = ""
 ) -> subprocess.CompletedProcess[str]:
     """Run the command, and check its exit status and that it printed no traceback."""
-    command = [sys.executable, "-m", "fedpace", *map(str, arguments)]
+    command = [sys.executable, "-m", "fedpace", *replace_base_port(arguments)]
     result = subprocess.run(command, input=input_text, capture_output=True, text=True, timeout=500)
     assert result.returncode == expected_status, result.stdout + result.stderr
     assert "Traceback" not in result.stderr, result.stderr
