@@ -16,9 +16,11 @@ MARKUP_ID = "<b>a/b?c#d</b>&version=1 " + "x" * 60
 HELD_BUFFER = ["minimum_interval_seconds=300", "maximum_interval_seconds=300"]
 
 
-def open_dashboard(connection):
+def open_dashboard(connection, **options):
     credentials = {"username": "operator", "password": connection.monitor_token}
-    return open_page(connection.node_urls["node1"] + "/dashboard", http_credentials=credentials)
+    return open_page(
+        connection.node_urls["node1"] + "/dashboard", http_credentials=credentials, **options
+    )
 
 
 def list_heights(page):
@@ -93,3 +95,11 @@ def test_refresh_keeps_the_position_and_a_frozen_node_shows_the_age(start_cluste
         page.wait_for_selector("#stale", state="hidden", timeout=60_000)
         cluster.kill_node("node3")
         wait_until(lambda: "down" in page.locator("#nodes tr", has_text="node3").inner_text())
+
+
+def test_revoked_token_is_not_shown_as_a_silent_node(start_cluster):
+    with open_dashboard(start_cluster().connection, expected_error="status of 401") as page:
+        page.route("**/dashboard", lambda route: route.fulfill(status=401))
+        page.wait_for_selector("#stale", timeout=60_000)
+        assert "node1 refuses this token" in page.inner_text("#stale")
+        assert "does not answer" not in page.inner_text("#stale")

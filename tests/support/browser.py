@@ -11,7 +11,7 @@ _FIND_HIDDEN_CELLS = """() => [...document.querySelectorAll("td, dd, p, img, inp
 
 
 @contextmanager
-def open_page(url, **options):
+def open_page(url, expected_error=None, **options):
     """At the end, check that the page had no script error and requested nothing elsewhere."""
     from playwright.sync_api import sync_playwright
 
@@ -26,7 +26,7 @@ def open_page(url, **options):
         yield page
         browser.close()
     assert hosts == {urlsplit(url).netloc}
-    assert errors == []
+    assert [item for item in errors if not expected_error or expected_error not in str(item)] == []
 
 
 def assert_fits_window(page, width):

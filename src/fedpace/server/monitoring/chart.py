@@ -67,6 +67,8 @@ def build_chart(periods: Sequence[Period], events: Sequence[Event]) -> Chart | N
     step_seconds = duration / _MAX_POINT_COUNT
     lines = {name: _build_lines(periods, name, step_seconds) for name in _SERIES_LABELS}
     losses = [point.loss for series in lines.values() for line in series for point in line]
+    withheld = [point for line in _build_lines(periods, "withheld", step_seconds) for point in line]
+    losses += [point.loss for point in withheld]
     if not losses:
         return None
     scale = _LossScale(losses)
@@ -81,7 +83,6 @@ def build_chart(periods: Sequence[Period], events: Sequence[Event]) -> Chart | N
             for line in lines
         )
 
-    withheld = [point for line in _build_lines(periods, "withheld", step_seconds) for point in line]
     pattern = "%H:%M:%S" if duration < 1800 else "%H:%M" if duration < 86400 else "%b %d %H:%M"
     return Chart(
         [

@@ -10,6 +10,7 @@ async function refreshPage() {
     // A request may not repeat the user name and password of the page's address.
     const url = location.origin + location.pathname + location.search;
     const response = await fetch(url, { signal: AbortSignal.timeout(TIMEOUT_MILLISECONDS) });
+    document.body.classList.toggle("refused", [401, 403].includes(response.status));
     if (response.ok) {
       const page = new DOMParser().parseFromString(await response.text(), "text/html");
       for (const current of document.querySelectorAll("[data-live]")) {

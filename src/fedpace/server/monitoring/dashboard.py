@@ -2,6 +2,7 @@
 
 import base64
 import hashlib
+import re
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 from functools import cache
@@ -30,6 +31,7 @@ from fedpace.transport.http.messages import parse_integer, shorten_text
 
 _RANGE_SECONDS = {"hour": 3600.0, "day": 86_400.0, "week": 604_800.0, "all": float("inf")}
 _ROW_COUNT = 10
+_THOUSANDS_SEPARATOR = re.compile(r"(?<=\d),(?=\d{3}\b)")  # As the page shows versions.
 
 
 @dataclass
@@ -52,13 +54,13 @@ async def answer_query(query_string: str, reports: ReportCollector) -> Query:
     if (name := fields.get("range", "all")) not in _RANGE_SECONDS:
         raise InputError(f"range must be one of {list(_RANGE_SECONDS)}, got {shorten_text(name)}")
     try:
-        if device_id := fields.get("device"):
+        if device_id := fields.get("device", "").strip():
             query.device = await reports.collect_device_report(device_id, _ROW_COUNT)
     except FedpaceError as error:
         query.errors.append(str(error))
     try:
         if text := fields.get("version", "").strip():
-            version = parse_integer("version", text)
+            version = parse_integer("version", _THOUSANDS_SEPARATOR.sub("", text))
             (report,) = await reports.list_versions(version, 1)
             if report.version != version:
                 raise InputError(f"version={version} was not published")

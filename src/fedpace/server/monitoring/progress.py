@@ -75,7 +75,9 @@ def assess_progress(
     if not update_count:
         return Progress("unknown", "no update has been applied yet")
     window_count = compute_window_count(device_count)
-    version_count = periods[-1].last_version - periods[0].first_version
+    version_count = periods[-1].last_version - max(
+        periods[0].first_version - 1, periods[0].restart_version
+    )
     is_mature = update_count >= window_count and version_count >= _MINIMUM_VERSION_COUNT
     if source is None:
         explanation = "no device reports a loss, and no evaluation hook is set"

@@ -80,21 +80,27 @@ class QualityAssessment:
         yield from suspects.find_device_problems(quality)
 
     def _estimate_served_loss(self) -> LossEstimate | None:
-        state, version, estimate = self._state, self._state.inference_version, None
-        if is_gating(state.metadata):
-            estimate = losses.estimate_validation_loss(self._summaries, version)
-        if estimate is None and state.settings.evaluation.hook:
-            estimate = losses.find_hook_loss(state, version)
+        state, estimate = self._state, None
+        versions = [state.inference_version, *self._list_restored_versions()]
+        for version in versions if is_gating(state.metadata) else []:
+            estimate = estimate or losses.estimate_validation_loss(self._summaries, version)
+        for version in versions if state.settings.evaluation.hook else []:
+            estimate = estimate or losses.find_hook_loss(state, version)
         return estimate or losses.estimate_training_loss(self._periods)
 
     def _estimate_restored_loss(self) -> LossEstimate | None:
+        versions = self._list_restored_versions()
+        return (
+            estimate_version_loss(self._state, self._summaries, versions[0]) if versions else None
+        )
+
+    def _list_restored_versions(self) -> list[int]:
+        """Return the earlier versions that have the served weights, the latest first."""
+        versions = [self._state.inference_version]
         for event in reversed(self._timeline.events):
-            if (
-                event.version == self._state.inference_version
-                and event.restored_version is not None
-            ):
-                return estimate_version_loss(self._state, self._summaries, event.restored_version)
-        return None
+            if event.version == versions[-1] and event.restored_version is not None:
+                versions.append(event.restored_version)
+        return versions[1:]
 
     def _estimate_groups(self) -> dict[str, LossEstimate]:
         if self._served is None or self._served.source != "validation":
