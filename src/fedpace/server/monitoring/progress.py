@@ -96,10 +96,10 @@ def assess_progress(
         recent = compare_losses(source, quarters[1], quarters[3])
     extent = f"{version_count:,} versions and {update_count:,} updates"
     if total.has_fallen(_LEARNED_GAIN):
-        fall = f"the loss fell by {min(total.gain, 0.99):.0%} over {extent}"
+        text = f"the loss fell by {min(total.gain, 0.99):.0%} over {extent}"
         if recent.has_fallen(_RECENT_GAIN) or not is_mature:
-            return Progress("improving", fall)
-        return Progress("converged", f"{fall}, and has levelled off")
+            return Progress("improving", text)
+        return Progress("converged", f"{text}, and has levelled off")
     if not is_mature:
         return Progress("unknown", f"{extent} are too few to show a trend")
     is_certain = (
