@@ -34,6 +34,7 @@ class Selection:
     decisions: tuple[Decision, ...]  # Of the validation gate; no earlier version holds them.
     trials: tuple[TrialResult, ...]
     is_validated: bool
+    is_gated: bool
 
     def get_applied_rows(self) -> Rows:
         return self.rows.compress(self.outcomes == Outcome.APPLIED)
@@ -71,6 +72,7 @@ def select_updates(
         decisions=tuple(list_decisions(gate, first_decision, stop_decision)),
         trials=list_trial_results(gate, stop_decision),
         is_validated=gate.is_validated,
+        is_gated=gate.is_gated or metadata.settings.validation.mode == "required",
     )
 
 

@@ -126,6 +126,9 @@ def plan_step(selection: Selection, parent: Checkpoint) -> StepPlan:
         parameters=parent.training[_get_parameter_index(schema)].copy(),
         trials=selection.trials,
         is_validated=selection.is_validated,
+        is_gated=selection.is_gated,
+        has_hook=bool(settings.evaluation.hook),
+        statistics=parent.training[schema.get_mask("statistic", "variance")],
     )
     batch = UpdateBatch(
         device_index=rows["device_index"].astype(np.int64),
@@ -174,6 +177,8 @@ def finish_step(plan: StepPlan, totals: IntegerArray) -> Publication:
                 # Statistics must match the parameters, so they are averaged at the same rate.
                 previous = plan.parent.inference
                 inference = previous + np.float32(result.inference_share) * (training - previous)
+                if result.inference_statistics is not None:
+                    inference[is_statistic] = result.inference_statistics
             inference = _insert_parameters(schema, inference, result.inference_parameters)
         state = {name: np.asarray(array) for name, array in result.state.items()}
         for name, array in state.items():

@@ -6,7 +6,8 @@ bits, so it must be a pure function of its arguments, must not modify them, and 
 reductions, matrix products and transcendental functions from `fedpace.model.arithmetic`.
 """
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
+from enum import IntEnum
 from typing import Any, Protocol, runtime_checkable
 
 import msgspec
@@ -27,6 +28,16 @@ class PolicySpec(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     options: dict[str, bool | int | float | str] = {}
 
 
+class HoldReason(IntEnum):
+    """Why a policy leaves the inference weights unchanged."""
+
+    NONE = 0
+    AWAITING_REPORTS = 1  # Slow devices have not had time to report on newer weights.
+    INCONCLUSIVE = 2  # The reports do not rule out that newer weights are worse.
+    WORSE = 3  # The reports show that newer weights are worse.
+    DIVERGING = 4  # Local training diverges, and the devices report no loss.
+
+
 class Pace(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """When to publish next, and how often devices may train. Logged with each version."""
 
@@ -41,6 +52,8 @@ class Pace(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     is_model_held: bool = False
     job_rate_per_second: float = 0.0  # The jobs that the whole fleet should start. 0: unlimited.
     deadline_seconds: float = 0.0  # How long a device should train. 0: its whole job.
+    hold_reason: int = 0  # A HoldReason.
+    held_seconds: float = 0.0  # The training time for which `hold_reason` has applied.
 
 
 @dataclass(frozen=True)
@@ -81,6 +94,11 @@ class StepContext:
     trials: tuple[TrialResult, ...] = ()  # The latest validation trials, oldest first.
     # Devices have been sending validation reports, so a worse version will not be served.
     is_validated: bool = False
+    # The validation gate withholds new inference weights, even if no report has arrived yet.
+    is_gated: bool = False
+    has_hook: bool = False  # An evaluation hook scores new inference weights.
+    # The running statistics of the training weights, flat.
+    statistics: Vector = field(default_factory=lambda: np.zeros(0, np.float32))
 
 
 @dataclass(frozen=True)
@@ -91,6 +109,7 @@ class StepResult:
     inference_parameters: Vector | None = None  # None: devices detect with `parameters`.
     # How far `inference_parameters` moved toward `parameters`. Running statistics follow it.
     inference_share: float = 1.0
+    inference_statistics: Vector | None = None  # If given, `inference_share` is ignored.
 
 
 @runtime_checkable

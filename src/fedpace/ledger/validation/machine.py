@@ -57,11 +57,18 @@ def _is_validated(metadata: Metadata) -> bool:
     )
 
 
+def _update_step_inputs(metadata: Metadata) -> None:
+    """Only records that also invalidate a step in progress may change what a step reads."""
+    gate = metadata.validation
+    gate.is_validated = _is_validated(metadata)
+    gate.is_gated = metadata.format_version >= 3 and is_gating(metadata)
+
+
 def apply_publication(metadata: Metadata, record: PublicationRecord) -> None:
     metadata.validation.logged_decision_count += len(record.decisions)
     if not metadata.settings.evaluation.hook:
         offer_candidate(metadata, Candidate(record.entry.version, record.entry.inference))
-    metadata.validation.is_validated = _is_validated(metadata)
+    _update_step_inputs(metadata)
 
 
 def offer_candidate(metadata: Metadata, candidate: Candidate) -> None:
@@ -95,7 +102,7 @@ def apply_settings(metadata: Metadata) -> None:
         _deactivate_gate(gate)
     _release_candidates(metadata)
     _restart_age(gate)
-    gate.is_validated = _is_validated(metadata)
+    _update_step_inputs(metadata)
 
 
 def _deactivate_gate(gate: Gate) -> None:

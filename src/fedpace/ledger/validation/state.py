@@ -117,6 +117,7 @@ class Gate(_State):
     next_trial_seconds: float = 0.0  # Before this, only `maximum_interval_seconds` starts one.
     # When the requests so far are paid off at `max_reports_per_hour`.
     budget_time_seconds: float = -1e18
+    is_gated: bool = False  # For StepContext; updated with `is_validated`.
 
     def get_open_trial(self) -> Trial | None:
         return self.trials[-1] if self.trials and self.trials[-1].decision is None else None
