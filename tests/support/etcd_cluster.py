@@ -65,7 +65,12 @@ class EtcdCluster:
         self.directory = directory
         self.directories = {name: directory / name for name in NAMES}
         self.voters = {name: create_voter(name) for name in NAMES}
-        self.tls = create_authority().issue_node_files(directory / "credentials", "node", [])
+        authority = create_authority()
+        self.tls = authority.issue_node_files(directory / "credentials", "node", [])
+        self._node_tls = {
+            name: authority.issue_node_files(directory / "credentials" / name, name, [])
+            for name in NAMES
+        }
         self.processes: dict[str, BaseProcess] = {}
         self.gateway = Gateway(self.tls)
         self.log = self.create_log("client")
@@ -83,7 +88,7 @@ class EtcdCluster:
     def start_nodes(self, *names: str, **environment: str) -> None:
         voters = list(self.voters.values())
         for name in names:
-            arguments = (self.directories[name], self.voters[name], voters, self.tls)
+            arguments = (self.directories[name], self.voters[name], voters, self._node_tls[name])
             self.processes[name] = _CONTEXT.Process(
                 target=run_voter, args=(*arguments, os.environ | environment), daemon=True
             )

@@ -47,7 +47,7 @@ class ExtentCluster:
 
     def __init__(self, root: Path, node_count: int, config: StorageConfig) -> None:
         self.root, self.config = root, config
-        self._tls = create_authority().issue_node_files(root / "tls", "node", ["127.0.0.1"])
+        self.authority = create_authority()
         self.members = {
             f"node{number}": Member(
                 f"node{number}", "127.0.0.1", 0, port, etcd_peer_port=1 if number <= 3 else None
@@ -60,10 +60,11 @@ class ExtentCluster:
         return self.nodes[name].store
 
     async def start_node(self, name: str, config: StorageConfig | None = None) -> ExtentStore:
-        server = PausableServer("127.0.0.1", self.members[name].peer_port, self._tls)
+        tls = self.authority.issue_node_files(self.root / "tls" / name, name, [])
+        server = PausableServer("127.0.0.1", self.members[name].peer_port, tls)
         server.is_running = asyncio.Event()
         server.is_running.set()
-        client = PeerClient(self._tls)
+        client = PeerClient(tls)
         store = ExtentStore(
             self.root / name,
             node_name=name,

@@ -3,6 +3,7 @@ import os
 from collections.abc import AsyncIterator
 from pathlib import Path
 
+import msgspec
 import pytest
 
 from fedpace.deployment.certificates import create_authority
@@ -73,7 +74,7 @@ async def test_certificate_of_another_installation_is_refused(
     cluster: ExtentCluster, tmp_path: Path
 ) -> None:
     other = create_authority().issue_node_files(tmp_path / "other", "node", ["127.0.0.1"])
-    other.authority_path.write_bytes(TlsFiles(tmp_path / "tls").authority_path.read_bytes())
+    other.authority_path.write_bytes(TlsFiles(tmp_path / "tls/node1").authority_path.read_bytes())
     client = PeerClient(other)
     with pytest.raises(UnavailableError):
         await client.call(cluster.members["node2"], "reverse", b"", timeout_seconds=60)
@@ -82,7 +83,14 @@ async def test_certificate_of_another_installation_is_refused(
 
 async def test_port_in_use_is_named(cluster: ExtentCluster, tmp_path: Path) -> None:
     port = cluster.members["node1"].peer_port
-    server = PeerServer("127.0.0.1", port, TlsFiles(tmp_path / "tls"))
+    server = PeerServer("127.0.0.1", port, TlsFiles(tmp_path / "tls/node1"))
     with pytest.raises(InputError, match=f"peer_port={port}"):
         await server.start()
     await server.close()
+
+
+async def test_node_cannot_answer_for_another_member_at_its_address(cluster: ExtentCluster) -> None:
+    await _call_node2(cluster, b"")  # Leaves an idle connection to that address.
+    alias = msgspec.structs.replace(cluster.members["node2"], name="node3")
+    with pytest.raises(UnavailableError, match="certificate of node2"):
+        await cluster.nodes["node1"].client.call(alias, "reverse", b"", timeout_seconds=60)

@@ -7,7 +7,6 @@ from typing import Annotated
 import typer
 
 from fedpace.cli.options import (
-    BasePortOption,
     InstallationArgument,
     NodeAssignmentsOption,
     TlsOption,
@@ -15,7 +14,6 @@ from fedpace.cli.options import (
     confirm_action,
     split_list,
 )
-from fedpace.protocol.messages import DEFAULT_PORT
 
 _NameArgument = Annotated[str, typer.Argument(help="The node's name, such as node4.")]
 
@@ -36,7 +34,12 @@ def add_member(
     name: _NameArgument,
     host: Annotated[str, typer.Option(help="Its host name or address.")] = "127.0.0.1",
     failure_domain: Annotated[str, typer.Option(help="Its rack or zone.")] = "",
-    base_port: BasePortOption = DEFAULT_PORT,
+    base_port: Annotated[
+        int | None,
+        typer.Option(
+            min=0, max=65532, help="Its first port. Default: the installation's. 0: free ports."
+        ),
+    ] = None,
     tls: TlsOption = "auto",
     node_assignments: NodeAssignmentsOption = None,
 ) -> None:
@@ -45,10 +48,17 @@ def add_member(
     from fedpace.deployment.membership import add_node
     from fedpace.deployment.sources import load_and_probe_connection
 
-    layout = Layout(base_port=base_port, tls=tls, node_assignments=node_assignments or [])
+    layout = Layout(base_port=base_port or 0, tls=tls, node_assignments=node_assignments or [])
     connection = load_and_probe_connection(directory)
     node = asyncio.run(
-        add_node(connection, name, host, failure_domain=failure_domain, layout=layout)
+        add_node(
+            connection,
+            name,
+            host,
+            failure_domain=failure_domain,
+            layout=layout,
+            inherits_base_port=base_port is None,
+        )
     )
     typer.echo(f"Added {name}. Next: copy {node.root} to {host}, and run `fedpace serve` on it.")
 

@@ -2,7 +2,6 @@
 
 import contextlib
 import http.client
-import socket
 import ssl
 import urllib.parse
 import urllib.request
@@ -16,6 +15,7 @@ import tomli_w
 
 from fedpace.client.connections import create_ssl_context
 from fedpace.deployment.credentials import TOKEN_FILE_NAMES, TokenIssuer
+from fedpace.deployment.ports import is_port_listening
 from fedpace.deployment.private_files import write_private_file
 from fedpace.errors import InputError
 from fedpace.files.toml_files import read_toml
@@ -27,7 +27,6 @@ from fedpace.transport.tls import TlsFiles
 __all__ = ["ADMIN_DIRECTORY_NAME", "Connection", "create_directory_error", "load_connection"]
 
 _CONNECTION_FILE_NAME = "connection.toml"
-_PROBE_TIMEOUT_SECONDS = 0.5
 
 _Url = Annotated[str, msgspec.Meta(pattern=r"^https?://[^\s/@?#]+$")]
 
@@ -102,13 +101,17 @@ class Connection:
             return False
         return True
 
-    def is_any_node_listening(self) -> bool:
+    def list_addresses(self) -> list[tuple[str, int]]:
+        """Return the host and port of each well-formed URL."""
+        addresses = []
         for url in map(urllib.parse.urlsplit, self.urls):
-            with contextlib.suppress(OSError, ValueError):
-                address = (url.hostname, url.port or (443 if url.scheme == "https" else 80))
-                socket.create_connection(address, _PROBE_TIMEOUT_SECONDS).close()
-                return True
-        return False
+            with contextlib.suppress(ValueError):
+                port = url.port or (443 if url.scheme == "https" else 80)
+                addresses.append((url.hostname or "", port))
+        return addresses
+
+    def is_any_node_listening(self) -> bool:
+        return any(is_port_listening(*address) for address in self.list_addresses())
 
     def save_file(self) -> None:
         content = {"model_name": self.model_name, "nodes": self.node_urls}

@@ -9,6 +9,7 @@ from fedpace.files.toml_files import apply_assignments
 from fedpace.ledger.records import VOTER_COUNT, Member
 from fedpace.protocol.messages import DEFAULT_PORT
 from fedpace.server.config import NodeConfig, TlsMode
+from fedpace.server.member_addresses import get_member_ports, is_same_host
 
 DEFAULT_HOST = "127.0.0.1"
 MAX_NODE_COUNT = 256
@@ -78,8 +79,8 @@ def plan_member(
         used_ports = {
             port
             for other in others
-            if other.host == host
-            for port in (other.port, other.peer_port, other.etcd_client_port, other.etcd_peer_port)
+            if is_same_host(other.host, host)
+            for port in get_member_ports(other)
         }
         ports = list(range(base_port, base_port + _PORT_COUNT))
         while used_ports.intersection(ports):

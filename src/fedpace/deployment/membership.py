@@ -6,18 +6,21 @@ can be repeated after a failure at any step.
 
 import dataclasses
 import datetime
+from contextlib import suppress
 from pathlib import Path
 
 import msgspec
 
-from fedpace.deployment.connection import Connection
+from fedpace.deployment.connection import Connection, load_connection
 from fedpace.deployment.layout import MAX_NODE_COUNT, Layout, plan_member
+from fedpace.deployment.links import list_linked_directories
 from fedpace.deployment.node_files import (
     list_node_directories,
     load_node_config,
     save_node_config,
     write_node_files,
 )
+from fedpace.deployment.ports import is_port_listening
 from fedpace.deployment.readiness import find_problems
 from fedpace.deployment.sources import create_admin_client
 from fedpace.errors import InputError, UnavailableError
@@ -25,15 +28,29 @@ from fedpace.ledger.records import Member, MemberRecord
 from fedpace.ledger.state import Metadata
 from fedpace.server.config import NodeConfig, is_loopback
 from fedpace.server.directory import NodeDirectory, lock_directory
+from fedpace.server.member_addresses import (
+    describe_address_conflict,
+    get_member_ports,
+    is_same_host,
+)
 
 RETIRED_DIRECTORY_NAME = "retired"
 _RESERVED_NAMES = ("admin", "logs", RETIRED_DIRECTORY_NAME)
 
 
 async def add_node(
-    connection: Connection, name: str, host: str, *, failure_domain: str, layout: Layout
+    connection: Connection,
+    name: str,
+    host: str,
+    *,
+    failure_domain: str,
+    layout: Layout,
+    inherits_base_port: bool = False,
 ) -> NodeDirectory:
-    """Write a directory for a new node, and make the node a member. It is not started."""
+    """Write a directory for a new node, and make the node a member. It is not started.
+
+    With `inherits_base_port`, the installation's lowest port replaces `layout.base_port`.
+    """
     members = await _get_members(connection)
     if name in _RESERVED_NAMES or (name in members and name in connection.node_urls):
         raise InputError(f"the name {name!r} is taken; `fedpace node replace` replaces a member")
@@ -43,17 +60,18 @@ async def add_node(
         raise InputError(
             f"the other nodes cannot reach host={host!r}; pass the new node's address as --host"
         )
+    lowest_port = min(other.port for other in members.values())
     member = members.get(name) or plan_member(
         name,
         host,
         list(members.values()),
-        base_port=layout.base_port,
+        base_port=lowest_port if inherits_base_port else layout.base_port,
         is_voter=False,
         failure_domain=failure_domain,
     )
-    return await _install_node(
-        connection, layout.create_config(member, [*(members | {name: member}).values()])
-    )
+    config = layout.create_config(member, [*(members | {name: member}).values()])
+    _check_address(connection, member, members, "pass another --host or --base-port")
+    return await _install_node(connection, config)
 
 
 async def remove_node(connection: Connection, name: str, *, force: bool = False) -> None:
@@ -81,10 +99,15 @@ async def replace_node(
     """
     members = await _get_members(connection)
     member = _get_member(members, name)
-    if name in connection.node_urls and connection.is_node_ready(name):
+    # An earlier release accepted an occupied address, at which another node answers.
+    has_own_address = _describe_conflict(connection, member, members) is None
+    if has_own_address and name in connection.node_urls and connection.is_node_ready(name):
         raise InputError(f"{name} is still serving; stop it first")
     member = msgspec.structs.replace(member, host=host or member.host)
     config = layout.create_config(member, [*(members | {name: member}).values()])
+    _check_address(
+        connection, member, members, "a replacement keeps its ports, so pass another --host"
+    )
     if (old_directory := _get_directory(connection, name)).config_path.is_file():
         config = msgspec.structs.replace(load_node_config(old_directory), members=config.members)
     directory = await _install_node(connection, config)
@@ -96,6 +119,30 @@ async def replace_node(
             save_node_config(other, msgspec.structs.replace(other_config, members=updated))
             changed_directories.append(other)
     return directory, changed_directories
+
+
+def _check_address(
+    connection: Connection, member: Member, members: dict[str, Member], advice: str
+) -> None:
+    """Raise unless `member` can listen on its ports. The probe finds a host under another name."""
+    if conflict := _describe_conflict(connection, member, members):
+        raise InputError(f"{conflict}; {advice}")
+    if member != members.get(member.name):
+        for port in sorted(get_member_ports(member)):
+            if is_port_listening(member.host, port):
+                raise InputError(f"port={port} on host={member.host} is in use; {advice}")
+
+
+def _describe_conflict(
+    connection: Connection, member: Member, members: dict[str, Member]
+) -> str | None:
+    """Return which node of this or a linked installation has the address of `member`."""
+    for directory in list_linked_directories(connection.admin_directory):
+        with suppress(InputError, OSError):  # A lost linked directory must not prevent a repair.
+            for host, port in load_connection(directory).list_addresses():
+                if is_same_host(host, member.host) and port in get_member_ports(member):
+                    return f"the linked {directory} already has port={port} on host={host}"
+    return describe_address_conflict(member, members.values())
 
 
 async def _install_node(connection: Connection, config: NodeConfig) -> NodeDirectory:

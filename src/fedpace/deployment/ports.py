@@ -1,4 +1,4 @@
-"""Finds unused TCP ports for nodes on this machine."""
+"""Finds unused TCP ports for nodes on this machine, and probes those of any host."""
 
 import collections
 import errno
@@ -13,6 +13,7 @@ _PORT_RANGE = range(10_000, 32_000)
 # On Linux, a socket in the abstract namespace reserves a port among concurrent callers, even while
 # no node listens on it. The oldest reservations are closed to bound the file descriptors.
 _MAX_RESERVATION_COUNT = 256
+_PROBE_TIMEOUT_SECONDS = 0.5
 _reservations: collections.deque[socket.socket] = collections.deque()
 
 
@@ -25,6 +26,14 @@ def find_free_ports(port_count: int) -> list[int]:
     if len(ports) < port_count:
         raise UnavailableError(f"found {len(ports)} free ports, expected port_count={port_count}")
     return ports
+
+
+def is_port_listening(host: str, port: int) -> bool:
+    try:
+        socket.create_connection((host, port), _PROBE_TIMEOUT_SECONDS).close()
+    except (OSError, ValueError):
+        return False
+    return True
 
 
 def _is_port_free(port: int) -> bool:

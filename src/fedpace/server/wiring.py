@@ -42,6 +42,7 @@ from fedpace.server.replica.wall_clocks import serve_wall_clock
 from fedpace.server.services import Services
 from fedpace.server.workers.front_end import FrontEnd
 from fedpace.transport.http.server import check_port_is_free
+from fedpace.transport.peer_identity import InstallationIdentity
 from fedpace.transport.peers import PeerClient, PeerServer
 from fedpace.transport.tls import TlsFiles
 
@@ -61,6 +62,8 @@ class Storage:
     def set_members(self, members: Iterable[Member]) -> None:
         """Follow a voter that was replaced at another address."""
         voters = [member for member in members if member.is_voter]
+        if self.peer_client is not None:
+            self.peer_client.identity.set_members(voters)
         if isinstance(self.log, EtcdLog):
             self.log.set_voters(voters)
         if self.supervisor is not None:
@@ -75,7 +78,9 @@ async def open_storage(
     peer_server = peer_client = supervisor = None
     if voters:
         check_port_is_free(host, member.peer_port)
-        peer_server, peer_client = PeerServer(host, member.peer_port, tls), PeerClient(tls)
+        identity = InstallationIdentity(voters)
+        peer_server = PeerServer(host, member.peer_port, tls, identity)
+        peer_client = PeerClient(tls, identity)
         stack.push_async_callback(peer_client.close)
         stack.push_async_callback(peer_server.close)
     store = ExtentStore(

@@ -16,6 +16,7 @@ from fedpace.ledger.records import Member
 from fedpace.model.encoding import ByteBuffer
 from fedpace.runtime.handler_errors import report_handler_error
 from fedpace.transport.peer_connection import MAX_NAME_BYTES, Message, receive_message, send_message
+from fedpace.transport.peer_identity import InstallationIdentity, check_node_name
 from fedpace.transport.socket_stream import SocketStream
 from fedpace.transport.stream_server import StreamServer, create_listener, open_tls_stream
 from fedpace.transport.tls import TlsFiles
@@ -25,6 +26,7 @@ PeerHandler = Callable[[bytes], Awaitable[bytes]]
 BufferHandler = Callable[[memoryview], Awaitable[ByteBuffer]]
 
 _RESULT_NAME, _ERROR_NAME = "result", "error"
+_IDENTITY_CALL_NAME = "identity"
 _MAX_IDLE_SECONDS = 60.0
 # A client that only writes replicas offers this ALPN name. It is legible before the handshake, so
 # the server can pass the connection to a worker. Release 0.1.0 ignores it.
@@ -36,9 +38,12 @@ class PeerStoppedError(UnavailableError):
 
 
 class PeerServer:
-    def __init__(self, host: str, port: int, tls: TlsFiles) -> None:
+    def __init__(
+        self, host: str, port: int, tls: TlsFiles, identity: InstallationIdentity | None = None
+    ) -> None:
         self._host, self._port, self._tls = host, port, tls
-        self._handlers: dict[str, BufferHandler] = {}
+        self._identity = identity or InstallationIdentity()
+        self._handlers: dict[str, BufferHandler] = {_IDENTITY_CALL_NAME: self._encode_identity}
         self._server: StreamServer | None = None
         # Takes a connection's descriptor, and returns whether another process now serves it.
         self.pass_replica_connection: Callable[[int], bool] = lambda _: False
@@ -64,6 +69,9 @@ class PeerServer:
         if (server := self._server) is not None:
             self._server = None
             await server.close()
+
+    async def _encode_identity(self, _: memoryview) -> bytes:
+        return self._identity.encode_addresses()
 
     def _create_server(self) -> StreamServer:
         context = self._tls.create_context(ssl.Purpose.CLIENT_AUTH)
@@ -91,14 +99,21 @@ class PeerServer:
 
 
 class PeerClient:
-    def __init__(self, tls: TlsFiles, *, writes_replicas: bool = False) -> None:
+    """It sends a call only on a connection on which the member has proved its identity."""
+
+    def __init__(
+        self,
+        tls: TlsFiles,
+        identity: InstallationIdentity | None = None,
+        *,
+        writes_replicas: bool = False,
+    ) -> None:
+        self.identity = identity or InstallationIdentity()
         self._context = tls.create_context(ssl.Purpose.SERVER_AUTH)
         if writes_replicas:
             self._context.set_alpn_protocols([_REPLICA_PROTOCOL])
-        # By host and port: each idle connection and the end of its last call, oldest first.
-        self._pools: defaultdict[tuple[str, int], deque[tuple[SocketStream, float]]] = defaultdict(
-            deque
-        )
+        # Each idle connection and the end of its last call, oldest first.
+        self._pools: defaultdict[Member, deque[tuple[SocketStream, float]]] = defaultdict(deque)
 
     async def call(
         self, member: Member, name: str, body: bytes, *, timeout_seconds: float
@@ -110,14 +125,13 @@ class PeerClient:
         self, member: Member, name: str, parts: Sequence[ByteBuffer], timeout_seconds: float
     ) -> memoryview:
         """As `call`, without copies of the body's `parts` or of the result."""
-        address = member.host, member.peer_port
         try:
             async with asyncio.timeout(timeout_seconds):
-                reply = await self._exchange_messages(address, name, parts)
+                reply = await self._exchange_messages(member, name, parts)
         except OSError as error:
             if isinstance(error, ConnectionError | ssl.SSLEOFError):
                 # If the peer's machine restarted, each of these would fail one more call.
-                self._close_idle_connections(address, 0.0)
+                self._close_idle_connections(member, 0.0)
             cause = str(error) or f"no answer within timeout_seconds={timeout_seconds}"
             is_stopped = isinstance(error, ConnectionRefusedError)
             error_type = PeerStoppedError if is_stopped else UnavailableError
@@ -128,32 +142,45 @@ class PeerClient:
         return reply.body
 
     async def close(self) -> None:
-        for address in self._pools:
-            self._close_idle_connections(address, 0.0)
+        for member in self._pools:
+            self._close_idle_connections(member, 0.0)
 
     async def _exchange_messages(
-        self, address: tuple[str, int], name: str, parts: Sequence[ByteBuffer]
+        self, member: Member, name: str, parts: Sequence[ByteBuffer]
     ) -> Message:
-        connection = await self._take_connection(address)
+        connection = await self._take_connection(member)
         try:
             await send_message(connection, name, parts)
             reply = await receive_message(connection)
         except BaseException:
             connection.close()  # Its next message would be this call's late reply.
             raise
-        self._pools[address].append((connection, time.monotonic()))
+        self._pools[member].append((connection, time.monotonic()))
         return reply
 
-    async def _take_connection(self, address: tuple[str, int]) -> SocketStream:
-        self._close_idle_connections(address, _MAX_IDLE_SECONDS)
-        while self._pools[address]:
-            connection, _ = self._pools[address].pop()
+    async def _take_connection(self, member: Member) -> SocketStream:
+        self._close_idle_connections(member, _MAX_IDLE_SECONDS)
+        while self._pools[member]:
+            connection, _ = self._pools[member].pop()
             if connection.is_idle():
                 return connection
             connection.close()
-        return await open_tls_stream(*address, self._context)
+        return await self._open_connection(member)
 
-    def _close_idle_connections(self, address: tuple[str, int], idle_seconds: float) -> None:
-        pool = self._pools[address]
+    async def _open_connection(self, member: Member) -> SocketStream:
+        connection = await open_tls_stream(member.host, member.peer_port, self._context)
+        try:
+            check_node_name(connection.get_peer_subject(), member.name)
+            await send_message(connection, _IDENTITY_CALL_NAME, [])
+            reply = await receive_message(connection)
+            if reply.name == _RESULT_NAME:  # Releases through 0.2.0 have no such handler.
+                self.identity.check_addresses(reply.body)
+        except BaseException:
+            connection.close()
+            raise
+        return connection
+
+    def _close_idle_connections(self, member: Member, idle_seconds: float) -> None:
+        pool = self._pools[member]
         while pool and time.monotonic() - pool[0][1] >= idle_seconds:
             pool.popleft()[0].close()

@@ -67,6 +67,11 @@ class SocketStream:
     async def finish_handshake(self, deadline: float) -> None:
         await self._call_socket(deadline, cast(ssl.SSLSocket, self._socket).do_handshake)
 
+    def get_peer_subject(self) -> dict[str, str]:
+        """Return the subject's attributes in the verified certificate, after the handshake."""
+        certificate: Any = cast(ssl.SSLSocket, self._socket).getpeercert()
+        return dict(attribute for group in certificate["subject"] for attribute in group)
+
     def is_closed_by_peer(self) -> bool:
         """Return whether the peer has closed its end, even if unread input precedes that."""
         poller = select.poll()

@@ -22,6 +22,7 @@ from fedpace.server.http.extent_messages import (
     decode_extent_list,
 )
 from fedpace.server.http.routing import Route, get_model_prefix
+from fedpace.server.member_addresses import describe_address_conflict
 from fedpace.server.services import Services
 from fedpace.server.settings_check import validate_data_cap, validate_settings
 from fedpace.transport.http.messages import Request, Response, build_json_response, build_response
@@ -126,3 +127,5 @@ def _validate_member_record(
         validate_member(member)
     except ValueError as error:
         raise InputError(str(error)) from error
+    if conflict := describe_address_conflict(member, members.values()):
+        raise InputError(conflict)

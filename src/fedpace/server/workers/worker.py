@@ -37,6 +37,7 @@ from fedpace.server.workers.local_extents import LocalExtents
 from fedpace.transport.channel import SocketChannel
 from fedpace.transport.http.messages import Request, Response
 from fedpace.transport.http.server import serve_http
+from fedpace.transport.peer_identity import InstallationIdentity
 from fedpace.transport.peers import PeerClient, PeerServer
 from fedpace.transport.socket_stream import SocketStream
 from fedpace.transport.tls import TlsFiles
@@ -86,9 +87,10 @@ class _Worker:
         self._ledger = ledger = SocketChannel(_FRAME_INTERVAL_SECONDS)
         self._reader = ViewReader(ledger, shared, self._apply_view)
         self._peer_server = peer_client = None
+        self._identity = InstallationIdentity(node.members)
         if node.get_voters():
-            self._peer_server = PeerServer("", 0, self._tls)
-            peer_client = PeerClient(self._tls, writes_replicas=True)
+            self._peer_server = PeerServer("", 0, self._tls, self._identity)
+            peer_client = PeerClient(self._tls, self._identity, writes_replicas=True)
         self._store = ExtentStore(
             directory.files_directory,
             node_name=node.name,
@@ -163,6 +165,7 @@ class _Worker:
 
     def _apply_view(self, view: View) -> None:
         self._downloads.clear()
+        self._identity.set_members(view.members.values())
         self._store.set_members(view.members)
         allocator = self._store.writer.allocator
         if view.incarnation and (allocator is None or allocator.incarnation != view.incarnation):
