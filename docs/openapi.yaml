@@ -200,7 +200,7 @@ components:
       name: device_id
       in: path
       required: true
-      description: At most 128 bytes of printable UTF-8, without surrounding space.
+      description: At most 128 bytes of printable UTF-8, without surrounding space; not "." or "..".
       schema: {type: string, minLength: 1, maxLength: 128}
   headers:
     ETag:
@@ -269,6 +269,7 @@ components:
         inference_compact_digest: {$ref: "#/components/schemas/Digest"}
         inference_compact_length: {type: integer, minimum: 2}
         inference_interval_seconds: {type: number, minimum: 0}
+        minimum_inference_version: {type: integer, minimum: 0}
         validation_trial: {type: integer, format: int64, minimum: 0}
         candidate_version: {$ref: "#/components/schemas/Version"}
         candidate_digest: {$ref: "#/components/schemas/Digest"}

@@ -12,6 +12,9 @@ class InputError(FedpaceError):
 class UnavailableError(FedpaceError):
     """A quorum, peer or disk did not answer. A write that raises this may still have committed."""
 
+    # Set by a client: the delay that should precede its next request.
+    retry_after_seconds = 0.0
+
 
 class CorruptionError(FedpaceError):
     """Stored data fails its checksum, or has a format that this release cannot read."""

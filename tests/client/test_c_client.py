@@ -1,5 +1,6 @@
 """The C client under sanitizers: scripted responses, a real cluster, and its Cortex-M4 size."""
 
+import asyncio
 import json
 import os
 import random
@@ -28,6 +29,7 @@ from tests.support.protocol_vectors import (
     format_response,
     format_vector,
 )
+from tests.support.raw_device import DOCUMENTED_REFUSALS, RawDevice, assert_refusal
 from tests.support.traffic import open_device, run_json
 from tests.support.waiting import wait_until
 
@@ -197,6 +199,48 @@ def test_value_outside_the_encoding_gives_float32(program_directory, tmp_path, e
     values[-2] = value
     result = recode_payload(program_directory, tmp_path, values.tobytes(), 0, encoding)
     assert result == (Encoding.FLOAT32, values.tobytes())
+
+
+@pytest.mark.parametrize(("encoding", "value"), [(Encoding.FLOAT16, 1e-8), (Encoding.INT16, 1e-42)])
+def test_update_below_the_encoding_gives_float32(program_directory, tmp_path, encoding, value):
+    values = np.full(DRIVER_SCHEMA.size, value, np.float32)
+    result = recode_payload(program_directory, tmp_path, values.tobytes(), 0, encoding)
+    assert result == (Encoding.FLOAT32, values.tobytes())
+
+
+def test_node_refuses_a_nan_from_the_int8_encoder(program_directory, start_cluster):
+    payload = encode_values(program_directory, "int8", [-0.25, np.nan] * 32)
+    device = RawDevice(start_cluster().connection)
+    response = device.upload_payload(device.check_in(), payload, {"fedpace-encoding": "int8"})
+    assert_refusal(response, "non_finite")
+
+
+@pytest.mark.parametrize(("minimum_version", "expected_interval"), [(0, 60_000), (1, 0)])
+def test_rollback_ends_the_inference_interval(run_call, minimum_version, expected_interval):
+    script = format_vector(
+        "train", inference_interval_seconds=60, minimum_inference_version=minimum_version
+    )
+    assert run_call("check-in", script)["inference_interval"] == expected_interval
+
+
+@pytest.mark.parametrize("reason", ["not_found", "unknown_base", "norm_too_large", "non_finite"])
+async def test_meter_checks_in_again_after_a_refusal(program_directory, nodes, tmp_path, reason):
+    def format_refusal(reason):
+        status, next_action = DOCUMENTED_REFUSALS[reason]
+        return format_response(status, json.dumps({"reason": reason, "next_action": next_action}))
+
+    nodes.responses += [format_vector("train"), format_refusal(reason), format_refusal("forbidden")]
+    hosts = [url.removeprefix("http://") for url in nodes.urls]
+    result = await asyncio.to_thread(
+        subprocess.run,
+        [program_directory / "meter", "model", "meter", "32", "1", *hosts],
+        cwd=tmp_path,
+        env=os.environ | {"FEDPACE_TOKEN": "secret"},
+        capture_output=True,
+        timeout=120,
+    )
+    assert b"last reason: 'forbidden'" in result.stderr
+    assert "/check-in/" in nodes.requests[-1].head
 
 
 def test_payload_of_another_layout_is_not_read(program_directory, tmp_path):

@@ -114,3 +114,14 @@ def test_parent_and_forked_child_both_use_one_client(start_cluster):
         child.kill()
         assert child.exitcode == 0
         assert client.check_in().version == 0
+
+
+async def test_link_that_is_slower_than_the_failover_time_makes_progress(nodes, create_client):
+    class DelayedResponse:
+        def __await__(self):
+            return asyncio.sleep(0.5, format_vector("train")).__await__()
+
+    nodes.readiness_response = DelayedResponse()
+    policy = RetryPolicy(deadline_seconds=30, failover_seconds=0.05, maximum_backoff_seconds=0.001)
+    client = create_client(*[DelayedResponse()] * 1000, retry_policy=policy)
+    assert (await client.check_in()).action == "train"

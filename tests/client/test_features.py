@@ -2,6 +2,7 @@
 
 import asyncio
 import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import msgspec
 import numpy as np
@@ -12,7 +13,7 @@ from fedpace.client.device import DeviceClient
 from fedpace.client.job import Job, TrainingResult
 from fedpace.client.retry import RetryPolicy
 from fedpace.client.runner import DeviceSummary, run_device, run_device_async
-from fedpace.errors import InputError
+from fedpace.errors import FedpaceError, InputError
 from fedpace.model.encoding import Encoding, compute_digest, decode_vector, encode_vector
 from fedpace.model.schema import ModelSchema, TensorSpec
 from fedpace.protocol.reasons import RefusedError
@@ -23,6 +24,7 @@ from tests.support.protocol_vectors import (
     format_response,
     format_vector,
 )
+from tests.support.waiting import wait_until_async
 
 SCHEMA = ModelSchema((TensorSpec("weight", (2, 2)), TensorSpec("mean", (3,), "statistic")))
 WEIGHTS = np.frombuffer(PAYLOAD, np.float32)
@@ -191,6 +193,89 @@ async def test_runner_keeps_the_interval_between_inference_downloads(nodes, crea
     )
     assert versions == [5]
     assert nodes.get_headers("fedpace-features")[0] == "compact,deadline"
+
+
+async def test_runner_replaces_a_withdrawn_model_within_the_interval(create_client):
+    fields = {"inference_interval_seconds": 3600, "retry_after_seconds": 0}
+    rollback = {"inference_version": 6, "minimum_inference_version": 6}
+    client = create_client(
+        format_check_in(action="wait", **fields),
+        DOWNLOAD,
+        format_check_in(
+            action="wait", inference_digest=compute_digest(CANDIDATE).hex(), **fields, **rollback
+        ),
+        format_response(200, CANDIDATE),
+        format_refusal(403, "forbidden"),
+        schema=SCHEMA,
+    )
+    versions = []
+    with pytest.raises(RefusedError):
+        await run_device_async(
+            client, keep_weights, install=lambda _, version: versions.append(version)
+        )
+    assert versions == [5, 6]
+
+
+@pytest.mark.parametrize(
+    "responses",
+    [[], [format_check_in(), DOWNLOAD], [format_check_in(**VALIDATION_FIELDS)]],
+    ids=["check_in", "upload", "validation"],
+)
+async def test_runner_obeys_a_retry_after_beyond_the_deadline(
+    create_client, monkeypatch, responses
+):
+    sleep = asyncio.sleep
+
+    async def raise_long_delay(seconds):
+        if seconds >= 3600:
+            raise InterruptedError
+        await sleep(seconds)
+
+    monkeypatch.setattr(asyncio, "sleep", raise_long_delay)
+    refusals = (
+        *[format_response(503, "", "Retry-After: 3600")] * 2,
+        format_refusal(403, "forbidden"),
+    )
+    client = create_client(*responses, *refusals, schema=SCHEMA)
+    with pytest.raises(InterruptedError):
+        await run_device_async(client, keep_weights, lambda _: (1, 1))
+
+
+async def test_stop_iteration_in_a_callback_is_raised(create_client):
+    client = create_client(format_check_in(), DOWNLOAD, schema=SCHEMA)
+    with pytest.raises(RuntimeError, match="StopIteration"):
+        await run_device_async(client, lambda _: next(iter([])), duration_seconds=30)
+
+
+async def test_training_does_not_block_name_resolution(create_client):
+    loop = asyncio.get_running_loop()
+    loop.set_default_executor(ThreadPoolExecutor(1))
+
+    def train(job):
+        asyncio.run_coroutine_threadsafe(loop.getaddrinfo("127.0.0.1", 80), loop).result(30)
+        return keep_weights(job)
+
+    client = create_client(format_check_in(), DOWNLOAD, ZERO_RECEIPT, schema=SCHEMA)
+    assert (await run_device_async(client, train, update_count=1)).update_count == 1
+
+
+async def test_close_ends_the_calls_of_other_threads(nodes):
+    nodes.responses.append(format_check_in(action="wait", retry_after_seconds=3600))
+    client, errors = DeviceClient(nodes.urls, "model", "meter", "secret"), []
+
+    def run_until_closed():
+        try:
+            run_device(client, keep_weights)
+        except FedpaceError as error:
+            errors.append(str(error))
+
+    (thread := threading.Thread(target=run_until_closed, daemon=True)).start()
+    await wait_until_async(lambda: nodes.requests)
+    await asyncio.to_thread(client.close)
+    await asyncio.to_thread(thread.join, 30)
+    assert errors == ["the client was closed during the call"]
+    with pytest.raises(FedpaceError, match="is closed"):
+        client.check_in()
 
 
 async def test_failed_validation_does_not_stop_training(create_client):

@@ -16,6 +16,8 @@
 #define VALIDATION_SAMPLE_COUNT 16   /* These samples follow the training samples. */
 #define MILLISECONDS_PER_SAMPLE 5000 /* The speed of the meter's processor. */
 #define LEARNING_RATE 0.0125f
+#define INITIAL_PAUSE_MILLISECONDS 1000
+#define MAX_PAUSE_MILLISECONDS 3600000
 
 typedef enum { PHASE_CHECK_IN, PHASE_DOWNLOAD, PHASE_UPLOAD } meter_phase;
 
@@ -28,6 +30,7 @@ static struct {
 } state;
 
 static fedpace_client client;
+static uint32_t pause_milliseconds = INITIAL_PAUSE_MILLISECONDS;
 static bool should_resume = true; /* Whether the stored payload may have been sent before. */
 static fedpace_storage state_file, weights_file, payload_file, validation_file;
 
@@ -100,7 +103,7 @@ static void train_model(fedpace_update *update) {
     const fedpace_tensor tensor = {.value_count = update->base.length / 4, .is_parameter = true};
     const fedpace_layout layout = {&tensor, 1};
     update->training_loss = compute_loss(&update->base, &weights_file, 0, 1);
-    update->has_training_loss = true;
+    update->has_training_loss = isfinite(update->training_loss);
     require_success(fedpace_write_update(&layout, train_weight, update, &payload_file, update) ==
                         FEDPACE_OK,
                     "writing the payload");
@@ -176,14 +179,24 @@ static fedpace_status run_upload(void) {
            state.update.base.version, (double)state.update.training_loss, state.update.sample_count,
            fedpace_get_download_length(&state.update.base), state.update.length);
     state.acknowledged_count++;
+    pause_milliseconds = INITIAL_PAUSE_MILLISECONDS;
     state.phase = PHASE_CHECK_IN;
     return status;
 }
 
-/* These refusals only mean that the fleet has moved on. The others need an operator. */
-static bool is_obsolete(const char *reason) {
-    return !strcmp(reason, "too_stale") || !strcmp(reason, "superseded") ||
-           !strcmp(reason, "conflict") || !strcmp(reason, "pruned");
+/* The fleet has moved on, or training has diverged. Other refusals need an operator. */
+static bool is_obsolete(const fedpace_refusal *refusal) {
+    return refusal->should_check_in || !strcmp(refusal->reason, "non_finite") ||
+           !strcmp(refusal->reason, "norm_too_large");
+}
+
+/* The pause doubles until an update is acknowledged, because each job downloads a model. */
+static void discard_job(void) {
+    printf("refused reason=%s\n", client.refusal.reason);
+    state.phase = PHASE_CHECK_IN;
+    save_state();
+    client.platform->sleep(client.platform->context, pause_milliseconds);
+    if (pause_milliseconds < MAX_PAUSE_MILLISECONDS / 2) pause_milliseconds *= 2;
 }
 
 int main(int argument_count, char **arguments) {
@@ -233,9 +246,8 @@ int main(int argument_count, char **arguments) {
                                                                       : run_upload();
         if (status == FEDPACE_UNAVAILABLE) {
             platform.sleep(platform.context, client.refusal.retry_after_milliseconds);
-        } else if (status == FEDPACE_REFUSED && is_obsolete(client.refusal.reason)) {
-            printf("refused reason=%s\n", client.refusal.reason);
-            state.phase = PHASE_CHECK_IN;
+        } else if (status == FEDPACE_REFUSED && is_obsolete(&client.refusal)) {
+            discard_job();
         } else {
             require_success(status == FEDPACE_OK, "a request");
         }

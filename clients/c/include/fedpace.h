@@ -132,8 +132,10 @@ typedef struct {
      * minimum_sample_count samples. */
     uint32_t deadline_milliseconds;
     uint32_t minimum_sample_count;
-    fedpace_encoding upload_encoding;         /* The recommendation. */
-    uint32_t inference_interval_milliseconds; /* The least time between inference downloads. */
+    fedpace_encoding upload_encoding; /* The recommendation. */
+    /* The least time between inference downloads. It is 0 while a rollback has withdrawn
+     * client.installed_versions[FEDPACE_INFERENCE]. */
+    uint32_t inference_interval_milliseconds;
 } fedpace_offer;
 
 /* Describes a stored payload: the trained minus the base weights. Persist it with the payload. */
@@ -170,6 +172,7 @@ typedef struct {
     char reason[FEDPACE_REASON_BYTES]; /* A reason code; empty if no node gave one. */
     uint32_t retry_after_milliseconds;
     uint16_t http_status; /* 0: no response. */
+    bool should_check_in; /* After FEDPACE_REFUSED: the job is obsolete, so discard it. */
 } fedpace_refusal;
 
 typedef struct {
@@ -245,7 +248,8 @@ float fedpace_decode_float32(const uint8_t bytes[4]);
 void fedpace_encode_float32(float value, uint8_t bytes[4]);
 float fedpace_decode_float16(const uint8_t bytes[2]);
 void fedpace_encode_float16(float value, uint8_t bytes[2]);
-/* An int8 tensor is its scale as float32, then one byte per value. */
+/* An int8 tensor is its scale as float32, then one byte per value. A value that is not finite
+ * becomes -128, or -32,768 in int16, and the coordinator refuses the update. */
 float fedpace_compute_int8_scale(float largest_magnitude);
 float fedpace_decode_int8(uint8_t byte, float scale);
 uint8_t fedpace_encode_int8(float value, float scale);

@@ -98,6 +98,10 @@ static fedpace_status attempt_check_in(fedpace_client *client, fedpace_offer *of
         }
     }
     convert_offer(&message, offer);
+    if (client->installed_versions[FEDPACE_INFERENCE] <
+        message.integers[FIELD_MINIMUM_INFERENCE_VERSION]) {
+        offer->inference_interval_milliseconds = 0;
+    }
     client->offered_versions[FEDPACE_TRAINING] = offer->training.version;
     client->offered_versions[FEDPACE_INFERENCE] = offer->inference.version;
     return FEDPACE_OK;

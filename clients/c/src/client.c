@@ -100,6 +100,7 @@ fedpace_status fedpace_read_json_body(fedpace_client *client, fedpace_response *
     /* Without a reason, the answer is truncated or a proxy's, and does not justify data loss. */
     if (!is_valid || !fedpace_has_fields(message, FIELD_BIT(REASON))) return FEDPACE_UNAVAILABLE;
     fedpace_copy_bytes(refusal->reason, message->reason, FEDPACE_REASON_BYTES);
+    refusal->should_check_in = message->should_check_in;
     if (fedpace_has_fields(message, FIELD_BIT(RETRY_AFTER_SECONDS))) {
         refusal->retry_after_milliseconds = GET_MILLISECONDS(message, RETRY_AFTER_SECONDS);
     }

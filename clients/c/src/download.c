@@ -72,7 +72,7 @@ static fedpace_status attempt_download(fedpace_client *client, const fedpace_mod
     if (!fedpace_hash_storage(client, storage, length, digest)) return FEDPACE_STORAGE_ERROR;
     if (fedpace_is_same_digest(digest, get_download_digest(model))) return FEDPACE_OK;
     *offset = 0;
-    client->refusal = (fedpace_refusal){"digest_mismatch", 0, 0};
+    client->refusal = (fedpace_refusal){.reason = "digest_mismatch"};
     return FEDPACE_UNAVAILABLE;
 }
 

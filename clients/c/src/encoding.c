@@ -59,6 +59,9 @@ float fedpace_decode_int8(uint8_t byte, float scale) {
 
 /* Returns value / scale within `limit`, rounded to the nearest integer with ties to even. */
 static int32_t quantize_value(float value, float scale, float limit) {
+    const float_bits number = {.value = value};
+    /* Infinity or NaN, tested by its bits so that -ffast-math keeps the test. */
+    if ((number.bits & 0x7F800000) == 0x7F800000) return -(int32_t)limit - 1;
     if (!(scale > 0)) return 0;
     float magnitude = (value < 0 ? -value : value) / scale;
     if (!(magnitude < limit)) magnitude = limit;

@@ -72,6 +72,7 @@ typedef enum {
     FIELD_OFFSET,
     FIELD_MINIMUM_SAMPLE_COUNT,
     FIELD_VALIDATION_TRIAL,
+    FIELD_MINIMUM_INFERENCE_VERSION,
     FIELD_DIGEST, /* Digests. */
     FIELD_INFERENCE_DIGEST,
     FIELD_CANDIDATE_DIGEST,
@@ -88,6 +89,7 @@ typedef enum {
     FIELD_WEIGHT, /* One of each other type. */
     FIELD_STATUS,
     FIELD_ACTION,
+    FIELD_NEXT_ACTION,
     FIELD_REASON,
     FIELD_COUNT
 } fedpace_field;
@@ -109,6 +111,7 @@ typedef struct {
     float weight;
     uint8_t status;
     bool should_train;
+    bool should_check_in;
     char reason[FEDPACE_REASON_BYTES];
 } fedpace_message;
 

@@ -18,6 +18,7 @@ static const char *const FIELD_NAMES[FIELD_COUNT] = {
     [FIELD_OFFSET] = "offset",
     [FIELD_MINIMUM_SAMPLE_COUNT] = "minimum_sample_count",
     [FIELD_VALIDATION_TRIAL] = "validation_trial",
+    [FIELD_MINIMUM_INFERENCE_VERSION] = "minimum_inference_version",
     [FIELD_DIGEST] = "digest",
     [FIELD_INFERENCE_DIGEST] = "inference_digest",
     [FIELD_CANDIDATE_DIGEST] = "candidate_digest",
@@ -34,6 +35,7 @@ static const char *const FIELD_NAMES[FIELD_COUNT] = {
     [FIELD_WEIGHT] = "weight",
     [FIELD_STATUS] = "status",
     [FIELD_ACTION] = "action",
+    [FIELD_NEXT_ACTION] = "next_action",
     [FIELD_REASON] = "reason",
 };
 static const char *const STATUS_NAMES[STATUS_COUNT] = {"pending", "applied", "rejected", "recorded",
@@ -77,6 +79,9 @@ static bool parse_field(fedpace_message *message, fedpace_field field, const cha
         return message->status < STATUS_COUNT;
     case FIELD_ACTION:
         message->should_train = fedpace_equal_text(token, "train");
+        return true;
+    case FIELD_NEXT_ACTION:
+        message->should_check_in = fedpace_equal_text(token, "check_in");
         return true;
     case FIELD_REASON:
         if (fedpace_equal_text(token, "null")) return false;

@@ -90,7 +90,7 @@ void fedpace_start_request(fedpace_client *client, const char *method) {
     }
     client->has_failed = !client->is_connected;
     client->buffer_start = client->buffer_end = 0;
-    client->refusal = (fedpace_refusal){{0}, 0, 0};
+    client->refusal = (fedpace_refusal){.http_status = 0};
     fedpace_write_text(client, method);
     fedpace_write_text(client, " /v1/models/");
     fedpace_write_path_segment(client, client->config->model_name);

@@ -8,6 +8,8 @@
 #define BLOCK_VALUE_COUNT 16
 /* The least magnitude that rounds to infinity. */
 #define FLOAT16_OVERFLOW 65520.0f
+/* 2^-17. A lower magnitude keeps under seven bits. */
+#define FLOAT16_UNDERFLOW 7.62939453125e-6f
 
 static fedpace_encoding get_tensor_encoding(const fedpace_tensor *tensor,
                                             fedpace_encoding encoding) {
@@ -145,13 +147,20 @@ fedpace_status fedpace_write_update(const fedpace_layout *layout, fedpace_delta_
         get_payload_length(layout, FEDPACE_FLOAT32) != update->base.length) {
         return FEDPACE_INVALID_ARGUMENT;
     }
+    bool has_underflow = false, has_value_in_range = false;
     for (uint32_t index = 0; index < layout->tensor_count;) {
         const fedpace_tensor *tensor = &layout->tensors[index++];
         const fedpace_encoding encoding = get_tensor_encoding(tensor, update->encoding);
         const float largest =
             encoding == FEDPACE_FLOAT32 ? 0 : find_largest_magnitude(&writer, tensor->value_count);
-        /* An integer would turn a value that is not finite into a finite one, and so hide it. */
-        if (!(largest < (encoding == FEDPACE_FLOAT16 ? FLOAT16_OVERFLOW : FLT_MAX / 2))) {
+        if (largest >= (encoding == FEDPACE_FLOAT16 ? FLOAT16_UNDERFLOW : FLT_MIN)) {
+            has_value_in_range = true;
+        } else if (largest > 0) {
+            has_underflow = true;
+        }
+        if (!(largest < (encoding == FEDPACE_FLOAT16 ? FLOAT16_OVERFLOW : FLT_MAX / 2)) ||
+            (index == layout->tensor_count && has_underflow && !has_value_in_range)) {
+            has_underflow = false;
             update->encoding = FEDPACE_FLOAT32;
             index = writer.first_index = writer.offset = 0;
             continue;

@@ -194,6 +194,7 @@ int main(int argument_count, char **arguments) {
                      : fedpace_get_receipt(&client, update.base.version, &receipt);
     }
     printf("null],\"result\":\"%s\",\"offset\":%" PRIu32, statuses[status], offset);
+    printf(",\"inference_interval\":%" PRIu32, offer.inference_interval_milliseconds);
     const bool is_offer = !strcmp(arguments[1], "check-in");
     const char *reason = status == FEDPACE_OK ? receipt.reason : client.refusal.reason;
     print_hexadecimal("reason", reason, strlen(reason));

@@ -295,12 +295,14 @@ class AsyncDeviceClient:
                 raise InputError(f"delta has {delta.size} values, expected {schema.size}")
         else:
             schema = payloads.create_flat_schema(delta.size)
+        delta = payloads.convert_delta(delta)
         if encoding is None:
-            payload, used_encoding = payloads.encode_recommended(
-                schema, delta.ravel(), used_encoding
-            )
+            payload, used_encoding = payloads.encode_recommended(schema, delta, used_encoding)
+        elif payloads.is_below_range(schema, delta, used_encoding):
+            raise InputError(f"delta underflows encoding={used_encoding.name.lower()}; use float32")
         else:
-            payload = encode_vector(schema, delta.ravel(), used_encoding)
+            with np.errstate(all="ignore"):  # The coordinator refuses a non-finite result.
+                payload = encode_vector(schema, delta, used_encoding)
         return await self.upload_payload(
             base,
             payload,
@@ -400,9 +402,8 @@ class DeviceClient:
         self.close()
 
     def close(self) -> None:
-        if not self._loop_thread.is_closed():
-            self._loop_thread.run_coroutine(self._client.close())
-            self._loop_thread.close()
+        """Calls in progress on other threads raise ClientClosedError."""
+        self._loop_thread.close(self._client.close)
 
     get_schema = make_blocking(AsyncDeviceClient.get_schema)
     check_in = make_blocking(AsyncDeviceClient.check_in)

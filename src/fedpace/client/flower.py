@@ -14,6 +14,7 @@ from fedpace.protocol.messages import Feature
 
 _Arrays = list[NDArray[Any]]
 _Metrics = dict[str, Any]
+_HALF_DTYPES = ("float16", "bfloat16")
 
 
 class NumPyClient(Protocol):
@@ -86,9 +87,12 @@ class _Adapter:
         return loss, row_count
 
     def _list_arrays(self, tensors: Tensors) -> _Arrays:
-        """Return the arrays in their original dtypes. NumPy has no bfloat16."""
+        """Return the arrays in their original dtypes, or in float32 if those would round them.
+
+        `fit` would otherwise return the rounding error as part of its change.
+        """
         return [
-            tensors[tensor.name].astype("float32" if tensor.dtype == "bfloat16" else tensor.dtype)
+            tensors[tensor.name].astype("float32" if tensor.dtype in _HALF_DTYPES else tensor.dtype)
             for tensor in self._tensors
         ]
 

@@ -4,9 +4,10 @@ import math
 import time
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, field
+from typing import Any
 
 import numpy as np
-from numpy.typing import ArrayLike
+from numpy.typing import ArrayLike, NDArray
 
 from fedpace.errors import InputError
 from fedpace.model.schema import ModelSchema, Vector, join_tensors
@@ -66,19 +67,43 @@ class TrainingResult:
 
     def compute_delta(self, schema: ModelSchema, base_weights: Vector) -> Vector:
         """Return the trained minus the base weights. Tensors outside the schema are ignored."""
-        arrays = []
+        arrays, base_tensors = [], schema.split_vector(base_weights)
         for tensor in schema.tensors:
             if tensor.name not in self.tensors:
                 raise InputError(
                     f"the trained tensors lack {tensor.name!r}; got {list(self.tensors)[:10]}"
                 )
-            arrays.append(np.asarray(self.tensors[tensor.name]))
-            if arrays[-1].shape != tensor.shape:
+            trained = _convert_tensor(tensor.name, self.tensors[tensor.name])
+            if trained.shape != tensor.shape:
                 raise InputError(
-                    f"trained tensor {tensor.name!r} has shape={arrays[-1].shape}, "
+                    f"trained tensor {tensor.name!r} has shape={trained.shape}, "
                     f"expected {tensor.shape}"
                 )
-        delta = join_tensors(arrays) - base_weights
+            arrays.append(_subtract_base(trained, base_tensors[tensor.name]))
+        with np.errstate(over="ignore"):
+            delta = join_tensors(arrays)
         # The coordinator ignores these values, but a step counter would dominate the update's norm.
         delta[schema.get_mask("constant")] = 0
         return delta
+
+
+def _convert_tensor(name: str, tensor: ArrayLike) -> NDArray[Any]:
+    try:
+        array = np.asarray(tensor)
+    except (TypeError, ValueError, RuntimeError) as error:
+        raise InputError(
+            f"trained tensor {name!r} has no NumPy form ({error}); "
+            "train in float32, and return detached tensors on the CPU"
+        ) from error
+    if not np.can_cast(array.dtype, np.float32, "same_kind"):
+        raise InputError(f"trained tensor {name!r} must hold real numbers, got dtype={array.dtype}")
+    return array
+
+
+def _subtract_base(trained: NDArray[Any], base: Vector) -> NDArray[Any]:
+    """A half-precision network started from the rounded base. That error is not its change."""
+    is_half_precision = trained.dtype.kind not in "biu" and trained.dtype.itemsize < base.itemsize
+    with np.errstate(over="ignore", invalid="ignore"):
+        if is_half_precision:
+            base = base.astype(trained.dtype).astype(np.float32)
+        return np.asarray(trained - base)

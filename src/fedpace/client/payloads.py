@@ -1,15 +1,18 @@
 """Which form of a model a device downloads, and how it encodes an update."""
 
-from typing import Literal, NamedTuple
+from typing import Any, Literal, NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from fedpace.errors import InputError
-from fedpace.model.encoding import Encoding, decode_vector, encode_vector
+from fedpace.model.encoding import Encoding, decode_vector, encode_vector, get_tensor_encoding
 from fedpace.model.schema import ModelSchema, TensorSpec, Vector
 from fedpace.protocol.messages import CheckIn
 
 WeightsKind = Literal["training", "inference"]
+
+_MINIMUM_FLOAT16_MAGNITUDE = 2.0**-17  # 128 steps of a subnormal float16.
 
 
 class WeightsOffer(NamedTuple):
@@ -68,11 +71,36 @@ def create_flat_schema(value_count: int) -> ModelSchema:
     return ModelSchema((TensorSpec("values", (value_count,)),))
 
 
+def convert_delta(delta: NDArray[Any]) -> Vector:
+    """Return `delta` as flat float32. An integer encoding's scale would underflow in float16."""
+    if not np.can_cast(delta.dtype, np.float32, "same_kind"):
+        raise InputError(f"delta must hold real numbers, got dtype={delta.dtype}")
+    with np.errstate(over="ignore"):
+        return delta.astype(np.float32, copy=False).ravel()
+
+
+def is_below_range(schema: ModelSchema, delta: Vector, encoding: Encoding) -> bool:
+    """Return whether even the largest value that `encoding` rounds would keep under seven bits."""
+    tensors = zip(schema.tensors, schema.split_vector(delta).values(), strict=True)
+    magnitudes = [
+        np.abs(values).max()
+        for tensor, values in tensors
+        if get_tensor_encoding(tensor, encoding) != Encoding.FLOAT32
+    ]
+    is_float16 = encoding in (Encoding.FLOAT16, Encoding.MIXED_FLOAT16)
+    minimum = _MINIMUM_FLOAT16_MAGNITUDE if is_float16 else np.finfo(np.float32).smallest_normal
+    return bool(0 < np.max(magnitudes, initial=0) < minimum)
+
+
 def encode_recommended(
     schema: ModelSchema, delta: Vector, encoding: Encoding
 ) -> tuple[bytes, Encoding]:
     """Return the payload and its encoding, which is FLOAT32 if `encoding` cannot hold a value."""
-    if encoding != Encoding.FLOAT32 and np.isfinite(delta).all():
+    if (
+        encoding != Encoding.FLOAT32
+        and np.isfinite(delta).all()
+        and not is_below_range(schema, delta, encoding)
+    ):
         with np.errstate(over="ignore"):
             payload = encode_vector(schema, delta, encoding)
         if np.isfinite(decode_vector(schema, payload, encoding)).all():

@@ -9,7 +9,7 @@ from dataclasses import dataclass
 from functools import partial
 from typing import Any, TypedDict, Unpack
 
-from fedpace.client.blocking import CallingThread
+from fedpace.client.blocking import CallingThread, call_in_thread_pool
 from fedpace.client.device import AsyncDeviceClient, DeviceClient, Model, parse_features
 from fedpace.client.job import Job, TrainingResult
 from fedpace.client.payloads import WeightsOffer, select_offer
@@ -84,8 +84,8 @@ async def run_device_async(
     validate: ValidateFunction | None = None,
     **options: Unpack[RunOptions],
 ) -> DeviceSummary:
-    """As `run_device`. The functions run on the event loop's default executor."""
-    return await _Runner(client, train, validate, options, asyncio.to_thread).run_cycles()
+    """As `run_device`. The functions run on a thread pool that the loop's devices share."""
+    return await _Runner(client, train, validate, options, call_in_thread_pool).run_cycles()
 
 
 class _Runner:
@@ -108,6 +108,7 @@ class _Runner:
         self._summary = DeviceSummary()
         self._pause_seconds = _INITIAL_PAUSE_SECONDS
         self._installed_digest, self._install_seconds = "", -math.inf
+        self._installed_version = 0
         # The served model and the last candidate, which becomes the served one if it is accepted.
         self._held_models: list[tuple[WeightsOffer, Model]] = []
 
@@ -138,8 +139,13 @@ class _Runner:
             level = logging.WARNING if error.reason in _DIVERGED_REASONS else logging.INFO
             _logger.log(level, "device %s was refused: %s", self._client.device_id, error)
         except UnavailableError as error:
-            _logger.warning("device %s: %s", self._client.device_id, error)
+            return self._handle_outage(error)
         return self._take_pause()
+
+    def _handle_outage(self, error: UnavailableError) -> float:
+        """Return the delay before the next request."""
+        _logger.warning("device %s: %s", self._client.device_id, error)
+        return max(self._take_pause(), error.retry_after_seconds)
 
     def _take_pause(self) -> float:
         seconds = self._pause_seconds
@@ -171,6 +177,7 @@ class _Runner:
             candidate = await self._copy_tensors(candidate_model)
         except (RefusedError, UnavailableError) as error:
             _logger.info("device %s cannot validate: %s", self._client.device_id, error)
+            await _wait_for_retry_after(error)
             return
         (served_loss, sample_count), (candidate_loss, _) = await self._call_function(
             lambda: (validate(served), validate(candidate))
@@ -183,6 +190,7 @@ class _Runner:
             )
         except (RefusedError, UnavailableError) as error:
             _logger.warning("device %s cannot report: %s", self._client.device_id, error)
+            await _wait_for_retry_after(error)
 
     def _find_served_model(self, check_in: CheckIn) -> Model | None:
         offer = select_offer(check_in, "inference")
@@ -198,13 +206,16 @@ class _Runner:
         self, check_in: CheckIn, install: Callable[[Tensors, int], object]
     ) -> None:
         if check_in.inference_digest == self._installed_digest:
+            self._installed_version = check_in.inference_version
             return
+        is_withdrawn = self._installed_version < (check_in.minimum_inference_version or 0)
         due_seconds = self._install_seconds + (check_in.inference_interval_seconds or 0.0)
-        if time.monotonic() >= due_seconds or self._find_served_model(check_in):
+        if is_withdrawn or time.monotonic() >= due_seconds or self._find_served_model(check_in):
             model = await self._get_served_model(check_in)
             tensors = await self._copy_tensors(model)
             await self._call_function(partial(install, tensors, model.version))
             self._installed_digest, self._install_seconds = model.digest, time.monotonic()
+            self._installed_version = model.version
 
     async def _run_job(self, check_in: CheckIn) -> bool:
         """Return whether an update was acknowledged."""
@@ -246,8 +257,12 @@ class _Runner:
                 await upload_update(resume=should_resume)
                 break
             except UnavailableError as error:
-                _logger.warning("device %s: %s", self._client.device_id, error)
+                await asyncio.sleep(self._handle_outage(error))
             should_resume = True
-            await asyncio.sleep(self._take_pause())
         self._summary.update_count += 1
         return True
+
+
+async def _wait_for_retry_after(error: Exception) -> None:
+    if isinstance(error, UnavailableError):
+        await asyncio.sleep(error.retry_after_seconds)

@@ -26,6 +26,7 @@ _Result = TypeVar("_Result")
 
 # A body is written in pieces of this size; each one that the socket takes counts as progress.
 _WRITE_BYTES = 64 << 10
+_MAX_RETRY_AFTER_SECONDS = 86400.0  # A wrong header must not silence a device for ever.
 _NO_TIMEOUT = aiohttp.ClientTimeout()
 # OpenSSL's X509_V_ERR_CERT_NOT_YET_VALID and X509_V_ERR_CERT_HAS_EXPIRED.
 _CERTIFICATE_TIME_CODES = (9, 10)
@@ -103,6 +104,9 @@ class Transport:
         uses_tls = any(url.startswith("https:") for url in self._urls)
         self._ssl = ssl_context or (get_system_ssl_context() if uses_tls else True)
         self._policy = retry_policy or RetryPolicy()
+        # A slow link looks like a dead node: TLS delivers only whole records of up to 16 KB, and a
+        # probe queues behind them. So each failover doubles this, and each fast exchange halves it.
+        self._failover_seconds = self._policy.failover_seconds
         self._on_retry = on_retry
         self._node_index = random.randrange(len(self._urls))
 
@@ -166,11 +170,13 @@ class Transport:
                 )
                 self._node_index = node_index
                 if elapsed_seconds + delay_seconds >= self._policy.deadline_seconds:
-                    raise UnavailableError(
+                    unavailable = UnavailableError(
                         f"no node answered within deadline_seconds={self._policy.deadline_seconds}"
                         f"; attempt {schedule.failure_count}, to {self._describe_route(url)}, "
                         f"failed with: {error}"
-                    ) from error
+                    )
+                    unavailable.retry_after_seconds = min(delay_seconds, _MAX_RETRY_AFTER_SECONDS)
+                    raise unavailable from error
                 if self._on_retry is not None:
                     self._on_retry(error)
             await asyncio.sleep(delay_seconds)
@@ -180,6 +186,7 @@ class Transport:
 
         Raises RefusedError for a permanent refusal, and TransientError if a retry may succeed.
         """
+        start_seconds = time.monotonic()
         try:
             async with asyncio.timeout(None) as timeout:
                 watchdog = asyncio.create_task(self._expire_when_idle(url, exchange, timeout))
@@ -200,6 +207,8 @@ class Transport:
         except (aiohttp.ClientError, OSError) as error:
             # Not repr(error), which can include the Authorization header.
             raise TransientError(f"{type(error).__name__}: {error}") from None
+        if time.monotonic() - start_seconds < self._policy.failover_seconds:
+            self._failover_seconds = max(self._failover_seconds / 2, self._policy.failover_seconds)
         if exchange.status >= 300:
             raise _convert_failure(exchange)
 
@@ -247,12 +256,12 @@ class Transport:
         self, url: str, exchange: Exchange, timeout: asyncio.Timeout
     ) -> None:
         """Expire `timeout` once the exchange is idle for too long, or its node is not ready."""
-        policy = self._policy
+        policy, failover_seconds = self._policy, self._failover_seconds
         checked_seconds = 0.0
         while True:
             progress_seconds, now_seconds = exchange.progress_seconds, time.monotonic()
             expiry_seconds = progress_seconds + policy.idle_timeout_seconds
-            check_seconds = max(progress_seconds, checked_seconds) + policy.failover_seconds
+            check_seconds = max(progress_seconds, checked_seconds) + failover_seconds
             if now_seconds >= expiry_seconds:
                 break
             if now_seconds < check_seconds:
@@ -260,6 +269,7 @@ class Transport:
                 continue
             is_ready = len(self._urls) == 1 or await self._check_readiness(url)
             if not is_ready and exchange.progress_seconds == progress_seconds:
+                self._failover_seconds = min(2 * failover_seconds, policy.idle_timeout_seconds)
                 break
             checked_seconds = time.monotonic()
         timeout.reschedule(0)
@@ -273,7 +283,7 @@ class Transport:
         return await asyncio.shield(probe)
 
     async def _probe_node(self, session: aiohttp.ClientSession, url: str) -> bool:
-        timeout = aiohttp.ClientTimeout(total=self._policy.failover_seconds)
+        timeout = aiohttp.ClientTimeout(total=self._failover_seconds)
         try:
             async with session.get(
                 url + "/ready",

@@ -10,6 +10,7 @@ from fedpace.ledger import data_usage
 from fedpace.ledger.devices import Device
 from fedpace.ledger.records import StoredWeights
 from fedpace.ledger.state import LedgerState, Metadata
+from fedpace.ledger.timeline.state import Event
 from fedpace.ledger.validation.state import Trial
 from fedpace.model.compact import get_upload_encoding
 from fedpace.model.encoding import Encoding, get_payload_length
@@ -45,26 +46,34 @@ def get_offered_encoding(metadata: Metadata, weights: StoredWeights, features: S
 
 
 def get_inference_interval(metadata: Metadata, features: Set[Feature]) -> float:
-    """Return the least time between a device's downloads of inference weights."""
-    interval_seconds = _limit_interval_after_rollback(metadata)
-    if not (cap_bytes := metadata.settings.scheduling.monthly_data_cap_bytes):
-        return interval_seconds
-    encoding = get_offered_encoding(metadata, metadata.inference, features)
-    length = get_payload_length(metadata.schema, encoding)
-    return max(interval_seconds, data_usage.compute_inference_interval(cap_bytes, length))
+    """Return the least time between a device's downloads of inference weights.
 
-
-def _limit_interval_after_rollback(metadata: Metadata) -> float:
-    """Return `inference_interval_seconds`, or the time since the last rollback if that is less.
-
-    Exactly the devices whose last download preceded the rollback then download again.
+    It is at most the time since the last rollback, for firmware that ignores
+    `minimum_inference_version`.
     """
     interval_seconds = metadata.settings.scheduling.inference_interval_seconds
-    for event in reversed(metadata.timeline.events if metadata.timeline else ()):
-        age_seconds = max(metadata.time_seconds - event.time_seconds, 0.0)
-        if age_seconds >= interval_seconds or event.restored_version is not None:
-            return min(age_seconds, interval_seconds)
-    return interval_seconds
+    if cap_bytes := metadata.settings.scheduling.monthly_data_cap_bytes:
+        encoding = get_offered_encoding(metadata, metadata.inference, features)
+        length = get_payload_length(metadata.schema, encoding)
+        cap_seconds = data_usage.compute_inference_interval(cap_bytes, length)
+        interval_seconds = max(interval_seconds, cap_seconds)
+    if (rollback := _find_last_rollback(metadata)) is None:
+        return interval_seconds
+    return min(interval_seconds, max(metadata.time_seconds - rollback.time_seconds, 0.0))
+
+
+def has_missed_rollback(metadata: Metadata, highest_version: int) -> bool:
+    """Return whether a device that has seen `highest_version` has yet to hear of a rollback."""
+    rollback = _find_last_rollback(metadata)
+    return rollback is not None and highest_version < rollback.version
+
+
+def _find_last_rollback(metadata: Metadata) -> Event | None:
+    timeline = metadata.timeline
+    if timeline is None or not timeline.restart_version:
+        return None
+    events = reversed(timeline.events)
+    return next((event for event in events if event.restored_version is not None), None)
 
 
 def compute_cap_wait(
@@ -119,16 +128,26 @@ def compute_wait_seconds(
 
 
 def build_check_in(
-    state: LedgerState, features: Set[Feature], wait_seconds: float, trial: Trial | None = None
+    state: LedgerState,
+    features: Set[Feature],
+    wait_seconds: float,
+    trial: Trial | None = None,
+    *,
+    is_rollback_new: bool = False,
 ) -> CheckIn:
     """Return the reply to a device with `features`, given `compute_wait_seconds`.
 
-    `trial` is the one on which the device is asked to report.
+    `trial` is the one on which the device is asked to report. `is_rollback_new` is the result of
+    `has_missed_rollback`.
     """
     metadata, training = state.metadata, state.get_current_entry().training
     fields: dict[str, Any] = {}
     if Feature.COMPACT in features and metadata.format_version >= 2:
-        fields["inference_interval_seconds"] = get_inference_interval(metadata, features)
+        fields["inference_interval_seconds"] = (
+            0.0 if is_rollback_new else get_inference_interval(metadata, features)
+        )
+        if (rollback := _find_last_rollback(metadata)) is not None:
+            fields["minimum_inference_version"] = rollback.version
         fields |= _describe_compact_form(metadata, metadata.inference, features, "inference_")
     if trial is not None:
         candidate = trial.candidate

@@ -123,6 +123,21 @@ def decode_vector(
     return vector
 
 
+def has_minimum_integer(schema: ModelSchema, payload: ByteBuffer, encoding: int) -> bool:
+    """Return whether an INT8 tensor holds -128, or an INT16 tensor -32,768. These mark a NaN."""
+    if encoding in _FLOAT_ENCODINGS:
+        return False
+    offset = 0
+    for tensor in schema.tensors:
+        size, tensor_encoding = tensor.size, get_tensor_encoding(tensor, encoding)
+        if limit := _INTEGER_LIMITS.get(tensor_encoding):
+            integers = np.frombuffer(payload, _DTYPES[tensor_encoding], size, offset + _SCALE_BYTES)
+            if integers.min() < -limit:
+                return True
+        offset += _get_length(size, tensor_encoding)
+    return False
+
+
 def _get_length(value_count: int, encoding: int, tensor_count: int = 1) -> int:
     scale_count = tensor_count if encoding in _INTEGER_LIMITS else 0
     return _SCALE_BYTES * scale_count + value_count * _DTYPES[encoding].itemsize

@@ -87,6 +87,8 @@ class CheckIn(msgspec.Struct, frozen=True, omit_defaults=True):
     inference_compact_digest: str | None = None
     inference_compact_length: int | None = None
     inference_interval_seconds: float | None = None
+    # Feature.COMPACT: the last rollback. The interval does not apply to a device below it.
+    minimum_inference_version: int | None = None
     # Feature.VALIDATION, with either action; see `fedpace.protocol.validation`.
     validation_trial: int | None = None
     candidate_version: int | None = None

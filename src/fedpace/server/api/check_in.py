@@ -4,11 +4,12 @@ Every answer follows a read barrier that began after its request arrived.
 """
 
 from collections.abc import Mapping, Set
+from contextlib import suppress
 
 import msgspec
 
 from fedpace.errors import FedpaceError
-from fedpace.ledger.check_in import build_check_in, compute_wait_seconds
+from fedpace.ledger.check_in import build_check_in, compute_wait_seconds, has_missed_rollback
 from fedpace.protocol.messages import (
     FEATURES_HEADER,
     HIGHEST_VERSION_HEADER,
@@ -16,9 +17,11 @@ from fedpace.protocol.messages import (
     Feature,
     parse_features,
 )
+from fedpace.protocol.reasons import RefusedError
 from fedpace.server.api.validation import ValidationService, parse_cohort
 from fedpace.server.services import Services
 from fedpace.server.workers.calls import CheckInRequest
+from fedpace.transport.http.messages import parse_integer
 
 _JSON_ENCODER = msgspec.json.Encoder()
 
@@ -38,7 +41,13 @@ class CheckInService:
             cohort = parse_cohort(headers)
             trial = await self._validation.request_validation(device_id, cohort, features)
         wait_seconds = self._compute_wait_seconds(device_id, features)
-        return build_check_in(self._replica.state, features, wait_seconds, trial)
+        return build_check_in(
+            self._replica.state,
+            features,
+            wait_seconds,
+            trial,
+            is_rollback_new=self._is_rollback_new(headers),
+        )
 
     async def answer_batch(self, requests: list[CheckInRequest]) -> list[bytes | None]:
         """Return each body, or None for a request that is refused or needs a record of its own.
@@ -48,15 +57,19 @@ class CheckInService:
         await self._replica.run_read_barrier()
         state, bodies = self._replica.state, list[bytes | None]()
         # Nothing awaits from here on, so equal arguments give equal replies.
-        encoded_replies: dict[tuple[frozenset[Feature], float], bytes] = {}
+        encoded_replies: dict[tuple[frozenset[Feature], float, bool], bytes] = {}
         for request in requests:
             features = parse_features(request.headers.get(FEATURES_HEADER))
             if not self._can_answer_at_once(request, features):
                 bodies.append(None)
                 continue
-            key = features, self._compute_wait_seconds(request.device_id, features)
-            if key not in encoded_replies:
-                encoded_replies[key] = _JSON_ENCODER.encode(build_check_in(state, *key))
+            wait_seconds = self._compute_wait_seconds(request.device_id, features)
+            is_rollback_new = self._is_rollback_new(request.headers)
+            if (key := (features, wait_seconds, is_rollback_new)) not in encoded_replies:
+                reply = build_check_in(
+                    state, features, wait_seconds, is_rollback_new=is_rollback_new
+                )
+                encoded_replies[key] = _JSON_ENCODER.encode(reply)
             bodies.append(encoded_replies[key])
         return bodies
 
@@ -78,6 +91,13 @@ class CheckInService:
     ) -> None:
         if (guard := self._services.old_copy_guard) is not None:
             guard.check_highest_version(subject, device_id, headers.get(HIGHEST_VERSION_HEADER))
+
+    def _is_rollback_new(self, headers: Mapping[str, str]) -> bool:
+        if (text := headers.get(HIGHEST_VERSION_HEADER)) is not None:
+            with suppress(RefusedError):
+                version = parse_integer(HIGHEST_VERSION_HEADER, text)
+                return has_missed_rollback(self._replica.state.metadata, version)
+        return False
 
     def _compute_wait_seconds(self, device_id: str, features: Set[Feature]) -> float:
         state = self._replica.state

@@ -4,6 +4,7 @@ Commit order: the segment on two of three disks, then its record, which the ledg
 """
 
 import asyncio
+import math
 import time
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
@@ -15,6 +16,7 @@ from fedpace.model.encoding import (
     compute_payload_norm,
     decode_vector,
     get_max_payload_length,
+    has_minimum_integer,
 )
 from fedpace.model.schema import ModelSchema
 from fedpace.protocol.messages import Receipt
@@ -61,7 +63,9 @@ class SegmentWriter:
         store: ExtentStore,
         ledger: Channel,
         is_in_worker: bool,
+        allows_minimum_integer: bool,
     ) -> None:
+        self._allows_minimum_integer = allows_minimum_integer
         self._schema, self._reader, self._store, self._ledger = schema, reader, store, ledger
         max_payload_length = get_max_payload_length(schema)
         self._threads = ThreadPoolExecutor(_VALIDATION_THREAD_COUNT, "validation")
@@ -85,7 +89,7 @@ class SegmentWriter:
 
         A malformed payload raises RefusedError, and is not stored.
         """
-        arguments = self._schema, payload, request.encoding
+        arguments = self._schema, payload, request.encoding, self._allows_minimum_integer
         # Right after its arrival the payload is in the CPU cache, and its norm costs little.
         if len(payload) <= self._inline_bytes:
             norm = _compute_norm(*arguments)
@@ -127,7 +131,11 @@ class SegmentWriter:
         self._throttle.record_commit(time.monotonic() - start_time)
 
 
-def _compute_norm(schema: ModelSchema, payload: ByteBuffer, encoding: int) -> float:
+def _compute_norm(
+    schema: ModelSchema, payload: ByteBuffer, encoding: int, allows_minimum_integer: bool
+) -> float:
+    if not allows_minimum_integer and has_minimum_integer(schema, payload, encoding):
+        return math.nan
     return compute_payload_norm(decode_vector(schema, payload, encoding))
 
 

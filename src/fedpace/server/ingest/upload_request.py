@@ -123,7 +123,11 @@ def validate_payload(
             f"but {messages.DIGEST_HEADER} is {upload.digest.hex()}",
         )
     if not math.isfinite(norm):
-        raise RefusedError(Reason.NON_FINITE, "the payload has a NaN or infinite value")
+        raise RefusedError(
+            Reason.NON_FINITE,
+            "the payload has a NaN or infinite value, or the integer that marks one: "
+            "-128 in int8, -32768 in int16",
+        )
     if norm > max_update_norm:
         raise RefusedError(
             Reason.NORM_TOO_LARGE,
