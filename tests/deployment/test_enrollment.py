@@ -39,6 +39,10 @@ def read_content(directory, content, column=None):
         "id,device_id\n1,007\n2,Zähler 2\n3,007\n",
         "device_id,rating\n007,1\nZähler 2,2\nTotal,3\n",
         "device_id,rating\n007,1\nZähler 2,2\nSum,3\n",
+        "site,device_id\na,007\nb,Zähler 2\nTotal,2\n",
+        "site,device_id,kwh\na,007,1\nTotal,Zähler 2,1\nGrand total:,,2\n",
+        "device_id,site\n007,a\ndevice_id,site\nZähler 2,b\n",
+        "id,type,register\n007,meter,total\nZähler 2,meter,total\n",
     ],
 )
 def test_saved_variants_give_the_same_identifiers(tmp_path, content):
@@ -54,6 +58,8 @@ def test_column_option_selects_another_column(tmp_path):
     [
         (b"meter-1\nmeter-2\n", "no header row has a column named device_id .*; set --column"),
         (b"device_id\n", "no rows"),
+        (b"site,id\na,17\nb,18\nb Total,1\n", "line 4: '1' could be a total or a device_id"),
+        (b"Device,E450\n\nsite,serial\nElm,17\n", "both line 3 and an earlier .* set --column"),
         (b"device_id,site\na,1\n,2\n", "line 3: device_id must have 1 to 128 bytes, got 0"),
         (b"device_id\n" + b"x" * 129, "line 2: .* got 129"),
         (b"device_id\n1.23457E+15\n", "line 2: .* spreadsheet has rounded"),
@@ -82,6 +88,13 @@ def test_enroll_writes_private_tokens_and_no_formula(directory, tmp_path):
 def test_json_lines_hold_exact_identifiers(directory, tmp_path):
     write_tokens(path := tmp_path / "out.jsonl", load_connection(directory).issuer, ["=ä"])
     assert json.loads(path.read_text())["device_id"] == "=ä"
+
+
+@pytest.mark.parametrize("file_name", ["out.csv", "out.jsonl"])
+def test_written_tokens_read_back_as_the_same_identifiers(directory, tmp_path, file_name):
+    device_ids = ["+4179", "-1", "=a", "@b", "'c", "'+d", "''", 'e,"f"', "007", "meter", "Total"]
+    write_tokens(path := tmp_path / file_name, load_connection(directory).issuer, device_ids)
+    assert read_device_ids(path) == device_ids
 
 
 @settings(derandomize=True, deadline=None, max_examples=300)

@@ -1,8 +1,10 @@
 """Revocation and key rotation on a running node, over TLS."""
 
 import asyncio
+import shutil
 
 from fedpace.deployment.connection import load_connection
+from fedpace.deployment.launcher import LocalCluster
 from fedpace.deployment.revocation import revoke_tokens
 from fedpace.ledger.records import CredentialsRecord
 from fedpace.protocol.tokens import Role
@@ -77,3 +79,29 @@ def test_refresh_merges_the_ledger_and_the_admin_directory(start_cluster):
     assert get_status(cluster, issue_token(cluster, "a", "--refresh")) == 200
     assert get_status(cluster, token_of_b, "check-in/b") == 401
     assert len(load_connection(cluster.directory).issuer.state.minimum_generations) == 2
+
+
+def test_command_that_finishes_last_keeps_an_overlapping_revocation(start_cluster):
+    cluster = start_cluster()
+    slow_issuer = load_connection(cluster.directory).issuer
+    run_fedpace("revoke", cluster.directory, "a", "--yes")
+    run_fedpace("revoke", cluster.directory, "default", "--role=administrator", "--yes")
+    slow_issuer.save_state(CredentialsRecord(minimum_generations={"device:b": 1}))
+    assert get_status(cluster, issue_token(cluster, "a")) == 200
+    assert get_status(cluster, cluster.connection.admin_token, "admin/status") == 200
+    assert load_connection(cluster.directory).issuer.get_generation(Role.DEVICE, "b") == 1
+
+
+def test_import_with_an_older_admin_directory_writes_valid_tokens(start_cluster, tmp_path):
+    cluster = start_cluster()
+    old_token = issue_token(cluster, "a")
+    shutil.copytree(cluster.directory / "admin", tmp_path / "backup")
+    run_fedpace("revoke", cluster.directory, "a", "--yes")
+    run_fedpace("revoke", cluster.directory, "default", "--role=administrator", "--yes")
+    run_fedpace("export", cluster.directory, tmp_path / "export")
+    options = "--base-port=0", "--next-version=9", "--credentials-from", tmp_path / "backup"
+    run_fedpace("import", tmp_path / "export", tmp_path / "new", *options)
+    with LocalCluster(tmp_path / "new") as imported:
+        assert get_status(imported, imported.connection.admin_token, "admin/status") == 200
+        assert get_status(imported, issue_token(imported, "a")) == 200
+        assert get_status(imported, old_token) == 401

@@ -89,6 +89,28 @@ def test_revocation_that_misses_an_installation_fails_until_it_is_finished(clust
     assert get_statuses(clusters, "meter", token) == [200, 401]
 
 
+def test_rotation_and_retirement_take_effect_although_an_installation_fails(clusters, tmp_path):
+    first, second = clusters
+    token = issue_token(first, "meter")
+    (second.directory / "admin").rename(tmp_path / "moved")
+    run_fedpace("rotate-key", first.directory, expected_status=1)
+    run_fedpace("rotate-key", first.directory, "--retire", "--yes", expected_status=1)
+    (tmp_path / "moved").rename(second.directory / "admin")
+    assert get_statuses(clusters, "meter", token) == [401, 200]
+    run_fedpace("link", first.directory, second.directory)
+    assert get_statuses(clusters, "meter", token) == [401, 401]
+    assert get_statuses(clusters, "meter", issue_token(second, "meter")) == [200, 200]
+
+
+def test_revocation_reaches_the_linked_installation_while_the_named_one_is_down(clusters):
+    first, second = clusters
+    token = issue_token(first, "meter")
+    first.stop_nodes()
+    result = run_fedpace("revoke", first.directory, "meter", "--yes", expected_status=1)
+    assert get_statuses([second], "meter", token) == [401]
+    assert "fedpace link" in result.stderr
+
+
 def test_unusable_sources_are_refused_before_anything_is_created(tmp_path):
     first, other, second = (tmp_path / name for name in ("first", "other", "second"))
     run_fedpace("init", first, "--parameter-count=4")

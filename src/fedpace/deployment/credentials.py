@@ -1,21 +1,33 @@
 """Issues tokens from the root secret in an installation's `admin/` directory."""
 
 import secrets
+from collections.abc import Sequence
+from contextlib import suppress
 from pathlib import Path
 
+import filelock
 import msgspec
 
 from fedpace.deployment.private_files import write_private_file
 from fedpace.errors import InputError
 from fedpace.ledger.records import CredentialsRecord
+from fedpace.ledger.state import Metadata
 from fedpace.protocol.messages import validate_device_id
 from fedpace.protocol.reasons import RefusedError
-from fedpace.protocol.tokens import ROOT_SECRET_BYTES, Claims, Role, create_token, format_subject
+from fedpace.protocol.tokens import (
+    ROOT_SECRET_BYTES,
+    Claims,
+    Role,
+    create_token,
+    format_subject,
+    verify_token,
+)
 from fedpace.server.authentication import ROOT_SECRET_NAME, read_root_secret
 from fedpace.server.old_copy.admin_state import TOKEN_STATE_NAME
 
 # The name in the tokens that initialization generates.
 DEFAULT_NAME = "default"
+_LOCK_FILE_NAME = "token_state.lock"
 TOKEN_FILE_NAMES = {
     Role.ADMINISTRATOR: "admin.token",
     Role.MONITOR: "monitor.token",
@@ -29,12 +41,8 @@ class TokenIssuer:
     def __init__(self, admin_directory: Path) -> None:
         self._directory = admin_directory
         self.root_secret = read_root_secret(admin_directory)
-        self.state = CredentialsRecord()
-        if (path := admin_directory / TOKEN_STATE_NAME).exists():
-            try:
-                self.state = msgspec.json.decode(path.read_bytes(), type=CredentialsRecord)
-            except msgspec.DecodeError as error:
-                raise InputError(f"{path} is invalid and can be deleted: {error}") from error
+        self.state = self._read_state()
+        self._lock = filelock.FileLock(admin_directory / _LOCK_FILE_NAME, mode=0o600)
 
     def get_generation(self, role: Role, name: str) -> int:
         return self.state.minimum_generations.get(format_subject(role, name), 0)
@@ -47,15 +55,46 @@ class TokenIssuer:
         return create_token(self.root_secret, Claims(role, name, key_id, generation))
 
     def save_state(self, state: CredentialsRecord) -> None:
-        """Store `state`, and reissue the token files under it."""
-        self.state, content = state, msgspec.json.encode(state).decode()
-        write_private_file(self._directory / TOKEN_STATE_NAME, content)
-        for role in TOKEN_FILE_NAMES:
-            self.save_token_file(role)
+        """Merge `state` with what any other command has stored, and reissue the token files."""
+        with self._lock:
+            self.state = merge_token_states([self._read_state(), state])
+            for role in TOKEN_FILE_NAMES:
+                self.save_token_file(role, self.get_generation(role, DEFAULT_NAME))
+            # Last, so that after a crash the next synchronization writes the token files again.
+            content = msgspec.json.encode(self.state).decode()
+            write_private_file(self._directory / TOKEN_STATE_NAME, content)
 
-    def save_token_file(self, role: Role, generation: int | None = None) -> None:
-        token = self.issue_token(role, DEFAULT_NAME, generation)
-        write_private_file(self._directory / TOKEN_FILE_NAMES[role], f"{token}\n")
+    def save_token_file(self, role: Role, generation: int) -> None:
+        """A higher generation in the file stays: another command is about to commit it."""
+        path = self._directory / TOKEN_FILE_NAMES[role]
+        with self._lock:
+            with suppress(FileNotFoundError, UnicodeError):
+                claims = verify_token(self.root_secret, path.read_text("ascii").strip())
+                if claims is not None and (claims.role, claims.name) == (role, DEFAULT_NAME):
+                    generation = max(generation, claims.generation)
+            write_private_file(path, f"{self.issue_token(role, DEFAULT_NAME, generation)}\n")
+
+    def _read_state(self) -> CredentialsRecord:
+        path = self._directory / TOKEN_STATE_NAME
+        try:
+            return msgspec.json.decode(path.read_bytes(), type=CredentialsRecord)
+        except FileNotFoundError:
+            return CredentialsRecord()
+        except (msgspec.DecodeError, UnicodeError) as error:
+            raise InputError(f"{path} is invalid and can be deleted: {error}") from error
+
+
+def merge_token_states(states: Sequence[CredentialsRecord | Metadata]) -> CredentialsRecord:
+    """Return the maximum of each key identifier and generation."""
+    generations: dict[str, int] = {}
+    for state in states:
+        for subject, generation in state.minimum_generations.items():
+            generations[subject] = max(generations.get(subject, 0), generation)
+    return CredentialsRecord(
+        max(state.current_key_id for state in states),
+        max(state.minimum_key_id for state in states),
+        generations,
+    )
 
 
 def validate_name(name: str) -> None:

@@ -3,13 +3,16 @@
 import csv
 import json
 import re
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from pathlib import Path
+
+import msgspec
 
 from fedpace.deployment.credentials import TokenIssuer, validate_name
 from fedpace.deployment.private_files import open_private_file
 from fedpace.errors import InputError
-from fedpace.files.csv_files import TOTAL_NAMES, open_csv
+from fedpace.files.csv_files import TOTAL_NAMES, normalize_column_name, open_csv
+from fedpace.files.text_files import open_text, report_read_failure
 from fedpace.protocol.tokens import Role
 
 # In order of preference.
@@ -27,36 +30,106 @@ ID_COLUMNS = (
 _ROUNDED_NUMBER_PATTERN = re.compile(r"[0-9]([.,][0-9]+)?E\+[0-9]{2,}", re.IGNORECASE)
 # A spreadsheet evaluates a cell that starts with one of these; the apostrophe is the escape.
 _ESCAPED_PREFIXES = ("=", "+", "-", "@", "'")
+_SUMMARY_LABEL_PATTERN = re.compile(
+    r"((.+ )?(sub-?)?totals?( .+)?|(sum|count|number)( of .+)?):?", re.IGNORECASE
+)
+_COUNT_PATTERN = re.compile(r"[0-9][0-9,. ]*|")
+_CELL_SEPARATOR_PATTERN = re.compile(r'[,;\t|"]')
+
+
+class _TokenLine(msgspec.Struct):
+    device_id: str
 
 
 def read_device_ids(path: Path, column: str | None = None) -> list[str]:
-    """Return the distinct identifiers in file order, as text."""
+    """Return the distinct identifiers in file order, as text. It reverses `write_tokens`."""
     device_ids: dict[str, None] = {}
-    with open_csv(path, ID_COLUMNS if column is None else [column], "--column") as table:
-        for line_number, cells in table.rows:
-            device_id = cells[table.key_index]
-            try:
-                validate_name(device_id)
-            except InputError as error:
-                raise InputError(f"{path}, line {line_number}: {error}") from error
-            if _ROUNDED_NUMBER_PATTERN.fullmatch(device_id):
-                raise InputError(
-                    f"{path}, line {line_number}: device_id={device_id!r} is a number that a "
-                    "spreadsheet has rounded; format the column as text and export it again"
-                )
-            device_ids[device_id] = None
-    if device_ids and next(reversed(device_ids)).casefold() in TOTAL_NAMES:
-        device_ids.popitem()
+    rows = _read_json_lines(path) if _is_json_lines(path) else _read_csv_rows(path, column)
+    for line_number, device_id in rows:
+        try:
+            validate_name(device_id)
+        except InputError as error:
+            raise InputError(f"{path}, line {line_number}: {error}") from error
+        if _ROUNDED_NUMBER_PATTERN.fullmatch(device_id):
+            raise InputError(
+                f"{path}, line {line_number}: device_id={device_id!r} is a number that a "
+                "spreadsheet has rounded; format the column as text and export it again"
+            )
+        device_ids[device_id] = None
     if not device_ids:
         raise InputError(f"{path} has no rows below its header")
     return list(device_ids)
+
+
+def _is_json_lines(path: Path) -> bool:
+    return path.suffix.lower() == ".jsonl"
+
+
+def _read_json_lines(path: Path) -> Iterator[tuple[int, str]]:
+    with open_text(path) as file, report_read_failure(path):
+        for line_number, line in enumerate(file, 1):
+            try:
+                if line.strip():
+                    yield line_number, msgspec.json.decode(line, type=_TokenLine).device_id
+            except msgspec.DecodeError as error:
+                raise InputError(f"{path}, line {line_number}: {error}") from error
+
+
+def _read_csv_rows(path: Path, column: str | None) -> list[tuple[int, str]]:
+    """Return each device's line number and identifier, without summary rows and headers."""
+    key_names = ID_COLUMNS if column is None else (normalize_column_name(column),)
+    rows: list[tuple[int, str]] = []
+    possible_counts: list[tuple[int, str]] = []
+    ends_with_total = False
+    with open_csv(path, key_names, "--column") as table:
+        for line_number, cells in table.rows:
+            value = cells[table.key_index]
+            has_token = any(cell.startswith(f"{Role.DEVICE}.") for cell in cells)
+            if not has_token and _is_possible_header(cells, value, key_names):
+                if list(map(normalize_column_name, cells)) == table.columns:
+                    continue  # Files were concatenated.
+                raise InputError(
+                    f"{path}: both line {line_number} and an earlier line with the column "
+                    f"{table.columns[table.key_index]} could be the header; set --column to the "
+                    "column's name, or delete the lines above the header"
+                )
+            label = next(filter(None, cells))
+            if _COUNT_PATTERN.fullmatch(value) and _SUMMARY_LABEL_PATTERN.fullmatch(label):
+                if re.sub(r"\D", "", value) not in ("", str(len(rows) or "")):
+                    possible_counts.append((line_number, value))
+                continue
+            is_escaped = value.startswith("'") and value[1:].startswith(_ESCAPED_PREFIXES)
+            rows.append((line_number, value[1:] if is_escaped else value))
+            ends_with_total = value.casefold() in TOTAL_NAMES and not has_token
+    _check_possible_counts(path, possible_counts, {value for _, value in rows})
+    return rows[:-1] if ends_with_total else rows
+
+
+def _is_possible_header(cells: Sequence[str], value: str, key_names: Sequence[str]) -> bool:
+    """A preamble such as `Device,E450` passes for the header, and the real one then for a row."""
+    if any(map(str.isdigit, value)):
+        return False
+    names = (name for cell in cells for name in _CELL_SEPARATOR_PATTERN.split(cell))
+    return any(normalize_column_name(name) in key_names for name in names)
+
+
+def _check_possible_counts(
+    path: Path, possible_counts: Sequence[tuple[int, str]], device_ids: set[str]
+) -> None:
+    """Refuse a number beside a label such as `Total` if reading it as a device would matter."""
+    for line_number, value in possible_counts:
+        if value not in device_ids:
+            raise InputError(
+                f"{path}, line {line_number}: {value!r} could be a total or a device_id; delete "
+                "the row if it is a total, or else the cell that labels it as one"
+            )
 
 
 def write_tokens(path: Path, issuer: TokenIssuer, device_ids: Sequence[str]) -> None:
     """Write JSON lines if `path` ends in .jsonl, or else CSV that is safe in a spreadsheet."""
     tokens = ((name, issuer.issue_token(Role.DEVICE, name)) for name in device_ids)
     with open_private_file(path) as file:
-        if path.suffix.lower() == ".jsonl":
+        if _is_json_lines(path):
             file.writelines(
                 json.dumps({"device_id": name, "token": token}) + "\n" for name, token in tokens
             )

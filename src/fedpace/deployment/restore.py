@@ -8,6 +8,7 @@ from pathlib import Path
 import msgspec
 
 from fedpace.deployment.connection import load_connection
+from fedpace.deployment.credentials import merge_token_states
 from fedpace.deployment.installation import create_installation
 from fedpace.deployment.layout import Layout
 from fedpace.deployment.links import list_linked_directories
@@ -88,6 +89,8 @@ def import_installation(
     ) as created:
         # Revocations and key rotations that came after the export.
         append_record(created.connection.issuer.state)
+        if credentials_from is not None:  # The export can also be the later of the two.
+            created.connection.issuer.save_state(merge_token_states([state.metadata]))
         append_record(
             RestoreRecord(
                 time.time(),

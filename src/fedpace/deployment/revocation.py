@@ -1,11 +1,11 @@
 """Revokes tokens and rotates the fleet key through the ledger, and mirrors both in `admin/`."""
 
 import shlex
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from pathlib import Path
 
 from fedpace.deployment.connection import Connection
-from fedpace.deployment.credentials import DEFAULT_NAME, validate_name
+from fedpace.deployment.credentials import DEFAULT_NAME, merge_token_states, validate_name
 from fedpace.deployment.links import list_linked_directories, load_linked_connection
 from fedpace.deployment.sources import create_admin_client
 from fedpace.errors import FedpaceError, UnavailableError
@@ -17,45 +17,55 @@ _SUBJECTS_PER_RECORD = 2000
 
 
 async def synchronize_token_state(
-    connection: Connection, change: CredentialsRecord | None = None
+    connection: Connection,
+    build_change: Callable[[CredentialsRecord], CredentialsRecord] | None = None,
 ) -> CredentialsRecord:
-    """Raise this installation and each linked one to the maximum of all and of `change`.
+    """Raise this installation and each linked one to the maximum of all, and apply a change.
 
-    A linked installation that fails delays no other, and is reported at the end.
+    `build_change` receives that maximum. An installation that fails keeps the change from no other,
+    and is reported at the end.
     """
-    state, failures = await _synchronize_group(connection, change or CredentialsRecord())
-    if failures:
-        own_directory = shlex.quote(str(connection.admin_directory))
-        raise UnavailableError(
-            f"{connection.installation_directory} is up to date, but "
-            + "; ".join(
-                f"the linked {path} is not ({cause}): finish with `fedpace link {own_directory} "
-                f"{shlex.quote(str(path))}`, or add --remove if that installation is retired"
-                for path, cause in failures.items()
-            )
+    own_directory = connection.admin_directory.resolve()
+    group, failures = {own_directory: connection}, dict[Path, Exception]()
+    for path in list_linked_directories(own_directory):
+        try:
+            group[path] = load_linked_connection(connection, path)
+        except (FedpaceError, OSError) as error:
+            failures[path] = error
+    # Even if its nodes are down, an installation may have issued tokens of these generations.
+    state = merge_token_states([member.issuer.state for member in group.values()])
+    state = await _synchronize_group(group, failures, state)
+    if build_change is not None:
+        state = merge_token_states([state, build_change(state)])
+        state = await _synchronize_group(group, failures, state)
+    if not failures:
+        return state
+    if (current := next((path for path in group if path not in failures), None)) is None:
+        raise failures[own_directory]
+    raise UnavailableError(
+        f"{current} has the change, but "
+        + "; ".join(
+            f"the linked {path} may not ({error}): finish with `fedpace link "
+            f"{shlex.join([str(current), str(path)])}`, or add --remove if that one is retired"
+            for path, error in failures.items()
         )
-    return state
+    )
 
 
 async def _synchronize_group(
-    connection: Connection, change: CredentialsRecord
-) -> tuple[CredentialsRecord, dict[Path, str]]:
-    """Return the state, and the cause for each linked directory that does not have it."""
-    failures: dict[Path, str] = {}
+    group: dict[Path, Connection], failures: dict[Path, Exception], state: CredentialsRecord
+) -> CredentialsRecord:
+    """Return the state that every member of `group` has, except those added to `failures`."""
     while True:
-        state = own_state = await _synchronize_installation(connection, change)
-        for path in list_linked_directories(connection.admin_directory):
+        previous_state = state
+        for path, member in group.items():
             if path not in failures:
                 try:
-                    linked = load_linked_connection(connection, path)
-                    # Even if its nodes are down, it may have issued tokens of these generations.
-                    state = _merge_states([state, linked.issuer.state])
-                    state = await _synchronize_installation(linked, state)
+                    state = await _synchronize_installation(member, state)
                 except (FedpaceError, OSError) as error:
-                    failures[path] = str(error)
-        if state == own_state:
-            return state, failures
-        change = state
+                    failures[path] = error
+        if state == previous_state:
+            return state
 
 
 async def _synchronize_installation(
@@ -73,11 +83,8 @@ async def _synchronize_installation(
         # token first leaves no step at which a crash locks the operator out.
         connection.issuer.save_token_file(Role.ADMINISTRATOR, generation)
     async with create_admin_client(connection) as client:
-        metadata = await client.get_metadata()
-        logged = CredentialsRecord(
-            metadata.current_key_id, metadata.minimum_key_id, metadata.minimum_generations
-        )
-        state = _merge_states([logged, connection.issuer.state, change])
+        logged = merge_token_states([await client.get_metadata()])
+        state = merge_token_states([logged, connection.issuer.state, change])
         raised = [
             item
             for item in state.minimum_generations.items()
@@ -97,12 +104,13 @@ async def revoke_tokens(connection: Connection, role: Role, names: Sequence[str]
     """Invalidate every token issued so far for `names`. Tokens issued afterwards are valid."""
     for name in names:
         validate_name(name)
-    await _synchronize_group(connection, CredentialsRecord())  # The next call reports failures.
-    issuer = connection.issuer
-    generations = {
-        format_subject(role, name): issuer.get_generation(role, name) + 1 for name in names
-    }
-    await synchronize_token_state(connection, CredentialsRecord(minimum_generations=generations))
+    subjects = [format_subject(role, name) for name in names]
+
+    def build_change(state: CredentialsRecord) -> CredentialsRecord:
+        generations = {item: state.minimum_generations.get(item, 0) + 1 for item in subjects}
+        return CredentialsRecord(minimum_generations=generations)
+
+    await synchronize_token_state(connection, build_change)
 
 
 async def find_unknown_devices(connection: Connection, device_ids: Sequence[str]) -> list[str]:
@@ -117,23 +125,13 @@ async def find_unknown_devices(connection: Connection, device_ids: Sequence[str]
 
 async def rotate_key(connection: Connection) -> CredentialsRecord:
     """Issue device and gateway tokens under a new key. Earlier keys stay valid."""
-    key_id = (await synchronize_token_state(connection)).current_key_id
-    return await synchronize_token_state(connection, CredentialsRecord(current_key_id=key_id + 1))
+    return await synchronize_token_state(
+        connection, lambda state: CredentialsRecord(current_key_id=state.current_key_id + 1)
+    )
 
 
 async def retire_keys(connection: Connection) -> CredentialsRecord:
     """Invalidate every key but the current one."""
-    key_id = (await synchronize_token_state(connection)).current_key_id
-    return await synchronize_token_state(connection, CredentialsRecord(minimum_key_id=key_id))
-
-
-def _merge_states(states: Sequence[CredentialsRecord]) -> CredentialsRecord:
-    generations: dict[str, int] = {}
-    for state in states:
-        for subject, generation in state.minimum_generations.items():
-            generations[subject] = max(generations.get(subject, 0), generation)
-    return CredentialsRecord(
-        max(state.current_key_id for state in states),
-        max(state.minimum_key_id for state in states),
-        generations,
+    return await synchronize_token_state(
+        connection, lambda state: CredentialsRecord(minimum_key_id=state.current_key_id)
     )

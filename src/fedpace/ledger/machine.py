@@ -18,6 +18,7 @@ from fedpace.ledger.rows import Rows
 from fedpace.ledger.seal_pages import replace_with_page
 from fedpace.ledger.state import LedgerState, Metadata
 from fedpace.ledger.timeline import machine as timeline
+from fedpace.ledger.timeline.events import count_versions_after
 from fedpace.ledger.updates import RESOLUTION_DTYPE, Outcome, UpdateNumbers
 from fedpace.ledger.validation import machine as validation
 from fedpace.ledger.validation.state import Candidate
@@ -104,8 +105,11 @@ def is_prunable(metadata: Metadata, sequence: int, version: int) -> bool:
     """Return whether the settings allow replay to start at the seal with these numbers."""
     retention = metadata.settings.retention
     archived_sequence = metadata.archived_sequences.get(records.ALL_NODES, 0)
+    version_count = metadata.version - version
+    if metadata.format_version >= 3 and metadata.timeline is not None:
+        version_count = count_versions_after(metadata.timeline, version, metadata.version)
     return (
-        0 < retention.prune_after_versions <= metadata.version - version
+        0 < retention.prune_after_versions <= version_count
         and sequence <= metadata.seals[-1].sequence
         and (not retention.archive_url or sequence <= archived_sequence)
     )

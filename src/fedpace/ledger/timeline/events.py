@@ -7,7 +7,7 @@ import msgspec
 
 from fedpace.ledger import records
 from fedpace.ledger.settings import Settings
-from fedpace.ledger.timeline.state import Event, EventKind
+from fedpace.ledger.timeline.state import Event, EventKind, Timeline
 
 # For each kind, so that a node that keeps restarting cannot displace the rollbacks.
 MAX_EVENT_COUNT = 50
@@ -86,3 +86,16 @@ def _flatten_table(table: dict[str, Any], prefix: str = "") -> Iterator[tuple[st
             yield prefix + key, f"{value:.12g}"
         else:
             yield prefix + key, msgspec.json.encode(value).decode()
+
+
+def count_versions_after(timeline: Timeline, version: int, last_version: int) -> int:
+    """Return a lower bound on the versions published in (`version`, `last_version`].
+
+    An import skips numbers. None between the version that it restored and its own is counted.
+    """
+    version_count = 0
+    for event in reversed(timeline.events):
+        if event.kind is EventKind.IMPORT and event.restored_version is not None:
+            version_count += max(last_version - max(event.version - 1, version), 0)
+            last_version = min(last_version, event.restored_version)
+    return version_count + max(last_version - version, 0)
