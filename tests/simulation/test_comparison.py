@@ -17,12 +17,13 @@ from fedpace.simulation.comparison.metrics import (
     compute_time_to_target,
     get_horizons,
 )
-from fedpace.simulation.comparison.report import describe_result, is_fastest
-from fedpace.simulation.comparison.run import Comparison, Entry, rank_entries
+from fedpace.simulation.comparison.report import describe_result, format_row, is_fastest
+from fedpace.simulation.comparison.run import Comparison, Entry, Score, rank_entries
 from fedpace.simulation.comparison.search import GeometricAxis, ListedAxis, Point, search_minimum
 from fedpace.simulation.comparison.tuning import TrialRunner, TunedBaseline, tune_family
 from fedpace.simulation.scenario import load_scenario
 from fedpace.simulation.tasks.interface import Evaluation
+from fedpace.simulation.virtual.engine import run_simulation
 from fedpace.simulation.virtual.results import CohortTotals, Sample, SimulationResult
 from tests.support.simulations import MeanTask, load_small_scenario
 from tests.support.waiting import wait_until
@@ -170,3 +171,39 @@ def test_report_states_and_highlights_the_true_result(
     ranking = rank_entries([create_entry(own_losses, None), baseline], HORIZON)
     assert expected_text in describe_result(Comparison(load_scenario("demo"), [1], [ranking]))
     assert [is_fastest(score, ranking) for score in ranking.scores] == expected_highlights
+
+
+def test_headline_names_every_baseline_that_a_ratio_was_measured_against() -> None:
+    fast, slow = [9, 8, 3, 3, 3, 3, 3, 3], [9, 8, 7, 6, 3, 3, 3, 3]
+    entries = []
+    for family, curves in {
+        None: [fast, fast],
+        "fedbuff_adam": [fast, slow],
+        "fedasync": [slow, fast],
+        "ca2fl": [[9, 8, 7, 3, 3, 3, 3, 3]] * 2,  # The best median, but never the fastest.
+    }.items():
+        entries.append(create_entry(curves[0], family))
+        entries[-1].results.extend(create_entry(curves[1], family).results)
+    ranking = rank_entries(entries, HORIZON)
+    text = describe_result(Comparison(load_scenario("demo"), [1, 2], [ranking]))
+    assert "1.00 times as fast as the best published baseline (fedbuff_adam or fedasync" in text
+
+
+def test_printed_range_contains_the_printed_median() -> None:
+    score = Score("own", 1, 1, 1, 1.04, [1.01, 1.04, 1.044], 0, 0, {})
+    assert "1.04x (1.01-1.04)" in format_row(score)
+
+
+@pytest.mark.parametrize("max_trial_count", [1, 2, 6])
+def test_tuning_runs_at_most_the_trial_limit(max_trial_count: int) -> None:
+    scenario = load_small_scenario("correlated", "duration_seconds=1400")
+    tuned = tune_family(scenario, "fedbuff_adam", max_trial_count=max_trial_count)
+    assert all(0 < item.trial_count <= max_trial_count for item in tuned)
+
+
+@pytest.mark.parametrize("setting", ["validation.mode=required", "evaluation.hook=hooks:score"])
+def test_baseline_is_served_whatever_the_scenario_gates_on(setting: str) -> None:
+    scenario = load_small_scenario("correlated", "duration_seconds=1400", f"coordinator.{setting}")
+    family = FAMILIES["fedasync"]
+    last = run_simulation(family.configure_scenario(scenario, family.start)).samples[-1]
+    assert last.inference_version == last.version > 0

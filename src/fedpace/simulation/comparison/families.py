@@ -4,6 +4,7 @@ from dataclasses import dataclass, field
 
 import msgspec
 
+from fedpace.ledger.settings import ValidationSettings
 from fedpace.policy.interface import PolicySpec
 from fedpace.simulation.comparison.search import Axis, GeometricAxis, ListedAxis, Point
 from fedpace.simulation.scenario import Scenario
@@ -77,6 +78,7 @@ class Family:
             max_staleness=max_staleness,
             minimum_interval_seconds=min(minimum_seconds, _MAX_INTERVAL_SECONDS),
             maximum_interval_seconds=_MAX_INTERVAL_SECONDS,
+            validation=ValidationSettings(),
         )
         # The published policies have no validation gate.
         return msgspec.structs.replace(

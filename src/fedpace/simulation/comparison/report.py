@@ -27,17 +27,13 @@ def describe_result(comparison: Comparison) -> str:
     """Return one sentence on how the scenario's own policy did at the final target."""
     ranking = comparison.rankings[-1]
     own, target = ranking.scores[0], f"the final target loss of {median(ranking.targets):.4g}"
-    published = [
-        score
-        for entry, score in zip(ranking.entries, ranking.scores, strict=True)
-        if entry.sets_target
-    ]
-    best = min(published, key=lambda score: (score.time_to_target_seconds, score.held_loss))
-    baseline = f"the best published baseline ({best.name})"
+    names = dict.fromkeys(ranking.baseline_names)
+    suffix = ", depending on the seed" if len(names) > 1 else ""
+    baseline = f"the best published baseline ({' or '.join(names)}{suffix})"
     if not math.isfinite(own.time_to_target_seconds):
         return (
             f"{own.name} did not reach {target} on {own.speedups.count(0)} of {len(own.speedups)} "
-            f"seeds: it held {own.held_loss:.4g}, and {baseline} held {best.held_loss:.4g}."
+            f"seeds: it held {own.held_loss:.4g}, and {baseline} set the target."
         )
     speed = f"{own.speedup:.2f} times as fast as"
     if own.speedup < 1:
@@ -55,8 +51,9 @@ def describe_stopped_searches(comparison: Comparison, max_trial_count: int) -> s
     if not names:
         return None
     return (
-        f"the search for {', '.join(names)} stopped at --trials {max_trial_count}, "
-        "so speed-ups over them may be too high; a rerun with more reuses the cached trials"
+        f"the search for {', '.join(names)} stopped at --trials {max_trial_count} or its share "
+        "of that, so speed-ups over them may be too high; a rerun with more reuses the cached "
+        "trials"
     )
 
 
@@ -80,7 +77,7 @@ def format_row(score: Score) -> list[str]:
     """Return the cells under COLUMNS."""
     speedup = f"{score.speedup:.2f}x"
     if len(score.speedups) > 1:
-        speedup += f" ({min(score.speedups):.1f}-{max(score.speedups):.1f})"
+        speedup += f" ({min(score.speedups):.2f}-{max(score.speedups):.2f})"
     return [
         score.name,
         f"{score.held_loss:.4g}",

@@ -65,6 +65,7 @@ class Ranking(msgspec.Struct, frozen=True):
     targets: list[float]  # By seed: the lowest loss that a published baseline holds.
     entries: list[Entry]
     scores: list[Score]
+    baseline_names: list[str]  # By seed: the published baseline that speed-ups are relative to.
 
 
 class Comparison(msgspec.Struct, frozen=True):
@@ -132,7 +133,17 @@ def rank_entries(entries: Sequence[Entry], horizon: Horizon) -> Ranking:
         for entry in entries
     ]
     scores = [_score_entry(*pair, horizon) for pair in zip(entries, run_scores, strict=True)]
-    return Ranking(horizon, [run.target_loss for run in run_scores[0]], list(entries), scores)
+    published = {
+        entry.name: runs
+        for entry, runs in zip(entries, run_scores, strict=True)
+        if entry.sets_target
+    }
+    names = [
+        min((runs[index].seconds, name) for name, runs in published.items())[1]
+        for index in range(len(by_seed))
+    ]
+    targets = [run.target_loss for run in run_scores[0]]
+    return Ranking(horizon, targets, list(entries), scores, names)
 
 
 def _score_entry(entry: Entry, runs: Sequence[RunScore], horizon: Horizon) -> Score:

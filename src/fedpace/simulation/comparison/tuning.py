@@ -35,7 +35,7 @@ class TunedBaseline(msgspec.Struct, frozen=True):
     point: Point
     settings: Settings  # For a scenario with time_scale=1.
     held_loss: float | None  # On the tuning seed. None: every trial diverged.
-    trial_count: int  # Of the family, over both horizons.
+    trial_count: int  # The points that this horizon's search added.
     is_converged: bool
 
 
@@ -128,15 +128,19 @@ def tune_family(
         configured = family.configure_scenario(scenario, point)
         return compute_held_loss(*runner.get_curve(configured, horizon.end_seconds), horizon)
 
-    starts, results = [*family.get_starts(scenario.device_count), *extra_starts], {}
+    trial_limit = math.ceil(family.trial_share * max_trial_count)
+    starts = [*family.get_starts(scenario.device_count)[:trial_limit], *extra_starts]
+    results, trial_counts = {}, {}
     for horizon in (final, early):
+        earlier_count = len(tried_points)
         results[horizon] = search_minimum(
             partial(compute_loss, horizon),
             family.get_axes(),
             tried_points.copy() or starts,
             diagonals=family.get_diagonals(),
-            max_trial_count=len(tried_points) + math.ceil(family.trial_share * max_trial_count),
+            max_trial_count=earlier_count + trial_limit,
         )
+        trial_counts[horizon] = len(tried_points) - earlier_count
     return [
         TunedBaseline(
             family=family_name,
@@ -144,7 +148,7 @@ def tune_family(
             point=result.point,
             settings=family.configure_scenario(scenario, result.point).coordinator,
             held_loss=result.loss if math.isfinite(result.loss) else None,
-            trial_count=len(tried_points),
+            trial_count=trial_counts[horizon],
             is_converged=result.is_converged,
         )
         for horizon, result in reversed(results.items())

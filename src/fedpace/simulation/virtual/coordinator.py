@@ -18,7 +18,7 @@ from fedpace.errors import InvariantError
 from fedpace.ledger import records
 from fedpace.ledger.check_in import compute_wait_seconds
 from fedpace.ledger.machine import apply_record, discard_history
-from fedpace.ledger.settings import Settings
+from fedpace.ledger.settings import EvaluationSettings, Settings
 from fedpace.ledger.state import create_state
 from fedpace.ledger.updates import Outcome
 from fedpace.ledger.validation.requests import find_requested_trial, should_ask_device
@@ -55,7 +55,8 @@ class VirtualCoordinator:
             installation_id=_NODE,
             model_name=_NODE,
             schema=schema,
-            settings=settings,
+            # No hook runs, so the ledger must not wait for one.
+            settings=msgspec.structs.replace(settings, evaluation=EvaluationSettings()),
             members=[records.Member(_NODE, "", 0, 0)],
             entry=records.VersionEntry(0, -idle_seconds, _NO_WEIGHTS, _NO_WEIGHTS, None, pace),
         )
