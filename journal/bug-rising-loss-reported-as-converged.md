@@ -17,4 +17,6 @@
 
 **Cost.** Data that varies by over 25% with the time of day shows as `rising`. So that this raises no daily alarm, `training_stalled` needs a loss above its start, or one that has doubled to over 5% of its start.
 
+`python -m experiments.monitoring_alarms '[a-z]-1$' healthy healthy-validated` raised the problem in 1 of 3,042 samples of 18 healthy runs. `normalized-1`, which was `flat`, is `converged`.
+
 **Test.** `tests/server/test_trend.py` has the figures above and 180 generated curves. All 13 tests failed before the fix.

@@ -178,7 +178,11 @@ class Archive:
     async def _open_store(self) -> AsyncIterator[LocalStore | S3Store]:
         try:
             async with asyncio.timeout(_TIMEOUT_SECONDS):
-                if self._store is None:
+                # A LocalStore resolves symbolic links once, and an operator can repoint them.
+                if self._store is None or (
+                    isinstance(self._store, LocalStore)
+                    and await self._run_blocking(Path(self.url).resolve) != self._store.prefix
+                ):
                     self._store = await self._run_blocking(_create_store, self.url)
                 if isinstance(self._store, LocalStore):
                     # A missing directory usually means a missing mount. obstore would create it.
@@ -220,7 +224,7 @@ def _delete_files(directory: Path, is_deleted: Callable[[str], bool]) -> None:
 
 def _create_store(url: str) -> LocalStore | S3Store:
     if Path(url).is_absolute():
-        return LocalStore(url)
+        return LocalStore(Path(url).resolve())
     # Credentials come only from the environment. Without them obstore would query the cloud's
     # instance metadata address, which an installation outside that cloud must never contact.
     for name in _CREDENTIAL_VARIABLES:

@@ -1,5 +1,6 @@
 """The read-only endpoints. Health, status, metrics and the dashboard need no quorum."""
 
+import asyncio
 from urllib.parse import parse_qsl
 
 from prometheus_client import CONTENT_TYPE_LATEST
@@ -73,12 +74,15 @@ class StatusApi:
 
     async def _get_metrics(self, request: Request) -> Response:
         self._authorize_request(request)
-        node, problems = await self._collector.collect_node_status()
-        quality, quality_problems = await self._collector.quality.collect_quality()
+        (node, problems), (quality, quality_problems), peer_problems = await asyncio.gather(
+            self._collector.collect_node_status(),
+            self._collector.quality.collect_quality(),
+            self._collector.find_down_nodes(),
+        )
         content = render_metrics(
             self._services,
             node,
-            [*problems, *quality_problems],
+            [*problems, *quality_problems, *peer_problems],
             self._collector.summarize_staleness(),
             quality,
         )

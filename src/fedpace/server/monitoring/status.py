@@ -21,6 +21,10 @@ from fedpace.server.services import Services
 _QUORUM_TIMEOUT_SECONDS = 1.5
 
 
+def _describe_down_node(name: str) -> Problem:
+    return Problem("node_down", f"{name} is down, cut off or catching up")
+
+
 class StatusCollector:
     def __init__(self, services: Services) -> None:
         self._services, self._replica = services, services.replica
@@ -76,6 +80,10 @@ class StatusCollector:
         node = await self._answer_query(None)
         return node, [*node.problems, *self._find_ledger_problems()]
 
+    async def find_down_nodes(self) -> list[Problem]:
+        nodes = await self._query_nodes(None)
+        return [_describe_down_node(name) for name, node in nodes.items() if node is None]
+
     async def collect_cluster_status(self) -> ClusterStatus:
         nodes, (quality, quality_problems) = await asyncio.gather(
             self._query_nodes(None), self.quality.collect_quality()
@@ -84,7 +92,7 @@ class StatusCollector:
         problems = [*self._find_ledger_problems(), *quality_problems]
         for name, node in nodes.items():
             if node is None:
-                problems.append(Problem("node_down", f"{name} is down, cut off or catching up"))
+                problems.append(_describe_down_node(name))
             else:
                 problems += [
                     Problem(item.code, f"{name}: {item.message}") for item in node.problems
