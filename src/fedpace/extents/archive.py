@@ -78,6 +78,7 @@ class Archive:
 
     def __init__(self, url: str) -> None:
         self.url = url
+        self._directory = Path(url)  # Unused for a bucket.
         self._store: LocalStore | S3Store | None = None
         # By file name: each object's path, start and length.
         self._listings: dict[str, list[tuple[str, int, int]]] = {}
@@ -181,7 +182,7 @@ class Archive:
                 # A LocalStore resolves symbolic links once, and an operator can repoint them.
                 if self._store is None or (
                     isinstance(self._store, LocalStore)
-                    and await self._run_blocking(Path(self.url).resolve) != self._store.prefix
+                    and await self._run_blocking(self._directory.resolve) != self._store.prefix
                 ):
                     self._store = await self._run_blocking(_create_store, self.url)
                 if isinstance(self._store, LocalStore):
