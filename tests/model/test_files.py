@@ -240,3 +240,14 @@ def test_export_keeps_metadata_and_always_has_a_format(tmp_path, metadata):
     model = read_model_file(path)
     save_model(path, model.schema, model.weights, metadata=model.metadata)
     assert read_model_file(path).metadata == (metadata or {"format": "pt"})
+
+
+def test_adjacent_positional_statistics_are_all_named(tmp_path):
+    layer = [MATRIX, SIGNED, ONES, SIGNED]
+    np.savez(path := tmp_path / "model.npz", *layer, *layer, SIGNED, ONES, SIGNED, ONES)
+    roles = {"arr_10": "statistic", "arr_11": "variance"}
+    for assigned_roles in ({}, roles):
+        with pytest.raises(InputError, match="pass --role arr_8=statistic --role arr_9=variance"):
+            load_model(path, assigned_roles)
+    schema, _ = load_model(path, roles | {"arr_8": "statistic", "arr_9": "variance"})
+    assert len(schema.parameter_shapes) == 8

@@ -5,7 +5,7 @@ mean directly before its variance, and PyTorch follows them with an integer batc
 """
 
 import re
-from collections.abc import Container, Mapping
+from collections.abc import Container, Mapping, Sequence
 from itertools import groupby, pairwise
 
 from fedpace.errors import InputError
@@ -33,13 +33,11 @@ def infer_positional_roles(
         if run[-1] in successors and _is_counter(tensors[successors[run[-1]]]):
             roles |= {run[-2]: "statistic", run[-1]: "variance"}
             continue
-        # Layer normalization has a positive scale too, but after one bias and before its shift.
-        for index in range(len(run) - 1, min(2, len(run) - 1) - 1, -1):
-            values = tensors[run[index]].values
-            if (values >= 0).all() and values.any():
-                if run[index] not in assigned_names:
-                    uncertain_pairs.append((run[index - 1], run[index]))
-                break
+        uncertain_pairs += [
+            (run[index - 1], run[index])
+            for index in _find_variance_indexes([tensors[name] for name in run])
+            if run[index] not in assigned_names
+        ]
     if uncertain_pairs:
         options = " ".join(
             f"--role {mean}=statistic --role {variance}=variance"
@@ -51,6 +49,19 @@ def infer_positional_roles(
             + " ".join(f"--role {variance}=parameter" for _, variance in uncertain_pairs)
         )
     return {name: role for name, role in roles.items() if name not in assigned_names}
+
+
+def _find_variance_indexes(run: Sequence[StoredTensor]) -> list[int]:
+    """Return the last likely variance, and those of the pairs directly before its own.
+
+    A Keras layer lists its trainable tensors first, so the pairs of its sublayers can be adjacent.
+    """
+    is_positive = [(item.values >= 0).all() and item.values.any() for item in run]
+    # Layer normalization has a positive scale too, but after one bias and before its shift.
+    indexes = [index for index in range(min(2, len(run) - 1), len(run)) if is_positive[index]][-1:]
+    while indexes and indexes[0] >= 3 and is_positive[indexes[0] - 2]:
+        indexes.insert(0, indexes[0] - 2)
+    return indexes
 
 
 def _get_vector_shape(tensor: StoredTensor) -> Shape | None:
