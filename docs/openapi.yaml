@@ -102,6 +102,11 @@ paths:
     get:
       operationId: checkAuthorization
       summary: Whether the token may download weights, for a caching proxy.
+      parameters:
+        - name: version
+          in: query
+          description: The request is refused if this version was pruned or erased.
+          schema: {type: integer, minimum: 0}
       responses:
         "200":
           description: The token is valid.

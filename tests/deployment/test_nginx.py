@@ -1,15 +1,20 @@
 """Runs deploy/nginx.conf, with only its addresses and paths replaced, in front of a real node."""
 
+import contextlib
 import dataclasses
 import hashlib
+import http.server
 import re
 import socket
 import subprocess
+import threading
 
 import pytest
 
+from fedpace.deployment.ports import find_free_ports
 from fedpace.ledger.records import CredentialsRecord
 from fedpace.protocol.tokens import Role, format_subject
+from tests.support.installations import create_test_installation
 from tests.support.protocol_vectors import REPOSITORY_DIRECTORY
 from tests.support.raw_device import (
     IMMEDIATE_PUBLICATION,
@@ -17,6 +22,7 @@ from tests.support.raw_device import (
     assert_refusal,
     commit_control_record,
     create_payload,
+    get_admin_json,
 )
 from tests.support.waiting import wait_until
 
@@ -28,8 +34,8 @@ def write_configuration(directory, node_url, port):
     address = node_url.removeprefix("http://")
     for pattern, replacement in {
         # The node stands for the second model, so that every request must pass through the map.
-        r"(    server \w\.example:8700;\n)+": f"server {address} down;\n",
-        r"(    server \w\.example:8800;\n)+": f"server {address};\n",
+        r"\w\.example:8700": f"{address} down",
+        r"\w\.example:8800": address,
         r"/v1/models/second/": "/v1/models/default/",
         r"listen 443 ssl;": f"listen 127.0.0.1:{port};",
         r"ssl_certificate.*": "",
@@ -50,11 +56,16 @@ def write_configuration(directory, node_url, port):
 
 @pytest.fixture(scope="module")
 def connection(start_module_cluster, tmp_path_factory):
-    """The node is "node1", and nginx is "proxy"."""
-    connection = start_module_cluster(settings=IMMEDIATE_PUBLICATION, tls="proxy").connection
-    with socket.create_server(("127.0.0.1", 0)) as probe:
-        port = probe.getsockname()[1]
-    path = write_configuration(tmp_path_factory.mktemp("nginx"), connection.urls[0], port)
+    cluster = start_module_cluster(settings=IMMEDIATE_PUBLICATION, tls="proxy")
+    with run_nginx(cluster.connection, tmp_path_factory.mktemp("nginx")) as connection:
+        yield connection
+
+
+@contextlib.contextmanager
+def run_nginx(connection, directory):
+    """Yield a connection in which the node is "node1", and nginx is "proxy"."""
+    (port,) = find_free_ports(1)
+    path = write_configuration(directory, connection.urls[0], port)
 
     def is_listening():
         with socket.socket() as stream:
@@ -104,3 +115,71 @@ def test_cached_weights_need_a_valid_token(connection):
 def test_unknown_digest_is_refused_by_the_node(connection):
     device = RawDevice(connection, node_name="proxy")
     assert_refusal(device.send_request(f"weights/0/{'0' * 64}"), "not_found")
+
+
+@pytest.mark.parametrize(
+    "device_id", ["../{path}", "../../other/meter", "../../../../fedpace-authorization"]
+)
+def test_device_identifier_stays_text(connection, device_id):
+    device, path, digest = publish_version(connection)
+    other_device = RawDevice(connection, device_id.format(path=path), "proxy")
+    other_device.publish_update(create_payload())
+    assert hashlib.sha256(device.send_request(path).body).hexdigest() == digest
+
+
+@pytest.mark.parametrize(
+    ("method", "headers"),
+    [
+        ("HEAD", {"range": "bytes=0-9"}),
+        ("GET", {"range": "bytes=first-last"}),
+        ("GET", {"range": "bytes=0-1,5-6"}),
+        ("GET", {"range": "bytes=9-5"}),
+        ("GET", {"range": "bytes=100000-"}),
+        ("GET", {"if-match": '"other"'}),
+    ],
+)
+def test_cached_weights_get_the_answer_of_a_node(connection, method, headers):
+    device, path, _ = publish_version(connection)
+    expected = RawDevice(connection).send_request(path, headers, method)
+    for _ in range(2):  # Before and after the weights are cached.
+        response = device.send_request(path, headers, method)
+        assert (response.status, response.body) == (expected.status, expected.body)
+        assert device.send_request(path).status == 200
+
+
+def test_cache_does_not_serve_a_pruned_version(start_cluster, tmp_path):
+    settings = [*IMMEDIATE_PUBLICATION, "retention.prune_after_versions=4"]
+    with run_nginx(
+        start_cluster(settings=settings, tls="proxy").connection, tmp_path
+    ) as connection:
+        device, path, _ = publish_version(connection)
+        assert device.send_request(path).status == 200
+        wait_until(
+            lambda: (
+                publish_version(connection)
+                and get_admin_json(connection, "metadata")["pruned_version"] > 1
+            )
+        )
+        assert_refusal(device.send_request(path), "pruned")
+
+
+def test_failures_on_every_node_exclude_none_for_the_next_request(tmp_path):
+    class ScriptedNode(http.server.BaseHTTPRequestHandler):
+        def do_GET(self):
+            if not self.path.endswith("/failure"):
+                self.send_response(204)
+                self.end_headers()
+
+    with http.server.HTTPServer(("127.0.0.1", 0), ScriptedNode) as node:
+        threading.Thread(target=node.serve_forever, daemon=True).start()
+        connection = dataclasses.replace(
+            create_test_installation(tmp_path / "site"),
+            node_urls={"node1": f"http://127.0.0.1:{node.server_port}"},
+        )
+        try:
+            with run_nginx(connection, tmp_path) as connection:
+                device = RawDevice(connection, node_name="proxy")
+                assert device.send_request("failure").status == 502
+                assert device.send_request("schema").status == 204
+        finally:
+            node.shutdown()

@@ -4,6 +4,8 @@ A read barrier, started after the request arrived, precedes every answer that na
 version or says that something does not exist.
 """
 
+from urllib.parse import parse_qs
+
 from fedpace.ledger.records import StoredWeights
 from fedpace.protocol.messages import (
     validate_device_id,
@@ -12,6 +14,7 @@ from fedpace.protocol.reasons import Reason, RefusedError
 from fedpace.protocol.tokens import Role, format_subject
 from fedpace.server.api.check_in import CheckInService
 from fedpace.server.api.validation import ValidationService, parse_report
+from fedpace.server.http.deadline import add_deadline
 from fedpace.server.http.downloads import build_download_response
 from fedpace.server.http.routing import Route, get_model_prefix
 from fedpace.server.ingest.uploads import UPDATE_PATTERN
@@ -37,18 +40,21 @@ class DeviceApi:
             Route(
                 "update",
                 prefix + UPDATE_PATTERN,
-                {"PUT": self._services.ingest.handle_upload, "GET": self._get_receipt},
+                {
+                    "PUT": self._services.ingest.handle_upload,
+                    "GET": add_deadline(self._get_receipt),
+                },
             ),
             Route(
                 "download",
                 f"{prefix}/versions/([^/]*)/(training|inference)",
-                {"GET": self._download_weights},
+                {"GET": add_deadline(self._download_weights)},
                 is_immutable=True,
             ),
             Route(
                 "weights",
                 f"{prefix}/weights/([^/]*)/([0-9a-f]{{64}})",
-                {"GET": self._download_by_digest},
+                {"GET": add_deadline(self._download_by_digest)},
                 is_immutable=True,
             ),
             Route("validation", f"{prefix}/validations/([^/]*)/(.*)", {"PUT": self._report_losses}),
@@ -88,6 +94,7 @@ class DeviceApi:
         self, request: Request, version: int, weights: StoredWeights, digest: bytes
     ) -> Response:
         """`digest` is that of `weights`, or of their compact form."""
+        self._check_not_pruned(version)
         versions, is_compact = self._services.versions, digest != weights.digest
         content = await versions.read_weights(version, weights, is_compact=is_compact)
         response = build_download_response(request, digest, content)
@@ -96,7 +103,15 @@ class DeviceApi:
 
     async def _check_authorization(self, request: Request) -> Response:
         self._admit_request(request, None)
+        for text in parse_qs(request.query_string).get("version", ()):
+            self._check_not_pruned(parse_integer("version", text))
         return build_json_response({"status": "ok"})
+
+    def _check_not_pruned(self, version: int) -> None:
+        """A cache may still hold the weights of a pruned or erased version."""
+        state = self._replica.state
+        if version < state.pruned_version and version not in state.list_live_inference():
+            raise RefusedError(Reason.PRUNED, f"version={version} was pruned")
 
     async def _get_receipt(self, request: Request, version_text: str, device_id: str) -> Response:
         self._admit_request(request, device_id)

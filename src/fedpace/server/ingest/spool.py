@@ -45,6 +45,13 @@ class Spool:
             bytes,
             timeout_seconds=_PEER_TIMEOUT_SECONDS + transfer_seconds,
         )
+        self._discard_on_members = broadcast.register_query(
+            "discard_partial",
+            self._discard_partial,
+            str,
+            type(None),
+            timeout_seconds=_PEER_TIMEOUT_SECONDS,
+        )
         # Both have the least recently written first. An entry includes the time of its last write.
         self._entries: OrderedDict[str, tuple[PartialUpload, float]] = OrderedDict()
         self._device_keys: dict[str, list[str]] = {}
@@ -54,7 +61,7 @@ class Spool:
     def add_handlers(self, channel: Channel) -> None:
         channel.add_handler(calls.RECORD_PARTIAL, self._record_partial)
         channel.add_handler(calls.FIND_PARTIAL, self._find_partial)
-        channel.add_handler(calls.DISCARD_PARTIAL, self._discard_partial)
+        channel.add_handler(calls.DISCARD_PARTIAL, self._discard_all_copies)
 
     def discard_superseded_entries(self, device_id: str, base_version: int) -> None:
         """The device has an accepted update for `base_version`."""
@@ -105,6 +112,11 @@ class Spool:
                 length = await self._files.write_bytes(partial.key, offset, data)
                 self._record_partial(msgspec.structs.replace(partial, length=length))
         return self._get_length(partial.key)
+
+    async def _discard_all_copies(self, key: str) -> None:
+        """The payload is invalid. A resumption would fetch its prefix from a peer again."""
+        if key in self._entries:
+            await self._discard_on_members(key)
 
     async def _discard_partial(self, key: str) -> None:
         if self._remove_entry(key):

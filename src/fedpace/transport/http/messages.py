@@ -19,11 +19,11 @@ _BODY_IDLE_SECONDS = 60.0
 _MAX_INTEGER = 2**63 - 1
 _INTEGER_PATTERN = re.compile(r"[0-9]{1,19}")
 # Ranges of the jittered Retry-After. A failover takes under a second; an operator takes minutes.
+# DISK_FULL has the default, since behind a proxy the retry reaches another node.
 _DEFAULT_RETRY_SECONDS = (0.2, 2.0)
 _RETRY_SECONDS = {
     Reason.RATE_LIMITED: (1.0, 5.0),
     Reason.OVERLOADED: (1.0, 5.0),
-    Reason.DISK_FULL: (10.0, 60.0),
     Reason.PAUSED: (10.0, 60.0),
 }
 
