@@ -1,5 +1,7 @@
 """SqliteLog on damaged files and a failing disk."""
 
+import errno
+import os
 import resource
 import shutil
 import signal
@@ -108,3 +110,54 @@ async def test_failed_write_is_not_acknowledged_and_log_recovers(tmp_path: Path)
     assert await log.append_record(b"later") == 21
     assert await read_records(log, 0, 21) == [*RECORDS, b"later"]
     await log.close()
+
+
+async def test_recovered_commits_are_rewritten_and_synced_before_any_use(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+):
+    """The fsync of a recovered commit may have failed, which leaves it only in the page cache."""
+    path = await copy_open_log(tmp_path)
+    wal_path, sync_file, is_disk_failing = Path(f"{path}-wal"), os.fsync, True
+    os.utime(wal_path, (0, 0))
+    expected_content, synced_contents = wal_path.read_bytes(), []
+
+    def sync_modified_file(descriptor: int) -> None:
+        status = os.fstat(descriptor)
+        if status.st_ino == wal_path.stat().st_ino and status.st_mtime:
+            if is_disk_failing:
+                raise OSError(errno.EIO, "fsync failed")
+            synced_contents.append(wal_path.read_bytes())
+        sync_file(descriptor)
+
+    monkeypatch.setattr(os, "fsync", sync_modified_file)
+    log = SqliteLog(path)
+    try:
+        for operation in (log.read_head, lambda: log.append_record(b"refused")):
+            with pytest.raises(UnavailableError, match="fsync failed"):
+                await operation()
+        is_disk_failing = False
+        assert await log.append_record(b"later") == 21
+        assert synced_contents == [expected_content]
+    finally:
+        await log.close()
+
+
+async def test_reading_changes_no_content(tmp_path: Path):
+    """An offline export only reads, and so does a start that is refused for its snapshot."""
+    path = await copy_open_log(tmp_path)
+    paths = [path, Path(f"{path}-wal"), Path(f"{path}-head")]
+    expected = [item.read_bytes() for item in paths]
+    assert await read_all_records(path) == RECORDS
+    assert [item.read_bytes() for item in paths] == expected
+
+
+async def test_read_only_log_writes_nothing(tmp_path: Path):
+    crashed_path = await copy_open_log(tmp_path)
+    for path in (crashed_path, tmp_path / "open" / "log.sqlite"):
+        for item in path.parent.iterdir():
+            os.utime(item, (0, 0))
+        log = SqliteLog(path, is_read_only=True)
+        assert await read_records(log, 0, len(RECORDS)) == RECORDS
+        await log.close()
+        modified_names = {item.name for item in path.parent.iterdir() if item.stat().st_mtime}
+        assert modified_names <= {"log.sqlite-shm"}

@@ -36,7 +36,7 @@ async def open_stopped_node(path: Path) -> AsyncIterator[HistorySource]:
                 open_offline_log(directory.etcd_directory, config.get_own_member(), tls)
             )
         else:
-            log = SqliteLog(directory.sqlite_path)
+            log = SqliteLog(directory.sqlite_path, is_read_only=True)
             stack.push_async_callback(log.close)
         yield await _read_log_history(log, directory.files_directory)
 

@@ -23,6 +23,7 @@ from fedpace.log.log_encoding import (
     validate_record_size,
     verify_checksum,
 )
+from fedpace.runtime.durability import rewrite_file
 
 _Result = TypeVar("_Result")
 
@@ -41,14 +42,17 @@ CREATE TABLE IF NOT EXISTS manifest (id INTEGER PRIMARY KEY CHECK (id = 0), valu
 
 
 def _select_manifest(connection: sqlite3.Connection) -> Manifest | None:
+    if not connection.execute("PRAGMA table_info(manifest)").fetchall():
+        return None
     row = connection.execute("SELECT value FROM manifest").fetchone()
     return None if row is None else decode_manifest(row[0])
 
 
 def _select_head(connection: sqlite3.Connection) -> int | None:
-    manifest = _select_manifest(connection)
+    if (manifest := _select_manifest(connection)) is None:
+        return None
     (last,) = connection.execute("SELECT max(sequence) FROM records").fetchone()
-    return None if manifest is None else max(manifest.sequence, last or 0)
+    return max(manifest.sequence, last or 0)
 
 
 class _Database:
@@ -57,54 +61,75 @@ class _Database:
     SQLite treats a corrupt frame of its write-ahead log as the end of that log, and so drops the
     later commits silently. To detect this, the head is also written to a second file after each
     commit. That file needs no fsync: it may be behind the database, but is never ahead of it.
+
+    The connection is read-only until the first write, so a refused start changes no content. A
+    read-write connection overwrites the frames after any damage with its first commit. When it
+    closes, it copies the frames before the damage into the database and deletes the log.
     """
 
-    def __init__(self, path: Path) -> None:
-        self._path = path
+    def __init__(self, path: Path, *, is_read_only: bool) -> None:
+        self._path, self._is_read_only = path, is_read_only
         self._wal_path = path.with_name(f"{path.name}-wal")
         self._head_path = path.with_name(f"{path.name}-head")
         self._connection: sqlite3.Connection | None = None
-        self._head_descriptor = -1
+        self._head_descriptor = -1  # Open while the connection is writable.
         self.head: int | None = None
 
     def get_connection(self) -> sqlite3.Connection:
         if self._connection is None:
-            self._path.parent.mkdir(parents=True, exist_ok=True)
-            self._head_descriptor = os.open(self._head_path, os.O_RDWR | os.O_CREAT, 0o600)
-            try:
-                committed_head = self._read_committed_head()
-                if committed_head and self._wal_path.exists():
-                    self._verify_head(self._read_head_without_writing(), committed_head)
-                self._connection = sqlite3.connect(self._path, isolation_level=None)
-                self._connection.executescript(_SCHEMA)
-                head = _select_head(self._connection)
-                self._verify_head(head, committed_head)
-                self.head = head
-            except BaseException:
-                self.close()
-                raise
+            self._rewrite_wal()
+            return self._adopt_connection(self._connect_read_only())
         return self._connection
+
+    def _get_writable_connection(self) -> sqlite3.Connection:
+        if self._is_read_only:
+            raise InvariantError(f"{self._path} was opened with is_read_only=True")
+        if self._connection is not None and self._head_descriptor >= 0:
+            return self._connection
+        if self._read_committed_head():
+            self.get_connection()  # Verifies the head.
+        else:
+            self._rewrite_wal()
+        self.close()
+        self._path.parent.mkdir(parents=True, exist_ok=True)
+        self._connection = sqlite3.connect(self._path, isolation_level=None)
+        self._connection.executescript(_SCHEMA)
+        self._head_descriptor = os.open(self._head_path, os.O_WRONLY | os.O_CREAT, 0o600)
+        return self._adopt_connection(self._connection)
+
+    def _rewrite_wal(self) -> None:
+        """A new connection recovers every commit in the page cache, even one whose fsync failed.
+
+        The database needs no rewrite: SQLite repeats a checkpoint that failed.
+        """
+        if not self._is_read_only and self._wal_path.exists():
+            rewrite_file(self._wal_path)
+
+    def _connect_read_only(self) -> sqlite3.Connection:
+        # Even a read-only connection deletes the log of an empty database.
+        if not self._path.exists() or self._path.stat().st_size == 0:
+            return sqlite3.connect(":memory:")
+        # Only an immutable connection creates no write-ahead log, but it ignores an existing one.
+        query = "mode=ro" if self._wal_path.exists() else "mode=ro&immutable=1"
+        return sqlite3.connect(f"{self._path.absolute().as_uri()}?{query}", uri=True)
+
+    def _adopt_connection(self, connection: sqlite3.Connection) -> sqlite3.Connection:
+        self._connection = connection
+        try:
+            head = _select_head(connection)
+            self._verify_head(head, self._read_committed_head())
+        except BaseException:
+            self.close()
+            raise
+        self.head = head
+        return connection
 
     def _read_committed_head(self) -> int:
         try:
-            value = os.pread(self._head_descriptor, 64, 0)
+            value = self._head_path.read_bytes()
             return int.from_bytes(verify_checksum(value, str(self._head_path)), "little")
-        except CorruptionError:
-            return 0  # Empty, or torn by a power loss.
-
-    def _read_head_without_writing(self) -> int | None:
-        """Leave the database and its write-ahead log unchanged, since they may be damaged.
-
-        A read-write connection overwrites the frames after the damage with its first commit. When
-        it closes, it copies the frames before the damage into the database and deletes the log.
-        """
-        # Even a read-only connection deletes the log of an empty database.
-        if not self._path.exists() or self._path.stat().st_size == 0:
-            return None
-        uri = f"{self._path.absolute().as_uri()}?mode=ro"
-        with closing(sqlite3.connect(uri, uri=True)) as connection:
-            has_schema = connection.execute("PRAGMA table_info(manifest)").fetchall()
-            return _select_head(connection) if has_schema else None
+        except (CorruptionError, FileNotFoundError):
+            return 0  # Never written, or torn by a power loss.
 
     def _verify_head(self, head: int | None, committed_head: int) -> None:
         if (head or 0) < committed_head:
@@ -117,7 +142,7 @@ class _Database:
         return _select_manifest(self.get_connection())
 
     def initialize_log(self, manifest: Manifest) -> None:
-        if self.read_manifest() is None:
+        if _select_manifest(self._get_writable_connection()) is None:
             self._store_manifest(manifest)
             self.head = manifest.sequence
 
@@ -129,14 +154,14 @@ class _Database:
             self._store_manifest(manifest)
 
     def _store_manifest(self, manifest: Manifest) -> None:
-        with self.get_connection() as connection:
+        with self._get_writable_connection() as connection:
             connection.execute("BEGIN IMMEDIATE")
             connection.execute("REPLACE INTO manifest VALUES (0, ?)", (encode_manifest(manifest),))
             connection.execute("DELETE FROM records WHERE sequence <= ?", (manifest.sequence,))
 
     def append_records(self, records: list[bytes]) -> int:
         """Commit `records` and return the sequence number of the first."""
-        connection = self.get_connection()
+        connection = self._get_writable_connection()
         if self.head is None:
             raise UnavailableError(f"the ledger in {self._path} is not initialized")
         first_sequence = self.head + 1
@@ -193,9 +218,11 @@ class _Database:
 
 
 class SqliteLog(LedgerLog):
-    def __init__(self, path: Path) -> None:
+    """With `is_read_only` it writes nothing, and may return records that are not durable."""
+
+    def __init__(self, path: Path, *, is_read_only: bool = False) -> None:
         self._path = path
-        self._database = _Database(path)
+        self._database = _Database(path, is_read_only=is_read_only)
         self._executor = ThreadPoolExecutor(1, thread_name_prefix="sqlite-log")
         self._queue: list[tuple[bytes, asyncio.Future[int]]] = []
         self._commit_task: asyncio.Task[None] | None = None

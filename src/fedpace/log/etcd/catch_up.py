@@ -59,6 +59,7 @@ class CatchUp:
         if log is None or log.has_wrong_type:
             raise CorruptionError(f"the log in {directory.wal_directory} is damaged")
         await run_to_completion(partial(directory.create_marker, directory.unchecked_path))
+        await run_to_completion(directory.rewrite_latest_files)
         member.make_private()
         member.start_process()
         await member.defragment_after_catching_up()

@@ -29,6 +29,8 @@ class ColdMember:
         """Start as the coordinator commands, and wait for a quorum."""
         member, self.attempt_id = self._member, command.attempt_id
         await run_to_completion(member.directory.release_reserve_if_needed)
+        if command.initial_cluster is None:
+            await run_to_completion(member.directory.rewrite_latest_files)
         is_bootstrap = command.initial_cluster is not None and bool(command.initial_cluster.token)
         if not is_bootstrap:
             member.make_private()

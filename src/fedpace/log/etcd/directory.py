@@ -7,7 +7,7 @@ import shutil
 from pathlib import Path
 
 from fedpace.errors import UnavailableError
-from fedpace.runtime.durability import sync_path
+from fedpace.runtime.durability import rewrite_file, sync_path
 
 _MAX_REPLACED_COUNT = 2
 # etcd preallocates two WAL files of 64 MB, and then receives the database.
@@ -55,6 +55,19 @@ class MemberDirectory:
         ):
             if directory.exists():
                 sync_path(directory)
+
+    def rewrite_latest_files(self) -> None:
+        """etcd exits after a failed fsync, and would restart on pages that are only in the cache.
+
+        It syncs each log file before it starts the next, so only the last can be affected.
+        """
+        for directory, pattern in (
+            (self.wal_directory, "*.wal"),
+            (self.snapshot_directory, "*.snap"),
+            (self.snapshot_directory, "db"),
+        ):
+            if paths := list(directory.glob(pattern)):
+                rewrite_file(max(paths))
 
     def read_snapshot_index(self) -> int:
         """Return the Raft index of the newest snapshot, from its name `TERM-INDEX.snap`, or 0."""
