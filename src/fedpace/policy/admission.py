@@ -15,12 +15,17 @@ _WINDOW_JOB_COUNT = 2000
 _MAX_WAIT_RATIO = 3
 # It bounds how long the fleet takes to notice a higher job rate.
 _MAX_WAIT_SECONDS = 12 * 3600.0
+# A wait cannot be recalled, and a low job rate may last only minutes. Waits above the initial limit
+# therefore grow by at most this share of the time that passes. A gap without check-ins counts as
+# at most _MAX_GAP_SECONDS.
+_INITIAL_WAIT_LIMIT_SECONDS, _WAIT_GROWTH_SHARE, _MAX_GAP_SECONDS = 1800.0, 0.5, 60.0
 
 
 class JobAdmission:
     def __init__(self) -> None:
         self._check_in_count = 0.0  # Of the whole fleet; it decays exponentially.
         self._time_seconds = -math.inf
+        self._wait_limit_seconds = _INITIAL_WAIT_LIMIT_SECONDS
         self.share = 1.0  # The probability of the latest draw.
 
     def compute_wait_seconds(
@@ -42,11 +47,14 @@ class JobAdmission:
         window_seconds = _WINDOW_JOB_COUNT / job_rate_per_second
         self._check_in_count *= math.exp(min(0, self._time_seconds - now_seconds) / window_seconds)
         self._check_in_count += node_count
+        gap_seconds = min(max(0.0, now_seconds - self._time_seconds), _MAX_GAP_SECONDS)
         self._time_seconds = now_seconds
         share = self.share = min(1.0, _WINDOW_JOB_COUNT / self._check_in_count)
+        limit_seconds = self._wait_limit_seconds + _WAIT_GROWTH_SHARE * gap_seconds
+        wait_seconds = min(window_seconds * (1 - share) / share, limit_seconds, _MAX_WAIT_SECONDS)
+        self._wait_limit_seconds = max(wait_seconds, _INITIAL_WAIT_LIMIT_SECONDS)
         if share == 1 or (draw := draw_uniform(now_seconds)) < share:
             return 0.0
-        wait_seconds = min(window_seconds * (1 - share) / share, _MAX_WAIT_SECONDS)
         if history is not None:
             expected_seconds = max(wait_seconds, window_seconds) / share
             if now_seconds - history.arrival_time_seconds > _MAX_WAIT_RATIO * expected_seconds:

@@ -40,6 +40,9 @@ _STARTUP_ROUND_TRIPS = 3.0
 # in round trips.
 _DRIFT_RATIO, _RECENT_WINDOW, _SETTLED_WINDOW = 3.0, 1.0, 8.0
 _MIN_SIGNAL_SHARE, _ERROR_RATIO = 0.01, 2.0
+# The signal is heavy-tailed: two large, similar updates give a version 1,000 times the usual one.
+# These limit a version's signal and power relative to the usual ones, and its share of the recent.
+_MAX_SIGNAL_RATIO, _MAX_POWER_RATIO, _MAX_RECENT_SHARE = 8.0, 4.0, 1 / 8
 
 
 class Schedule(NamedTuple):
@@ -56,6 +59,7 @@ INITIAL_SCHEDULE = Schedule(job_rate_per_second=10.0, deadline_seconds=120.0)
 class Signals(NamedTuple):
     weights: Float64Array  # Non-negative; one per update of the batch.
     weighted_sum: Vector  # Of the updates, with `weights`.
+    limits_outliers: bool = False  # Whether a drift takes several versions. Not in `fedpace-2`.
 
 
 class ScheduleState(NamedTuple):
@@ -151,23 +155,31 @@ def _measure_noise(
         min(1.0, elapsed_seconds / min(window * state.round_trip_seconds, state.age_seconds / 2))
         for window in (_RECENT_WINDOW, _SETTLED_WINDOW)
     )
+    recent_signal, power = signal, own_products / square_total
+    if signals.limits_outliers and state.settled_power:
+        limit = _MAX_SIGNAL_RATIO * _compute_usual_signal(state)
+        recent_signal = _clip_value(signal, -limit, limit)
+        recent_share = min(recent_share, _MAX_RECENT_SHARE)
+        if power > (max_power := _MAX_POWER_RATIO * state.settled_power):
+            signal, power = signal * max_power / power, max_power
     state = state._replace(
-        recent_signal=_blend_values(state.recent_signal, signal, recent_share),
+        recent_signal=_blend_values(state.recent_signal, recent_signal, recent_share),
         settled_signal=_blend_values(state.settled_signal, signal, settled_share),
-        settled_power=_blend_values(
-            state.settled_power, own_products / square_total, settled_share
-        ),
+        settled_power=_blend_values(state.settled_power, power, settled_share),
     )
+    if state.recent_signal > _DRIFT_RATIO * _compute_usual_signal(state):
+        age_seconds = min(state.age_seconds, _RECENT_WINDOW * state.round_trip_seconds)
+        return state._replace(age_seconds=age_seconds, convergence=0.0)
+    return state
+
+
+def _compute_usual_signal(state: ScheduleState) -> float:
     # A converged model's signal is lost in the error of its estimate, which falls with the number
     # of products in the recent window.
     version_count = _RECENT_WINDOW * state.round_trip_seconds / state.interval_seconds
     product_count = max(1.0, version_count * state.update_count * (state.update_count - 1))
     error_share = max(_MIN_SIGNAL_SHARE, _ERROR_RATIO / math.sqrt(product_count))
-    usual_signal = max(state.settled_signal, error_share * state.settled_power)
-    if state.recent_signal > _DRIFT_RATIO * usual_signal:
-        age_seconds = min(state.age_seconds, _RECENT_WINDOW * state.round_trip_seconds)
-        return state._replace(age_seconds=age_seconds, convergence=0.0)
-    return state
+    return max(state.settled_signal, error_share * state.settled_power)
 
 
 def _blend_values(average: float, value: float, share: float) -> float:

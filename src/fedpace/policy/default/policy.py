@@ -9,13 +9,13 @@ import numpy as np
 from fedpace.model.arithmetic import Float64Array
 from fedpace.model.schema import Vector
 from fedpace.policy import scheduling
+from fedpace.policy.default import active_timing as timing
 from fedpace.policy.default import (
     layout,
     optimizer,
     policy_2,
     progress,
     signals,
-    timing,
     weighting,
 )
 from fedpace.policy.default.optimizer import OptimizerState, WeightedUpdates

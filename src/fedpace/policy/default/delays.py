@@ -1,0 +1,95 @@
+"""Separates the time that devices need from the time that an outage adds.
+
+An idle period (a pause, downtime, a late launch, an outage of the whole fleet) is a long gap
+between two versions. It is subtracted from every delay that spans it. After an outage of a part of
+the fleet, updates arrive late without such a gap. They are measured only if they keep arriving.
+"""
+
+from dataclasses import replace
+from typing import NamedTuple
+
+import numpy as np
+
+from fedpace.model.arithmetic import Float64Array
+from fedpace.policy.default.recent import compute_quantiles
+from fedpace.policy.interface import StepContext, UpdateBatch
+from fedpace.policy.scheduling import ScheduleState
+
+# A gap is idle above both the round trip and this many mean intervals. It counts as the latter.
+_IDLE_INTERVAL_COUNT = 4.0
+# The gap before the first version is idle above the first value, and counts as the second.
+_FIRST_LIMIT_SECONDS, _FIRST_ACTIVE_SECONDS = 480.0, 60.0
+_IDLE_PERIOD_COUNT = 32
+# After this many idle periods of about its length, a gap is the fleet's radio window.
+_RECURRENCE_COUNT, _RECURRENCE_RATIO = 2, 2.0
+# An update is late above both `admitted_delay_seconds` and this multiple of the slow delays.
+_LATE_RATIO, _SLOW_QUANTILE = 2.0, 0.9
+
+
+class DelayState(NamedTuple):
+    idle_versions: Float64Array  # The version that was current in each recent idle period.
+    idle_seconds: Float64Array
+    late_seconds: float = 0.0  # For how long late updates have been arriving.
+
+
+def initialize_delays() -> DelayState:
+    return DelayState(np.empty(0), np.empty(0))
+
+
+def subtract_idle_time(
+    state: DelayState,
+    schedule: ScheduleState,
+    context: StepContext,
+    batch: UpdateBatch,
+    admitted_delay_seconds: float,
+) -> tuple[DelayState, StepContext, UpdateBatch]:
+    """Return the next state, and `elapsed_seconds` and `delay_seconds` without idle periods."""
+    active_seconds = _IDLE_INTERVAL_COUNT * schedule.interval_seconds
+    limit_seconds = max(active_seconds, schedule.round_trip_seconds)
+    if not schedule.version_count:
+        limit_seconds, active_seconds = _FIRST_LIMIT_SECONDS, _FIRST_ACTIVE_SECONDS
+    idle_seconds = context.elapsed_seconds - active_seconds
+    if context.elapsed_seconds > limit_seconds and not (
+        idle_seconds <= admitted_delay_seconds and _is_recurring(state, idle_seconds)
+    ):
+        state = state._replace(
+            idle_versions=np.append(state.idle_versions, context.version)[-_IDLE_PERIOD_COUNT:],
+            idle_seconds=np.append(state.idle_seconds, idle_seconds)[-_IDLE_PERIOD_COUNT:],
+        )
+        context = replace(context, elapsed_seconds=active_seconds)
+    delays, base_versions = batch.delay_seconds, context.version - batch.staleness
+    for version, seconds in zip(state.idle_versions, state.idle_seconds, strict=True):
+        # An update with a shorter delay arrived before the idle period, and was pending during it.
+        delays = np.where((base_versions <= version) & (delays > seconds), delays - seconds, delays)
+    return state, context, replace(batch, delay_seconds=delays)
+
+
+def select_usual_delays(
+    state: DelayState,
+    recent_delays: Float64Array,
+    context: StepContext,
+    batch: UpdateBatch,
+    admitted_delay_seconds: float,
+) -> tuple[DelayState, UpdateBatch]:
+    """Return the next state, and `batch` with the delays of a burst replaced by recent ones."""
+    if not len(recent_delays):
+        return state, batch
+    (slow_seconds,) = compute_quantiles(recent_delays, _SLOW_QUANTILE)
+    limit_seconds = max(admitted_delay_seconds, _LATE_RATIO * slow_seconds)
+    is_late = batch.delay_seconds > limit_seconds
+    late_count = int(np.count_nonzero(is_late))
+    sign = 1 if late_count > (1 - _SLOW_QUANTILE) * len(is_late) else -1
+    late_seconds = max(0.0, state.late_seconds + sign * context.elapsed_seconds)
+    state = state._replace(late_seconds=min(late_seconds, 2 * limit_seconds))
+    if late_seconds > limit_seconds:
+        return state, batch
+    delays = batch.delay_seconds.copy()
+    # The oldest recent delays are those that this version displaces.
+    delays[is_late] = np.resize(recent_delays, late_count)
+    return state, replace(batch, delay_seconds=delays)
+
+
+def _is_recurring(state: DelayState, idle_seconds: float) -> bool:
+    ratios = state.idle_seconds / idle_seconds
+    is_similar = (ratios > 1 / _RECURRENCE_RATIO) & (ratios < _RECURRENCE_RATIO)
+    return int(np.count_nonzero(is_similar)) >= _RECURRENCE_COUNT

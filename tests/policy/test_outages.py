@@ -1,0 +1,108 @@
+"""Outages, idle periods and bursts leave the pace, the job rate and the waits as they were."""
+
+import numpy as np
+import pytest
+
+from fedpace.policy.admission import JobAdmission
+from fedpace.policy.default import active_timing
+from fedpace.policy.default.options import PolicyOptions
+from fedpace.policy.interface import StepContext, UpdateBatch
+from fedpace.policy.scheduling import Signals
+from tests.policy.driver import PolicyDriver
+from tests.policy.test_admission import request_waits
+
+HOUR_SECONDS, DAY_SECONDS = 3600.0, 86400.0
+INTERVAL_SECONDS, UPDATE_COUNT = 20.0, 16
+POLICY_NAME = "fedpace-3"
+
+
+class TimedFleet:
+    """Publishes a version every INTERVAL_SECONDS, from updates that are 1 to 60 versions old."""
+
+    def __init__(self):
+        self._driver = PolicyDriver(POLICY_NAME, np.ones(4), max_staleness=5000, format_version=3)
+        self._times, self._generator = [0.0], np.random.default_rng(0)
+
+    def publish_versions(self, version_count, *, idle_seconds=0.0, late_count=0):
+        """Return the paces. `idle_seconds` precede the first version."""
+        paces = []
+        for index in range(version_count):
+            elapsed_seconds = INTERVAL_SECONDS + (0 if index else idle_seconds)
+            staleness = self._generator.integers(1, 61, UPDATE_COUNT)
+            staleness[:late_count] = 6 * HOUR_SECONDS / INTERVAL_SECONDS
+            staleness = np.minimum(staleness, self._driver.version)
+            base_times = np.array(self._times)[self._driver.version - staleness]
+            self._times.append(self._times[-1] + elapsed_seconds)
+            result = self._driver.apply_updates(
+                self._generator.normal(0, 0.01, (UPDATE_COUNT, 4)),
+                staleness,
+                elapsed_seconds=elapsed_seconds,
+                delay_seconds=self._times[-1] - base_times,
+            )
+            paces.append(result.pace)
+        return paces
+
+
+def assert_similar_paces(actual, expected):
+    for pace, reference in zip(actual, expected, strict=True):
+        assert pace.job_rate_per_second > 0.6 * reference.job_rate_per_second
+        assert pace.minimum_interval_seconds < 1.4 * reference.minimum_interval_seconds
+
+
+@pytest.mark.parametrize("idle_seconds", [HOUR_SECONDS, 3 * DAY_SECONDS])
+@pytest.mark.parametrize("version_count", [0, 1, 100])
+def test_idle_period_changes_neither_job_rate_nor_pace(version_count, idle_seconds):
+    paces = []
+    for seconds in (idle_seconds, 0.0):
+        fleet = TimedFleet()
+        fleet.publish_versions(version_count)
+        paces.append(fleet.publish_versions(120, idle_seconds=seconds)[50:])
+    assert_similar_paces(*paces)
+
+
+def test_burst_of_late_updates_changes_neither_job_rate_nor_pace():
+    fleet = TimedFleet()
+    before = fleet.publish_versions(1100)[-1]
+    paces = fleet.publish_versions(60, late_count=15) + fleet.publish_versions(20)
+    assert_similar_paces(paces, [before] * len(paces))
+
+
+def test_late_updates_that_keep_arriving_set_the_pace():
+    fleet = TimedFleet()
+    before = fleet.publish_versions(1100)[-1]
+    after = fleet.publish_versions(400, late_count=8)[-1]
+    assert after.minimum_interval_seconds > 3 * before.minimum_interval_seconds
+
+
+def test_hourly_radio_window_counts_as_delay():
+    fleet = TimedFleet()
+    fleet.publish_versions(100)
+    for _ in range(6):
+        pace = fleet.publish_versions(60, idle_seconds=HOUR_SECONDS)[-1]
+    assert pace.deadline_seconds > HOUR_SECONDS / 2
+
+
+def test_one_version_of_large_similar_updates_does_not_restart_the_job_rate():
+    generator, state = np.random.default_rng(0), active_timing.initialize_timing()
+    ones, indexes, job_rates = np.ones(UPDATE_COUNT), np.arange(UPDATE_COUNT), []
+    for version in range(2100):
+        updates = generator.standard_normal((UPDATE_COUNT, 64))
+        updates[:2] += 30 * (version == 2000)
+        updates += version >= 2050  # The data drifts.
+        norms = np.linalg.norm(updates, axis=1)
+        batch = UpdateBatch(indexes, indexes, indexes, norms, ones, 100 * ones, ones, ones)
+        context = StepContext(version, 10.0, 5000, ((64,),), np.zeros(64, np.float32))
+        signals = Signals(ones / UPDATE_COUNT, updates.mean(axis=0).astype(np.float32))
+        state, pace = active_timing.advance_timing(state, context, batch, signals, PolicyOptions())
+        job_rates.append(pace.job_rate_per_second)
+    assert max(job_rates[2000:2050]) < 1.1 * job_rates[1999]
+    assert job_rates[2060] > 10 * job_rates[1999]
+
+
+def test_waits_reach_hours_only_after_hours_of_a_low_job_rate():
+    admission = JobAdmission()
+    request_waits(admission, np.arange(0, 1000, 0.3))
+    times = DAY_SECONDS + np.arange(0, 8 * HOUR_SECONDS, 0.3)
+    waits = request_waits(admission, times, job_rate=0.05)
+    assert waits[times < DAY_SECONDS + HOUR_SECONDS / 2].max() < 1.2 * HOUR_SECONDS
+    assert waits[-100:].mean() > 3 * HOUR_SECONDS
