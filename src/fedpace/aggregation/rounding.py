@@ -1,9 +1,11 @@
 """How far a version's compact downloads may be from its weights, and their check in replay."""
 
 import numpy as np
+from numpy.typing import ArrayLike
 
 from fedpace.ledger.records import StoredWeights
-from fedpace.model.encoding import compute_digest, compute_payload_norm, encode_vector
+from fedpace.model.compact import get_download_encoding
+from fedpace.model.encoding import compute_digest, compute_payload_norm, encode_vector, round_vector
 from fedpace.model.schema import ModelSchema, Vector
 from fedpace.policy.interface import UpdateBatch
 
@@ -25,6 +27,12 @@ def compute_rounding_tolerance(
     )
     norms = np.sort(batch.norm / batch.work_fraction)
     return _UPDATE_NORM_SHARE * parameter_share * float(norms[(len(norms) - 1) // 2])
+
+
+def is_rounding_exact(schema: ModelSchema, weights: Vector, is_checked: ArrayLike = True) -> bool:
+    """Return whether the compact form of `weights` keeps each value for which `is_checked`."""
+    rounded = round_vector(schema, weights, get_download_encoding(schema))
+    return not np.logical_and(rounded != weights, is_checked).any()
 
 
 def compare_compact_form(

@@ -19,7 +19,7 @@ from numpy.typing import NDArray
 
 from fedpace.aggregation.checkpoint import Checkpoint, SavedPolicy
 from fedpace.aggregation.continuation import load_policy_state, mark_rollback, select_start
-from fedpace.aggregation.rounding import compute_rounding_tolerance
+from fedpace.aggregation.rounding import compute_rounding_tolerance, is_rounding_exact
 from fedpace.aggregation.selection import Selection
 from fedpace.aggregation.sums import FixedPointWeights, IntegerArray, quantize_weights
 from fedpace.errors import FedpaceError
@@ -87,6 +87,9 @@ class Publication:
     ) -> PublicationRecord:
         """Return the record to append once the checkpoint is durable at the given extents."""
         selection, applied_count = self.selection, len(self.applied_weights)
+        if inference.compact and not is_rounding_exact(selection.schema, self.checkpoint.inference):
+            # Validators, the hook, every device and an export must have the same served model.
+            inference = StoredWeights(inference.digest, inference.extent)
         entry = VersionEntry(
             version=selection.parent.version + 1,
             time_seconds=selection.time_seconds,
@@ -187,7 +190,10 @@ def finish_step(plan: StepPlan, totals: IntegerArray) -> Publication:
     saved = SavedPolicy(plan.selection.settings.policy, state)
     checkpoint, tolerance = Checkpoint(training, inference, saved), 0.0
     if plan.selection.format_version >= 2 and plan.selection.settings.scheduling.compact_transfers:
-        tolerance = compute_rounding_tolerance(plan.batch, sums[0], parameter_sums[0])
+        # The norm of the updates says nothing about the model's sensitivity to a frozen value.
+        is_frozen = (sums[0] == 0) & (training == plan.parent.training)
+        if is_rounding_exact(schema, training, is_frozen):
+            tolerance = compute_rounding_tolerance(plan.batch, sums[0], parameter_sums[0])
     return Publication(plan.selection, checkpoint, pace, plan.weights[0], tolerance)
 
 

@@ -1,0 +1,72 @@
+"""Compact downloads never give a device another model than the one that is exported."""
+
+import asyncio
+
+import numpy as np
+import pytest
+
+from fedpace.aggregation.checkpoint import encode_policy
+from fedpace.aggregation.selection import select_updates
+from fedpace.aggregation.step import finish_step, plan_step
+from fedpace.history.checkpoints import write_weights
+from fedpace.ledger.check_in import get_offered_encoding
+from fedpace.ledger.settings import Settings
+from fedpace.model.encoding import decode_vector, round_vector
+from fedpace.model.schema import ModelSchema, TensorSpec
+from fedpace.policy.interface import PolicySpec
+from fedpace.protocol.messages import Feature
+from tests.support.core import MemoryCoordinator
+
+
+class CompactCoordinator(MemoryCoordinator):
+    async def append(self, kind, parts):
+        return self.store_bytes(b"".join(parts))
+
+    def publish_version(self):
+        plan = plan_step(select_updates(self.state, self.get_time()), self.read_checkpoint())
+        publication = finish_step(plan, self.compute_totals(plan))
+        checkpoint = publication.checkpoint
+        training, inference = (
+            asyncio.run(write_weights(self, self.schema, vector, publication.rounding_tolerance))
+            for vector in (checkpoint.training, checkpoint.inference)
+        )
+        record = publication.build_record(
+            node="first",
+            incarnation=self.state.incarnations["first"],
+            training=training,
+            inference=inference,
+            policy_state=self.store_bytes(encode_policy(checkpoint.policy)),
+        )
+        assert self.apply_record(record)
+
+    def download_weights(self, stored, features):
+        encoding = get_offered_encoding(self.state.metadata, stored, features)
+        vector = decode_vector(self.schema, self.contents[stored.extent])
+        return round_vector(self.schema, vector, encoding)
+
+
+@pytest.mark.parametrize(
+    "policy", [PolicySpec("fedbuff"), PolicySpec("fedpace-3", {"divergence_guard": False})]
+)
+@pytest.mark.parametrize("seed", range(12))
+def test_exported_model_is_the_one_that_devices_validate(policy, seed):
+    generator = np.random.default_rng(seed)
+    sizes = generator.integers(4, 30, 3).tolist()
+    schema = ModelSchema(tuple(TensorSpec(f"tensor{i}", (size,)) for i, size in enumerate(sizes)))
+    initial = generator.standard_normal(schema.size).astype(np.float32)
+    # Nothing, a tensor or a part of a tensor is frozen.
+    is_frozen = np.arange(schema.size) < [0, sizes[0], 2][seed % 3]
+    coordinator = CompactCoordinator(Settings(policy), schema, initial)
+    state = coordinator.state
+    for version in range(5):
+        updates = generator.normal(0, 0.05, (4, schema.size)) * ~is_frozen
+        coordinator.upload_updates(*((f"meter-{i}", version, row) for i, row in enumerate(updates)))
+        coordinator.publish_version()
+        exported = coordinator.download_weights(state.inference, set())
+        validated = coordinator.download_weights(state.inference, {Feature.COMPACT})
+        assert exported.tobytes() == validated.tobytes()
+        training = state.get_current_entry().training
+        trained = coordinator.download_weights(training, {Feature.COMPACT})
+        assert trained[is_frozen].tobytes() == exported[is_frozen].tobytes()
+        assert (training.compact is None) == is_frozen.any()
+    assert (exported != initial).any()
