@@ -20,11 +20,8 @@ from fedpace.ledger.state import LedgerState, Metadata
 from fedpace.ledger.timeline import machine as timeline
 from fedpace.ledger.timeline.events import count_versions_after
 from fedpace.ledger.updates import RESOLUTION_DTYPE, Outcome, UpdateNumbers
+from fedpace.ledger.validation import evaluations
 from fedpace.ledger.validation import machine as validation
-from fedpace.ledger.validation.state import Candidate
-
-# For `fedpace versions`; older evaluations stay in the sealed records.
-MAX_EVALUATION_COUNT = 2000
 
 
 def apply_record(state: LedgerState, sequence: int, record: Record) -> bool:
@@ -186,12 +183,13 @@ def _apply_control_record(
                 )
             if not record.settings.retention.erase_after_days:
                 metadata.erasure_clock = None
-            metadata.settings = record.settings
+            previous_settings, metadata.settings = metadata.settings, record.settings
             if isinstance(record, records.UpgradeRecord):
                 metadata.format_version = max(metadata.format_version, record.format_version)
                 if metadata.timeline is None and metadata.format_version >= 2:
                     timeline.start_timeline(metadata)
             _raise_minimum_base_version(metadata)
+            evaluations.apply_settings(metadata, previous_settings.evaluation)
             validation.apply_settings(metadata)
         case records.PauseRecord():
             metadata.is_paused = record.is_paused
@@ -244,15 +242,8 @@ def _apply_metadata_record(metadata: Metadata, record: Record) -> bool:
             generations = metadata.minimum_generations
             for subject, generation in record.minimum_generations.items():
                 generations[subject] = max(generations.get(subject, 0), generation)
-        case records.EvaluationRecord() if (
-            max(metadata.inference_version, metadata.pruned_version)
-            <= record.version
-            <= metadata.version
-        ):
-            metadata.evaluations = [*metadata.evaluations[1 - MAX_EVALUATION_COUNT :], record]
-            if record.is_accepted:
-                candidate = Candidate(record.version, record.inference, record.scores)
-                validation.offer_candidate(metadata, candidate)
+        case records.EvaluationStartRecord() | records.EvaluationRecord():
+            return evaluations.apply_evaluation(metadata, record)
         case records.ValidationRequestRecord():
             return validation.apply_request(metadata, record)
         case records.ValidationReportRecord():

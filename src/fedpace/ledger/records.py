@@ -343,6 +343,16 @@ class CredentialsRecord(TimedRecord, frozen=True, tag="credentials"):
     minimum_generations: dict[str, int] = {}
 
 
+class EvaluationStartRecord(_Record, frozen=True, tag="evaluation_start"):
+    """The hook is about to score `version`. Pruning keeps `inference` until the result."""
+
+    version: int
+    inference: StoredWeights
+
+    def get_extents(self) -> list[Extent]:
+        return [self.inference.extent]
+
+
 class EvaluationRecord(_Record, frozen=True, tag="evaluation"):
     """Scores of a version's inference weights. If `is_accepted`, they are offered to devices."""
 
@@ -350,6 +360,7 @@ class EvaluationRecord(_Record, frozen=True, tag="evaluation"):
     inference: StoredWeights
     scores: dict[str, float]
     is_accepted: bool
+    hook: str = ""  # From format 3 on. The record is ignored if another hook is in force.
 
     def get_extents(self) -> list[Extent]:
         return [self.inference.extent] if self.is_accepted else []
@@ -464,6 +475,7 @@ Record = (
     | PauseRecord
     | MemberRecord
     | CredentialsRecord
+    | EvaluationStartRecord
     | EvaluationRecord
     | ValidationRequestRecord
     | ValidationReportRecord

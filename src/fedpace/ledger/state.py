@@ -94,7 +94,8 @@ class Metadata(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
 
     def list_live_inference(self) -> dict[int, StoredWeights]:
         """Return the served weights and the gate's candidates by version. Pruning keeps them."""
-        candidates = {item.version: item.weights for item in self.validation.list_candidates()}
+        items = (*self.validation.list_candidates(), self.validation.hook_candidate)
+        candidates = {item.version: item.weights for item in items if item is not None}
         return {self.inference_version: self.inference} | candidates
 
 

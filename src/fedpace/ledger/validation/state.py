@@ -118,6 +118,7 @@ class Gate(_State):
     # When the requests so far are paid off at `max_reports_per_hour`.
     budget_time_seconds: float = -1e18
     is_gated: bool = False  # For StepContext; updated with `is_validated`.
+    hook_candidate: Candidate | None = None  # The version that the evaluation hook is scoring.
 
     def get_open_trial(self) -> Trial | None:
         return self.trials[-1] if self.trials and self.trials[-1].decision is None else None

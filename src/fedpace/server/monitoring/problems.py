@@ -43,7 +43,7 @@ def find_ledger_problems(state: LedgerState, now_seconds: float) -> Iterator[Pro
 
 
 def _is_inference_held_back(state: LedgerState) -> bool:
-    return bool(state.evaluations) and (
+    return bool(state.settings.evaluation.hook and state.evaluations) and (
         state.evaluations[-1].version > state.inference_version
         and not state.evaluations[-1].is_accepted
     )

@@ -3,17 +3,20 @@
 The hook always gets the newest version; those published while it runs are skipped.
 """
 
-import math
+from functools import partial
 
 import structlog
 
-from fedpace.ledger.records import LOSS_NAME, EvaluationRecord, StoredWeights
-from fedpace.ledger.validation.state import Candidate
+from fedpace.ledger.records import (
+    LOSS_NAME,
+    EvaluationRecord,
+    EvaluationStartRecord,
+    VersionEntry,
+)
+from fedpace.server.publication.hook_baseline import BEST_LOSS_NAME, compute_best_loss
 from fedpace.server.publication.hook_process import HookError, HookProcess
 from fedpace.server.replica.replica import Replica
 from fedpace.server.replica.versions import VersionCatalog
-
-_BEST_LOSS_NAME = "best_loss"
 
 _logger = structlog.get_logger()
 
@@ -24,55 +27,54 @@ class Evaluator:
     ) -> None:
         self._replica, self._versions = replica, versions
         self._hook_process = hook_process
+        self._control_epoch = replica.state.control_epoch
 
     async def evaluate_if_due(self) -> None:
         state = self._replica.state
-        entry = state.get_current_entry()
-        last_version = state.evaluations[-1].version if state.evaluations else -1
-        if not state.settings.evaluation.hook or last_version >= entry.version:
+        if self._control_epoch != state.control_epoch:
+            # The settings may name a corrected hook, which only a new process imports.
+            self._control_epoch = state.control_epoch
+            self._hook_process.stop_worker()
+        entry, hook = state.get_current_entry(), state.settings.evaluation.hook
+        last = state.evaluations[-1] if state.evaluations else None
+        if not hook or (last and last.version >= entry.version and last.hook in ("", hook)):
             return
+        retention, is_format_3 = state.settings.retention, state.format_version >= 3
+        if is_format_3 and (retention.prune_after_versions or retention.erase_after_days):
+            await self._replica.commit_record(EvaluationStartRecord(entry.version, entry.inference))
         try:
-            scores = await self._score_weights(entry.version, entry.inference)
-            best_loss = await self._get_best_loss(scores[LOSS_NAME])
-            is_accepted = self._is_acceptable(scores[LOSS_NAME], best_loss)
-            scores[_BEST_LOSS_NAME] = min(best_loss, scores[LOSS_NAME])
+            scores, is_accepted = await self._evaluate_version(entry, hook)
             if not is_accepted:
                 _logger.error("version regressed", version=entry.version, scores=scores)
         except HookError as error:
             _logger.error("evaluation failed", version=entry.version, cause=str(error))
+            self._hook_process.stop_worker()  # The next process imports a corrected module.
             scores, is_accepted = {}, False
-        await self._replica.commit_record(
-            EvaluationRecord(entry.version, entry.inference, scores, is_accepted)
+        if self._replica.state.settings.evaluation.hook == hook:
+            logged_hook = hook if is_format_3 else ""
+            await self._replica.commit_record(
+                EvaluationRecord(entry.version, entry.inference, scores, is_accepted, logged_hook)
+            )
+
+    async def _evaluate_version(
+        self, entry: VersionEntry, hook: str
+    ) -> tuple[dict[str, float], bool]:
+        """Return the scores of `entry`, and whether it may be served."""
+        score_weights = partial(self._hook_process.score_weights, hook, self._replica.state.schema)
+        content = await self._versions.read_weights(entry.version, entry.inference)
+        scores = await score_weights(content)
+        state, loss = self._replica.state, scores[LOSS_NAME]
+        served_scores = state.inference_scores
+        candidate_scores = [item.scores for item in state.validation.list_candidates()]
+        if entry.version == state.inference_version and not served_scores:
+            return scores | {BEST_LOSS_NAME: loss}, True
+        served_content = await self._versions.read_weights(state.inference_version, state.inference)
+        best_loss = await compute_best_loss(
+            partial(score_weights, served_content),
+            partial(score_weights, content),
+            served_scores,
+            candidate_scores,
         )
-
-    async def _get_best_loss(self, loss: float) -> float:
-        """Return the lowest loss of any offered version on the hook's current data.
-
-        Comparing with the offered version alone would let many small regressions add up.
-        """
-        state = self._replica.state
-        # A version that awaits the validation gate may be served before this one.
-        served = Candidate(state.inference_version, state.inference, dict(state.inference_scores))
-        latest = [served, *state.validation.list_candidates()][-1]
-        logged = latest.scores
-        if logged and self._is_acceptable(loss, logged[_BEST_LOSS_NAME]):
-            return logged[_BEST_LOSS_NAME]
-        try:
-            offered = await self._score_weights(latest.version, latest.weights)
-        except HookError:
-            # The hook has just scored the candidate, which beats weights that it cannot score.
-            return logged.get(_BEST_LOSS_NAME, loss)
-        # Another score for the same weights means that the operator changed the hook or its data.
-        if logged and math.isclose(offered[LOSS_NAME], logged[LOSS_NAME], rel_tol=1e-4):
-            return logged[_BEST_LOSS_NAME]
-        return offered[LOSS_NAME]
-
-    def _is_acceptable(self, loss: float, best_loss: float) -> bool:
         ratio = self._replica.state.settings.evaluation.max_regression_ratio
-        return loss <= best_loss + ratio * abs(best_loss)
-
-    async def _score_weights(self, version: int, weights: StoredWeights) -> dict[str, float]:
-        state = self._replica.state
-        content = await self._versions.read_weights(version, weights)
-        hook = state.settings.evaluation.hook
-        return await self._hook_process.score_weights(hook, state.schema, content)
+        best_loss = min(best_loss, loss)
+        return scores | {BEST_LOSS_NAME: best_loss}, loss <= best_loss + ratio * abs(best_loss)

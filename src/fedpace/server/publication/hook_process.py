@@ -20,6 +20,10 @@ class HookError(FedpaceError):
     """The hook raised an exception, returned an invalid result, died or timed out."""
 
 
+class HookResultError(HookError):
+    """The hook raised an exception or returned an invalid result."""
+
+
 class HookProcess:
     """The worker starts on first use, and again after it has died or timed out."""
 
@@ -54,9 +58,9 @@ def _call_hook(hook: str, tensors: tuple[TensorSpec, ...], content: bytes) -> di
         items = result.items() if isinstance(result, Mapping) else [(LOSS_NAME, result)]
         scores = {str(name)[:_MAX_NAME_LENGTH]: float(value) for name, value in items}
     except (Exception, SystemExit) as error:
-        raise HookError(f"hook={hook} raised {error!r}") from None
+        raise HookResultError(f"hook={hook} raised {error!r}") from None
     if not math.isfinite(scores.get(LOSS_NAME, math.nan)) or len(scores) > _MAX_SCORE_COUNT:
-        raise HookError(
+        raise HookResultError(
             f"hook={hook} must return a finite loss, or at most {_MAX_SCORE_COUNT} scores with a "
             f"finite {LOSS_NAME!r}, got {str(scores)[:200]}"
         )

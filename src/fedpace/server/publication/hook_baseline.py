@@ -1,0 +1,76 @@
+"""The loss with which the evaluation hook's score of a new version is compared.
+
+It is the best loss of any offered version, since many small regressions would otherwise add up.
+The served weights are scored again each time, which shows whether the logged losses still apply.
+"""
+
+import math
+import statistics
+from collections.abc import Awaitable, Callable, Mapping, Sequence
+
+from fedpace.ledger.records import LOSS_NAME
+from fedpace.server.publication.hook_process import HookResultError
+
+BEST_LOSS_NAME = "best_loss"
+
+_Scores = Mapping[str, float]
+_ScoreFunction = Callable[[], Awaitable[_Scores]]
+
+_ROUNDING_TOLERANCE = 1e-9
+# A noisy hook's data has changed if its logged loss is this many deviations from new samples.
+_DEVIATION_COUNT, _SAMPLE_COUNT = 10.0, 6
+_ATTEMPT_COUNT = 3
+
+
+async def compute_best_loss(
+    score_served: _ScoreFunction,
+    score_candidate: _ScoreFunction,
+    served_scores: _Scores,
+    candidate_scores: Sequence[_Scores],
+) -> float:
+    """Return the best loss on the hook's current data, or raise HookError if it is unknown.
+
+    `served_scores` are the logged ones, and `candidate_scores` those of the versions that the hook
+    has accepted and the validation gate may still serve.
+    """
+    best_loss = min(
+        scores.get(BEST_LOSS_NAME, math.inf) for scores in (served_scores, *candidate_scores)
+    )
+    if not served_scores:
+        return min(best_loss, await _score_initial_weights(score_served, score_candidate))
+    logged_loss = served_scores[LOSS_NAME]
+    if (loss := await _find_changed_loss(score_served, logged_loss)) is None:
+        return best_loss
+    # The served version keeps its distance from the best, or each change would allow a regression.
+    excess = logged_loss - served_scores.get(BEST_LOSS_NAME, logged_loss)
+    return loss - excess * abs(loss / logged_loss) if logged_loss else loss
+
+
+async def _find_changed_loss(score_served: _ScoreFunction, logged_loss: float) -> float | None:
+    """Return the served weights' loss, or None if noise explains its distance to `logged_loss`."""
+    losses: list[float] = []
+    for _ in range(_SAMPLE_COUNT):
+        losses.append((await score_served())[LOSS_NAME])
+        noise = _DEVIATION_COUNT * statistics.stdev(losses) if len(losses) > 1 else 0.0
+        mean = statistics.mean(losses)
+        if math.isclose(mean, logged_loss, rel_tol=_ROUNDING_TOLERANCE, abs_tol=noise):
+            return None
+        if len(losses) > 1 and not noise:
+            break
+    return mean
+
+
+async def _score_initial_weights(
+    score_served: _ScoreFunction, score_candidate: _ScoreFunction
+) -> float:
+    """Return the served weights' loss, or infinity if the hook refuses those weights only.
+
+    An untrained model can have a non-finite loss. The calls alternate, so that a temporary failure
+    of the hook is not taken for that.
+    """
+    for _ in range(_ATTEMPT_COUNT):
+        try:
+            return (await score_served())[LOSS_NAME]
+        except HookResultError:
+            await score_candidate()
+    return math.inf
