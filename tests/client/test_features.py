@@ -227,7 +227,7 @@ async def test_runner_obeys_a_retry_after_beyond_the_deadline(
     sleep = asyncio.sleep
 
     async def raise_long_delay(seconds):
-        if seconds >= 3600:
+        if seconds >= 3000:
             raise InterruptedError
         await sleep(seconds)
 
