@@ -111,7 +111,7 @@ async def test_zeros_that_became_a_hole_are_a_good_copy(start_stores: StartStore
     extent = await cluster["node1"].append("model", [bytes(8192)])
     with (cluster.root / "node1" / extent.file_name).open("wb") as file:
         file.truncate(8192)
-    assert await cluster["node1"].repairer.find_damaged([extent], reads_data=False) == []
+    assert await cluster["node1"].repairer.find_damaged([extent]) == []
 
 
 async def test_repair_waits_for_the_only_good_copy(start_maintained: StartMaintained) -> None:

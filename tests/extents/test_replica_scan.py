@@ -10,7 +10,6 @@ import msgspec
 import pytest
 
 from fedpace.extents.checksum import compute_checksum
-from fedpace.extents.local import LocalFiles
 from fedpace.history.sealing import capture_seal_contents, write_seal
 from fedpace.ledger import records
 from fedpace.ledger.records import Extent
@@ -58,28 +57,64 @@ async def _start_and_wait_for_walk(cluster: MaintainedCluster) -> None:
     await wait_until_async(lambda: not cluster.stores["node3"].get_status().is_repairing)
 
 
-async def test_start_with_a_complete_disk_reads_no_sealed_records(
+async def test_later_walk_reads_no_verified_records_or_payloads(
     start_maintained: StartMaintained, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     cluster = await start_maintained(max_file_bytes=8 << 20)
-    await _upload_updates(cluster, _EXTENT_COUNT)
-    seal = await cluster.seal_history()
-    await cluster.stop_node("node3")
-    # A new model file, since the walk reads every extent in the current version's file.
-    await cluster.get_replica().start_incarnation()
-    await cluster.publish_version()
-    read_extents: list[Extent] = []
-    read_extent = LocalFiles.read_extent
-    monkeypatch.setattr(
-        LocalFiles,
-        "read_extent",
-        lambda files, extent: read_extents.append(extent) or read_extent(files, extent),  # type: ignore[func-returns-value]
-    )
-    counts = _count_calls(monkeypatch, "lseek")
-    await _start_and_wait_for_walk(cluster)
+    extents = await _upload_updates(cluster, _EXTENT_COUNT)
+    seal, store = await cluster.seal_history(), cluster.stores["node3"]
+    await wait_until_async(lambda: store.status.verified_sequence == cluster.metadata.sequence)
+    read_positions, files = [], store.locations.disk.files
+    read_range = files.read_range
+
+    def record_read(file_name: str, offset: int, length: int) -> memoryview | None:
+        read_positions.append((file_name, offset))
+        return read_range(file_name, offset, length)
+
+    monkeypatch.setattr(files, "read_range", record_read)
+    store.repair_queue.needs_scan = True
+    await wait_until_async(lambda: not store.get_status().is_repairing)
     await cluster.collect_garbage()
-    assert seal.records not in read_extents
-    assert counts["lseek"] < _EXTENT_COUNT / 4
+    assert read_positions
+    assert all(
+        (item.file_name, item.offset) not in read_positions for item in [seal.records, *extents]
+    )
+
+
+@pytest.mark.parametrize(("block_bytes", "expected_corrupt_count"), [(4096, 1), (16384, 0)])
+async def test_unwritten_range_without_a_hole_is_repaired_by_the_first_walk(
+    start_maintained: StartMaintained,
+    monkeypatch: pytest.MonkeyPatch,
+    block_bytes: int,
+    expected_corrupt_count: int,
+) -> None:
+    """A failed write leaves such a range, and so does a neighbor's repair within a large block."""
+    cluster = await start_maintained(max_file_bytes=8 << 20)
+    extent = (await _upload_updates(cluster, 3))[1]
+    await cluster.seal_history()
+    await cluster.stop_node("node3")
+    with (cluster.stores.root / "node3" / extent.file_name).open("r+b") as file:
+        os.pwrite(file.fileno(), bytes(extent.length), extent.offset)
+    read_statistics = os.statvfs
+    monkeypatch.setattr(
+        os, "statvfs", lambda path: os.statvfs_result((block_bytes, *read_statistics(path)[1:]))
+    )
+    await _start_and_wait_for_walk(cluster)
+    assert cluster.stores.list_copies(extent) == VOTERS
+    assert cluster.stores["node3"].status.corrupt_count == expected_corrupt_count
+
+
+async def test_sequence_is_verified_only_after_its_missed_copies_are_fetched(
+    start_maintained: StartMaintained,
+) -> None:
+    cluster = await start_maintained()
+    await cluster.stop_node("node3")
+    record = await cluster.write_segment()
+    await _start_and_wait_for_walk(cluster)
+    assert await cluster.commit_record(record)
+    status = cluster.stores["node3"].status
+    await wait_until_async(lambda: status.verified_sequence == cluster.metadata.sequence)
+    assert cluster.stores.list_copies(record.extent) == VOTERS
 
 
 async def test_empty_disk_is_refilled_with_few_system_calls(
@@ -146,7 +181,7 @@ async def test_file_that_is_deleted_during_a_check_is_not_corrupt(
         return find_incorrect_extents(extents)
 
     monkeypatch.setattr(files, "find_incorrect_extents", delete_and_find)
-    assert await store.repairer.find_damaged([extent], reads_data=True) == [extent]
+    assert await store.repairer.find_damaged([extent]) == [extent]
     assert store.get_status().corrupt_count == 0
 
 
@@ -165,7 +200,7 @@ async def test_file_that_is_deleted_and_written_again_during_a_check_is_not_corr
         return incorrect
 
     monkeypatch.setattr(files, "find_incorrect_extents", find_between_deletion_and_write)
-    assert await store.repairer.find_damaged([extent], reads_data=True) == [extent]
+    assert await store.repairer.find_damaged([extent]) == [extent]
     assert store.get_status().corrupt_count == 0
 
 
@@ -188,7 +223,7 @@ async def test_hole_within_an_extent_is_found(start_stores: StartStores) -> None
         file.write(content[: 4 * BLOCK_BYTES])
         file.seek(5 * BLOCK_BYTES)
         file.write(content[5 * BLOCK_BYTES :])
-    assert await store.repairer.find_damaged(extents, reads_data=False) == [extents[1]]
+    assert await store.repairer.find_damaged(extents) == [extents[1]]
 
 
 async def test_repair_of_two_parts_keeps_the_bytes_between_them(start_stores: StartStores) -> None:

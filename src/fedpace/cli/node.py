@@ -112,6 +112,9 @@ def replace_member(
 def wait_for_members(
     directory: InstallationArgument,
     timeout: Annotated[float, typer.Option(min=0, help="Fail after this many seconds.")] = 3600,
+    allows_lost_data: Annotated[
+        bool, typer.Option("--allow-lost", help="Do not wait for data that has no intact copy.")
+    ] = False,
 ) -> None:
     """Wait until any one node may stop: all serve, vote and hold their copies."""
     from fedpace.deployment.readiness import wait_for_redundancy
@@ -120,7 +123,14 @@ def wait_for_members(
     def show_problems(problems: list[str]) -> None:
         typer.echo(f"Waiting: {'; '.join(problems)}", err=True)
 
-    asyncio.run(wait_for_redundancy(load_and_probe_connection(directory), timeout, show_problems))
+    asyncio.run(
+        wait_for_redundancy(
+            load_and_probe_connection(directory),
+            timeout,
+            show_problems,
+            allows_lost_data=allows_lost_data,
+        )
+    )
     typer.echo("Every node is ready.")
 
 

@@ -10,43 +10,97 @@ from fedpace.errors import UnavailableError
 from fedpace.protocol.admin_messages import NodeStatus
 
 _POLL_INTERVAL_SECONDS = 0.2
+# A node before release 0.3.0 counts a missing copy 1.2 s after it has applied the record.
+_OLD_NODE_DELAY_SECONDS = 2.5
+_VERIFICATION_TIMEOUT_SECONDS = 30.0
+
+
+class _RedundancyCheck:
+    """Requires every node to have verified its copies through a recent ledger position."""
+
+    def __init__(
+        self, connection: Connection, ignored_name: str | None, *, allows_lost_data: bool
+    ) -> None:
+        self._connection, self._ignored_name = connection, ignored_name
+        self._allows_lost_data = allows_lost_data
+        # The ledger position since which every node has served and none has had to scan its disk.
+        self.target_sequence: int | None = None
+        self._applied_times: dict[str, float] = {}  # When each node had applied that position.
+
+    async def list_problems(self) -> list[str]:
+        target_sequence, self.target_sequence = self.target_sequence, None
+        try:
+            async with create_admin_client(self._connection) as client:
+                status = await client.get_status()
+        except UnavailableError as error:
+            return [str(error)]
+        members = {name: node for name, node in status.nodes.items() if name != self._ignored_name}
+        if problems := [
+            f"{name} {problem}"
+            for name, node in members.items()
+            if (problem := self._find_problem(node))
+        ]:
+            return problems
+        nodes = {name: node for name, node in members.items() if node is not None}
+        if target_sequence is None:
+            # Each node ran a read barrier for this status.
+            target_sequence, self._applied_times = max(item.sequence for item in nodes.values()), {}
+        self.target_sequence = target_sequence
+        return [
+            f"{name} is restoring its copies"
+            for name, node in nodes.items()
+            if not self._has_verified(name, node, target_sequence) or node.storage.missing_count
+        ]
+
+    def _find_problem(self, node: NodeStatus | None) -> str | None:
+        if node is None or not node.has_quorum:
+            return "is not serving"
+        for problem in node.problems:
+            if problem.code == "etcd_waiting":
+                return f"does not vote yet ({problem.message})"
+        if node.is_voting is False:
+            return "does not vote (its etcd member does not commit)"
+        if node.storage.lost_count and not self._allows_lost_data:
+            return (
+                f"finds no intact copy of {node.storage.lost_count} extents, so keep every old "
+                "disk (see the runbook for data_lost)"
+            )
+        return "is restoring its copies" if node.storage.is_repairing else None
+
+    def _has_verified(self, name: str, node: NodeStatus, sequence: int) -> bool:
+        if node.storage.verified_sequence is not None:
+            return node.storage.verified_sequence >= sequence
+        now = time.monotonic()
+        return (
+            node.sequence >= sequence
+            and now >= self._applied_times.setdefault(name, now) + _OLD_NODE_DELAY_SECONDS
+        )
 
 
 async def find_problems(connection: Connection, ignored_name: str | None = None) -> list[str]:
     """Return why any member but `ignored_name` is not a full replica."""
-    try:
-        async with create_admin_client(connection) as client:
-            status = await client.get_status()
-    except UnavailableError as error:
-        return [str(error)]
-    return [
-        f"{name} {problem}"
-        for name, node in status.nodes.items()
-        if name != ignored_name and (problem := _find_problem(node))
-    ]
+    check = _RedundancyCheck(connection, ignored_name, allows_lost_data=False)
+    deadline = time.monotonic() + _VERIFICATION_TIMEOUT_SECONDS
+    while problems := await check.list_problems():
+        if check.target_sequence is None or time.monotonic() > deadline:
+            break
+        await asyncio.sleep(_POLL_INTERVAL_SECONDS)
+    return problems
 
 
 async def wait_for_redundancy(
     connection: Connection,
     timeout_seconds: float,
     on_change: Callable[[list[str]], None] = lambda _: None,
+    *,
+    allows_lost_data: bool = False,
 ) -> None:
     """Return once every node serves, votes if it is a voter, and holds all of its copies."""
+    check = _RedundancyCheck(connection, None, allows_lost_data=allows_lost_data)
     deadline, previous_problems = time.monotonic() + timeout_seconds, None
-    while problems := await find_problems(connection):
+    while problems := await check.list_problems():
         if time.monotonic() > deadline:
             raise UnavailableError(f"after {timeout_seconds:g} s, {'; '.join(problems)}")
         if problems != previous_problems:
             on_change(previous_problems := problems)
         await asyncio.sleep(_POLL_INTERVAL_SECONDS)
-
-
-def _find_problem(node: NodeStatus | None) -> str | None:
-    if node is None or not node.has_quorum:
-        return "is not serving"
-    for problem in node.problems:
-        if problem.code == "etcd_waiting":
-            return f"does not vote yet ({problem.message})"
-    if node.storage.is_repairing or node.storage.missing_count:
-        return "is restoring its copies"
-    return None

@@ -89,21 +89,8 @@ class LocalFiles:
             return None
         return blocks[skipped_bytes : skipped_bytes + length]
 
-    def find_incomplete_ranges(self, ranges: Iterable[_Range]) -> list[_Range]:
-        """Return the ranges that do not exist or have a hole, without reading any data.
-
-        Its system calls are per file and per hole, not per range.
-        """
-        return [
-            item
-            for file_name, file_ranges in _group_by_file(ranges)
-            for item in self._find_holes(file_name, file_ranges)
-        ]
-
-    def find_damaged_extents(
-        self, extents: Iterable[Extent], *, reads_data: bool
-    ) -> dict[Extent, bool]:
-        """Map each extent that is missing to False, and with `reads_data` each corrupt one to True.
+    def find_damaged_extents(self, extents: Iterable[Extent]) -> dict[Extent, bool]:
+        """Read the extents. Map each one that is missing to False, and each corrupt one to True.
 
         An extent is corrupt if one file had no hole in its range and then failed to return it.
         Comparing two files of the same name would report an intact disk:
@@ -117,11 +104,23 @@ class LocalFiles:
             with self._watch_file(file_name) as is_same_file:
                 incomplete = set(self._find_holes(file_name, file_extents))
                 # A hole may be a good copy: sparse copies and compression turn zeros into holes.
-                for extent in self.find_incorrect_extents(
-                    file_extents if reads_data else incomplete
-                ):
-                    damaged[extent] = extent not in incomplete and is_same_file()
+                for extent in self.find_incorrect_extents(file_extents):
+                    damaged[extent] = (
+                        extent not in incomplete
+                        and not self._has_unwritten_end(extent)
+                        and is_same_file()
+                    )
         return damaged
+
+    def _has_unwritten_end(self, extent: Extent) -> bool:
+        """In a block above BLOCK_BYTES, writing an extent turns adjacent holes into zeros."""
+        if os.statvfs(self.directory).f_bsize <= BLOCK_BYTES:
+            return False
+        length = min(extent.length, BLOCK_BYTES)
+        return any(
+            self.read_range(extent.file_name, offset, length) == memoryview(bytes(length))
+            for offset in (extent.offset, extent.offset + extent.length - length)
+        )
 
     def find_incorrect_extents(self, extents: Iterable[Extent]) -> list[Extent]:
         """Return the extents that are missing or fail their checksum, with one read per run."""

@@ -4,7 +4,6 @@ import asyncio
 import time
 from collections import OrderedDict
 from collections.abc import Callable, Sequence
-from functools import partial
 
 import structlog
 
@@ -49,11 +48,15 @@ class RepairQueue:
         """Leave out the newest entries, whose copy is probably still on its way."""
         return len(self._due_extents) + self._taken_count
 
+    def compute_due_time(self) -> float:
+        """Return the monotonic time by which every extent added so far is due."""
+        return time.monotonic() + _QUEUE_DELAY_SECONDS
+
     def add_extent(self, extent: Extent) -> None:
         if len(self) >= MAX_QUEUE_LENGTH:
             self.needs_scan = True
         else:
-            self._due_times.setdefault(extent, time.monotonic() + _QUEUE_DELAY_SECONDS)
+            self._due_times.setdefault(extent, self.compute_due_time())
 
     def take_due_extents(self, max_count: int) -> list[Extent]:
         """Return the newest first, since a publication is more likely to need those."""
@@ -90,7 +93,7 @@ class Repairer:
 
     async def verify_copy(self, extent: Extent) -> None:
         """Read the copy back, repairing it first if necessary. It is not rate-limited."""
-        if await self.find_damaged([extent], reads_data=True):
+        if await self.find_damaged([extent]):
             if failures := await self._fetch_copies([extent]):
                 raise failures[extent]
         else:
@@ -100,12 +103,11 @@ class Repairer:
         for file_name in {extent.file_name for extent in extents if extent.length}:
             await self._disk.run_read(self._disk.files.sync_file, file_name)
 
-    async def find_damaged(self, extents: Sequence[Extent], *, reads_data: bool) -> list[Extent]:
-        """Return the extents that are missing here, or with `reads_data` also the corrupt ones."""
+    async def find_damaged(self, extents: Sequence[Extent]) -> list[Extent]:
+        """Return the extents that cannot be read here with their checksum."""
         if not extents:
             return []
-        find_extents = partial(self._disk.files.find_damaged_extents, reads_data=reads_data)
-        damaged = await self._disk.run_read(find_extents, extents)
+        damaged = await self._disk.run_read(self._disk.files.find_damaged_extents, extents)
         corrupt = {extent for extent, is_corrupt in damaged.items() if is_corrupt}
         for extent in corrupt - self._reported_extents:
             if len(self._reported_extents) < MAX_QUEUE_LENGTH:

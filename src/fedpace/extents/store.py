@@ -45,7 +45,7 @@ class ExtentStore:
         peer_server: PeerServer | None,
         peer_client: PeerClient | None,
     ) -> None:
-        self.config, self.status = config, StorageStatus()
+        self.config, self.status = config, StorageStatus(verified_sequence=0)
         disk = LocalDisk(directory, config, self.status)
         # A lower bound on the missing extents, until a walk has finished and counted them.
         self.uncounted_missing_count = int(not any(disk.files.iterate_file_names()))

@@ -1,8 +1,9 @@
 """Keeps this node's copies complete: the repair queue, the walk over the ledger, and the scrubber.
 
-A walk checks that every retained extent that this node should hold exists. It runs at each start,
-since the disk may be old or empty, after falling behind a trim, after each change of members, and
-after any failed repair. The scrubber is a slow walk that reads the data.
+A walk reads back every retained extent that this node should hold, unless this process has already
+verified it. Only a checksum proves a copy: a range without a hole may never have been written. A
+walk runs at each start, since the disk may be old or empty, after falling behind a trim, after each
+change of members, and after any failed repair. The scrubber slowly reads everything again.
 """
 
 import math
@@ -20,7 +21,7 @@ from fedpace.history.reader import LedgerView
 from fedpace.history.retention import Retention
 from fedpace.ledger.records import Extent
 from fedpace.maintenance.garbage import GarbageCollector
-from fedpace.maintenance.replica_scan import ReplicaScan
+from fedpace.maintenance.replica_scan import ReplicaScan, VerifiedPrefix
 
 _logger = structlog.get_logger()
 
@@ -45,8 +46,13 @@ class ReplicaChecker:
         self._store, self._ledger = store, ledger
         self._retention, self._collector = retention, collector
         self._scrub_limiter = BandwidthLimiter(store.config.scrub_bytes_per_second)
-        # The next walk reads these files' extents instead of only checking that they exist.
+        # The next walk reads these files' extents even within the verified prefix.
         self._suspect_files: set[str] = set()
+        self._verified: VerifiedPrefix | None = None
+        # A prefix that is verified once the queue has handled what is due at the given time.
+        self._queued_prefix: tuple[float, VerifiedPrefix] | None = None
+        self._is_walk_complete = False
+        self._unreadable_extents: set[Extent] = set()  # Of the last walk.
         # Of the last walk: whether every source answered that it has no good copy.
         self._failures: dict[Extent, bool] = {}
         self._retry_seconds, self._retry_time = 0.0, math.inf
@@ -60,13 +66,16 @@ class ReplicaChecker:
         if self._ledger.state is not self._observed_state:
             # Behind a trim, a snapshot replaced the records that would have queued repairs.
             self._observed_state, store.repair_queue.needs_scan = self._ledger.state, True
-        extents = store.repair_queue.take_due_extents(_QUEUE_BATCH_SIZE)
+        start_time = time.monotonic()
+        if not (extents := store.repair_queue.take_due_extents(_QUEUE_BATCH_SIZE)):
+            self._extend_verified_prefix(start_time)
         if unconfirmed := [extent for extent in extents if not self._is_obsolete(extent)]:
             try:
-                damaged = await store.repairer.find_damaged(unconfirmed, reads_data=True)
+                damaged = await store.repairer.find_damaged(unconfirmed)
                 await store.repairer.sync_copies(list(set(unconfirmed).difference(damaged)))
             except FedpaceError:
                 store.repair_queue.needs_scan = True
+                self._suspect_files.update(extent.file_name for extent in unconfirmed)
                 raise
             await self._repair_or_request_walk(damaged)
         return 0.0 if extents else _POLL_SECONDS
@@ -104,7 +113,7 @@ class ReplicaChecker:
             status.scrub_progress = walk.progress
             await self._scrub_limiter.consume_bytes(_compute_read_cost(extents))
             extents = [extent for extent in extents if not self._is_obsolete(extent)]
-            damaged = await self._store.repairer.find_damaged(extents, reads_data=True)
+            damaged = await self._store.repairer.find_damaged(extents)
             await self._repair_or_request_walk(damaged)
         status.scrub_count, status.scrub_progress = status.scrub_count + 1, 1.0
         interval_seconds = _SCRUB_INTERVAL_FACTOR * (time.monotonic() - start_time)
@@ -113,27 +122,51 @@ class ReplicaChecker:
             self._store.config.max_scrub_interval_seconds,
         )
 
+    def _capture_prefix(self) -> VerifiedPrefix:
+        return VerifiedPrefix(self._ledger.state.sequence, self._store.locations.placement)
+
+    def _set_verified_prefix(self, prefix: VerifiedPrefix) -> None:
+        self._verified, self._queued_prefix = prefix, None
+        self._store.status.verified_sequence = prefix.sequence
+
+    def _extend_verified_prefix(self, handled_time: float) -> None:
+        """Every queued extent that was due at `handled_time` has been checked."""
+        queue = self._store.repair_queue
+        if queue.needs_scan or not self._is_walk_complete:
+            return
+        if not queue:
+            self._set_verified_prefix(self._capture_prefix())
+        elif self._queued_prefix is None:
+            self._queued_prefix = queue.compute_due_time(), self._capture_prefix()
+        elif handled_time >= self._queued_prefix[0]:
+            self._set_verified_prefix(self._queued_prefix[1])
+
     async def _walk_history(self) -> int:
         """Return the number of extents that are still missing."""
-        repairer, walk = (
-            self._store.repairer,
-            ReplicaScan(self._store, self._ledger, self._retention),
+        # A walk that raised has lost its suspect files.
+        was_complete, self._is_walk_complete = self._is_walk_complete, False
+        if not was_complete:
+            self._verified = None
+        prefix, suspect_files = self._capture_prefix(), self._suspect_files
+        walk = ReplicaScan(
+            self._store, self._ledger, self._retention, self._verified, suspect_files
         )
-        suspect_files = self._suspect_files | {
-            item.file_name for item in walk.retained.live_extents
-        }
         self._suspect_files, untracked_count = set(), 0
         failures: dict[Extent, bool] = {}
-        async for extents in walk.iterate_unconfirmed_extents(suspect_files):
-            suspects = [extent for extent in extents if extent.file_name in suspect_files]
-            others = [extent for extent in extents if extent.file_name not in suspect_files]
-            damaged = await repairer.find_damaged(suspects, reads_data=True)
-            damaged += await repairer.find_damaged(others, reads_data=False)
+        async for extents in walk.iterate_unconfirmed_extents():
+            damaged = await self._store.repairer.find_damaged(extents)
             for extent, error in (await self._restore_extents(damaged)).items():
                 if len(failures) < _MAX_TRACKED_FAILURE_COUNT:
                     failures[extent] = isinstance(error, CorruptionError)
                 else:
                     untracked_count += 1
+        if self._verified is not None and self._unreadable_extents - walk.unreadable_extents:
+            # The prefix has a gap whose records may be readable now, so the next walk reads all.
+            self._store.repair_queue.needs_scan = True
+        else:
+            self._set_verified_prefix(prefix)
+            self._is_walk_complete = True
+        self._unreadable_extents = walk.unreadable_extents
         # Pruning may overtake one walk, but the next walk then leaves those extents out.
         lost_extents = [key for key in failures if failures[key] and self._failures.get(key)]
         if len(lost_extents) > self._store.status.lost_count:

@@ -6,14 +6,18 @@ It holds the records of one large seal or a few small ones at a time, and skips 
 import asyncio
 import random
 from collections.abc import AsyncIterator, Iterable, Set
+from typing import NamedTuple
 
 from fedpace.errors import FedpaceError
+from fedpace.extents.placement import Placement
+from fedpace.extents.runs import ByteRange
 from fedpace.extents.store import ExtentStore
 from fedpace.history.reader import LedgerView, read_sealed_records
 from fedpace.history.retention import (
     Retention,
+    exclude_policy_states,
     get_retention_start_sequence,
-    iterate_history_extents,
+    iterate_extents,
 )
 from fedpace.history.seal_index import SealIndex, read_page
 from fedpace.history.seal_spans import read_spans
@@ -27,25 +31,59 @@ _GROUP_RECORD_BYTES = 2 << 20
 _REPAIR_BATCH_BYTES = 4 * CHUNK_BYTES
 
 
-class ReplicaScan:
-    """One pass over the history as of its creation."""
+class VerifiedPrefix(NamedTuple):
+    """This process has written or read back its copies of the records through `sequence`.
 
-    def __init__(self, store: ExtentStore, ledger: LedgerView, retention: Retention) -> None:
+    Its copies are those that `placement` gives it. Failures are tracked separately, by file.
+    """
+
+    sequence: int
+    placement: Placement
+
+
+class ReplicaScan:
+    """One pass over the history as of its creation.
+
+    It omits the `verified` prefix, except for live extents and those in `suspect_files`.
+    """
+
+    def __init__(
+        self,
+        store: ExtentStore,
+        ledger: LedgerView,
+        retention: Retention,
+        verified: VerifiedPrefix | None = None,
+        suspect_files: Set[str] = frozenset(),
+    ) -> None:
+        self._verified, self._suspect_files = verified, suspect_files
         self._store, self._ledger, self._retention = store, ledger, retention
         self.retained = retention.capture_retained_set()
         self._index = SealIndex(self.retained.history.seals, self._read_page_if_possible)
         self.has_skipped_history = False
+        self.unreadable_extents: set[Extent] = set()  # Sealed records and pages.
         self.progress = 0.0  # Of `iterate_all_extents`, from 0 to 1.
 
     def iterate_all_extents(self) -> AsyncIterator[list[Extent]]:
         """Yield batches of every extent."""
         return self._iterate_batches(self._iterate_seals_from_random_start(), CHUNK_BYTES)
 
-    def iterate_unconfirmed_extents(self, suspect_files: Set[str]) -> AsyncIterator[list[Extent]]:
-        """Omit the records of seals whose spans have no holes and are not in `suspect_files`."""
-        return self._iterate_batches(
-            self._iterate_unconfirmed_seals(suspect_files), _REPAIR_BATCH_BYTES
+    def iterate_unconfirmed_extents(self) -> AsyncIterator[list[Extent]]:
+        """Yield larger batches, from the newest seal to the oldest."""
+        return self._iterate_batches(self._iterate_unconfirmed_seals(), _REPAIR_BATCH_BYTES)
+
+    def _is_verified(self, sequence: int, item: ByteRange) -> bool:
+        return (
+            self._verified is not None
+            and sequence <= self._verified.sequence
+            and item.file_name not in self._suspect_files
+            and self._store.locations.node_name in self._verified.placement.get_holders(item)
         )
+
+    async def _iterate_unverified_extents(
+        self, records: Iterable[tuple[int, Record]]
+    ) -> AsyncIterator[list[Extent]]:
+        async for batch in iterate_extents(records):
+            yield exclude_policy_states(item[1] for item in batch if not self._is_verified(*item))
 
     async def _iterate_batches(
         self, seals: AsyncIterator[Seal], target_bytes: int
@@ -55,7 +93,7 @@ class ReplicaScan:
         for extent_lists in (
             self._iterate_live_extents(),
             self._iterate_seal_extents(),
-            iterate_history_extents(self.retained.decode_unsealed_records()),
+            self._iterate_unverified_extents(self.retained.decode_unsealed_records()),
             self._iterate_record_extents(seals),
         ):
             batch: list[Extent] = []
@@ -74,8 +112,14 @@ class ReplicaScan:
         yield self.retained.live_extents
 
     async def _iterate_seal_extents(self) -> AsyncIterator[list[Extent]]:
+        # A seal's record follows the seal's sequence, and is at most that of the next seal.
+        sequence = self.retained.sequence
         async for entry in self._index.iterate_entries(lambda _: True, is_newest_first=True):
-            yield list_kept_extents(entry, self.retained.first_snapshot_sequence)
+            extents = list_kept_extents(entry, self.retained.first_snapshot_sequence)
+            if isinstance(entry, Seal):
+                extents = [item for item in extents if not self._is_verified(sequence, item)]
+                sequence = entry.sequence
+            yield extents
 
     async def _iterate_record_extents(
         self, seals: AsyncIterator[Seal]
@@ -87,7 +131,7 @@ class ReplicaScan:
             self.has_skipped_history = True
         async for group in _group_seals(seals):
             for records in await asyncio.gather(*map(self._read_records_if_possible, group)):
-                async for extents in iterate_history_extents(records):
+                async for extents in self._iterate_unverified_extents(records):
                     yield extents
 
     async def _iterate_seals_from_random_start(self) -> AsyncIterator[Seal]:
@@ -108,26 +152,22 @@ class ReplicaScan:
                 finished_count += 1
                 self.progress = finished_count / (max(total_count, finished_count) + 1)
 
-    async def _iterate_unconfirmed_seals(self, suspect_files: Set[str]) -> AsyncIterator[Seal]:
+    async def _iterate_unconfirmed_seals(self) -> AsyncIterator[Seal]:
         seals = self._index.iterate_seals(
             lambda entry: entry.sequence > self.retained.retention_start_sequence,
             is_newest_first=True,
         )
         async for group in _group_seals(seals):
-            checks = (self._has_all_spans(seal, suspect_files) for seal in group)
+            checks = map(self._has_all_spans, group)
             for seal, is_confirmed in zip(group, await asyncio.gather(*checks), strict=True):
                 if not is_confirmed:
                     yield seal
 
-    async def _has_all_spans(self, seal: Seal, suspect_files: Set[str]) -> bool:
+    async def _has_all_spans(self, seal: Seal) -> bool:
         if (spans := await read_spans(self._store.read, seal)) is None:
             return False
-        locations = self._store.locations
-        spans = list(filter(locations.is_holder, spans))
-        if any(span.file_name in suspect_files for span in spans):
-            return False
-        disk = locations.disk
-        return await disk.run_read(lambda: not disk.files.find_incomplete_ranges(spans))
+        held_spans = filter(self._store.locations.is_holder, spans)
+        return all(self._is_verified(seal.sequence, span) for span in held_spans)
 
     async def _read_records_if_possible(self, seal: Seal) -> Iterable[tuple[int, Record]]:
         if seal.sequence <= get_retention_start_sequence(self._ledger.state.metadata):
@@ -136,6 +176,7 @@ class ReplicaScan:
             return await read_sealed_records(self._store.read, seal)
         except FedpaceError:
             self.has_skipped_history = True
+            self.unreadable_extents.add(seal.records)
             return ()
 
     async def _read_page_if_possible(self, extent: Extent) -> list[SealEntry]:
@@ -143,6 +184,7 @@ class ReplicaScan:
             return await read_page(self._store.read, extent)
         except FedpaceError:
             self.has_skipped_history = True
+            self.unreadable_extents.add(extent)
             return []
 
 

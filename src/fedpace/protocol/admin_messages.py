@@ -42,6 +42,8 @@ class NodeStatus(msgspec.Struct, kw_only=True):
     etcd_database_bytes: int | None
     storage: StorageStatus
     first_incarnation: int = 0  # Of the process that the counts belong to.
+    # Whether its etcd member committed for this status. None: no voter, or before 0.3.0.
+    is_voting: bool | None = None
 
 
 class StalenessSummary(msgspec.Struct, frozen=True):

@@ -17,6 +17,8 @@ class StorageStatus(msgspec.Struct, kw_only=True):
     corrupt_count: int = 0  # Copies here that failed their checksum.
     lost_count: int = 0  # No good copy on any node or in the archive.
     is_repairing: bool = True  # The node has not yet confirmed that it holds all that it should.
+    # The copies through this record were checked, and any failures counted. None: before 0.3.0.
+    verified_sequence: int | None = None
     scrub_count: int = 0  # Completed passes.
     scrub_progress: float = 0.0  # Of the current pass, from 0 to 1.
     deleted_bytes: int = 0

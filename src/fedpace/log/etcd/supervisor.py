@@ -150,6 +150,10 @@ class EtcdSupervisor:
             database_bytes=self._health.database_bytes,
         )
 
+    async def check_member_commits(self) -> bool:
+        """Return whether this node's member applies a new Raft entry now."""
+        return bool(await keyspace.select_committing_voters(self._gateway, [self._member.voter]))
+
     async def run(self) -> None:
         """Supervise etcd until cancelled. InputError means that it is missing or has no port."""
         find_etcd()
@@ -281,8 +285,7 @@ class EtcdSupervisor:
         return msgspec.msgpack.encode(self.get_status())
 
     async def _handle_barrier(self, _: bytes) -> bytes:
-        committing = await keyspace.select_committing_voters(self._gateway, [self._member.voter])
-        return msgspec.msgpack.encode(bool(committing))
+        return msgspec.msgpack.encode(await self.check_member_commits())
 
     async def _handle_stop(self, _: bytes) -> bytes:
         async with self._lock:

@@ -39,6 +39,16 @@ class StatusCollector:
             return True
         return False
 
+    async def _check_voting(self) -> bool | None:
+        if (supervisor := self._services.supervisor) is None:
+            return None
+        with suppress(TimeoutError):
+            async with asyncio.timeout(_QUORUM_TIMEOUT_SECONDS):
+                return (
+                    supervisor.get_status().is_running and await supervisor.check_member_commits()
+                )
+        return False
+
     def _build_node_status(self, *, has_quorum: bool) -> NodeStatus:
         services, state = self._services, self._replica.state
         storage = services.store.get_status()
@@ -77,7 +87,7 @@ class StatusCollector:
 
     async def collect_node_status(self) -> tuple[NodeStatus, list[Problem]]:
         """Return this node's status, and its problems together with those of the ledger."""
-        node = await self._answer_query(None)
+        node = self._build_node_status(has_quorum=await self._check_quorum())
         return node, [*node.problems, *self._find_ledger_problems()]
 
     async def find_down_nodes(self) -> list[Problem]:
@@ -138,4 +148,7 @@ class StatusCollector:
         return StalenessSummary(*map(int, np.percentile(staleness, [50, 99, 100])))
 
     async def _answer_query(self, _: None) -> NodeStatus:
-        return self._build_node_status(has_quorum=await self._check_quorum())
+        has_quorum, is_voting = await asyncio.gather(self._check_quorum(), self._check_voting())
+        status = self._build_node_status(has_quorum=has_quorum)
+        status.is_voting = is_voting
+        return status

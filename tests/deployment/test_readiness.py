@@ -1,0 +1,74 @@
+"""What `fedpace node wait` concludes from the statuses of a cluster."""
+
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
+from pathlib import Path
+from types import SimpleNamespace
+
+import pytest
+
+from fedpace.deployment import readiness
+from fedpace.deployment.connection import Connection
+from fedpace.errors import UnavailableError
+from fedpace.protocol.admin_messages import NodeStatus
+from fedpace.protocol.storage_status import StorageStatus
+
+_CONNECTION = Connection(Path("admin"), "model", {})
+
+
+@pytest.fixture
+def node(monkeypatch: pytest.MonkeyPatch) -> NodeStatus:
+    """Return the mutable status of a healthy node, which every status request reports."""
+    status = NodeStatus(
+        version=1,
+        sequence=10,
+        has_quorum=True,
+        problems=[],
+        refusal_counts={},
+        delay_refusal_counts=[],
+        spool_bytes=0,
+        etcd_database_bytes=0,
+        storage=StorageStatus(is_repairing=False, verified_sequence=10),
+        is_voting=True,
+    )
+
+    async def get_status() -> SimpleNamespace:
+        return SimpleNamespace(nodes={"node3": status})
+
+    @asynccontextmanager
+    async def create_client(_: Connection) -> AsyncIterator[SimpleNamespace]:
+        yield SimpleNamespace(get_status=get_status)
+
+    monkeypatch.setattr(readiness, "create_admin_client", create_client)
+    return status
+
+
+async def test_wait_lasts_until_the_position_at_its_start_is_verified(node: NodeStatus):
+    def continue_under_load(_: list[str]) -> None:
+        node.sequence, node.storage.verified_sequence = 20, 10
+
+    node.storage.verified_sequence = 9
+    with pytest.raises(UnavailableError, match="node3 is restoring its copies"):
+        await readiness.wait_for_redundancy(_CONNECTION, 0)
+    await readiness.wait_for_redundancy(_CONNECTION, 60, continue_under_load)
+
+
+async def test_first_status_of_an_older_release_is_no_evidence(node: NodeStatus):
+    node.storage.verified_sequence = node.is_voting = None
+    with pytest.raises(UnavailableError, match="node3 is restoring its copies"):
+        await readiness.wait_for_redundancy(_CONNECTION, 0)
+    await readiness.wait_for_redundancy(_CONNECTION, 60)
+
+
+async def test_voter_whose_etcd_does_not_commit_is_not_ready(node: NodeStatus):
+    node.is_voting = False
+    with pytest.raises(UnavailableError, match="node3 does not vote"):
+        await readiness.wait_for_redundancy(_CONNECTION, 0)
+
+
+async def test_lost_data_fails_the_wait_unless_it_is_allowed(node: NodeStatus):
+    node.storage.lost_count = 1
+    with pytest.raises(UnavailableError, match="node3 finds no intact copy"):
+        await readiness.wait_for_redundancy(_CONNECTION, 0)
+    assert await readiness.find_problems(_CONNECTION)
+    await readiness.wait_for_redundancy(_CONNECTION, 0, allows_lost_data=True)
