@@ -87,6 +87,7 @@ class VersionCatalog:
     async def read_weights(
         self, version: int, weights: StoredWeights, *, is_compact: bool = False
     ) -> bytes:
+        self._check_not_pruned(version, weights)
         last_weights, content = self._last_reads[is_compact]
         if weights is last_weights:  # Almost every download, at a tenth of the cache's cost.
             return content
@@ -100,9 +101,14 @@ class VersionCatalog:
                 return retained.content
             return await self._get_old_weights(form, version <= state.get_last_seal().version)
         except (CorruptionError, UnavailableError):
-            if version < self._replica.state.pruned_version:
-                raise RefusedError(Reason.PRUNED, f"version={version} was pruned") from None
+            self._check_not_pruned(version, weights)
             raise
+
+    def _check_not_pruned(self, version: int, weights: StoredWeights) -> None:
+        """The ledger decides. A cache or a file can outlive a version, or hold zeros for it."""
+        state = self._replica.state
+        if version < state.pruned_version and state.list_live_inference().get(version) != weights:
+            raise RefusedError(Reason.PRUNED, f"version={version} was pruned") from None
 
     def retain_weights(
         self, version: int, weights: StoredWeights, content: bytes, *, is_compact: bool = False
