@@ -1,5 +1,7 @@
 """Retention by age, on the nodes and in archives."""
 
+import shutil
+
 import msgspec
 import pytest
 
@@ -7,6 +9,7 @@ from fedpace.extents.archive import Archive
 from fedpace.ledger import records
 from fedpace.ledger.erasure_clock import ErasureClock
 from fedpace.ledger.settings import RetentionSettings, Settings
+from fedpace.maintenance.erasure import Eraser
 from tests.support.extent_cluster import VOTERS
 from tests.support.waiting import wait_until_async
 
@@ -162,3 +165,71 @@ def test_shorter_retention_needs_a_confirmation(previous, changed, expected_coun
         Settings(retention=RetentionSettings(erase_after_days=days)) for days in (previous, changed)
     )
     assert len(before.list_irreversible_effects(after)) == expected_count
+
+
+async def test_object_that_starts_with_a_repeated_append_is_kept(start_maintained, tmp_path):
+    (directory := tmp_path / "archive").mkdir()
+    cluster, url = await start_maintained(1, max_file_bytes=1 << 20), str(directory)
+    assert await cluster.commit_record(repeated := await cluster.write_segment())
+    first_payload, first_seal = await publish_at_age(cluster, 40)
+    assert await cluster.commit_record(repeated)
+    second_payload, second_seal = await publish_at_age(cluster, 20)
+    await cluster.wait_for_archive(second_seal, url)
+    await erase_through(cluster, first_seal, 30, url)
+    assert await Archive(url).read_extent(first_payload) is None
+    assert await Archive(url).read_extent(second_payload) is not None
+    await erase_through(cluster, second_seal, 10, url)
+    assert not (directory / second_payload.file_name).exists()
+
+
+async def test_late_object_is_erased_although_no_further_seal_expires(start_maintained, tmp_path):
+    (directory := tmp_path / "archive").mkdir()
+    cluster, url = await start_maintained(1), str(directory)
+    payload, seal = await publish_at_age(cluster, 40)
+    await cluster.wait_for_archive(seal, url)
+    content = await Archive(url).read_extent(payload)
+    await erase_through(cluster, seal, 30, url)
+    await cluster.stop_node("node1")
+    await Archive(url).write_range(payload.file_name, payload.offset, memoryview(content))
+    await cluster.start_node("node1")
+    await wait_until_async(lambda: not (directory / payload.file_name).exists())
+
+
+async def test_archive_that_never_completed_a_share_is_erased(start_maintained, tmp_path):
+    (directory := tmp_path / "archive").mkdir()
+    cluster = await start_maintained(1)
+    payload, seal = await publish_at_age(cluster, 40)
+    (directory / seal.snapshot.file_name).touch()  # Fails the upload that follows the payload's.
+    await cluster.set_retention(RetentionSettings(str(directory)))
+    await wait_until_async(lambda: "archive" in cluster.stores["node1"].status.errors)
+    assert (directory / payload.file_name).exists()
+    await cluster.set_retention(RetentionSettings())
+    await cluster.stop_node("node1")
+    (directory / seal.snapshot.file_name).unlink()
+    await cluster.start_node("node1")
+    await cluster.set_retention(RetentionSettings(erase_after_days=30))
+    await wait_until_async(lambda: not (directory / payload.file_name).exists())
+
+
+async def test_archive_that_was_moved_does_not_fail_erasure(start_maintained, tmp_path):
+    (directory := tmp_path / "old").mkdir()
+    cluster = await start_maintained(1)
+    payload, seal = await publish_at_age(cluster, 40)
+    await cluster.wait_for_archive(seal, str(directory))
+    url = str(directory.rename(tmp_path / "new"))
+    await erase_through(cluster, seal, 30, url)
+    await Eraser(cluster.stores["node1"], cluster.get_replica()).erase_archives()
+    assert await Archive(url).read_extent(payload) is None
+
+
+async def test_damaged_seal_does_not_block_the_erasure_of_others(start_maintained, tmp_path):
+    (directory := tmp_path / "archive").mkdir()
+    cluster, url = await start_maintained(1), str(directory)
+    _, damaged_seal = await publish_at_age(cluster, 50)
+    payload, seal = await publish_at_age(cluster, 40)
+    await cluster.wait_for_archive(seal, url)
+    for extent in (damaged_seal.records, damaged_seal.spans, damaged_seal.versions):
+        cluster.stores.corrupt_copy("node1", extent)
+        shutil.rmtree(directory / extent.file_name)
+    await erase_through(cluster, seal, 30, url)
+    assert await Archive(url).read_extent(payload) is None

@@ -66,3 +66,13 @@ def test_removed_holder_is_replaced_by_many_different_nodes() -> None:
 def test_checkpoint_from_an_import_is_held_by_the_voters() -> None:
     holders = Placement(_create_members(24)).get_holders(Extent("model-a-0-ab-0", 0, 1, 0, ("a",)))
     assert sorted(holders) == ["node00", "node01", "node02"]
+
+
+def test_file_within_one_domain_gets_a_copy_in_another() -> None:
+    domains = {"node1": "a", "node2": "a", "node3": "b", "node4": "a"}
+    placement = Placement(
+        {name: Member(name, "", 0, 0, failure_domain=domain) for name, domain in domains.items()}
+    )
+    holders = placement.choose_holders("payload", "node1", lambda name: name == "node3")
+    extent = Extent("payload-node1-1-0-0", 0, 1, 0, holders)
+    assert placement.get_holders(extent) == (*holders, "node3")

@@ -73,6 +73,10 @@ def _parse_s3_url(url: str) -> tuple[str, str, dict[str, str]]:
     return bucket, prefix.strip("/"), parameters
 
 
+class MissingArchiveError(UnavailableError):
+    """The directory or the bucket does not exist."""
+
+
 class Archive:
     """Every method raises UnavailableError when the archive does not answer."""
 
@@ -116,6 +120,16 @@ class Archive:
                 if is_deleted(entry["path"].partition("/")[2]):
                     await store.delete_async(entry["path"])
 
+    async def list_file_names(self) -> set[str]:
+        async with self._open_store() as store:
+            return set((await store.list_with_delimiter_async())["common_prefixes"])
+
+    async def has_object(self, span: Span) -> bool:
+        """Return whether an object holds exactly this range."""
+        async with self._open_store() as store:
+            objects = await _list_objects(store, span.file_name)
+        return any((start, length) == (span.offset, span.length) for _, start, length in objects)
+
     def has_served_file(self, file_name: str) -> bool:
         """Return whether a recent read found objects of this file."""
         return file_name in self._listings
@@ -141,11 +155,7 @@ class Archive:
                         data := await self._read_objects(store, objects, extent, verify)
                     ) is not None:
                         return data
-            objects = [
-                (entry["path"], int(match[1]), entry["size"])
-                for entry in await store.list(extent.file_name).collect_async()
-                if (match := _OBJECT_PATTERN.fullmatch(entry["path"]))
-            ]
+            objects = await _list_objects(store, extent.file_name)
             if len(self._listings) >= _MAX_CACHED_LISTING_COUNT:
                 self._listings.clear()
             self._listings.pop(extent.file_name, None)
@@ -193,7 +203,24 @@ class Archive:
         # Letting it through would stop every node, since `archive_url` is a logged setting.
         except Exception as error:
             cause = _describe_error(error) or f"timeout_seconds={_TIMEOUT_SECONDS} passed"
-            raise UnavailableError(f"archive_url={self.url} failed: {cause}") from error
+            is_missing = "NoSuchBucket" in cause or isinstance(error, FileNotFoundError)
+            error_type = MissingArchiveError if is_missing else UnavailableError
+            raise error_type(f"archive_url={self.url} failed: {cause}") from error
+
+
+async def _list_objects(store: LocalStore | S3Store, file_name: str) -> list[tuple[str, int, int]]:
+    """Return each object's path, start and length."""
+    return [
+        (entry["path"], int(match[1]), entry["size"])
+        for entry in await store.list(file_name).collect_async()
+        if (match := _OBJECT_PATTERN.fullmatch(entry["path"]))
+    ]
+
+
+def build_marker(archive: Archive, node_name: str) -> Extent:
+    """A marker holds the URL, so that one copied from an earlier archive names its origin."""
+    content = archive.url.encode()
+    return Extent(f"marker-{node_name}", 0, len(content), compute_checksum(content), ())
 
 
 def _describe_error(error: Exception) -> str:
@@ -225,7 +252,7 @@ def _delete_files(directory: Path, is_deleted: Callable[[str], bool]) -> None:
 
 def _create_store(url: str) -> LocalStore | S3Store:
     if Path(url).is_absolute():
-        return LocalStore(Path(url).resolve())
+        return LocalStore(Path(url).resolve(strict=True))
     # Credentials come only from the environment. Without them obstore would query the cloud's
     # instance metadata address, which an installation outside that cloud must never contact.
     for name in _CREDENTIAL_VARIABLES:

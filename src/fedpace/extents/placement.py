@@ -54,11 +54,16 @@ class Placement:
         candidates = sorted(
             self.members, key=lambda name: compute_checksum(f"{file_name}/{name}".encode())
         )
-        return self._add_holders(
+        holders = self._add_holders(
             (name for name in recorded if name in self.members),
             candidates,
             lambda name: not (has_kind(file_name, "payload") or self.members[name].is_voter),
         )
+        # A file that was written while the other domains were down gets a fourth copy.
+        domains = {self._domains[name] for name in holders}
+        if has_kind(file_name, "payload") and len(domains) == 1:
+            holders += tuple(name for name in candidates if self._domains[name] not in domains)[:1]
+        return holders
 
     def _add_holders(
         self, first_holders: Iterable[str], candidates: list[str], is_avoided: Callable[[str], bool]

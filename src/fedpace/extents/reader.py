@@ -33,6 +33,7 @@ _MAX_READS_PER_SOURCE = 8
 _LOCAL_BYTES_PER_SECOND = 100 << 20
 # A source that failed or stalled is asked after the others for this long.
 _DEMOTION_SECONDS = 5.0
+_RETRY_SECONDS = 1.0
 
 
 @dataclass
@@ -51,6 +52,7 @@ class _Source:
 
 @dataclass
 class _Attempt:
+    name: str
     source: _Source
     progress_time: float = field(default_factory=time.monotonic)
     is_queued: bool = True
@@ -99,32 +101,39 @@ class ExtentReader:
     async def _read_hedged(
         self, extent: ByteRange, read_copy: _ReadFunction, includes_local: bool
     ) -> memoryview:
-        names, errors = self._list_sources(extent), []
+        names, errors = self._list_sources(extent), dict[str, str]()
+        archives, retry_time = self._locations.archives, time.monotonic() + _RETRY_SECONDS
         if not includes_local:
             names.remove(self._locations.node_name)
         running: dict[asyncio.Task[memoryview | None], _Attempt] = {}
         try:
             while names or running:
+                # An archive can hang for minutes, so nodes that failed are asked again meanwhile.
+                running_names = {item.name for item in running.values()}
+                if not names and running_names & archives.keys() and time.monotonic() >= retry_time:
+                    names = sorted(errors.keys() - archives.keys() - running_names)
+                    retry_time = time.monotonic() + _RETRY_SECONDS
                 hedge_time = max((item.get_hedge_time() for item in running.values()), default=0.0)
                 if names and time.monotonic() >= hedge_time:
                     for attempt in running.values():
                         attempt.source.demote_source()
                     name = names.pop(0)
-                    attempt = _Attempt(self._sources[name])
+                    attempt = _Attempt(name, self._sources[name])
                     running[asyncio.create_task(self._read_source(name, read_copy, attempt))] = (
                         attempt
                     )
                     hedge_time = attempt.get_hedge_time()
                 done, _ = await asyncio.wait(
                     running,
-                    timeout=hedge_time - time.monotonic() if names else None,
+                    timeout=hedge_time - time.monotonic() if names else _RETRY_SECONDS,
                     return_when=asyncio.FIRST_COMPLETED,
                 )
                 for task in done:
-                    source = running.pop(task).source
+                    attempt = running.pop(task)
+                    errors.pop(attempt.name, None)
                     if isinstance(error := task.exception(), UnavailableError):
-                        source.demote_source()
-                        errors.append(str(error))
+                        attempt.source.demote_source()
+                        errors[attempt.name] = str(error)
                     elif (data := task.result()) is not None:
                         return data
         finally:
@@ -132,10 +141,11 @@ class ExtentReader:
                 if not task.cancel():
                     task.exception()  # Marks it as retrieved.
         if errors:
-            raise UnavailableError(f"cannot read {describe_extent(extent)}: {'; '.join(errors)}")
+            causes = "; ".join(errors.values())
+            raise UnavailableError(f"cannot read {describe_extent(extent)}: {causes}")
         # A node may have deleted its copy after an archive answered, but not before it had one.
         for url in self._locations.list_archive_urls(extent):
-            data = await self._read_source(url, read_copy, _Attempt(self._sources[url]))
+            data = await self._read_source(url, read_copy, _Attempt(url, self._sources[url]))
             if data is not None:
                 return data
         raise CorruptionError(f"every copy of {describe_extent(extent)} is corrupt or missing")

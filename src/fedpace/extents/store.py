@@ -49,6 +49,7 @@ class ExtentStore:
         disk = LocalDisk(directory, config, self.status)
         # A lower bound on the missing extents, until a walk has finished and counted them.
         self.uncounted_missing_count = int(not any(disk.files.iterate_file_names()))
+        self.lost_archived_extents: dict[Extent, int] = {}  # With the sequence of their seal.
         quorum_count = 1 if peer_client is None else 2
         self.locations = CopyLocations(
             node_name, quorum_count, Placement(members), disk, RemoteDisks(peer_client)
@@ -162,6 +163,7 @@ class ExtentStore:
             failing_nodes=self.writer.list_failing_nodes(),
             missing_count=max(self.status.missing_count, self.uncounted_missing_count)
             + self.repair_queue.count_overdue_extents(),
+            lost_count=self.status.lost_count + len(self.lost_archived_extents),
             is_repairing=self.status.is_repairing or self.repair_queue.needs_scan,
             errors=dict(self.status.errors),
         )

@@ -3,6 +3,7 @@
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from functools import partial
 
+from fedpace.errors import CorruptionError
 from fedpace.ledger.records import Extent, Seal, SealEntry, SealPage, decode_value
 
 # Returns verified bytes, or raises UnavailableError or CorruptionError.
@@ -72,3 +73,17 @@ class SealIndex:
 
 def open_seal_index(entries: Sequence[SealEntry], read_extent: ReadExtentFunction) -> SealIndex:
     return SealIndex(entries, partial(read_page, read_extent))
+
+
+def open_intact_seal_index(
+    entries: Sequence[SealEntry], read_extent: ReadExtentFunction
+) -> SealIndex:
+    """Return an index that omits the seals of pages that have no intact copy."""
+
+    async def read_intact_page(extent: Extent) -> list[SealEntry]:
+        try:
+            return await read_page(read_extent, extent)
+        except CorruptionError:
+            return []
+
+    return SealIndex(entries, read_intact_page)

@@ -12,11 +12,11 @@ the shares itself.
 import asyncio
 import time
 from collections import defaultdict
+from collections.abc import Iterator
 
-from fedpace.errors import UnavailableError
-from fedpace.extents.archive import Archive
-from fedpace.extents.checksum import compute_checksum
-from fedpace.extents.runs import group_into_runs
+from fedpace.errors import CorruptionError, UnavailableError
+from fedpace.extents.archive import Archive, build_marker
+from fedpace.extents.runs import build_span, group_into_runs
 from fedpace.extents.store import ExtentStore
 from fedpace.history.reader import LedgerView, read_sealed_records
 from fedpace.history.retention import get_retention_start_sequence, iterate_history_extents
@@ -60,16 +60,16 @@ class Archiver:
             return _IDLE_SECONDS
         archive = self._store.locations.add_archive(url)
         await self._write_marker(archive)
+        if url not in metadata.archive_urls:  # Erasure must know it before it holds any payload.
+            await self._ledger.commit_record(ArchiveRecord(self._store.locations.node_name, 0, url))
         shares = await self._read_shares(seal)
         await self._archive_shares(archive, seal, shares)
         # Only one node needs to go on; the delay usually lets the others see its record.
         await asyncio.sleep(2 * _POLL_SECONDS * self._get_rank(ALL_NODES))
         if self._is_pending(ALL_NODES, archive, seal):
-            for node_name, extents in shares.items():
-                await self._check_readable(
-                    archive, node_name, min(extents, key=lambda item: item.length)
-                )
             await self._check_markers(archive)
+            for node_name, extents in shares.items():
+                await self._complete_share(archive, seal, node_name, extents)
             await self._ledger.commit_record(ArchiveRecord(ALL_NODES, seal.sequence, url))
             reach_failpoint("archive.after_record")
         return 0.0
@@ -94,12 +94,10 @@ class Archiver:
             if time.monotonic() < start_time + self._get_delay_seconds(node_name):
                 await asyncio.sleep(_POLL_SECONDS)
                 continue
-            for run in group_into_runs(
-                shares[node_name], max_run_bytes=_MAX_OBJECT_BYTES, max_gap_bytes=_MAX_GAP_BYTES
-            ):
+            for run in _split_into_objects(shares[node_name]):
                 if not self._is_pending(node_name, archive, seal):
                     break
-                await self._archive_run(archive, run)
+                await self._archive_run(archive, seal, run)
             else:
                 reach_failpoint("archive.before_record")
                 await self._ledger.commit_record(
@@ -108,38 +106,53 @@ class Archiver:
                 taken_over.add(node_name)
         self._absent_nodes = taken_over - {self._store.locations.node_name}
 
-    async def _archive_run(self, archive: Archive, run: list[Extent]) -> None:
+    async def _archive_run(self, archive: Archive, seal: Seal, run: list[Extent]) -> None:
         start = run[0].offset
         if len(run) == 1:
-            data = await self._store.read(run[0])
+            data = await self._read_best_copy(seal, run[0])
         else:
-            data = memoryview(bytearray(run[-1].offset + run[-1].length - start))
+            data = memoryview(bytearray(build_span(run).length))
             for extent in run:
                 position = extent.offset - start
-                data[position : position + extent.length] = await self._store.read(extent)
+                data[position : position + extent.length] = await self._read_best_copy(seal, extent)
         await archive.write_range(run[0].file_name, start, data)
         self._store.status.archived_bytes += len(data)
 
-    async def _check_readable(self, archive: Archive, node_name: str, extent: Extent) -> None:
-        # A share may have gone to an earlier archive, if the URL changed during this seal.
-        for candidate in dict.fromkeys([archive, *self._store.locations.archives.values()]):
-            if await candidate.read_extent(extent) is not None:
-                return
-        raise UnavailableError(
-            f"this node cannot see what was archived for node={node_name}; "
-            f"archive_url={archive.url} must be the same storage on every node"
-        )
+    async def _read_best_copy(self, seal: Seal, extent: Extent) -> memoryview:
+        """An extent with no intact copy is archived with its damaged bytes, and stays reported."""
+        try:
+            return await self._store.read(extent)
+        except CorruptionError:
+            self._store.lost_archived_extents[extent] = seal.sequence
+        disk = self._store.locations.disk
+        data = await disk.run_read(disk.files.read_span, build_span([extent]))
+        return data or memoryview(bytes(extent.length))
+
+    async def _complete_share(
+        self, archive: Archive, seal: Seal, node_name: str, extents: set[Extent]
+    ) -> None:
+        """Upload what went to an earlier URL, which nothing has shown to be shared storage."""
+        locations = self._store.locations
+        is_peer = node_name != locations.node_name and node_name in locations.placement.members
+        for run in _split_into_objects(extents):
+            if await archive.has_object(build_span(run)):
+                continue
+            if is_peer and await archive.read_extent(build_marker(archive, node_name)) is None:
+                raise UnavailableError(
+                    f"this node cannot see what was archived for node={node_name}; "
+                    f"archive_url={archive.url} must be the same storage on every node"
+                )
+            await self._archive_run(archive, seal, run)
 
     async def _write_marker(self, archive: Archive) -> None:
-        if len(self._store.locations.placement.members) > 1:
-            marker = _build_marker(archive, self._store.locations.node_name)
-            await archive.write_range(marker.file_name, 0, memoryview(archive.url.encode()))
+        marker = build_marker(archive, self._store.locations.node_name)
+        await archive.write_range(marker.file_name, 0, memoryview(archive.url.encode()))
 
     async def _check_markers(self, archive: Archive) -> None:
         locations = self._store.locations
         other_names = [name for name in locations.placement.members if name != locations.node_name]
         for name in other_names:
-            if await archive.read_extent(_build_marker(archive, name)) is not None:
+            if await archive.read_extent(build_marker(archive, name)) is not None:
                 return
         if other_names:
             raise UnavailableError(
@@ -168,7 +181,5 @@ class Archiver:
         )
 
 
-def _build_marker(archive: Archive, node_name: str) -> Extent:
-    """A marker holds the URL, so that one copied from an earlier archive does not count."""
-    content = archive.url.encode()
-    return Extent(f"marker-{node_name}", 0, len(content), compute_checksum(content), ())
+def _split_into_objects(extents: set[Extent]) -> Iterator[list[Extent]]:
+    return group_into_runs(extents, max_run_bytes=_MAX_OBJECT_BYTES, max_gap_bytes=_MAX_GAP_BYTES)

@@ -2,19 +2,24 @@
 
 Commit order: the EraseRecord, then the deletions, then the ArchiveErasureRecord. After a crash in
 between, the next publisher repeats the deletions. Garbage collection deletes the nodes' copies.
+
+An upload in flight or a copy from another archive can add expired objects later. So each archive is
+also swept for the objects of all erased seals, after each start and then at intervals.
 """
 
+import math
+import time
 from collections import defaultdict
 from collections.abc import AsyncIterator, Iterable
 from functools import partial
 
-from fedpace.errors import FedpaceError
-from fedpace.extents.archive import Archive
+from fedpace.errors import CorruptionError, FedpaceError
+from fedpace.extents.archive import Archive, MissingArchiveError, build_marker
 from fedpace.extents.runs import ByteRange, Span
 from fedpace.extents.store import ExtentStore
-from fedpace.history.reader import LedgerView, capture_history, read_sealed_records
+from fedpace.history.reader import LedgerView, capture_history, decode_records, read_sealed_records
 from fedpace.history.retention import iterate_history_extents, list_live_extents
-from fedpace.history.seal_index import open_seal_index
+from fedpace.history.seal_index import open_intact_seal_index
 from fedpace.history.seal_reader import SealReader
 from fedpace.history.seal_spans import read_spans
 from fedpace.ledger.erasure_clock import get_erasure_interval
@@ -24,7 +29,6 @@ from fedpace.ledger.records import (
     EraseRecord,
     ErasureClockRecord,
     Seal,
-    SealEntry,
 )
 from fedpace.ledger.settings import RetentionSettings
 from fedpace.ledger.snapshot import decode_snapshot_metadata
@@ -33,6 +37,7 @@ _INTERVAL_SECONDS = 0.5
 # Bounds the memory and the duration of a pass.
 _MAX_SEAL_COUNT = 64
 _REPORTED_DELAY_SECONDS = 3600.0
+_SWEEP_INTERVAL_FACTOR = 10
 
 
 class Eraser:
@@ -43,8 +48,7 @@ class Eraser:
         self._seal_reader = SealReader(store.read)
         # The clock and settings of the last search that left nothing expired, and its last seal.
         self._searched: tuple[float, RetentionSettings, int] | None = None
-        # By URL, the last sequence and the ranges of this process's last pass.
-        self._previous_passes: dict[str, tuple[int, list[ByteRange]]] = {}
+        self._sweep_times: dict[str, float] = {}  # By URL, when the next sweep is due.
 
     async def erase_expired_seals(self) -> float:
         """Log the newest seal whose last version is older than `retention.erase_after_days`."""
@@ -60,7 +64,10 @@ class Eraser:
             return _INTERVAL_SECONDS
         seals, expired_record, delay_seconds = list(metadata.seals), None, 0.0
         async for seal in self._iterate_seals(metadata.erased_sequence, seals[-1].sequence):
-            entry = await self._seal_reader.find_version_at_or_before(seals, seal.version)
+            try:
+                entry = await self._seal_reader.find_version_at_or_before(seals, seal.version)
+            except CorruptionError:
+                continue  # It expires with the next seal whose time is known.
             record = EraseRecord(seal.sequence, seal.version, entry.time_seconds)
             if not is_erasable(metadata, record):
                 age_seconds = clock.time_seconds - entry.time_seconds
@@ -82,13 +89,11 @@ class Eraser:
         """An archive that fails delays no other; its error is raised at the end."""
         metadata, failure = self._ledger.state.metadata, None
         urls = dict.fromkeys([*metadata.archive_urls, metadata.settings.retention.archive_url])
-        for url in filter(None, urls):
-            previous = metadata.get_archive_erasure(url)
-            if self._is_publisher() and previous.sequence < metadata.erased_sequence:
-                try:
-                    await self._erase_archive(self._store.locations.add_archive(url), previous)
-                except FedpaceError as error:
-                    failure = error
+        for url in filter(None, urls) if self._is_publisher() else ():
+            try:
+                await self._erase_unless_retired(self._store.locations.add_archive(url))
+            except FedpaceError as error:
+                failure = error
         if failure is not None:
             raise failure
         return _INTERVAL_SECONDS
@@ -96,63 +101,109 @@ class Eraser:
     def _is_publisher(self) -> bool:
         return self._ledger.state.metadata.publisher in (None, self._store.locations.node_name)
 
-    async def _iterate_seals(self, after_sequence: int, last_sequence: int) -> AsyncIterator[Seal]:
-        index, count = open_seal_index(self._ledger.state.seals, self._store.read), 0
+    async def _iterate_seals(
+        self, after_sequence: int, last_sequence: float, max_count: float = _MAX_SEAL_COUNT
+    ) -> AsyncIterator[Seal]:
+        index, count = open_intact_seal_index(self._ledger.state.seals, self._store.read), 0
         async for seal in index.iterate_seals_after(after_sequence):
-            if seal.sequence > last_sequence or count == _MAX_SEAL_COUNT:
+            if seal.sequence > last_sequence or count == max_count:
                 return
             count += 1
             yield seal
 
+    async def _erase_unless_retired(self, archive: Archive) -> None:
+        """An archive is retired if it is missing and its marker was copied to the current one."""
+        metadata = self._ledger.state.metadata
+        previous = metadata.get_archive_erasure(archive.url)
+        try:
+            if previous.sequence < metadata.erased_sequence:
+                await self._erase_archive(archive, previous)
+            if previous.sequence and time.monotonic() >= self._sweep_times.get(archive.url, 0.0):
+                await self._sweep_archive(archive, previous.sequence)
+        except MissingArchiveError:
+            if (url := metadata.settings.retention.archive_url) in ("", archive.url):
+                raise
+            current = self._store.locations.add_archive(url)
+            markers = [build_marker(archive, name) for name in metadata.members]
+            if not any([await current.read_extent(marker) for marker in markers]):
+                raise
+
     async def _erase_archive(self, archive: Archive, previous: ArchiveErasureRecord) -> None:
-        erased_sequence = self._ledger.state.metadata.erased_sequence
-        seals = [seal async for seal in self._iterate_seals(previous.sequence, erased_sequence)]
+        sequence = self._ledger.state.metadata.erased_sequence
+        seals = [seal async for seal in self._iterate_seals(previous.sequence, sequence)]
         ranges: list[ByteRange] = [Span(*item, 1, ()) for item in previous.deferred_objects]
         for seal in seals:
             ranges += await self._list_erasable_ranges(seal)
+            sequence = seal.sequence
+        deferred_objects = await self._delete_objects(archive, ranges)
+        await self._ledger.commit_record(
+            ArchiveErasureRecord(archive.url, sequence, sorted(deferred_objects))
+        )
+
+    async def _sweep_archive(self, archive: Archive, erased_sequence: int) -> None:
+        start_time, ranges = time.monotonic(), list[ByteRange]()
+        file_names = await archive.list_file_names()
+        async for seal in self._iterate_seals(0, erased_sequence, math.inf):
+            seal_ranges = await self._list_erasable_ranges(seal)
+            ranges += [item for item in seal_ranges if item.file_name in file_names]
+        if ranges:
+            await self._delete_objects(archive, ranges)
+        self._sweep_times[archive.url] = start_time + max(
+            get_erasure_interval(self._ledger.state.settings.retention),
+            _SWEEP_INTERVAL_FACTOR * (time.monotonic() - start_time),
+        )
+
+    async def _delete_objects(
+        self, archive: Archive, ranges: list[ByteRange]
+    ) -> set[tuple[str, int]]:
+        """Delete the objects that start in `ranges`. Return those that are still needed."""
+        erased_ranges = _group_by_file(ranges)
+        retained_ranges = _group_by_file(
+            [
+                item
+                async for item in self._iterate_retained_ranges()
+                if item.file_name in erased_ranges
+            ]
+        )
         needed_ranges = _group_by_file(await self._list_needed_ranges())
         deferred_objects: set[tuple[str, int]] = set()
 
-        def is_erased(erased: list[ByteRange], start: int, end: int) -> bool:
-            # An object starts at an extent of its own seal. Its gaps can cover other seals' ranges.
-            if not _overlaps_any(erased, start, start + 1):
+        def is_erased(file_name: str, start: int, end: int) -> bool:
+            # An object starts and ends with extents of its own seal, and its gaps can cover other
+            # seals' ranges. After a repeated append, its first extent is also in an earlier seal.
+            if not _overlaps_any(erased_ranges[file_name], start, start + 1):
                 return False
-            file_name = erased[0].file_name
-            if is_needed := _overlaps_any(needed_ranges[file_name], start, end):
+            if _overlaps_any(needed_ranges[file_name], start, end) or _overlaps_any(
+                retained_ranges[file_name], end - 1, end
+            ):
                 deferred_objects.add((file_name, start))
-            return not is_needed
+                return False
+            return True
 
-        repeated_ranges = await self._list_previous_ranges(previous)
-        for file_name, erased in _group_by_file([*repeated_ranges, *ranges]).items():
-            await archive.delete_objects(file_name, partial(is_erased, erased))
-        self._previous_passes[archive.url] = seals[-1].sequence, ranges
-        await self._ledger.commit_record(
-            ArchiveErasureRecord(archive.url, seals[-1].sequence, sorted(deferred_objects))
-        )
+        for file_name in erased_ranges:
+            await archive.delete_objects(file_name, partial(is_erased, file_name))
+        return deferred_objects
 
-    async def _list_previous_ranges(self, previous: ArchiveErasureRecord) -> list[ByteRange]:
-        """An upload in flight may have followed the last pass's deletions, so they are repeated.
-
-        After a restart or a takeover, they are those of the most seals that a pass can cover.
-        """
-        sequence, ranges = self._previous_passes.get(previous.url, (0, []))
-        if sequence == previous.sequence:
-            return ranges
-        index = open_seal_index(self._ledger.state.seals, self._store.read)
-        sequence, ranges = previous.sequence, []
-        for _ in range(_MAX_SEAL_COUNT):
-            seal = await index.find_first_seal(partial(_reaches_sequence, sequence))
-            if sequence <= 0 or seal is None:
-                break
-            ranges += await self._list_erasable_ranges(seal)
-            sequence = seal.previous_sequence
-        return ranges
+    async def _iterate_retained_ranges(self) -> AsyncIterator[ByteRange]:
+        # First, since these records may be sealed and archived meanwhile.
+        records = decode_records(self._ledger.get_unsealed_records())
+        async for extents in iterate_history_extents(records):
+            for extent in extents:
+                yield extent
+        erased_sequence = self._ledger.state.metadata.erased_sequence
+        async for seal in self._iterate_seals(erased_sequence, math.inf, math.inf):
+            for item in await self._list_erasable_ranges(seal):
+                yield item
 
     async def _list_erasable_ranges(self, seal: Seal) -> list[ByteRange]:
+        """A seal that has lost both its spans and its records must not block the others."""
         ranges: list[ByteRange] = [*set(seal.get_extents()).difference(seal.get_ledger_extents())]
         if (spans := await read_spans(self._store.read, seal)) is not None:
             return ranges + spans
-        records = await read_sealed_records(self._store.read, seal)
+        try:
+            records = await read_sealed_records(self._store.read, seal)
+        except CorruptionError:
+            return ranges
         return ranges + [item async for batch in iterate_history_extents(records) for item in batch]
 
     async def _list_needed_ranges(self) -> list[ByteRange]:
@@ -168,10 +219,6 @@ class Eraser:
                 if entry.version > metadata.inference_version
             ]
         return ranges
-
-
-def _reaches_sequence(sequence: int, entry: SealEntry) -> bool:
-    return entry.sequence >= sequence
 
 
 def _group_by_file(ranges: Iterable[ByteRange]) -> defaultdict[str, list[ByteRange]]:

@@ -14,12 +14,13 @@ No future record can refer to a file once one of these is applied:
 
 from collections.abc import Iterable
 
+from fedpace.errors import CorruptionError
 from fedpace.extents.names import FileName, has_kind, parse_file_name
 from fedpace.extents.store import ExtentStore
 from fedpace.history.reader import LedgerView, read_sealed_records
 from fedpace.history.retention import RetainedSet, Retention, iterate_extents
 from fedpace.history.seal_spans import read_spans
-from fedpace.ledger.records import Record, Seal
+from fedpace.ledger.records import Record, Seal, SealEntry
 from fedpace.ledger.seal_pages import list_kept_extents
 from fedpace.maintenance.references import FileReferences
 
@@ -71,6 +72,7 @@ class GarbageCollector:
         self._highest_numbers = _HighestNumbers()
         self._indexed_sequence = self._retention_start_sequence = 0
         self._indexed_seal_sequence = -1
+        self._has_lost_page = False
         # As of the last pass, which had indexed every record through `RetainedSet.sequence`.
         self._last_pass: tuple[RetainedSet, set[str]] | None = None
 
@@ -83,6 +85,7 @@ class GarbageCollector:
         return (
             name is not None
             and name.kind != "state"
+            and not (name.kind == "ledger" and self._has_lost_page)
             and file_name not in retained_names
             and not self._record_references.has_reference(name)
             and not self._snapshot_references.has_reference(name)
@@ -111,17 +114,29 @@ class GarbageCollector:
         return _compute_interval_seconds(file_count)
 
     async def _index_seals(self, retained: RetainedSet) -> None:
-        async for entry in retained.seals.iterate_entries(
-            lambda entry: entry.sequence > self._indexed_seal_sequence
-        ):
-            for extent in list_kept_extents(entry, retained.first_snapshot_sequence):
-                is_permanent = extent in entry.get_ledger_extents()
-                references = self._ledger_references if is_permanent else self._snapshot_references
-                references.add_reference(extent.file_name, entry.sequence)
-            if isinstance(entry, Seal):
-                self._highest_numbers.add_file(entry.snapshot.file_name)
-                self._indexed_seal_sequence = entry.sequence
+        def is_selected(entry: SealEntry) -> bool:
+            return entry.sequence > self._indexed_seal_sequence
+
+        entry = None
+        try:
+            async for entry in retained.seals.iterate_entries(is_selected):
+                self._index_entry(entry, retained)
+        except CorruptionError:
+            # The lost page is the last entry. Below the floor, it leads only to `ledger` files.
+            if entry is not None and entry.sequence < retained.first_snapshot_sequence:
+                self._indexed_seal_sequence, self._has_lost_page = entry.sequence, True
+                return await self._index_seals(retained)
+            raise
         self._snapshot_references.discard_through(retained.first_snapshot_sequence - 1)
+
+    def _index_entry(self, entry: SealEntry, retained: RetainedSet) -> None:
+        for extent in list_kept_extents(entry, retained.first_snapshot_sequence):
+            is_permanent = extent in entry.get_ledger_extents()
+            references = self._ledger_references if is_permanent else self._snapshot_references
+            references.add_reference(extent.file_name, entry.sequence)
+        if isinstance(entry, Seal):
+            self._highest_numbers.add_file(entry.snapshot.file_name)
+            self._indexed_seal_sequence = entry.sequence
 
     async def _index_references(self, retained: RetainedSet) -> None:
         self._record_references.discard_through(retained.retention_start_sequence)

@@ -12,6 +12,7 @@ from fedpace.history.retention import Retention
 from fedpace.history.seal_index import open_seal_index
 from fedpace.ledger.machine import is_prunable
 from fedpace.ledger.records import CloseRecord, PruneRecord
+from fedpace.maintenance.archive_scrubber import ArchiveScrubber
 from fedpace.maintenance.archiver import Archiver
 from fedpace.maintenance.erasure import Eraser
 from fedpace.maintenance.garbage import GarbageCollector, PolicyStateCollector
@@ -22,7 +23,9 @@ _logger = structlog.get_logger()
 _RETENTION_INTERVAL_SECONDS = 0.5
 _MINIMUM_RETRY_SECONDS = 0.5
 # Pruning must resume soon after a failover, while a failing archive should not be flooded.
-_MAX_RETRY_SECONDS = {"archive": 30.0, "archive_erasure": 30.0}
+_MAX_RETRY_SECONDS = dict.fromkeys(
+    ("archive", "archive_erasure", "archive_scrub", "archive_recheck"), 30.0
+)
 _DEFAULT_MAX_RETRY_SECONDS = 2.0
 
 
@@ -31,7 +34,7 @@ async def run_maintenance(store: ExtentStore, ledger: LedgerView) -> None:
     retention = Retention(store, ledger)
     collector = GarbageCollector(store, retention)
     checker = ReplicaChecker(store, ledger, retention, collector)
-    eraser = Eraser(store, ledger)
+    eraser, archive_scrubber = Eraser(store, ledger), ArchiveScrubber(store, ledger)
 
     async def update_retention() -> float:
         await advance_retention(store, ledger)
@@ -45,6 +48,8 @@ async def run_maintenance(store: ExtentStore, ledger: LedgerView) -> None:
         "garbage": collector.collect_garbage,
         "policy_state": PolicyStateCollector(store, ledger).collect_garbage,
         "archive": Archiver(store, ledger).archive_next_seal,
+        "archive_scrub": archive_scrubber.scrub_archive,
+        "archive_recheck": archive_scrubber.recheck_lost_extents,
         "erasure": eraser.erase_expired_seals,
         "archive_erasure": eraser.erase_archives,
         "retention": update_retention,

@@ -13,6 +13,7 @@ import structlog
 
 from fedpace.errors import CorruptionError, FedpaceError
 from fedpace.extents.bandwidth import BandwidthLimiter
+from fedpace.extents.config import StorageConfig
 from fedpace.extents.local import MAX_CHECK_BYTES, describe_extent
 from fedpace.extents.names import has_kind
 from fedpace.extents.runs import build_span, split_into_reads
@@ -116,11 +117,7 @@ class ReplicaChecker:
             damaged = await self._store.repairer.find_damaged(extents)
             await self._repair_or_request_walk(damaged)
         status.scrub_count, status.scrub_progress = status.scrub_count + 1, 1.0
-        interval_seconds = _SCRUB_INTERVAL_FACTOR * (time.monotonic() - start_time)
-        return min(
-            max(interval_seconds, _MINIMUM_SCRUB_INTERVAL_SECONDS),
-            self._store.config.max_scrub_interval_seconds,
-        )
+        return compute_scrub_interval(self._store.config, time.monotonic() - start_time)
 
     def _capture_prefix(self) -> VerifiedPrefix:
         return VerifiedPrefix(self._ledger.state.sequence, self._store.locations.placement)
@@ -206,6 +203,11 @@ class ReplicaChecker:
         if has_kind(extent.file_name, "state"):
             return extent != self._ledger.state.get_current_entry().policy_state
         return self._collector.is_garbage(extent.file_name)
+
+
+def compute_scrub_interval(config: StorageConfig, pass_seconds: float) -> float:
+    interval_seconds = max(_SCRUB_INTERVAL_FACTOR * pass_seconds, _MINIMUM_SCRUB_INTERVAL_SECONDS)
+    return min(interval_seconds, config.max_scrub_interval_seconds)
 
 
 def _compute_read_cost(extents: list[Extent]) -> int:

@@ -1,0 +1,76 @@
+"""Reads the archived history back, since the archive holds its only copy."""
+
+import random
+import time
+
+import structlog
+
+from fedpace.errors import CorruptionError
+from fedpace.extents.bandwidth import BandwidthLimiter
+from fedpace.extents.local import describe_extent
+from fedpace.extents.runs import build_span, split_into_reads
+from fedpace.extents.store import ExtentStore
+from fedpace.history.reader import LedgerView, read_sealed_records
+from fedpace.history.retention import iterate_history_extents
+from fedpace.history.seal_index import open_intact_seal_index
+from fedpace.ledger.records import ALL_NODES, Seal
+from fedpace.maintenance.replica_checker import compute_scrub_interval
+
+_logger = structlog.get_logger()
+
+_MAX_TRACKED_COUNT = 1000
+_RECHECK_SECONDS = 5.0
+_RECHECK_COUNT = 16
+
+
+class ArchiveScrubber:
+    """Only the publisher scrubs, since every node would read the same objects."""
+
+    def __init__(self, store: ExtentStore, ledger: LedgerView) -> None:
+        self._store, self._ledger = store, ledger
+        self._limiter = BandwidthLimiter(store.config.scrub_bytes_per_second)
+
+    async def scrub_archive(self) -> float:
+        metadata, start_time = self._ledger.state.metadata, time.monotonic()
+        first, last = metadata.pruned_sequence, metadata.archived_sequences.get(ALL_NODES, 0)
+        if first < last and metadata.publisher in (None, self._store.locations.node_name):
+            index = open_intact_seal_index(metadata.seals, self._store.read)
+            # This gives every seal a turn even if no pass finishes.
+            pivot = random.randint(first, last)
+            for after_sequence, last_sequence in ((pivot, last), (first, pivot)):
+                async for seal in index.iterate_seals_after(after_sequence):
+                    if seal.sequence > last_sequence:
+                        break
+                    await self._scrub_seal(seal)
+        return compute_scrub_interval(self._store.config, time.monotonic() - start_time)
+
+    async def recheck_lost_extents(self) -> float:
+        """Stop reporting what was pruned or restored."""
+        lost = self._store.lost_archived_extents
+        for extent in [key for key, sequence in lost.items() if self._is_pruned(sequence)]:
+            del lost[extent]
+        for extent in random.sample(list(lost), min(len(lost), _RECHECK_COUNT)):
+            if (await self._store.read_extents([extent]))[0] is not None:
+                lost.pop(extent, None)
+        return min(_RECHECK_SECONDS, self._store.config.max_scrub_interval_seconds)
+
+    def _is_pruned(self, sequence: int) -> bool:
+        return sequence <= self._ledger.state.metadata.pruned_sequence
+
+    async def _scrub_seal(self, seal: Seal) -> None:
+        try:
+            records = await read_sealed_records(self._store.read, seal)
+        except CorruptionError:
+            return  # The voters hold and report sealed records.
+        extents = {item async for batch in iterate_history_extents(records) for item in batch}
+        lost = self._store.lost_archived_extents
+        for run in split_into_reads(extents):
+            if self._is_pruned(seal.sequence) or len(lost) >= _MAX_TRACKED_COUNT:
+                return
+            await self._limiter.consume_bytes(build_span(run).length)
+            for extent, data in zip(run, await self._store.read_extents(run), strict=True):
+                if data is None and extent not in lost:
+                    await self._ledger.run_read_barrier()  # Another node may have erased it.
+                    if not self._is_pruned(seal.sequence):
+                        lost[extent] = seal.sequence
+                        _logger.error("archived extent is lost", extent=describe_extent(extent))
