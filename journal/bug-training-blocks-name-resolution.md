@@ -8,15 +8,17 @@ With host names in the URLs and more devices than threads, finished updates wait
 
 ## Cause
 
-`run_device_async` trained on the loop's default executor, on which aiohttp resolves names.
+`run_device_async` trains on the loop's default executor, on which aiohttp resolves names.
 
 ## Fix
 
-Callbacks run on a separate pool of the same size, one per event loop.
+The client's sessions resolve each name on a thread of their own.
+
+The first fix moved training to a separate pool. It was withdrawn: a gateway whose devices share one network serializes them with a default executor of one thread, and its jobs would have overlapped.
 
 ## Cost
 
-`loop.set_default_executor` no longer sets the number of concurrent training jobs.
+One short-lived thread per lookup, which aiohttp caches for 10 s. A session that does not come from `create_session` is not covered.
 
 ## Test
 

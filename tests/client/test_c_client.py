@@ -223,24 +223,49 @@ def test_rollback_ends_the_inference_interval(run_call, minimum_version, expecte
     assert run_call("check-in", script)["inference_interval"] == expected_interval
 
 
-@pytest.mark.parametrize("reason", ["not_found", "unknown_base", "norm_too_large", "non_finite"])
-async def test_meter_checks_in_again_after_a_refusal(program_directory, nodes, tmp_path, reason):
-    def format_refusal(reason):
-        status, next_action = DOCUMENTED_REFUSALS[reason]
-        return format_response(status, json.dumps({"reason": reason, "next_action": next_action}))
+def format_refusal(reason):
+    status, next_action = DOCUMENTED_REFUSALS[reason]
+    return format_response(status, json.dumps({"reason": reason, "next_action": next_action}))
 
-    nodes.responses += [format_vector("train"), format_refusal(reason), format_refusal("forbidden")]
+
+async def run_scripted_meter(program_directory, nodes, directory):
     hosts = [url.removeprefix("http://") for url in nodes.urls]
-    result = await asyncio.to_thread(
+    return await asyncio.to_thread(
         subprocess.run,
         [program_directory / "meter", "model", "meter", "32", "1", *hosts],
-        cwd=tmp_path,
+        cwd=directory,
         env=os.environ | {"FEDPACE_TOKEN": "secret"},
         capture_output=True,
         timeout=120,
     )
+
+
+@pytest.mark.parametrize("reason", ["not_found", "unknown_base", "norm_too_large", "non_finite"])
+async def test_meter_checks_in_again_after_a_refusal(program_directory, nodes, tmp_path, reason):
+    nodes.responses += [format_vector("train"), format_refusal(reason), format_refusal("forbidden")]
+    result = await run_scripted_meter(program_directory, nodes, tmp_path)
     assert b"last reason: 'forbidden'" in result.stderr
     assert "/check-in/" in nodes.requests[-1].head
+
+
+async def test_payload_that_changed_in_flash_is_discarded(program_directory, nodes, tmp_path):
+    offer = format_vector("train", digest=DIGEST, length=len(PAYLOAD))
+    nodes.responses += [offer, format_range(0), *[format_refusal("forbidden")] * 2]
+    await run_scripted_meter(program_directory, nodes, tmp_path)
+    assert nodes.requests[-1].head.startswith("PUT")
+    payload = bytearray((tmp_path / "payload.bin").read_bytes())
+    payload[3] ^= 0x80
+    (tmp_path / "payload.bin").write_bytes(payload)
+    assert (
+        b"corrupt_payload" in (await run_scripted_meter(program_directory, nodes, tmp_path)).stdout
+    )
+    assert "/check-in/" in nodes.requests[-1].head
+
+
+def test_download_bypasses_caches_after_corrupt_bytes(run_call):
+    script = format_response(200, bytes(len(PAYLOAD))) + DISCONNECT + format_range(0)
+    requests = run_call("download", script, attempt_count=2)["requests"].split(b"GET ")[1:]
+    assert [b"cache-control: no-cache" in request for request in requests] == [False, True]
 
 
 def test_payload_of_another_layout_is_not_read(program_directory, tmp_path):

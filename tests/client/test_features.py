@@ -13,6 +13,7 @@ from fedpace.client.device import DeviceClient
 from fedpace.client.job import Job, TrainingResult
 from fedpace.client.retry import RetryPolicy
 from fedpace.client.runner import DeviceSummary, run_device, run_device_async
+from fedpace.client.transport import ProtocolError
 from fedpace.errors import FedpaceError, InputError
 from fedpace.model.encoding import Encoding, compute_digest, decode_vector, encode_vector
 from fedpace.model.schema import ModelSchema, TensorSpec
@@ -247,16 +248,30 @@ async def test_stop_iteration_in_a_callback_is_raised(create_client):
         await run_device_async(client, lambda _: next(iter([])), duration_seconds=30)
 
 
-async def test_training_does_not_block_name_resolution(create_client):
-    loop = asyncio.get_running_loop()
+async def test_training_does_not_block_name_resolution(nodes, create_client):
+    loop, is_training_finished = asyncio.get_running_loop(), threading.Event()
     loop.set_default_executor(ThreadPoolExecutor(1))
+    loop.run_in_executor(None, is_training_finished.wait)
+    nodes.urls = [url.replace("127.0.0.1", "localhost") for url in nodes.urls]
+    try:
+        assert (await create_client(format_check_in(), proxy=False).check_in()).version == 7
+    finally:
+        is_training_finished.set()
 
-    def train(job):
-        asyncio.run_coroutine_threadsafe(loop.getaddrinfo("127.0.0.1", 80), loop).result(30)
-        return keep_weights(job)
 
-    client = create_client(format_check_in(), DOWNLOAD, ZERO_RECEIPT, schema=SCHEMA)
-    assert (await run_device_async(client, train, update_count=1)).update_count == 1
+async def test_runner_outlasts_a_portal_at_urls_that_have_worked(create_client):
+    redirects = [format_response(302, "", "Location: /login")] * 2
+    with pytest.raises(ProtocolError):
+        await run_device_async(create_client(*redirects), keep_weights)
+    responses = format_check_in(), *redirects, format_check_in(), DOWNLOAD, *redirects, ZERO_RECEIPT
+    client = create_client(*responses, schema=SCHEMA)
+    assert (await run_device_async(client, keep_weights, update_count=1)).update_count == 1
+
+
+async def test_download_bypasses_caches_after_corrupt_bytes(nodes, create_client):
+    client = create_client(format_check_in(), format_response(200, CANDIDATE), DOWNLOAD)
+    await client.download_model(await client.check_in())
+    assert nodes.get_headers("cache-control") == [None, None, "no-cache"]
 
 
 async def test_close_ends_the_calls_of_other_threads(nodes):

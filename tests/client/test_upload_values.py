@@ -63,6 +63,13 @@ def test_half_precision_network_without_a_change_has_no_delta():
     assert not TrainingResult(tensors).compute_delta(SCHEMA, BASE_WEIGHTS).any()
 
 
+def test_result_is_unaffected_by_the_next_job_on_the_same_network():
+    network = BASE_WEIGHTS.copy()
+    result = TrainingResult(SCHEMA.split_vector(network))
+    network += 1
+    assert not result.compute_delta(SCHEMA, BASE_WEIGHTS).any()
+
+
 def test_tensor_without_a_numpy_form_names_the_remedy():
     class Bfloat16Tensor:
         def __array__(self, *_, **__):

@@ -147,6 +147,18 @@ def test_cached_weights_get_the_answer_of_a_node(connection, method, headers):
         assert device.send_request(path).status == 200
 
 
+def test_client_can_replace_a_corrupt_cache_file(start_cluster, tmp_path):
+    cluster = start_cluster(settings=IMMEDIATE_PUBLICATION, tls="proxy")
+    with run_nginx(cluster.connection, tmp_path) as connection:
+        device, path, _ = publish_version(connection)
+        weights = device.send_request(path).body
+        (cache_path,) = wait_until(lambda: list((tmp_path / "cache").iterdir()))
+        cache_path.write_bytes(cache_path.read_bytes()[:-8] + bytes(8))
+        assert device.send_request(path).body != weights
+        assert device.send_request(path, {"cache-control": "no-cache"}).body == weights
+        wait_until(lambda: device.send_request(path).body == weights, 30)
+
+
 def test_cache_does_not_serve_a_pruned_version(start_cluster, tmp_path):
     settings = [*IMMEDIATE_PUBLICATION, "retention.prune_after_versions=4"]
     with run_nginx(

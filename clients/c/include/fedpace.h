@@ -147,6 +147,9 @@ typedef struct {
     float training_loss; /* Of the base weights on the device's data, before training. */
     bool has_training_loss;
     float work_fraction; /* The part of the usual job done before the deadline. 0 means 1. */
+    /* Set by fedpace_write_update(); 0: unknown. If the stored payload no longer has it,
+     * fedpace_upload() returns FEDPACE_REFUSED with the reason "corrupt_payload". */
+    uint32_t checksum;
 } fedpace_update;
 
 /* Mean losses on the same rows, which the device never trains on. They need not be finite. */

@@ -75,8 +75,17 @@ bool fedpace_has_fields(const fedpace_message *message, uint32_t field_mask) {
     return (message->field_mask & field_mask) == field_mask;
 }
 
+uint32_t fedpace_update_checksum(uint32_t checksum, const uint8_t *data, size_t length) {
+    checksum = ~checksum;
+    while (length--) {
+        checksum ^= *data++;
+        for (int bit = 0; bit < 8; bit++) checksum = checksum >> 1 ^ (checksum & 1) * 0xEDB88320u;
+    }
+    return ~checksum;
+}
+
 bool fedpace_hash_storage(fedpace_client *client, const fedpace_storage *storage, uint32_t length,
-                          uint8_t digest[FEDPACE_DIGEST_BYTES]) {
+                          uint8_t digest[FEDPACE_DIGEST_BYTES], uint32_t *checksum) {
     const fedpace_platform *platform = client->platform;
     uint32_t offset = 0;
     platform->start_hash(platform->context);
@@ -84,6 +93,7 @@ bool fedpace_hash_storage(fedpace_client *client, const fedpace_storage *storage
         const uint32_t count = get_minimum(length - offset, FEDPACE_BUFFER_BYTES);
         if (!storage->read(storage->context, offset, client->buffer, count)) break;
         platform->update_hash(platform->context, client->buffer, count);
+        if (checksum) *checksum = fedpace_update_checksum(*checksum, client->buffer, count);
         offset += count;
     }
     platform->finish_hash(platform->context, digest);

@@ -27,6 +27,8 @@ static fedpace_status download_range(fedpace_client *client, const fedpace_model
     fedpace_start_request(client, "GET");
     write_path(client, model);
     fedpace_start_headers(client);
+    /* A proxy's copy may be corrupt. */
+    if (client->failure_count) fedpace_write_text(client, "\r\ncache-control: no-cache");
     fedpace_write_text(client, "\r\nrange: bytes=");
     fedpace_write_range(client, first, fedpace_get_range_end(client, first, length));
     fedpace_finish_headers(client);
@@ -69,7 +71,7 @@ static fedpace_status attempt_download(fedpace_client *client, const fedpace_mod
         fedpace_record_progress(client, *offset, highest_offset);
         if (status != FEDPACE_OK) return status;
     }
-    if (!fedpace_hash_storage(client, storage, length, digest)) return FEDPACE_STORAGE_ERROR;
+    if (!fedpace_hash_storage(client, storage, length, digest, NULL)) return FEDPACE_STORAGE_ERROR;
     if (fedpace_is_same_digest(digest, get_download_digest(model))) return FEDPACE_OK;
     *offset = 0;
     client->refusal = (fedpace_refusal){.reason = "digest_mismatch"};

@@ -131,7 +131,9 @@ bool fedpace_is_same_digest(const uint8_t *left, const uint8_t *right);
 void fedpace_copy_bytes(void *destination, const void *source, size_t length);
 bool fedpace_has_fields(const fedpace_message *message, uint32_t field_mask);
 bool fedpace_hash_storage(fedpace_client *client, const fedpace_storage *storage, uint32_t length,
-                          uint8_t digest[FEDPACE_DIGEST_BYTES]);
+                          uint8_t digest[FEDPACE_DIGEST_BYTES], uint32_t *checksum /* Or NULL. */);
+/* Continues a CRC-32, which starts at 0. */
+uint32_t fedpace_update_checksum(uint32_t checksum, const uint8_t *data, size_t length);
 /* Reads the JSON body of a response whose head has been read, and classifies the response. */
 fedpace_status fedpace_read_json_body(fedpace_client *client, fedpace_response *response,
                                       fedpace_message *message);

@@ -130,8 +130,13 @@ fedpace_status fedpace_upload(fedpace_client *client, const fedpace_update *upda
         (update->has_training_loss && !is_finite)) {
         return FEDPACE_INVALID_ARGUMENT;
     }
-    if (!fedpace_hash_storage(client, storage, update->length, state.digest))
+    uint32_t checksum = 0;
+    if (!fedpace_hash_storage(client, storage, update->length, state.digest, &checksum))
         return FEDPACE_STORAGE_ERROR;
+    if (update->checksum && checksum != update->checksum) {
+        client->refusal = (fedpace_refusal){.reason = "corrupt_payload", .should_check_in = true};
+        return FEDPACE_REFUSED;
+    }
     do status = attempt_upload(client, &state, receipt);
     while (fedpace_continue_call(client, status));
     if (status == FEDPACE_OK) client->downloaded_bytes = 0;

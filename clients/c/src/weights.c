@@ -100,6 +100,7 @@ typedef struct {
     const fedpace_storage *storage;
     uint32_t first_index; /* Of the current tensor. */
     uint32_t offset;
+    uint32_t checksum;
 } update_writer;
 
 /* Returns the largest magnitude in the current tensor, or one that is not finite. */
@@ -115,6 +116,7 @@ static float find_largest_magnitude(const update_writer *writer, uint32_t count)
 
 static bool append_bytes(update_writer *writer, const uint8_t *bytes, uint32_t length) {
     writer->offset += length;
+    writer->checksum = fedpace_update_checksum(writer->checksum, bytes, length);
     return writer->storage->write(writer->storage->context, writer->offset - length, bytes, length);
 }
 
@@ -142,7 +144,7 @@ static bool write_tensor(update_writer *writer, fedpace_encoding encoding, uint3
 fedpace_status fedpace_write_update(const fedpace_layout *layout, fedpace_delta_function get_delta,
                                     void *context, const fedpace_storage *storage,
                                     fedpace_update *update) {
-    update_writer writer = {get_delta, context, storage, 0, 0};
+    update_writer writer = {get_delta, context, storage, 0, 0, 0};
     if ((unsigned)update->encoding > FEDPACE_MIXED_INT16 ||
         get_payload_length(layout, FEDPACE_FLOAT32) != update->base.length) {
         return FEDPACE_INVALID_ARGUMENT;
@@ -162,7 +164,7 @@ fedpace_status fedpace_write_update(const fedpace_layout *layout, fedpace_delta_
             (index == layout->tensor_count && has_underflow && !has_value_in_range)) {
             has_underflow = false;
             update->encoding = FEDPACE_FLOAT32;
-            index = writer.first_index = writer.offset = 0;
+            index = writer.first_index = writer.offset = writer.checksum = 0;
             continue;
         }
         const float scale = encoding == FEDPACE_INT8 ? fedpace_compute_int8_scale(largest)
@@ -173,5 +175,6 @@ fedpace_status fedpace_write_update(const fedpace_layout *layout, fedpace_delta_
         writer.first_index += tensor->value_count;
     }
     update->length = writer.offset;
+    update->checksum = writer.checksum;
     return FEDPACE_OK;
 }

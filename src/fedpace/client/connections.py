@@ -1,13 +1,36 @@
 """How a client reaches a node: its URL, a forward proxy, and the TLS context."""
 
+import asyncio
 import functools
 import os
+import socket
 import ssl
 import urllib.request
+from concurrent.futures import ThreadPoolExecutor
 
+import aiohttp
+from aiohttp.abc import AbstractResolver, ResolveResult
 from yarl import URL
 
 from fedpace.errors import InputError
+
+
+class IsolatedResolver(AbstractResolver):
+    """Resolves each name on its own thread, since training can fill the default executor."""
+
+    async def resolve(
+        self, host: str, port: int = 0, family: socket.AddressFamily = socket.AF_INET
+    ) -> list[ResolveResult]:
+        async def resolve_host() -> list[ResolveResult]:
+            return await aiohttp.ThreadedResolver().resolve(host, port, family)
+
+        executor = ThreadPoolExecutor(1)
+        result = executor.submit(lambda: asyncio.run(resolve_host()))
+        executor.shutdown(wait=False)
+        return await asyncio.wrap_future(result)
+
+    async def close(self) -> None:
+        """Nothing outlives a lookup."""
 
 
 def create_ssl_context(cafile: str | os.PathLike[str] | None = None) -> ssl.SSLContext:

@@ -138,6 +138,10 @@ class AsyncDeviceClient:
     async def close(self) -> None:
         await self._transport.close()
 
+    def is_outage(self, error: FedpaceError) -> bool:
+        """Return whether the call that raised `error` may succeed later, without any change."""
+        return self._transport.is_outage(error)
+
     async def get_schema(self) -> ModelSchema:
         """Return the names, shapes and roles of the tensors in the flat vector."""
         if self._schema is None:
@@ -164,6 +168,7 @@ class AsyncDeviceClient:
         exchange = Exchange("GET", f"{self._model_path}/check-in/{self._quoted_id}", headers)
         await self._transport.send_request(url, exchange)
         check_in = exchange.decode_response(CheckIn)
+        self._transport.has_reached_coordinator = True
         versions: dict[WeightsKind, int] = {
             "training": check_in.version,
             "inference": check_in.inference_version,

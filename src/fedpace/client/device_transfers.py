@@ -18,6 +18,7 @@ class Download:
         self._transport, self._path = transport, path
         self._digest, self._length, self._chunk_bytes = digest, length, chunk_bytes or length
         self._content = bytearray()
+        self._has_received_corrupt_bytes = False
         self.received_byte_count = 0  # Including bytes that were discarded.
 
     def get_offset(self) -> int:
@@ -29,6 +30,7 @@ class Download:
             await self._fetch_range(url)
         content, self._content = self._content, bytearray()
         if (digest := compute_digest(content).hex()) != self._digest:
+            self._has_received_corrupt_bytes = True
             raise TransientError(f"{self._path} has digest {digest}, expected {self._digest}")
         return content
 
@@ -36,6 +38,8 @@ class Download:
         first = len(self._content)
         end = min(first + self._chunk_bytes, self._length)
         headers = {} if end - first == self._length else {"range": f"bytes={first}-{end - 1}"}
+        if self._has_received_corrupt_bytes:
+            headers["cache-control"] = "no-cache"  # A proxy then replaces its copy.
         exchange = Exchange("GET", self._path, headers)
         try:
             await self._transport.send_request(url, exchange)

@@ -3,6 +3,7 @@
 import math
 import time
 from collections.abc import Iterator, Mapping
+from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -64,6 +65,18 @@ class TrainingResult:
     training_loss: float | None = None
     sample_count: int | None = None
     work_fraction: float | None = None
+
+    def __post_init__(self) -> None:
+        """Copy the tensors: a `state_dict()` holds views, which the next job may overwrite."""
+        if not isinstance(self.tensors, Mapping):
+            raise InputError(
+                f"tensors must be a mapping by name, got {type(self.tensors).__name__}"
+            )
+        tensors = dict(self.tensors)
+        for name, tensor in tensors.items():
+            with suppress(InputError):  # `compute_delta` raises it for a tensor of the schema.
+                tensors[name] = _convert_tensor(name, tensor).copy()
+        object.__setattr__(self, "tensors", tensors)
 
     def compute_delta(self, schema: ModelSchema, base_weights: Vector) -> Vector:
         """Return the trained minus the base weights. Tensors outside the schema are ignored."""

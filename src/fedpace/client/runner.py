@@ -13,7 +13,7 @@ from fedpace.client.blocking import CallingThread, call_in_thread_pool
 from fedpace.client.device import AsyncDeviceClient, DeviceClient, Model, parse_features
 from fedpace.client.job import Job, TrainingResult
 from fedpace.client.payloads import WeightsOffer, select_offer
-from fedpace.errors import InputError, UnavailableError
+from fedpace.errors import FedpaceError, InputError, UnavailableError
 from fedpace.model.schema import Vector
 from fedpace.protocol.messages import CheckIn, Feature
 from fedpace.protocol.reasons import Reason, RefusedError
@@ -84,7 +84,7 @@ async def run_device_async(
     validate: ValidateFunction | None = None,
     **options: Unpack[RunOptions],
 ) -> DeviceSummary:
-    """As `run_device`. The functions run on a thread pool that the loop's devices share."""
+    """As `run_device`. The functions run on the event loop's default executor."""
     return await _Runner(client, train, validate, options, call_in_thread_pool).run_cycles()
 
 
@@ -138,14 +138,16 @@ class _Runner:
             self._summary.refusal_count += 1
             level = logging.WARNING if error.reason in _DIVERGED_REASONS else logging.INFO
             _logger.log(level, "device %s was refused: %s", self._client.device_id, error)
-        except UnavailableError as error:
+        except FedpaceError as error:
             return self._handle_outage(error)
         return self._take_pause()
 
-    def _handle_outage(self, error: UnavailableError) -> float:
-        """Return the delay before the next request."""
+    def _handle_outage(self, error: FedpaceError) -> float:
+        """Return the delay before the next request, or raise `error` if it is no outage."""
+        if not self._client.is_outage(error):
+            raise error
         _logger.warning("device %s: %s", self._client.device_id, error)
-        return max(self._take_pause(), error.retry_after_seconds)
+        return max(self._take_pause(), _get_retry_after(error))
 
     def _take_pause(self) -> float:
         seconds = self._pause_seconds
@@ -175,9 +177,8 @@ class _Runner:
             candidate_model = await self._client.download_candidate_model(check_in)
             self._held_models[1:] = [(select_offer(check_in, "candidate"), candidate_model)]
             candidate = await self._copy_tensors(candidate_model)
-        except (RefusedError, UnavailableError) as error:
-            _logger.info("device %s cannot validate: %s", self._client.device_id, error)
-            await _wait_for_retry_after(error)
+        except FedpaceError as error:
+            await self._abandon_validation(error)
             return
         (served_loss, sample_count), (candidate_loss, _) = await self._call_function(
             lambda: (validate(served), validate(candidate))
@@ -188,9 +189,14 @@ class _Runner:
             self._summary.validation_count += await self._client.report_validation(
                 check_in, served_loss, candidate_loss, sample_count=sample_count
             )
-        except (RefusedError, UnavailableError) as error:
-            _logger.warning("device %s cannot report: %s", self._client.device_id, error)
-            await _wait_for_retry_after(error)
+        except FedpaceError as error:
+            await self._abandon_validation(error)
+
+    async def _abandon_validation(self, error: FedpaceError) -> None:
+        if not (isinstance(error, RefusedError) or self._client.is_outage(error)):
+            raise error
+        _logger.warning("device %s cannot validate: %s", self._client.device_id, error)
+        await asyncio.sleep(_get_retry_after(error))
 
     def _find_served_model(self, check_in: CheckIn) -> Model | None:
         offer = select_offer(check_in, "inference")
@@ -256,13 +262,12 @@ class _Runner:
             try:
                 await upload_update(resume=should_resume)
                 break
-            except UnavailableError as error:
+            except FedpaceError as error:
                 await asyncio.sleep(self._handle_outage(error))
             should_resume = True
         self._summary.update_count += 1
         return True
 
 
-async def _wait_for_retry_after(error: Exception) -> None:
-    if isinstance(error, UnavailableError):
-        await asyncio.sleep(error.retry_after_seconds)
+def _get_retry_after(error: FedpaceError) -> float:
+    return error.retry_after_seconds if isinstance(error, UnavailableError) else 0.0

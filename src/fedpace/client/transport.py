@@ -15,7 +15,12 @@ import aiohttp
 import msgspec
 from yarl import URL
 
-from fedpace.client.connections import get_system_ssl_context, normalize_url, select_proxy
+from fedpace.client.connections import (
+    IsolatedResolver,
+    get_system_ssl_context,
+    normalize_url,
+    select_proxy,
+)
 from fedpace.client.retry import RetryPolicy, RetrySchedule, TransientError
 from fedpace.errors import FedpaceError, InputError, UnavailableError
 from fedpace.model.encoding import ByteBuffer
@@ -74,7 +79,8 @@ def create_session() -> aiohttp.ClientSession:
     """Return a session that many clients can share. Call it inside the event loop."""
     # Without limit=0, time in the connection pool's queue would look like a silent node.
     return aiohttp.ClientSession(
-        connector=aiohttp.TCPConnector(limit=0), cookie_jar=aiohttp.DummyCookieJar()
+        connector=aiohttp.TCPConnector(limit=0, resolver=IsolatedResolver()),
+        cookie_jar=aiohttp.DummyCookieJar(),
     )
 
 
@@ -107,6 +113,8 @@ class Transport:
         # A slow link looks like a dead node: TLS delivers only whole records of up to 16 KB, and a
         # probe queues behind them. So each failover doubles this, and each fast exchange halves it.
         self._failover_seconds = self._policy.failover_seconds
+        # Set once a coordinator has answered at these URLs; see `is_outage`.
+        self.has_reached_coordinator = False
         self._on_retry = on_retry
         self._node_index = random.randrange(len(self._urls))
 
@@ -121,6 +129,12 @@ class Transport:
             await asyncio.gather(*probes, return_exceptions=True)
             await self._session.close()
             self._session = None
+
+    def is_outage(self, error: FedpaceError) -> bool:
+        """A foreign answer or certificate at URLs that have worked is one, as behind a portal."""
+        return isinstance(error, UnavailableError) or (
+            self.has_reached_coordinator and isinstance(error, ProtocolError | _CertificateError)
+        )
 
     async def request_json(
         self, method: str, path: str, response_type: type[_Result], body: Any = None
