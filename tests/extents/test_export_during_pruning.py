@@ -54,3 +54,35 @@ async def test_export_that_pruning_overtakes_names_the_cause(start_maintained, t
     source = await open_pruned_source(cluster, payload, later_seal_count=2)
     with pytest.raises(UnavailableError, match="retention deleted the history"):
         await write_export(source, tmp_path / "export")
+
+
+def add_current_history(cluster, source):
+    async def read_current_history():
+        replica = cluster.get_replica()
+        return capture_history(replica.state, replica.get_unsealed_records())
+
+    return source._replace(read_current_history=read_current_history)
+
+
+async def test_export_that_pruning_overtakes_starts_again(start_maintained, tmp_path):
+    cluster, payload, _ = await create_history(start_maintained)
+    source = await open_pruned_source(cluster, payload, later_seal_count=2)
+    report = await write_export(add_current_history(cluster, source), tmp_path / "export")
+    assert (report.version, report.missing_extent_count) == (cluster.metadata.version, 0)
+
+
+async def test_unavailable_policy_state_is_omitted_once_superseded(start_maintained, tmp_path):
+    cluster, _, _ = await create_history(start_maintained)
+    source = add_current_history(cluster, await open_pruned_source(cluster, None))
+
+    async def read_extents(extents):
+        if source.history.policy_state in extents:
+            raise UnavailableError("a holder is down")
+        return await cluster.stores["node1"].read_extents(extents)
+
+    source = source._replace(read_extents=read_extents)
+    with pytest.raises(UnavailableError, match="a holder is down"):
+        await write_export(source, tmp_path / "current")
+    await cluster.publish_version()
+    assert (await write_export(source, tmp_path / "export")).missing_extent_count == 0
+    assert open_export(tmp_path / "export").history.policy_state is None

@@ -21,6 +21,7 @@ from fedpace.cli.options import (
     split_list,
 )
 from fedpace.cli.output import print_json
+from fedpace.errors import InputError
 from fedpace.protocol.messages import DEFAULT_PORT
 
 _SourceArgument = Annotated[
@@ -81,6 +82,12 @@ def export_directory(
             "--offline", help="Read one stopped node's own directory, when no quorum is left."
         ),
     ] = False,
+    other_nodes: Annotated[
+        list[Path] | None,
+        typer.Option(
+            "--files-from", help="With --offline: another surviving node's directory. Repeatable."
+        ),
+    ] = None,
     without_payloads: Annotated[
         bool,
         typer.Option(
@@ -96,8 +103,13 @@ def export_directory(
     from fedpace.deployment.sources import open_history
     from fedpace.history.export import ExportReport, write_export
 
+    if other_nodes and not offline:
+        raise InputError("--files-from needs --offline")
+
     async def export_source() -> ExportReport:
-        async with (open_stopped_node if offline else open_history)(directory) as source:
+        async with (
+            open_stopped_node(directory, other_nodes or []) if offline else open_history(directory)
+        ) as source:
             with Console(stderr=True).status("Reading the ledger") as status:
                 return await write_export(
                     source,
@@ -116,10 +128,10 @@ def export_directory(
             f"Exported {report.update_count:,} updates through version {report.version} "
             f"({report.byte_count / 1e6:,.1f} MB) to {output}"
         )
-    if report.missing_extent_count:
+    if report.losses:
         typer.echo(
-            f"error: {report.missing_extent_count} extents have no intact copy. "
-            "The export can be imported, but the versions that need them cannot be verified.",
+            f"error: {'; '.join(report.losses)}. The versions that need them cannot be verified. "
+            "If the served model is missing, the import needs --allow-missing and an earlier one.",
             err=True,
         )
         raise typer.Exit(1)
@@ -156,7 +168,7 @@ def import_directory(
     allow_missing: Annotated[
         bool,
         typer.Option(
-            "--allow-missing", help="Continue if the export has lost payloads or earlier models."
+            "--allow-missing", help="Continue if the export has lost payloads, models or records."
         ),
     ] = False,
     node_assignments: NodeAssignmentsOption = None,

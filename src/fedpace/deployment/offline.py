@@ -7,27 +7,35 @@ from functools import partial
 from pathlib import Path
 
 from fedpace.deployment.node_files import find_node_directory, load_node_config
-from fedpace.errors import CorruptionError, UnavailableError
+from fedpace.errors import CorruptionError, InputError, UnavailableError
 from fedpace.extents.archive import Archive
-from fedpace.history.export import open_files
+from fedpace.extents.names import parse_file_name
+from fedpace.history.export import FILES_DIRECTORY_NAME, open_files
+from fedpace.history.export_contents import read_in_groups
 from fedpace.history.reader import History, HistorySource, capture_history, read_sealed_state
 from fedpace.history.sealing import Root
 from fedpace.ledger.machine import apply_record
-from fedpace.ledger.records import Extent, decode_record, decode_value
+from fedpace.ledger.records import Extent, SealRecord, decode_record, decode_value
 from fedpace.log.etcd.recovery import open_offline_log
 from fedpace.log.ledger_log import LedgerLog
 from fedpace.log.sqlite_log import SqliteLog
-from fedpace.server.directory import lock_directory
+from fedpace.server.directory import NodeDirectory, lock_directory
 from fedpace.transport.tls import TlsFiles
 
 _logger = logging.getLogger(__name__)
 
 
 @asynccontextmanager
-async def open_stopped_node(path: Path) -> AsyncIterator[HistorySource]:
-    """A single voter may lack the last acknowledged updates. Its directory is left as it is."""
+async def open_stopped_node(
+    path: Path, other_nodes: Sequence[Path] = ()
+) -> AsyncIterator[HistorySource]:
+    """A single voter may lack the last acknowledged updates. Its directory is left as it is.
+
+    Extents that it lacks are read from the directories of `other_nodes`, and from the archives.
+    """
     directory = find_node_directory(path)
     config = load_node_config(directory)
+    file_directories = [directory.files_directory, *map(_find_files_directory, other_nodes)]
     async with AsyncExitStack() as stack:
         stack.enter_context(lock_directory(directory))
         if config.get_voters():
@@ -38,35 +46,56 @@ async def open_stopped_node(path: Path) -> AsyncIterator[HistorySource]:
         else:
             log = SqliteLog(directory.sqlite_path, is_read_only=True)
             stack.push_async_callback(log.close)
-        yield await _read_log_history(log, directory.files_directory)
+        yield await _read_log_history(log, file_directories)
 
 
-async def _read_log_history(log: LedgerLog, files_directory: Path) -> HistorySource:
+def _find_files_directory(path: Path) -> Path:
+    """`path` is a node's directory, its `data/`, or a copy of its `data/files/`."""
+    for candidate in (NodeDirectory(path).files_directory, path / FILES_DIRECTORY_NAME, path):
+        if any(parse_file_name(item.name) for item in candidate.glob("*")):
+            return candidate
+    raise InputError(f"--files-from must name a node's directory with data/files/, got {path}")
+
+
+async def _read_log_history(log: LedgerLog, file_directories: Sequence[Path]) -> HistorySource:
     """Return the history of a log to which nothing is being appended."""
     if (manifest := await log.read_manifest()) is None:
         raise CorruptionError("the ledger log has no manifest")
-    seal = decode_value(manifest.data, Root).seal
-    files = open_files(History([seal], [], seal.version, None, 0), files_directory)
-    state, head, records = (
-        await read_sealed_state(files.read_extent, seal),
-        await log.read_head(),
-        [],
-    )
-    async with aclosing(log.follow_records(seal.sequence)) as batches:
-        while state.sequence < head:
+    root = decode_value(manifest.data, Root)
+    history = History([root.seal], [], root.seal.version, None, 0)
+    disks = [open_files(history, directory) for directory in file_directories]
+    archives = [Archive(root.archive_url)] if root.archive_url else []
+    source = HistorySource(history, partial(_read_extents, disks, archives))
+    state = await read_sealed_state(source.read_extent, root.seal)
+    sequence, head, records = state.sequence, await log.read_head(), []
+    async with aclosing(log.follow_records(sequence)) as batches:
+        while sequence < head:
             for data in await anext(batches):
-                if apply_record(state, state.sequence + 1, decode_record(data)):
-                    records.append((state.sequence, data))
+                sequence, record = sequence + 1, decode_record(data)
+                # A seal is committed before every voter has its files. The log has its records.
+                if (
+                    isinstance(record, SealRecord)
+                    and record.seal != root.seal
+                    and (await read_in_groups(source, record.get_extents()))
+                ):
+                    continue
+                if apply_record(state, sequence, record):
+                    records.append((sequence, data))
     records = [item for item in records if item[0] > state.seals[-1].sequence]
-    archives = [Archive(url) for url in state.archive_urls]
-    return HistorySource(capture_history(state, records), partial(_read_extents, files, archives))
+    archives += [Archive(url) for url in state.archive_urls if url != root.archive_url]
+    return source._replace(history=capture_history(state, records))
 
 
 async def _read_extents(
-    files: HistorySource, archives: list[Archive], extents: Sequence[Extent]
+    disks: Sequence[HistorySource], archives: list[Archive], extents: Sequence[Extent]
 ) -> list[bytes | memoryview | None]:
     """The disaster may have taken an archive too; one that fails is removed from `archives`."""
-    contents = list(await files.read_extents(extents))
+    contents: list[bytes | memoryview | None] = [None] * len(extents)
+    for disk in disks:
+        indexes = [index for index, content in enumerate(contents) if content is None]
+        copies = await disk.read_extents([extents[index] for index in indexes])
+        for index, content in zip(indexes, copies, strict=True):
+            contents[index] = content
     for archive in list(archives):
         try:
             for index, extent in enumerate(extents):

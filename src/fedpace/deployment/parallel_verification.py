@@ -16,7 +16,13 @@ import psutil
 from threadpoolctl import threadpool_limits
 
 from fedpace.deployment.sources import open_history
-from fedpace.errors import CorruptionError, FedpaceError
+from fedpace.errors import CorruptionError, FedpaceError, UnavailableError
+from fedpace.history.export import is_export
+from fedpace.history.export_contents import (
+    check_current_models,
+    check_export,
+    read_importable_state,
+)
 from fedpace.history.reader import History, HistorySource
 from fedpace.history.verification import VerificationReport, find_replay_start, verify_range
 from fedpace.ledger.records import Seal
@@ -43,16 +49,25 @@ async def verify_in_parallel(
     `on_progress` receives the version up to which all is verified, and the last version.
     """
     configure_allocator()
-    async with open_history(directory) as source:
+
+    async def verify_retained_history(source: HistorySource) -> VerificationReport:
         while True:
             try:
                 return await _verify_source(
                     directory, source, from_version, process_count, on_progress
                 )
-            except CorruptionError:
+            except (CorruptionError, UnavailableError):
                 if (remainder := await source.follow_pruning()) is None:
                     raise
                 source = remainder
+
+    async with open_history(directory) as source:
+        report = await source.retry_after_pruning(verify_retained_history)
+        if is_export(directory):  # An import also reads extents that no replay needs.
+            state = await read_importable_state(source)
+            await check_current_models(source, [state.inference.extent])
+            await check_export(source, state, allow_missing=from_version > 0)
+        return report
 
 
 async def _verify_source(

@@ -12,15 +12,23 @@ from fedpace.deployment.credentials import merge_token_states
 from fedpace.deployment.installation import create_installation
 from fedpace.deployment.layout import Layout
 from fedpace.deployment.links import list_linked_directories
-from fedpace.errors import InputError, InvariantError
+from fedpace.errors import CorruptionError, InputError, InvariantError
 from fedpace.history.export import FILES_DIRECTORY_NAME, open_export
-from fedpace.history.export_contents import check_export, read_importable_state
+from fedpace.history.export_contents import (
+    check_current_models,
+    check_export,
+    describe_extent_counts,
+    read_importable_state,
+)
+from fedpace.history.reader import HistorySource
+from fedpace.history.salvage import find_served_weights
 from fedpace.ledger.machine import apply_record
 from fedpace.ledger.records import (
     FORMAT_VERSION,
     Record,
     RestoreRecord,
     SettingsRecord,
+    StoredWeights,
     encode_value,
 )
 from fedpace.ledger.state import LedgerState, Metadata
@@ -53,8 +61,27 @@ def import_installation(
             f"the export is from a cluster of {len(state.members)} nodes; pass --hosts, "
             "or --nodes 1 for an embedded node, which does not survive the loss of its disk"
         )
-    has_policy_state = asyncio.run(check_export(source, state, allow_missing=allow_missing))
-    records, notices = list(source.history.records), []
+    fallback = asyncio.run(_check_models(source, state, keep_version, allow_missing))
+    has_policy_state, missing_extents, start_seal = asyncio.run(
+        check_export(source, state, allow_missing=allow_missing)
+    )
+    records, notices, replay_start = list(source.history.records), [], None
+    if missing_extents:
+        notices.append(f"Missing extents: {describe_extent_counts(missing_extents)}.")
+    if fallback is not None:
+        notices.append(
+            f"The export lacks the served version {state.inference_version}, so version "
+            f"{next_version} has the weights of version {fallback[0]}."
+        )
+    if start_seal is None:
+        cause = "has a damaged ledger" if source.history.has_payloads else "has no payloads"
+        notices.append(f"The export {cause}, so earlier versions count as pruned.")
+    elif start_seal.sequence > state.metadata.pruned_sequence:
+        replay_start = start_seal.sequence, start_seal.version
+        notices.append(
+            f"The export is replayable from version {start_seal.version}, "
+            "so earlier versions count as pruned."
+        )
 
     def append_record(record: Record) -> None:
         if not apply_record(state, state.sequence + 1, record):
@@ -72,8 +99,6 @@ def import_installation(
             f"retention.prune_after_versions={retention.prune_after_versions}; "
             "set your own with `fedpace config set`."
         )
-    if not source.history.has_payloads:
-        notices.append("The export has no payloads, so earlier versions count as pruned.")
     if credentials_from is not None:
         notices += [
             f"If this replaces {credentials_from}, revocations no longer reach {path} until "
@@ -98,7 +123,9 @@ def import_installation(
                 next_version,
                 has_new_credentials=credentials_from is None,
                 keeps_policy_state=has_policy_state,
-                prunes_history=not source.history.has_payloads,
+                prunes_history=start_seal is None,
+                replay_start=replay_start,
+                fallback=fallback,
             )
         )
         first_directory = created.seed_directories[0]
@@ -110,6 +137,23 @@ def import_installation(
 
         asyncio.run(write_state())
     return notices
+
+
+async def _check_models(
+    source: HistorySource, state: LedgerState, keep_version: bool, allow_missing: bool
+) -> tuple[int, StoredWeights] | None:
+    """Raise if the import has no model to continue from. Return `RestoreRecord.fallback`."""
+    models = [state.inference]
+    if keep_version:
+        entry = state.get_current_entry()
+        models += [entry.training, entry.inference, *state.list_live_inference().values()]
+    try:
+        await check_current_models(source, [weights.extent for weights in models])
+    except CorruptionError:
+        if allow_missing and not keep_version and (fallback := await find_served_weights(source)):
+            return fallback
+        raise
+    return None
 
 
 def _build_archive_removal(metadata: Metadata) -> SettingsRecord:

@@ -3,9 +3,11 @@
 history         the encoded History, then its SHA-256; written last, so it marks a whole export
 files/          every extent that the history refers to, at its own offset in a sparse file
 *.jsonl         versions, updates and records as JSON lines, for people and other programs
+missing.jsonl   the extents that had no intact copy, if there were any
 """
 
 import asyncio
+import shutil
 from collections.abc import Callable, Iterable, Sequence
 from contextlib import ExitStack
 from pathlib import Path
@@ -13,16 +15,22 @@ from typing import BinaryIO
 
 import msgspec
 
-from fedpace.errors import CorruptionError, InputError
+from fedpace.errors import CorruptionError, InputError, UnavailableError
 from fedpace.extents.local import LocalFiles
-from fedpace.history.export_contents import iterate_exported_extents, read_in_groups
+from fedpace.history.export_contents import (
+    describe_extent_counts,
+    iterate_exported_extents,
+    read_in_groups,
+)
 from fedpace.history.lineage import trace_lineage
-from fedpace.history.reader import History, HistorySource
+from fedpace.history.reader import History, HistoryPrunedError, HistorySource, read_sealed_state
+from fedpace.history.salvage import find_replayable_seal
 from fedpace.ledger.records import Extent, decode_value, encode_value
 from fedpace.model.encoding import compute_digest
 from fedpace.runtime.durability import sync_path
 
 FILES_DIRECTORY_NAME = "files"
+MISSING_FILE_NAME = "missing.jsonl"
 _HISTORY_FILE_NAME = "history"
 _DIGEST_BYTES = 32
 
@@ -33,6 +41,8 @@ class ExportReport(msgspec.Struct):
     byte_count: int = 0
     # Extents without an intact copy. The export can be imported, but not all of it verified.
     missing_extent_count: int = 0
+    # What the export lacks, in words. Empty if it is complete.
+    losses: list[str] = []
 
 
 def is_export(directory: Path) -> bool:
@@ -68,19 +78,32 @@ async def write_export(
     """Without payloads, only the pending ones and the current models are copied."""
     if directory.exists() and any(directory.iterdir()):
         raise InputError(f"{directory} is not empty; an export never overwrites data")
+
+    async def write_source(current_source: HistorySource) -> ExportReport:
+        try:
+            return await _write_files(current_source, directory, on_progress, has_payloads)
+        except HistoryPrunedError:
+            shutil.rmtree(directory / FILES_DIRECTORY_NAME)
+            raise
+
+    return await source.retry_after_pruning(write_source)
+
+
+async def _write_files(
+    source: HistorySource,
+    directory: Path,
+    on_progress: Callable[[ExportReport], None] | None,
+    has_payloads: bool,
+) -> ExportReport:
     history = msgspec.structs.replace(
         source.history, has_payloads=has_payloads and source.history.has_payloads
     )
     source, report = source._replace(history=history), ExportReport()
     copier = _Copier(source, LocalFiles(directory / FILES_DIRECTORY_NAME))
-    if history.policy_state is not None:
-        # First, because the source deletes it soon after the next version. Without it, the policy
-        # of an imported installation initializes its state; nothing else needs it.
-        await copier.copy_extents([history.policy_state])
-        history = msgspec.structs.replace(
-            history, policy_state=None if copier.missing_extents else history.policy_state
-        )
-        copier.missing_extents.clear()
+    # First, because the source deletes it soon after the next version. Without it, the policy of
+    # an imported installation initializes its state; nothing else needs it.
+    if history.policy_state and not await copier.copy_policy_state(history.policy_state):
+        history = msgspec.structs.replace(history, policy_state=None)
 
     def report_progress(version: int) -> None:
         report.version = version
@@ -107,6 +130,11 @@ async def write_export(
             report.update_count += len(step.updates)
     report.version, report.byte_count = history.version, copier.byte_count
     report.missing_extent_count = len(copier.missing_extents)
+    report.losses = copier.describe_losses()
+    if copier.missing_extents:
+        extents = sorted(copier.missing_extents, key=lambda item: (item.file_name, item.offset))
+        with _create_private_file(directory / MISSING_FILE_NAME) as missing_file:
+            missing_file.write(encoder.encode_lines(extents))
     content = encode_value(
         msgspec.structs.replace(history, missing_extent_count=report.missing_extent_count)
     )
@@ -128,6 +156,26 @@ class _Copier:
         self._source, self._files = source, files
         self.byte_count = 0
         self.missing_extents: set[Extent] = set()
+        self._ledger_losses: list[str] = []
+
+    def describe_losses(self) -> list[str]:
+        if not self.missing_extents:
+            return self._ledger_losses
+        count, counts = len(self.missing_extents), describe_extent_counts(self.missing_extents)
+        loss = f"{count} extents have no intact copy ({counts}); {MISSING_FILE_NAME} lists them"
+        return [*self._ledger_losses, loss]
+
+    async def copy_policy_state(self, extent: Extent) -> bool:
+        """Return False if it is lost or superseded."""
+        try:
+            await self.copy_extents([extent])
+        except UnavailableError:
+            # While a holder is down, the other nodes cannot confirm that the extent is deleted.
+            read_history = self._source.read_current_history
+            if read_history is not None and (await read_history()).policy_state != extent:
+                return False
+            await self.copy_extents([extent])
+        return extent not in self.missing_extents
 
     async def copy_history(self, on_progress: Callable[[int], None]) -> int:
         """Return the `pruned_sequence` from which the copy is complete, apart from true losses."""
@@ -143,11 +191,27 @@ class _Copier:
                         on_progress(version)
                     is_copied = True
                 if not self.missing_extents or (remainder := await source.follow_pruning()) is None:
+                    await self._check_first_snapshot(source)
                     return source.history.pruned_sequence
-            except CorruptionError:
+            except CorruptionError as error:
+                remainder = await source.follow_pruning() or await self._skip_damage(source, error)
+            except UnavailableError:  # Also a deleted extent, while one of its holders is down.
                 if (remainder := await source.follow_pruning()) is None:
                     raise
             source = remainder
+
+    async def _check_first_snapshot(self, source: HistorySource) -> None:
+        if self.missing_extents:
+            copy = open_files(source.history, self._files.directory)
+            await read_sealed_state(copy.read_extent, await copy.find_start_seal())
+
+    async def _skip_damage(self, source: HistorySource, error: CorruptionError) -> HistorySource:
+        """Return the history after a damaged part of the ledger, or raise `error`."""
+        seal = await find_replayable_seal(source)
+        if seal is None or seal.sequence <= source.history.pruned_sequence:
+            raise error
+        self._ledger_losses = [f"replay can only start at version={seal.version}: {error}"]
+        return source.skip_to_sequence(seal.sequence)
 
     async def _forget_pruned_extents(self, source: HistorySource) -> None:
         still_needed: set[Extent] = set()

@@ -1,7 +1,10 @@
 """Which extents an export holds, and the check that it still has them."""
 
 import asyncio
+from collections import Counter
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator
+from contextlib import suppress
+from typing import NamedTuple
 
 from fedpace.errors import CorruptionError
 from fedpace.extents.local import describe_extent
@@ -10,13 +13,16 @@ from fedpace.history.reader import (
     decode_records,
     group_extents,
     read_sealed_records,
+    read_sealed_state,
 )
 from fedpace.history.retention import (
     exclude_policy_states,
     iterate_history_extents,
     list_live_extents,
 )
-from fedpace.ledger.records import Extent, Record
+from fedpace.history.salvage import find_replayable_seal
+from fedpace.history.seal_index import SealIndex, read_page
+from fedpace.ledger.records import Extent, Record, Seal, SealEntry
 from fedpace.ledger.seal_pages import list_kept_extents
 from fedpace.ledger.snapshot import decode_snapshot_metadata
 from fedpace.ledger.state import LedgerState, Metadata
@@ -37,7 +43,14 @@ async def iterate_exported_extents(
     else:
         metadata = (await source.read_final_state()).metadata
     yield start_seal.version, _list_required_extents(metadata)
-    async for entry in source.open_seal_index().iterate_entries(lambda _: True):
+
+    async def read_intact_page(extent: Extent) -> list[SealEntry]:
+        """A damaged page has been yielded already, so the caller counts it as missing."""
+        with suppress(CorruptionError):
+            return await read_page(source.read_extent, extent)
+        return []
+
+    async for entry in SealIndex(history.seals, read_intact_page).iterate_entries(lambda _: True):
         yield start_seal.version, list_kept_extents(entry, start_seal.sequence)
     if history.has_payloads:
         async for seal in source.open_seal_index().iterate_seals_after(start_seal.sequence):
@@ -65,7 +78,13 @@ async def read_in_groups(
             if consume_copies is not None:
                 await consume_copies(copies)
 
-    await asyncio.gather(*(read_remaining_groups() for _ in range(_MAX_CONCURRENT_GROUPS)))
+    tasks = [asyncio.create_task(read_remaining_groups()) for _ in range(_MAX_CONCURRENT_GROUPS)]
+    try:
+        await asyncio.gather(*tasks)
+    finally:  # The caller may continue after an error.
+        for task in tasks:
+            task.cancel()
+        await asyncio.gather(*tasks, return_exceptions=True)
     return missing_extents
 
 
@@ -76,32 +95,68 @@ async def read_importable_state(export: HistorySource) -> LedgerState:
         raise CorruptionError(f"the export's ledger is damaged: {error}; {_ADVICE}") from error
 
 
-async def check_export(export: HistorySource, state: LedgerState, *, allow_missing: bool) -> bool:
-    """Read the whole export, whose final state is `state`. Return whether it has a policy state.
+class ExportCheck(NamedTuple):
+    has_policy_state: bool
+    missing_extents: set[Extent]
+    # Where replay can start. None if it cannot: the export has no payloads, or is too damaged.
+    start_seal: Seal | None
 
-    It is refused if it lacks the current models. Without `allow_missing`, it is also refused if it
-    has lost anything since it was written.
+
+async def check_export(
+    export: HistorySource, state: LedgerState, *, allow_missing: bool
+) -> ExportCheck:
+    """Read the whole export, whose final state is `state`.
+
+    Without `allow_missing`, it is refused if it has lost anything since it was written.
     """
-    history, metadata = export.history, state.metadata
-    model_extents = set(_list_required_extents(metadata)).difference(metadata.segments.values())
-    if missing := await read_in_groups(export, model_extents):
-        raise CorruptionError(
-            f"the export lacks the current model: {_describe_first(missing)}; {_ADVICE}"
-        )
+    history = export.history
     policy_states = [history.policy_state] if history.policy_state else []
-    missing = await read_in_groups(export, policy_states)
-    has_policy_state = bool(policy_states) and not missing
-    if allow_missing:
-        return has_policy_state
-    async for _, extents in iterate_exported_extents(export):
-        missing |= await read_in_groups(export, extents)
-    if len(missing) > history.missing_extent_count:
-        raise CorruptionError(
-            f"the export has lost {len(missing) - history.missing_extent_count} extents since it "
-            f"was written: {_describe_first(missing)}; {_ADVICE}. If this is the only copy, "
-            "--allow-missing imports the rest"
+    missing = await read_in_groups(
+        export, [*policy_states, *_list_required_extents(state.metadata)]
+    )
+
+    async def read_all_extents(source: HistorySource) -> None:
+        async for _, extents in iterate_exported_extents(source):
+            missing.update(await read_in_groups(source, extents))
+
+    start_seal: Seal | None
+    try:
+        start_seal = await export.find_start_seal()
+        await read_sealed_state(export.read_extent, start_seal)
+        await read_all_extents(export)
+    except CorruptionError as error:
+        if not allow_missing:
+            raise _create_loss_error(f"part of its ledger since it was written: {error}") from error
+        if (start_seal := await find_replayable_seal(export)) is not None:
+            await read_all_extents(export.skip_to_sequence(start_seal.sequence))
+    if not allow_missing and (lost_count := len(missing) - history.missing_extent_count) > 0:
+        raise _create_loss_error(
+            f"{lost_count} extents since it was written: {_describe_first(missing)}"
         )
-    return has_policy_state
+    has_policy_state = bool(policy_states) and missing.isdisjoint(policy_states)
+    return ExportCheck(has_policy_state, missing, start_seal if history.has_payloads else None)
+
+
+async def check_current_models(export: HistorySource, extents: Iterable[Extent]) -> None:
+    if missing := await read_in_groups(export, extents):
+        raise CorruptionError(
+            f"the export lacks the current model: {_describe_first(missing)}; {_ADVICE}. If this "
+            "is the only copy, --allow-missing with --next-version continues from the last served "
+            "model that is intact, if there is one"
+        )
+
+
+def describe_extent_counts(extents: Iterable[Extent]) -> str:
+    """Return text such as `2 model, 1 payload`."""
+    counts = Counter(extent.file_name.partition("-")[0] for extent in extents)
+    return ", ".join(f"{count:,} {kind}" for kind, count in sorted(counts.items()))
+
+
+def _create_loss_error(loss: str) -> CorruptionError:
+    return CorruptionError(
+        f"the export has lost {loss}; {_ADVICE}. If this is the only copy, "
+        "`fedpace import --allow-missing` imports the rest"
+    )
 
 
 def _describe_first(extents: set[Extent]) -> str:

@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator, Sequence
+from contextlib import suppress
 from typing import NamedTuple, Protocol, TypeVar
 
 import msgspec
@@ -25,6 +26,7 @@ from fedpace.ledger.state import LedgerState
 
 MAX_GROUP_SIZE = 256
 _GROUP_BYTES = 8 << 20
+_MAX_PRUNING_RETRY_COUNT = 3
 
 _Item = TypeVar("_Item")
 
@@ -87,6 +89,10 @@ class History(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         return seal
 
 
+class HistoryPrunedError(UnavailableError):
+    """Pruning has passed the last seal of a history that was fetched earlier."""
+
+
 class HistorySource(NamedTuple):
     """A history and access to its extents: a running installation, a directory or an export."""
 
@@ -95,6 +101,7 @@ class HistorySource(NamedTuple):
     read_extents: Callable[[Sequence[Extent]], Awaitable[Sequence[bytes | memoryview | None]]]
     # Only a running installation has one. It returns the current `pruned_sequence`.
     read_pruned_sequence: Callable[[], Awaitable[int]] | None = None
+    read_current_history: Callable[[], Awaitable[History]] | None = None  # Likewise.
 
     async def follow_pruning(self) -> "HistorySource | None":
         """Return the part of the history that is left, or None if no more has been pruned."""
@@ -104,11 +111,28 @@ class HistorySource(NamedTuple):
         if (sequence := await self.read_pruned_sequence()) <= history.pruned_sequence:
             return None
         if sequence > history.seals[-1].sequence:
-            raise UnavailableError(
+            raise HistoryPrunedError(
                 f"retention deleted the history through version={history.version} while it was "
                 "being read; keep more of it, or repeat the command while uploads are paused"
             )
-        return self._replace(history=msgspec.structs.replace(history, pruned_sequence=sequence))
+        return self.skip_to_sequence(sequence)
+
+    def skip_to_sequence(self, sequence: int) -> "HistorySource":
+        """Return the part of the history from the seal at `sequence` on."""
+        history = msgspec.structs.replace(self.history, pruned_sequence=sequence)
+        return self._replace(history=history)
+
+    async def retry_after_pruning(
+        self, read_source: Callable[["HistorySource"], Awaitable[_Item]]
+    ) -> _Item:
+        """Call `read_source`, and again with the current history after a HistoryPrunedError."""
+        source = self
+        if self.read_current_history is not None:
+            for _ in range(_MAX_PRUNING_RETRY_COUNT):
+                with suppress(HistoryPrunedError):
+                    return await read_source(source)
+                source = source._replace(history=await self.read_current_history())
+        return await read_source(source)
 
     async def read_extent(self, extent: Extent) -> bytes | memoryview:
         return require_content(extent, (await self.read_extents([extent]))[0])
@@ -135,10 +159,23 @@ class HistorySource(NamedTuple):
             yield item
 
     async def read_final_state(self) -> LedgerState:
-        state = await read_sealed_state(self.read_extent, get_last_seal(self.history.seals))
+        state = await self._read_last_intact_snapshot()
         async for sequence, record in self.read_records(state):
             replay_record(state, sequence, record)
         return state
+
+    async def _read_last_intact_snapshot(self) -> LedgerState:
+        last_seal = get_last_seal(self.history.seals)
+        try:
+            return await read_sealed_state(self.read_extent, last_seal)
+        except CorruptionError:
+            async for seal in self.open_seal_index().iterate_seals(
+                lambda entry: entry.sequence >= self.history.pruned_sequence, is_newest_first=True
+            ):
+                if seal != last_seal:
+                    with suppress(CorruptionError):
+                        return await read_sealed_state(self.read_extent, seal)
+            raise
 
 
 def replay_record(state: LedgerState, sequence: int, record: Record) -> None:

@@ -218,10 +218,11 @@ def _apply_restore(state: LedgerState, record: records.RestoreRecord) -> None:
             restored_version=metadata.version,
         )
         if metadata.format_version >= 2:
-            entry = msgspec.structs.replace(
-                entry, inference=metadata.inference, restored_version=metadata.inference_version
-            )
+            version, weights = record.fallback or (metadata.inference_version, metadata.inference)
+            entry = msgspec.structs.replace(entry, inference=weights, restored_version=version)
         _restart_from_version(state, entry, keeps_policy_state=record.keeps_policy_state)
+    if record.replay_start is not None:
+        metadata.pruned_sequence, metadata.pruned_version = record.replay_start
     if record.prunes_history:
         metadata.pruned_sequence, metadata.pruned_version = metadata.sequence, metadata.version
 

@@ -460,6 +460,10 @@ class RestoreRecord(_Record, frozen=True, tag="restore"):
     has_new_credentials: bool = False
     keeps_policy_state: bool = False  # Whether the republished version inherits it.
     prunes_history: bool = False  # Replay then starts at the import's seal, which this record ends.
+    # The sequence and version of the export's first replayable seal, if it lacks earlier history.
+    replay_start: tuple[int, int] | None = None
+    # An earlier version and its inference weights, which replace served weights that are lost.
+    fallback: tuple[int, StoredWeights] | None = None
 
 
 Record = (

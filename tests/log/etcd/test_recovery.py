@@ -56,3 +56,16 @@ async def test_foreign_key_is_refused_but_does_not_prevent_recovery(cluster: Etc
     cluster.kill_nodes(*NAMES)
     async with open_offline_log(cluster.directories["node1"], voter, cluster.tls) as log:
         cluster.verify_records(await read_records(log, 0, await log.read_head()))
+
+
+async def test_voter_that_was_rejoining_yields_the_log_that_it_moved_aside(cluster: EtcdCluster):
+    cluster.kill_nodes("node2")  # So that node1 has every record.
+    await cluster.append_records(5)
+    cluster.start_nodes("node2")
+    await cluster.wait_until_running()
+    cluster.kill_nodes("node1")
+    await cluster.crash_at_failpoint("node1", "gate.after_move_aside")
+    cluster.kill_nodes("node2", "node3")
+    voter = cluster.voters["node1"]
+    async with open_offline_log(cluster.directories["node1"], voter, cluster.tls) as log:
+        cluster.verify_records(await read_records(log, 0, await log.read_head()))

@@ -20,9 +20,9 @@ _SNAPSHOT_NAME = re.compile(r"[0-9a-f]{16}-([0-9a-f]{16})\.snap")
 
 
 class MemberDirectory:
-    def __init__(self, root: Path) -> None:
+    def __init__(self, root: Path, data_name: str = "current") -> None:
         self.root = root.resolve()
-        self.data_directory = self.root / "current"
+        self.data_directory = self.root / data_name
         self.wal_directory = self.data_directory / "member" / "wal"
         self.snapshot_directory = self.data_directory / "member" / "snap"
         # Exists while the database may be one from the leader that has not been compared yet.
@@ -139,6 +139,11 @@ class MemberDirectory:
         self._delete_replaced_data(keep_count=_MAX_REPLACED_COUNT)
         self.data_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
         self.synchronize_entries()
+
+    def list_replaced_data(self) -> list["MemberDirectory"]:
+        """Return a directory for reading each set of data that was moved aside, newest first."""
+        numbers = self._list_replaced_numbers()
+        return [MemberDirectory(self.root, f"replaced-{number}") for number in numbers]
 
     def _read_free_bytes(self) -> int:
         existing = next(path for path in (self.root, *self.root.parents) if path.exists())

@@ -5,12 +5,14 @@ The result is as new as that disk, which may lack acknowledged records.
 
 import asyncio
 import contextlib
+import logging
 import tempfile
 from collections.abc import AsyncIterator
 from pathlib import Path
 
 from fedpace.errors import CorruptionError, UnavailableError
 from fedpace.ledger.records import Member
+from fedpace.log.etcd import wal
 from fedpace.log.etcd.directory import MemberDirectory
 from fedpace.log.etcd.log import EtcdLog
 from fedpace.log.etcd.private_copy import start_private_copy
@@ -20,19 +22,50 @@ from fedpace.transport.tls import TlsFiles
 
 _START_TIMEOUT_SECONDS = 300.0
 
+_logger = logging.getLogger(__name__)
+
 
 @contextlib.asynccontextmanager
 async def open_offline_log(
     etcd_directory: Path, member: Member, tls: TlsFiles
 ) -> AsyncIterator[LedgerLog]:
-    """Serve a temporary copy of `etcd_directory` from a private cluster of one member."""
+    """Open the newest readable log. While a voter rejoins, that is the one it has moved aside."""
+    current = MemberDirectory(etcd_directory)
+    positions = {
+        source: state.position
+        for source in (current, *current.list_replaced_data())
+        if (state := wal.read_wal_state(source.wal_directory)) is not None
+    }
+    sources = sorted(positions, key=positions.__getitem__, reverse=True) or [current]
+    async with contextlib.AsyncExitStack() as stack:
+        for source in sources:
+            try:
+                log = await stack.enter_async_context(_open_copy(source, member, tls))
+                break
+            except (CorruptionError, UnavailableError) as error:
+                if source is sources[-1]:
+                    raise
+                _logger.warning("warning: skipping %s: %s", source.data_directory, error)
+        if source is not current:
+            _logger.warning(
+                "warning: reading %s, which ends at an earlier stop of this node",
+                source.data_directory,
+            )
+        yield log
+
+
+@contextlib.asynccontextmanager
+async def _open_copy(
+    source: MemberDirectory, member: Member, tls: TlsFiles
+) -> AsyncIterator[LedgerLog]:
+    """Serve a temporary copy of `source` from a private cluster of one member."""
     with tempfile.TemporaryDirectory(prefix="fedpace-etcd-") as temporary_path:
-        source, target = MemberDirectory(etcd_directory), MemberDirectory(Path(temporary_path))
+        target = MemberDirectory(Path(temporary_path))
         async with start_private_copy(source, target, member, tls) as (process, voter):
             # A write of a foreign key stops a cluster, but must not prevent its recovery.
             log = EtcdLog([voter], voter.name, tls, verifies_numbering=False)
             try:
-                await _wait_until_readable(log, process, etcd_directory)
+                await _wait_until_readable(log, process, source.data_directory)
                 yield log
             finally:
                 await log.close()

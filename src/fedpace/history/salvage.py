@@ -1,0 +1,45 @@
+"""Finds what is still usable in a history that has lost extents."""
+
+from contextlib import suppress
+
+from fedpace.errors import CorruptionError
+from fedpace.history.device_names import read_device_ids
+from fedpace.history.reader import HistorySource, read_sealed_state, replay_record
+from fedpace.ledger.records import Seal, StoredWeights
+
+
+async def find_replayable_seal(source: HistorySource) -> Seal | None:
+    """Return the oldest unpruned seal whose snapshot and later records are all intact."""
+    seals, pruned_sequence = [], source.history.pruned_sequence
+    with suppress(CorruptionError):
+        async for seal in source.open_seal_index().iterate_seals(
+            lambda entry: entry.sequence >= pruned_sequence, is_newest_first=True
+        ):
+            seals.append(seal)
+            await source.read_extent(seal.records)
+    for seal in reversed(seals):
+        with suppress(CorruptionError):
+            state = await read_sealed_state(source.read_extent, seal)
+            await read_device_ids(source, state.metadata.segments)
+            return seal
+    return None
+
+
+async def find_served_weights(source: HistorySource) -> tuple[int, StoredWeights] | None:
+    """Return the last version that was served, is intact and was not undone, with its weights."""
+    if (seal := await find_replayable_seal(source)) is None:
+        return None
+    state = await read_sealed_state(source.read_extent, seal)
+    served = {state.inference_version: state.inference}
+    async for sequence, record in source.read_records(state):
+        previous_version = state.version
+        replay_record(state, sequence, record)
+        restored_version = state.get_current_entry().restored_version
+        if state.version != previous_version and restored_version is not None:
+            served = {key: value for key, value in served.items() if key <= restored_version}
+        served[state.inference_version] = state.inference
+    for version, weights in reversed(served.items()):
+        with suppress(CorruptionError):
+            await source.read_extent(weights.extent)
+            return version, weights
+    return None
