@@ -100,5 +100,5 @@ def test_state_is_logarithmic_in_bound():
     driver, generator = create_driver([(1000,)], max_staleness=256), np.random.default_rng(1)
     for _ in range(600):
         driver.apply_updates(generator.normal(size=(1, 1000)))
-    # Two snapshots per octave of age, and ten other vectors.
-    assert sum(array.size for array in driver.state.values()) < (2 * 8 + 10 + 1) * 1000
+    # Two snapshots per octave of age, ten other vectors, and six for the serving windows.
+    assert sum(array.size for array in driver.state.values()) < (2 * 8 + 10 + 6 + 1) * 1000

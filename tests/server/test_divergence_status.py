@@ -1,4 +1,4 @@
-"""The operator must learn that the default policy holds the model."""
+"""The operator must learn that the default policy of release 0.2.0 holds the model."""
 
 import numpy as np
 
@@ -7,7 +7,7 @@ from tests.support.installations import run_fedpace
 from tests.support.traffic import get_status, upload_and_resolve
 
 MODEL = ModelSchema((TensorSpec("weight", (16,)),)), np.arange(16, dtype=np.float32)
-SETTINGS = ["minimum_interval_seconds=0", "maximum_interval_seconds=0.01"]
+SETTINGS = ["minimum_interval_seconds=0", "maximum_interval_seconds=0.01", "policy.name=fedpace-2"]
 
 
 def test_status_reports_diverging_jobs_until_guard_is_off(start_cluster):

@@ -35,7 +35,6 @@ class HoldReason(IntEnum):
     AWAITING_REPORTS = 1  # Slow devices have not had time to report on newer weights.
     INCONCLUSIVE = 2  # The reports do not rule out that newer weights are worse.
     WORSE = 3  # The reports show that newer weights are worse.
-    DIVERGING = 4  # Local training diverges, and the devices report no loss.
 
 
 class Pace(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -53,7 +52,7 @@ class Pace(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     job_rate_per_second: float = 0.0  # The jobs that the whole fleet should start. 0: unlimited.
     deadline_seconds: float = 0.0  # How long a device should train. 0: its whole job.
     hold_reason: int = 0  # A HoldReason.
-    held_seconds: float = 0.0  # The training time for which `hold_reason` has applied.
+    held_seconds: float = 0.0  # The training time since the inference weights last changed.
 
 
 @dataclass(frozen=True)

@@ -16,6 +16,8 @@ from tests.support.core import MemoryCoordinator
 
 HOUR = 3600.0
 PLAIN_FEDBUFF = Settings(policy=PolicySpec("fedbuff"))
+# Serves the average of every version, so that the speed of training can be measured exactly.
+UNGUARDED = Settings(policy=PolicySpec(options={"divergence_guard": False}))
 
 
 def create_cohort(name="all", interval_seconds=900.0, **fields):

@@ -6,7 +6,12 @@ import numpy as np
 import pytest
 
 from fedpace.policy.interface import PolicySpec
-from tests.policy.properties.fleets import PLAIN_FEDBUFF, ControlledFleet, find_crossing_index
+from tests.policy.properties.fleets import (
+    PLAIN_FEDBUFF,
+    UNGUARDED,
+    ControlledFleet,
+    find_crossing_index,
+)
 from tests.policy.properties.quadratic_task import QuadraticTask
 
 for_each_seed = pytest.mark.parametrize(("seed", "reporting"), [(0, "loss"), (1, "nothing")])
@@ -26,14 +31,17 @@ def create_task(seed, reporting):
 
 
 @cache
-def run_uninterrupted(seed, reporting):
-    return ControlledFleet(create_task(seed, reporting)).run_ticks(500)
+def run_uninterrupted(seed, reporting, is_guarded):
+    return ControlledFleet(
+        create_task(seed, reporting), None if is_guarded else UNGUARDED
+    ).run_ticks(500)
 
 
-def start_interrupted_run(seed, reporting):
+def start_interrupted_run(seed, reporting, is_guarded=True):
     """Return a fleet in mid-training, and the next losses of an identical, uninterrupted one."""
     task = create_task(seed, reporting)
-    fleet, expected = ControlledFleet(task), run_uninterrupted(seed, reporting)
+    fleet = ControlledFleet(task, None if is_guarded else UNGUARDED)
+    expected = run_uninterrupted(seed, reporting, is_guarded)
     start_loss = task.evaluate(task.start).loss
     # Interrupt once half of the progress is made, on a logarithmic scale.
     tick_count = find_crossing_index(expected, np.sqrt(start_loss * expected[-1])) + 1
@@ -58,14 +66,16 @@ def test_option_change_keeps_the_progress(seed, reporting):
 
 
 @for_each_seed
-def test_rollback_continues_from_the_served_weights(seed, reporting):
-    _, fleet, expected = start_interrupted_run(seed, reporting)
+@pytest.mark.parametrize("is_guarded", [False, True])
+def test_rollback_continues_from_the_served_weights(seed, reporting, is_guarded):
+    _, fleet, expected = start_interrupted_run(seed, reporting, is_guarded)
     entry, served = fleet.state.get_current_entry(), fleet.read_checkpoint().inference
     fleet.run_ticks(10)
     fleet.roll_back(entry)
     np.testing.assert_array_equal(fleet.read_checkpoint().training, served)
     # The running jobs are refused, and the served weights lag behind the training weights.
-    assert_progress_is_kept(fleet, expected, slack_tick_count=30)
+    # The guard also waits for a baseline of 60 reports, and for two windows of 32.
+    assert_progress_is_kept(fleet, expected, slack_tick_count=30 + 124 * is_guarded)
 
 
 @for_each_seed

@@ -5,6 +5,7 @@ import pytest
 
 from fedpace.model.schema import TensorSpec
 from tests.policy.properties.fleets import (
+    UNGUARDED,
     ControlledFleet,
     create_cohort,
     find_crossing_index,
@@ -16,7 +17,7 @@ _MAX_STATE_RATIO = 36
 
 
 # Each fleet is a device count and a check-in interval in seconds.
-@pytest.mark.parametrize(
+for_each_pair = pytest.mark.parametrize(
     ("seed", "reporting", "smaller", "larger"),
     [
         (0, "loss", (2000, 14400), (16000, 14400)),
@@ -25,6 +26,24 @@ _MAX_STATE_RATIO = 36
         (3, "validation", (40, 900), (120, 450)),
     ],
 )
+
+
+@for_each_pair
+def test_more_updates_do_not_delay_the_served_model(seed, reporting, smaller, larger):
+    task = QuadraticTask(seed, reporting, noise=0.3)
+    expected, actual = (
+        simulate_fleet(
+            task, seed, 2.5, device_count=count, cohorts=(create_cohort(interval_seconds=seconds),)
+        ).get_losses()
+        for count, seconds in (smaller, larger)
+    )
+    assert expected[-1] < 0.9 * expected[0]
+    target = expected[-1] + 0.02 * (expected[0] - expected[-1])
+    limit = 1.1 * find_crossing_index(expected, target) + 1
+    assert find_crossing_index(actual, target) <= min(limit, len(actual) - 1)
+
+
+@for_each_pair
 def test_more_updates_are_not_slower(seed, reporting, smaller, larger):
     task = QuadraticTask(seed, reporting, noise=0.3)
     expected, actual = (
@@ -35,6 +54,7 @@ def test_more_updates_are_not_slower(seed, reporting, smaller, larger):
             device_count=device_count,
             cohorts=(create_cohort(interval_seconds=interval_seconds),),
             evaluation_interval_seconds=60,
+            coordinator=UNGUARDED,
         ).get_losses()
         for device_count, interval_seconds in (smaller, larger)
     )

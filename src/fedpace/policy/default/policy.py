@@ -1,61 +1,116 @@
-"""`fedpace-3`: a preconditioned, delay-corrected step, and an average that is served."""
+"""`fedpace-3`: a preconditioned, delay-corrected step, whose results are served on evidence."""
 
 import math
-from dataclasses import replace
+from dataclasses import dataclass, replace
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
-from fedpace.model.arithmetic import Float64Array
+from fedpace.model.arithmetic import Float64Array, sum_values
 from fedpace.model.schema import Vector
 from fedpace.policy import scheduling
 from fedpace.policy.default import active_timing as timing
 from fedpace.policy.default import (
+    backlog,
     layout,
     optimizer,
-    policy_2,
     progress,
+    rate,
+    reports,
+    serving,
     signals,
     weighting,
 )
 from fedpace.policy.default.optimizer import OptimizerState, WeightedUpdates
 from fedpace.policy.default.options import PolicyOptions
-from fedpace.policy.default.policy_2 import GuardState
+from fedpace.policy.default.parts import load_part, store_part
 from fedpace.policy.history import sum_base_offsets
 from fedpace.policy.interface import PolicyState, StepContext, StepResult, UpdateBatch
 
-_TRAINED_KEY = "is_tensor_trained"
+# The baseline period moves the training weights by about this share of its mean update.
+_BASELINE_RATE = 0.1
+
+
+@dataclass(frozen=True)
+class _State:
+    optimizer: OptimizerState
+    is_tensor_trained: NDArray[np.bool_]
+    serving: serving.ServingState
+    reports: reports.ReportTable
+    backlog: backlog.BacklogState
+
+    @classmethod
+    def load(cls, state: PolicyState) -> "_State":
+        return cls(
+            OptimizerState.load(state),
+            state["is_tensor_trained"],
+            load_part(state, "serving", serving.ServingState),
+            load_part(state, "reports", reports.ReportTable),
+            load_part(state, "backlog", backlog.BacklogState),
+        )
+
+    def store(self) -> PolicyState:
+        return {
+            **self.optimizer.store(),
+            "is_tensor_trained": self.is_tensor_trained,
+            **store_part("serving", self.serving),
+            **store_part("reports", self.reports),
+            **store_part("backlog", self.backlog),
+        }
 
 
 class DefaultPolicy(PolicyOptions, frozen=True):
     def initialize_state(self, context: StepContext) -> PolicyState:
         is_trained = np.zeros(len(context.shapes), np.bool_)
-        saved = optimizer.initialize_optimizer(
-            context.parameters,
-            layout.create_layout(context.shapes, tuple(is_trained)),
-            is_untrained=self.untrained_start and context.version == 0,
+        # A later version has been trained, and large steps would set its training back.
+        has_full_rate = context.version == 0 and (self.divergence_guard or self.untrained_start)
+        saved = _State(
+            optimizer.initialize_optimizer(
+                context.parameters,
+                layout.create_layout(context.shapes, tuple(is_trained)),
+                is_untrained=has_full_rate,
+            ),
+            is_trained,
+            serving.initialize_serving(context),
+            reports.initialize_reports(),
+            backlog.initialize_backlog(),
         )
-        entries = saved.store() | {_TRAINED_KEY: is_trained} | timing.initialize_timing()
-        return entries | GuardState.create(context.parameters).store()
+        return saved.store() | timing.initialize_timing()
 
     def resume_state(self, state: PolicyState, context: StepContext) -> PolicyState:
-        saved = optimizer.resume_optimizer(OptimizerState.load(state), context.parameters)
+        saved = _State.load(state)
+        resumed = optimizer.resume_optimizer(saved.optimizer, context.parameters)
         # The rollback may have undone the only update of a frozen value.
-        is_updated = np.zeros_like(saved.model.is_updated)
-        saved = replace(saved, model=saved.model._replace(is_updated=is_updated))
-        entries = saved.store() | {_TRAINED_KEY: state[_TRAINED_KEY]} | timing.resume_timing(state)
-        return entries | GuardState.create(context.parameters).store()
+        model = resumed.model._replace(is_updated=np.zeros_like(resumed.model.is_updated))
+        saved = replace(
+            saved,
+            optimizer=replace(resumed, model=model),
+            serving=serving.resume_serving(saved.serving, context),
+            reports=reports.regroup_reports(saved.reports, {}),
+            backlog=backlog.initialize_backlog(),
+        )
+        return saved.store() | timing.resume_timing(state)
 
     def compute_weights(
         self, state: PolicyState, context: StepContext, batch: UpdateBatch
     ) -> Float64Array:
-        factors = _compute_weighting(OptimizerState.load(state), context, batch)
-        return signals.build_weight_rows(context, batch, factors)
+        saved = _State.load(state)
+        factors = _compute_weighting(saved, context, batch)
+        rows = signals.build_weight_rows(context, batch, factors)
+        rows[signals.MEAN] *= backlog.compute_multiplier(
+            saved.backlog, context, batch, factors, self.admitted_delay_seconds
+        )
+        has_loss = np.isfinite(batch.training_loss)
+        if has_loss.all() or not self._is_guarded(saved, context):
+            return rows
+        masks = serving.build_group_masks(saved.serving, context, batch) & ~has_loss
+        return np.vstack([rows, masks * weighting.compute_device_weights(factors, batch)])
 
     def compute_clipping(
         self, state: PolicyState, context: StepContext, batch: UpdateBatch
     ) -> Float64Array:
-        return _compute_weighting(OptimizerState.load(state), context, batch).clipping
+        return _compute_weighting(_State.load(state), context, batch).clipping
 
     def apply_step(
         self,
@@ -65,54 +120,147 @@ class DefaultPolicy(PolicyOptions, frozen=True):
         weights: Float64Array,
         sums: Vector,
     ) -> StepResult:
-        saved, guard = OptimizerState.load(state), GuardState.load(state)
+        saved = _State.load(state)
         factors = _compute_weighting(saved, context, batch)
-        # A stable job's norm grows with its sample count, which is no sign of divergence.
-        sizes = np.sqrt(np.maximum(batch.sample_count, 1) / batch.work_fraction)
-        scaled = replace(batch, norm=batch.norm / sizes)
-        saved = replace(saved, progress=progress.advance_progress(saved.progress, context, scaled))
-        parameters, share, was_trained = context.parameters, 0.0, state[_TRAINED_KEY]
-        is_trained = was_trained | layout.find_updated_tensors(context.shapes, sums[signals.MEAN])
-        if sums[signals.MEAN].any():
-            trained = layout.create_layout(context.shapes, tuple(is_trained))
-            if (is_trained != was_trained).any():
-                previous = layout.create_layout(context.shapes, tuple(was_trained))
-                saved = replace(
-                    saved, blocks=layout.transfer_blocks(saved.blocks, previous, trained)
-                )
-            offsets = sum_base_offsets(state, context, batch.staleness, weights[:2])
-            updates = WeightedUpdates(factors, weights, sums, offsets)
-            is_updated = saved.model.is_updated | (sums[signals.MEAN] != 0)
-            saved, step, has_drifted = optimizer.compute_step(
-                saved,
-                context,
-                updates,
-                trained,
-                weight_size=layout.compute_weight_size(saved.model.average[is_updated]),
-                learning_rate=self.learning_rate,
-            )
-            if has_drifted:
-                saved, guard = policy_2.restart_after_drift(saved, guard)
-            saved, parameters, share = optimizer.move_model(saved, context, updates, step)
-        saved, guard, parameters = policy_2.check_losses(saved, guard, batch, parameters)
-        is_held = self.divergence_guard and not context.is_validated
-        is_held = is_held and progress.is_diverging(saved.progress)
+        is_guarded = self._is_guarded(saved, context)
+        if len(saved.serving.training):
+            context = replace(context, parameters=saved.serving.training)
+        weights, group_weights = np.split(weights, [signals.ROW_COUNT])
+        sums, group_sums = np.split(sums, [signals.ROW_COUNT])
+        offsets = _sum_offsets(state, saved.serving, context, batch, weights[:2])
+        updates = WeightedUpdates(factors, weights, sums, offsets)
+        multiplier = backlog.compute_multiplier(
+            saved.backlog, context, batch, factors, self.admitted_delay_seconds
+        )
+        deferred, updates = backlog.advance_backlog(
+            saved.backlog, context, batch, updates, multiplier
+        )
+        saved = replace(saved, backlog=deferred)
+        saved, parameters, share = self._train_model(saved, context, batch, updates)
+
+        gate = serving.advance_clock(saved.serving, context, batch, self.admitted_delay_seconds)
+        if is_guarded:
+            masks = serving.build_group_masks(gate, context, batch)
+            table = reports.record_headers(saved.reports, batch, masks)
+            if len(group_weights):
+                table = reports.record_sums(table, group_weights, group_sums)
+            saved = replace(saved, serving=gate, reports=table)
+            saved, parameters = self._select_weights(saved, context, parameters)
+        else:
+            gate = serving.bypass_serving(gate, context, saved.optimizer.model.average)
+            saved = replace(saved, serving=gate, reports=reports.initialize_reports())
 
         mean = scheduling.Signals(weights[signals.MEAN], sums[signals.MEAN])
         entries, pace = timing.advance_timing(state, context, batch, mean, self)
-        pace = msgspec.structs.replace(pace, is_model_held=is_held)
-        entries |= replace(saved, weighting=factors.state).store() | guard.store()
-        entries |= optimizer.advance_snapshots(state, context) | {_TRAINED_KEY: is_trained}
-        if is_held:
-            return StepResult(entries, parameters, pace, guard.fallback, 0.0)
-        return StepResult(entries, parameters, pace, saved.model.average, share)
+        entries |= saved.store()
+        # The baseline's versions count as one base model. Their tiny steps would fit any curvature.
+        if not serving.is_baseline_period(saved.serving, context):
+            entries |= optimizer.advance_snapshots(state, context)
+        if not is_guarded:
+            return StepResult(entries, parameters, pace, saved.optimizer.model.average, share)
+        pace = msgspec.structs.replace(
+            pace,
+            hold_reason=int(saved.serving.hold_reason),
+            held_seconds=saved.serving.held_seconds,
+        )
+        served, statistics = np.split(saved.serving.served, [len(parameters)])
+        return StepResult(entries, parameters, pace, served, inference_statistics=statistics)
+
+    def _is_guarded(self, saved: _State, context: StepContext) -> bool:
+        """Return whether the policy itself must protect the served model."""
+        is_untrained = (
+            self.untrained_start
+            and not saved.serving.first_version
+            and saved.serving.age_seconds < self.admitted_delay_seconds
+        )
+        is_protected = context.is_validated or context.is_gated or context.has_hook
+        return self.divergence_guard and not (is_protected or is_untrained)
+
+    def _train_model(
+        self, saved: _State, context: StepContext, batch: UpdateBatch, updates: WeightedUpdates
+    ) -> tuple[_State, Vector, float]:
+        """Return the state, the training parameters, and their share of the average."""
+        state, mean_update = saved.optimizer, updates.sums[signals.MEAN]
+        state = replace(
+            state,
+            weighting=updates.factors.state,
+            progress=progress.advance_progress(state.progress, context, batch),
+        )
+        if not mean_update.any():
+            return replace(saved, optimizer=state), context.parameters, 0.0
+        was_trained = saved.is_tensor_trained
+        is_trained = was_trained | layout.find_updated_tensors(context.shapes, mean_update)
+        trained = layout.create_layout(context.shapes, tuple(is_trained))
+        if (is_trained != was_trained).any():
+            previous = layout.create_layout(context.shapes, tuple(was_trained))
+            state = replace(state, blocks=layout.transfer_blocks(state.blocks, previous, trained))
+        if self._is_guarded(saved, context) and serving.is_baseline_period(saved.serving, context):
+            mask = serving.build_group_masks(saved.serving, context, batch)[reports.REFERENCE]
+            period_share = min(1.0, np.count_nonzero(mask) / serving.BASELINE_REPORT_COUNT)
+            step = np.float32(_BASELINE_RATE * period_share) * mean_update
+        else:
+            is_updated = state.model.is_updated | (mean_update != 0)
+            state, step, has_drifted = optimizer.compute_step(
+                state,
+                context,
+                updates,
+                trained,
+                weight_size=layout.compute_weight_size(state.model.average[is_updated]),
+                learning_rate=self.learning_rate,
+            )
+            if has_drifted:
+                state = optimizer.restart_after_drift(state)
+        state, parameters, share = optimizer.move_model(state, context, updates, step)
+        return replace(saved, optimizer=state, is_tensor_trained=is_trained), parameters, share
+
+    def _select_weights(
+        self, saved: _State, context: StepContext, parameters: Vector
+    ) -> tuple[_State, Vector]:
+        """Return the state with the served weights, and the training parameters to publish."""
+        state = saved.optimizer
+        gate, table, verdict = serving.advance_windows(
+            saved.serving,
+            saved.reports,
+            context,
+            admitted_delay_seconds=self.admitted_delay_seconds,
+            averaging_window=rate.compute_averaging_window(
+                state.rate, state.weighting.mean_staleness
+            ),
+        )
+        if verdict and verdict.is_better:
+            state = replace(state, progress=state.progress._replace(has_improved=1.0))
+        elif verdict and verdict.is_training_damaged:
+            # Training returns to the served weights, with the small steps of a trained model.
+            parameters = gate.served[: len(parameters)]
+            state = optimizer.restore_model(state, parameters)
+            state = replace(
+                state, rate=rate.halve_rate(state.rate), progress=progress.initialize_progress()
+            )
+        gate, parameters = serving.select_training_weights(gate, context, parameters)
+        return replace(saved, optimizer=state, serving=gate, reports=table), parameters
 
 
 def _compute_weighting(
-    saved: OptimizerState, context: StepContext, batch: UpdateBatch
+    saved: _State, context: StepContext, batch: UpdateBatch
 ) -> weighting.Weighting:
     # Before the first step, any value may be trained.
-    is_updated = saved.model.is_updated
+    state, is_updated = saved.optimizer, saved.optimizer.model.is_updated
     values = context.parameters[is_updated] if is_updated.any() else context.parameters
     weight_norm = layout.compute_weight_size(values) * math.sqrt(len(values))
-    return weighting.compute_weighting(saved.weighting, batch, saved.rate.age, weight_norm)
+    return weighting.compute_weighting(state.weighting, batch, state.rate.age, weight_norm)
+
+
+def _sum_offsets(
+    state: PolicyState,
+    gate: serving.ServingState,
+    context: StepContext,
+    batch: UpdateBatch,
+    weights: Float64Array,
+) -> Vector:
+    """Return `sum_base_offsets`, given that the snapshots do not hold the probes' parameters."""
+    is_probe = serving.find_probe_updates(gate, context, batch)
+    offsets = sum_base_offsets(state, context, batch.staleness, weights * ~is_probe)
+    if not is_probe.any():
+        return offsets
+    totals = np.array(list(map(sum_values, weights * is_probe)), np.float32)
+    return offsets + totals[:, None] * (gate.probed - context.parameters)

@@ -24,16 +24,16 @@ _STORAGE_ORDER = (
 )
 
 
-class GuardState(NamedTuple):
+class _GuardState(NamedTuple):
     fallback: Vector  # Served while the model is held: the start's, or the last rollback's.
     reversal: reversal.ReversalState
 
     @classmethod
-    def create(cls, parameters: Vector) -> "GuardState":
+    def create(cls, parameters: Vector) -> "_GuardState":
         return cls(parameters, reversal.initialize_reversal(parameters))
 
     @classmethod
-    def load(cls, state: PolicyState) -> "GuardState":
+    def load(cls, state: PolicyState) -> "_GuardState":
         return cls(state[_FALLBACK_KEY], load_part(state, "reversal", reversal.ReversalState))
 
     def store(self) -> PolicyState:
@@ -49,13 +49,13 @@ class DefaultPolicy2(PolicyOptions, frozen=True):
         )
         return (
             saved.store()
-            | GuardState.create(context.parameters).store()
+            | _GuardState.create(context.parameters).store()
             | timing.initialize_timing()
         )
 
     def resume_state(self, state: PolicyState, context: StepContext) -> PolicyState:
         saved = optimizer.resume_optimizer(OptimizerState.load(state), context.parameters)
-        guard = GuardState.create(context.parameters)
+        guard = _GuardState.create(context.parameters)
         return saved.store() | guard.store() | timing.resume_timing(state)
 
     def compute_weights(
@@ -76,7 +76,7 @@ class DefaultPolicy2(PolicyOptions, frozen=True):
         weights: Float64Array,
         sums: Vector,
     ) -> StepResult:
-        saved, guard = OptimizerState.load(state), GuardState.load(state)
+        saved, guard = OptimizerState.load(state), _GuardState.load(state)
         factors = _compute_weighting(state, context, batch)
         saved = replace(saved, progress=progress.advance_progress(saved.progress, context, batch))
         parameters, share = context.parameters, 0.0
@@ -92,9 +92,9 @@ class DefaultPolicy2(PolicyOptions, frozen=True):
                 learning_rate=self.learning_rate,
             )
             if has_drifted:
-                saved, guard = restart_after_drift(saved, guard)
+                saved, guard = _restart_after_drift(saved, guard)
             saved, parameters, share = optimizer.move_model(saved, context, updates, step)
-        saved, guard, parameters = check_losses(saved, guard, batch, parameters)
+        saved, guard, parameters = _check_losses(saved, guard, batch, parameters)
         is_held = self.divergence_guard and not context.is_validated
         is_held = is_held and progress.is_diverging(saved.progress)
 
@@ -126,9 +126,9 @@ def _compute_weighting(
     return weighting.compute_weighting(saved, batch, age, compute_norm(context.parameters))
 
 
-def check_losses(
-    saved: OptimizerState, guard: GuardState, batch: UpdateBatch, parameters: Vector
-) -> tuple[OptimizerState, GuardState, Vector]:
+def _check_losses(
+    saved: OptimizerState, guard: _GuardState, batch: UpdateBatch, parameters: Vector
+) -> tuple[OptimizerState, _GuardState, Vector]:
     """Return the states and the training weights, after a reversal if the losses demand one."""
     is_current = weighting.compute_discount(batch, saved.rate.age) > 0.5
     state, verdict = reversal.advance_reversal(
@@ -141,13 +141,13 @@ def check_losses(
     if verdict is reversal.Verdict.REVERSE:
         return optimizer.restore_model(saved, state.best_average), guard, state.best_average
     if verdict is reversal.Verdict.DRIFT:
-        saved, guard = restart_after_drift(saved, guard)
+        saved, guard = _restart_after_drift(saved, guard)
     return saved, guard, parameters
 
 
-def restart_after_drift(
-    saved: OptimizerState, guard: GuardState
-) -> tuple[OptimizerState, GuardState]:
+def _restart_after_drift(
+    saved: OptimizerState, guard: _GuardState
+) -> tuple[OptimizerState, _GuardState]:
     if progress.is_diverging(saved.progress):
         return saved, guard  # The average may be damaged, and diverging jobs look like a trend.
-    return optimizer.restart_after_drift(saved), GuardState.create(saved.model.average)
+    return optimizer.restart_after_drift(saved), _GuardState.create(saved.model.average)

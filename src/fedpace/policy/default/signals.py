@@ -15,6 +15,7 @@ from fedpace.policy.interface import StepContext, UpdateBatch
 MEAN, STALE, SAMPLES = 0, 1, slice(2, None)
 
 _SAMPLE_COUNT = 4
+ROW_COUNT = 2 + _SAMPLE_COUNT
 _SAMPLE_CLIP_RATIO = 2.5  # Of the median norm.
 # In versions.
 _MOMENTUM_WINDOW, _CHANGE_WINDOW, _TREND_WINDOW = 2, 7, 20
@@ -44,7 +45,7 @@ def build_weight_rows(
     outer products then add up to the updates' second moment, in expectation.
     """
     weights, count = weighting.weights, len(batch.norm)
-    rows = np.zeros((2 + _SAMPLE_COUNT, count))
+    rows = np.zeros((ROW_COUNT, count))
     if not (total := sum_values(weights)):
         return rows
     stale_weights = weights * (1 + batch.staleness)

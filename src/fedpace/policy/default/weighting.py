@@ -51,6 +51,8 @@ class Weighting(NamedTuple):
     # The multiplier that limits each update to the usual size; 0 for an abnormal update.
     clipping: Float64Array
     state: WeightingState
+    size_ratio: float  # Of the version's total before its division, to the usual one.
+    reduction: float  # `weights` are divided by this for a very large or very old version.
 
 
 def initialize_weighting() -> WeightingState:
@@ -84,6 +86,7 @@ def compute_weighting(
     divisor *= burst_ratio * burst_ratio
     staleness = compute_dot(shares, batch.staleness) / total / burst_ratio
     counted_total = min(total, _MAX_TOTAL_RATIO * (state.usual_total or total))
+    usual_total = state.usual_total or total
     state = WeightingState(
         recent_norms,
         gaps,
@@ -92,13 +95,22 @@ def compute_weighting(
         count,
         max(state.device_count, int(batch.device_index.max()) + 1),
     )
-    return Weighting(shares * scaling * clipping / divisor, typical_norm, clipping, state)
+    weights = shares * scaling * clipping / divisor
+    return Weighting(
+        weights, typical_norm, clipping, state, total / usual_total, divisor / usual_total
+    )
 
 
 def compute_discount(batch: UpdateBatch, schedule_age: float) -> Float64Array:
     """An update from before the model's last large change describes another model."""
     ratios = (1 + batch.staleness) / (_RECENT_AGE_SHARE * (schedule_age + _AGE_OFFSET))
     return np.asarray(1 / (1 + ratios * ratios * ratios))
+
+
+def compute_device_weights(factors: Weighting, batch: UpdateBatch) -> Float64Array:
+    """Return weights without a discount, with which every device counts about equally."""
+    participation = _compute_participation(factors.state.gaps, batch)
+    return participation * participation * factors.clipping / np.sqrt(batch.work_fraction)
 
 
 def _compute_participation(gaps: Float64Array, batch: UpdateBatch) -> Float64Array:

@@ -12,6 +12,7 @@ from fedpace.ledger.validation.machine import is_gating
 from fedpace.ledger.validation.state import Estimate, TrialSummary
 from fedpace.protocol.admin_messages import Problem
 from fedpace.protocol.quality_status import DecisionReport
+from fedpace.server.monitoring.hold import explain_hold
 
 # As a multiple of `validation.maximum_interval_seconds`: a day by default.
 _SILENCE_RATIO = 4
@@ -38,7 +39,8 @@ def build_decision_report(summary: TrialSummary) -> DecisionReport:
 def explain_gate(state: LedgerState, summaries: Sequence[TrialSummary]) -> str:
     if not is_gating(state.metadata):
         is_off = state.settings.validation.mode == "off"
-        return "off" if is_off else "inactive, because no device validates"
+        mode = "off" if is_off else "inactive, because no device validates"
+        return "; ".join(filter(None, [mode, explain_hold(state.get_current_entry().pace)]))
     parts = [f"serves version {state.inference_version}"]
     if withheld := _list_withheld_trials(state, summaries):
         counts = Counter(

@@ -6,6 +6,7 @@ from fedpace.ledger.records import FORMAT_VERSION
 from fedpace.ledger.state import LedgerState
 from fedpace.protocol.admin_messages import Problem
 from fedpace.protocol.storage_status import StorageStatus
+from fedpace.server.monitoring.hold import find_hold_problems
 
 # While one of these holds, the node makes no progress, and /health answers 503.
 BLOCKING_CODES = frozenset({"no_quorum", "etcd_waiting", "publication_stalled", "disk_full"})
@@ -32,6 +33,7 @@ def find_ledger_problems(state: LedgerState, now_seconds: float) -> Iterator[Pro
             "local training diverges on many devices, so the policy holds the inference weights; "
             "lower the devices' learning rate",
         )
+    yield from find_hold_problems(state)
     if _is_inference_held_back(state):
         evaluation = state.evaluations[-1]
         cause = f"scored {evaluation.scores}" if evaluation.scores else "could not be evaluated"

@@ -1,0 +1,266 @@
+"""Selects the served weights of a fleet that does not validate, from the updates' headers.
+
+Versions are grouped into windows of one round trip of the slow devices. A window's candidate is
+the average of its training weights; where the loss is convex, the window's mean reported loss is
+an upper bound on the candidate's. One window later, when the slow devices have reported, the
+candidate is served if that bound is no worse than the reference.
+
+The reference is the reports on the served weights:
+
+- After a start or a rollback, training stays within one update of them for a baseline period.
+- An accepted candidate inherits the reports of its window.
+- Unless the loss is falling, every `_PROBE_PERIOD`th version is a probe: its training weights are
+  the served weights. Drift raises the probes' losses too, and worse training does not.
+
+Windows are measured in versions, which no outage, pause or clock jump lengthens.
+"""
+
+import math
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedpace.model.arithmetic import sum_values
+from fedpace.model.schema import Vector
+from fedpace.policy.default import verdict
+from fedpace.policy.default.recent import compute_quantiles
+from fedpace.policy.default.reports import (
+    CLOSED,
+    NORM,
+    OPEN,
+    OPEN_PROBES,
+    REFERENCE,
+    ReportTable,
+    regroup_reports,
+)
+from fedpace.policy.interface import HoldReason, StepContext, UpdateBatch
+
+BASELINE_REPORT_COUNT, _BASELINE_REPORTS_PER_DEVICE = 128, 2
+_PROBE_PERIOD = 7
+_ROUND_TRIP_PROBABILITY, _MIN_WINDOW_LENGTH = 0.95, 8
+# Once the known devices have reported this often, no slower ones are expected.
+_DISCOVERY_REPORTS_PER_DEVICE = 12
+_MAX_ELAPSED_SHARE = 1 / 8  # Of `admitted_delay_seconds`. A longer interval is an idle period.
+_NO_WEIGHTS = np.zeros(0, np.float32)
+
+
+class ServingState(NamedTuple):
+    served: Vector  # Like the two averages: the parameters, then the running statistics.
+    closed_average: Vector
+    open_average: Vector
+    training: Vector  # The training parameters if the current version is a probe; else empty.
+    probed: Vector  # The parameters of the latest probe; empty before the first.
+    probe_versions: NDArray[np.int64]
+    first_version: float  # Of the start, or of the last rollback.
+    reference_version: float  # Probes from this version on measure `served`.
+    baseline_stop_version: float  # Versions from `reference_version` to before this one do too.
+    closed_version: float  # The first version of each window.
+    open_version: float
+    hold_reason: float = HoldReason.AWAITING_REPORTS
+    held_seconds: float = 0.0
+    age_seconds: float = 0.0
+    report_count: float = 0.0
+    is_probing: float = 0.0
+    is_inherited: float = 0.0  # 1 if the reference includes a window's reports.
+    loss_ratio: float = 1.0  # Of the reference to the lowest one, so tolerances cannot add up.
+    descent_count: float = 0.0  # Of the consecutive positive slope tests.
+    accepted_version: float = 0.0  # The latest candidate that the validation gate has accepted.
+
+
+def initialize_serving(context: StepContext) -> ServingState:
+    """Return the state whose baseline period starts with the current version."""
+    return ServingState(
+        served=np.concatenate([context.parameters, context.statistics]),
+        closed_average=_NO_WEIGHTS,
+        open_average=_NO_WEIGHTS,
+        training=_NO_WEIGHTS,
+        probed=_NO_WEIGHTS,
+        probe_versions=np.zeros(0, np.int64),
+        first_version=context.version,
+        reference_version=context.version,
+        baseline_stop_version=context.version + 1,
+        closed_version=context.version + 1,
+        open_version=context.version + 1,
+    )
+
+
+def resume_serving(state: ServingState, context: StepContext) -> ServingState:
+    """Return the state after a rollback, which need not wait for unknown devices again."""
+    return initialize_serving(context)._replace(
+        age_seconds=state.age_seconds, report_count=state.report_count
+    )
+
+
+def bypass_serving(state: ServingState, context: StepContext, average: Vector) -> ServingState:
+    """Return a state without windows, from which probes resume when the bypass ends.
+
+    Under the validation gate, `served` follows `average` only when a trial has accepted one.
+    """
+    accepted_versions = [trial.candidate_version for trial in context.trials if trial.is_accepted]
+    accepted_version = max([state.accepted_version, *accepted_versions])
+    is_kept = context.is_gated and accepted_version == state.accepted_version
+    return initialize_serving(context)._replace(
+        served=state.served if is_kept else np.concatenate([average, context.statistics]),
+        first_version=state.first_version,
+        baseline_stop_version=0,
+        hold_reason=HoldReason.NONE,
+        age_seconds=state.age_seconds,
+        is_probing=1.0,
+        accepted_version=accepted_version,
+    )
+
+
+def is_baseline_period(state: ServingState, context: StepContext) -> bool:
+    return context.version < state.baseline_stop_version
+
+
+def find_probe_updates(
+    state: ServingState, context: StepContext, batch: UpdateBatch
+) -> NDArray[np.bool_]:
+    return np.isin(context.version - batch.staleness, state.probe_versions)
+
+
+def build_group_masks(
+    state: ServingState, context: StepContext, batch: UpdateBatch
+) -> NDArray[np.bool_]:
+    """Return whether each update's base version belongs to each group of the ReportTable."""
+    bases = context.version - batch.staleness
+    is_served = find_probe_updates(state, context, batch) | (bases < state.baseline_stop_version)
+    is_open = bases >= state.open_version
+    return np.array(
+        [
+            is_served & ~is_open & (bases >= state.reference_version),
+            ~is_served & ~is_open & (bases >= state.closed_version),
+            ~is_served & is_open,
+            is_served & is_open,
+        ]
+    )
+
+
+def advance_clock(
+    state: ServingState, context: StepContext, batch: UpdateBatch, admitted_delay_seconds: float
+) -> ServingState:
+    max_seconds = _MAX_ELAPSED_SHARE * admitted_delay_seconds or math.inf
+    seconds = min(max(context.elapsed_seconds, 0.0), max_seconds)
+    return state._replace(
+        age_seconds=state.age_seconds + seconds,
+        held_seconds=state.held_seconds + seconds,
+        report_count=state.report_count + len(batch.norm),
+    )
+
+
+def advance_windows(
+    state: ServingState,
+    table: ReportTable,
+    context: StepContext,
+    *,
+    admitted_delay_seconds: float,
+    averaging_window: float,
+) -> tuple[ServingState, ReportTable, verdict.Verdict | None]:
+    """Add the current version, whose `context.parameters` are the training parameters.
+
+    Also return the verdict on the closed window, if one was due.
+    """
+    version, device_count = context.version + 1, len(table.devices)
+    if is_baseline_period(state, context):
+        required_count = min(BASELINE_REPORT_COUNT, _BASELINE_REPORTS_PER_DEVICE * device_count)
+        stop = version + (sum_values(table.counts[REFERENCE, NORM]) < required_count)
+        state = state._replace(baseline_stop_version=stop, closed_version=stop, open_version=stop)
+        return state, table, None
+    length = version - state.open_version
+    current = np.concatenate([context.parameters, context.statistics])
+    state = state._replace(open_average=_blend_weights(state.open_average, current, 1 / length))
+    if not device_count:
+        return state, table, None
+    (round_trip,) = compute_quantiles(table.staleness.astype(np.float64), _ROUND_TRIP_PROBABILITY)
+    # Slower devices than any seen so far may exist. The first window takes a third of that wait.
+    share = 1 if len(state.closed_average) else 1 / 3
+    has_waited = (
+        state.age_seconds >= share * admitted_delay_seconds
+        or state.report_count
+        >= share * _DISCOVERY_REPORTS_PER_DEVICE * device_count * table.device_stride
+    )
+    if length < max(round_trip, _MIN_WINDOW_LENGTH) or not has_waited:
+        return state, table, None
+    if not len(state.closed_average):
+        return *_shift_windows(state, table, version, {REFERENCE: 1.0, OPEN_PROBES: 1.0}), None
+    return _decide_window(state, table, context, averaging_window)
+
+
+def select_training_weights(
+    state: ServingState, context: StepContext, training: Vector
+) -> tuple[ServingState, Vector]:
+    """Return the state, and the next version's parameters: `training`, or those of a probe."""
+    version = context.version + 1
+    if not state.is_probing or version % _PROBE_PERIOD:
+        return state._replace(training=_NO_WEIGHTS), training
+    versions = state.probe_versions[state.probe_versions >= version - context.max_staleness]
+    probed, versions = state.served[: len(training)], np.append(versions, version)
+    return state._replace(training=training, probed=probed, probe_versions=versions), probed
+
+
+def _decide_window(
+    state: ServingState, table: ReportTable, context: StepContext, averaging_window: float
+) -> tuple[ServingState, ReportTable, verdict.Verdict | None]:
+    version = context.version + 1
+    move = (state.closed_average - state.served)[: len(context.parameters)]
+    result = verdict.judge_closed_window(table, move, state.loss_ratio, state.descent_count)
+    loss_ratio, is_accepted = state.loss_ratio * result.ratio, result.reason is HoldReason.NONE
+    state = state._replace(
+        hold_reason=result.reason,
+        is_probing=float(not (is_accepted and result.is_better)),
+        descent_count=result.descent_count,
+    )
+    if is_accepted:
+        # Without a clear gain, a longer average has less noise.
+        share = (
+            1.0
+            if result.is_better
+            else (state.open_version - state.closed_version) / averaging_window
+        )
+        is_open_served = verdict.is_open_window_acceptable(table, result)
+        candidate = state.open_average if is_open_served else state.closed_average
+        state = state._replace(
+            served=_blend_weights(state.served, candidate, share),
+            reference_version=version,
+            held_seconds=0.0,
+            is_inherited=1.0,
+            loss_ratio=max(1.0, loss_ratio),
+        )
+        return *_shift_windows(state, table, version, {CLOSED: 1.0}), result
+    if result.reason is HoldReason.INCONCLUSIVE:
+        # The reference and a plausible candidate keep their reports.
+        is_merged = loss_ratio <= verdict.MAX_LOSS_RATIO
+        sources = {REFERENCE: 1.0, OPEN_PROBES: 1.0}
+        return *_shift_windows(state, table, version, sources, is_merged=is_merged), result
+    # The reference may precede a drift, so the probes must replace it.
+    sources = {REFERENCE: 0.0 if state.is_inherited else 0.5, OPEN_PROBES: 1.0}
+    return *_shift_windows(state._replace(is_inherited=0.0), table, version, sources), result
+
+
+def _shift_windows(
+    state: ServingState,
+    table: ReportTable,
+    version: int,
+    reference_sources: dict[int, float],
+    *,
+    is_merged: bool = False,
+) -> tuple[ServingState, ReportTable]:
+    """Close the open window before `version`. It replaces the closed one, or is merged with it."""
+    closed_version = state.closed_version if is_merged else state.open_version
+    share = (version - state.open_version) / (version - closed_version)
+    state = state._replace(
+        closed_average=_blend_weights(state.closed_average, state.open_average, share),
+        closed_version=closed_version,
+        open_version=version,
+    )
+    shares = {REFERENCE: reference_sources, CLOSED: {CLOSED: float(is_merged), OPEN: 1.0}}
+    return state, regroup_reports(table, shares)
+
+
+def _blend_weights(average: Vector, weights: Vector, share: float) -> Vector:
+    """A value that is equal in `average` and `weights` keeps its bits."""
+    if share >= 1:
+        return weights
+    return np.where(average == weights, average, average + np.float32(share) * (weights - average))

@@ -1,0 +1,35 @@
+"""Why the policy leaves the served model unchanged, in a fleet that does not validate."""
+
+from collections.abc import Iterator
+
+from fedpace.ledger.state import LedgerState
+from fedpace.policy.interface import HoldReason, Pace
+from fedpace.protocol.admin_messages import Problem
+
+_HOUR_SECONDS = 3600.0
+_CAUSES: dict[int, str] = {
+    HoldReason.AWAITING_REPORTS: "slow devices have not had time to report on newer weights",
+    HoldReason.INCONCLUSIVE: "the devices' reports do not rule out that newer weights are worse",
+    HoldReason.WORSE: "the devices report higher losses or larger updates on newer weights",
+}
+# In units of the policy's `admitted_delay_seconds`. The first hold alone takes up to two.
+_MAX_DELAY_COUNT, _MAX_WORSE_DELAY_COUNT = 4, 2
+
+
+def explain_hold(pace: Pace) -> str | None:
+    if pace.hold_reason not in _CAUSES:
+        return None
+    return (
+        f"the policy has held the served weights for {pace.held_seconds / _HOUR_SECONDS:.1f} h "
+        f"of training, because {_CAUSES[pace.hold_reason]}"
+    )
+
+
+def find_hold_problems(state: LedgerState) -> Iterator[Problem]:
+    pace, options = state.get_current_entry().pace, state.settings.policy.options
+    if explanation := explain_hold(pace):
+        count = _MAX_WORSE_DELAY_COUNT if pace.hold_reason == HoldReason.WORSE else _MAX_DELAY_COUNT
+        if pace.held_seconds > count * float(
+            options.get("admitted_delay_seconds") or _HOUR_SECONDS
+        ):
+            yield Problem("served_model_held", explanation)

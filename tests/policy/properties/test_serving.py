@@ -1,0 +1,135 @@
+"""M3 and M4 without validation: weights are served only once the reports on them are no worse."""
+
+import numpy as np
+import pytest
+
+from fedpace.ledger.settings import Settings
+from fedpace.policy.interface import PolicySpec
+from fedpace.server.monitoring.gate import explain_gate
+from fedpace.server.monitoring.problems import find_ledger_problems
+from fedpace.simulation.scenario import Distribution, Drift, Interruption
+from fedpace.simulation.tasks.interface import MINORITY, DataClass, Evaluation
+from tests.policy.properties.fleets import HOUR, ControlledFleet, create_cohort, simulate_fleet
+from tests.policy.properties.quadratic_task import QuadraticTask
+
+without_validation = pytest.mark.parametrize("reporting", ["loss", "nothing"])
+
+
+class TwoOptimaTask(QuadraticTask):
+    """The optima of a majority of 70% and a minority of 30% average to `optimum`."""
+
+    def __init__(self, reporting, *, distance):
+        super().__init__(0, reporting, distance=distance)
+        self.classes = [DataClass("majority", 0.7), DataClass("minority", 0.3, MINORITY)]
+        self.masks = self.masks[[0, 0]]
+        difference = 0.2 * np.random.default_rng(0).standard_normal(self.schema.size)
+        self._shifts = [-0.3 * difference, 0.7 * difference]
+
+    def evaluate(self, weights, drift=0.0):
+        evaluate = super().evaluate
+        losses = [evaluate(weights - shift).loss for shift in self._shifts]
+        return Evaluation(float(np.dot(losses, [0.7, 0.3])), losses)
+
+    def _measure_job(self, job):
+        weights = job.weights - self._shifts[job.class_index]
+        return super()._measure_job(job._replace(weights=weights))
+
+
+class DriftingTask(QuadraticTask):
+    """Each unit of drift moves the optimum, and raises the reported losses by 15%."""
+
+    def evaluate(self, weights, drift=0.0):
+        return super().evaluate(weights - 0.02 * drift)
+
+    def _measure_job(self, job):
+        gradient, loss = super()._measure_job(job._replace(weights=job.weights - 0.02 * job.drift))
+        return gradient, loss * (1 + 0.15 * job.drift)
+
+
+def create_two_cohorts(**minority_fields):
+    return (
+        create_cohort("majority", share=0.7, data_mix={"majority": 1}),
+        create_cohort("minority", share=0.3, data_mix={"minority": 1}, **minority_fields),
+    )
+
+
+@without_validation
+def test_fast_devices_do_not_pull_a_trained_model_from_the_slow_ones(reporting):
+    cohorts = create_two_cohorts(training_seconds=Distribution(2400, 3600))
+    task = TwoOptimaTask(reporting, distance=0.0)
+    losses = simulate_fleet(task, 0, 5, device_count=200, cohorts=cohorts).get_losses()
+    assert losses.max() <= 1.05 * losses[0]
+
+
+@pytest.mark.parametrize("period_hours", [1, 2])
+def test_group_behind_a_periodic_gateway_is_learned(period_hours):
+    period = period_hours * HOUR
+    outages = tuple(
+        Interruption(index * period + 300, period - 300, cohorts=("minority",), reconnect_seconds=5)
+        for index in range(8)
+    )
+    cohorts = create_two_cohorts(interval_seconds=150, training_seconds=400)
+    task = TwoOptimaTask("loss", distance=0.3)
+    result = simulate_fleet(
+        task, 0, 8 * period_hours, device_count=200, cohorts=cohorts, outages=outages
+    )
+    sample = result.samples[-1]
+    upload_share = sample.cohorts["minority"].upload_count / sample.sum_cohorts().upload_count
+    assert sample.compute_weight_shares()["minority"] >= 0.5 * upload_share
+    # The loss if the minority's data has half of its share of the uploads.
+    weights = task.optimum + task._shifts[0] * (1 - 0.5 * upload_share / 0.3)
+    assert sample.inference.class_losses[1] <= task.evaluate(weights).class_losses[1]
+
+
+def test_gradual_drift_does_not_restore_an_old_model():
+    drifts = tuple(Drift((2 + index / 6) * HOUR, 1 / 6) for index in range(48))
+    task = DriftingTask(0, "loss", distance=0.3)
+    result = simulate_fleet(task, 0, 10, device_count=100, drifts=drifts)
+    losses = result.get_losses()
+    assert (losses[1:] <= 1.1 * losses[:-1]).all()
+    assert losses[-1] <= 1.15 * task.evaluate(task.optimum).loss
+
+
+@without_validation
+def test_minority_that_subtracts_the_wrong_base_does_no_harm(reporting):
+    def subtract_start(job, delta):
+        is_faulty = job.drift and job.device_index % 10 == 0
+        return delta + job.weights - task.start if is_faulty else delta
+
+    task = QuadraticTask(0, reporting, distance=0.08, noise=0.02, change_delta=subtract_start)
+    result = simulate_fleet(task, 0, 8, device_count=100, drifts=(Drift(3 * HOUR, 1),))
+    losses = result.get_losses()
+    healthy_loss, *later_losses = losses[result.get_times() >= 3 * HOUR]
+    assert healthy_loss < 0.1 * losses[0]
+    assert max(later_losses) <= 1.05 * healthy_loss
+
+
+@without_validation
+def test_upgrade_keeps_the_served_model_and_improves_it(reporting):
+    task = QuadraticTask(0, reporting, distance=0.2, noise=0.003)
+    fleet = ControlledFleet(task, Settings(policy=PolicySpec("fedpace-2")))
+    previous_loss = fleet.run_ticks(200)[-1]
+    fleet.change_policy(PolicySpec())
+    losses = fleet.run_ticks(600)
+    assert losses[10] == losses.max() == previous_loss
+    assert losses[-1] < 0.5 * previous_loss
+
+
+def test_status_names_the_cause_of_a_long_hold():
+    signs = [-1]
+    task = QuadraticTask(0, "loss", distance=0.2, change_delta=lambda _, delta: signs[-1] * delta)
+    fleet = ControlledFleet(task)
+
+    def list_problems():
+        return list(find_ledger_problems(fleet.state, fleet.get_time()))
+
+    fleet.run_ticks(50)
+    assert "slow devices have not had time" in explain_gate(fleet.state, [])
+    assert list_problems() == []
+    assert fleet.run_ticks(1400).max() <= 1.05 * task.evaluate(task.start).loss
+    (problem,) = list_problems()
+    assert problem.code == "served_model_held"
+    assert "higher losses" in problem.message
+    signs.append(1)
+    assert fleet.run_ticks(600)[-1] < 0.9 * task.evaluate(task.start).loss
+    assert list_problems() == []
