@@ -4,6 +4,7 @@ import contextlib
 import os
 import subprocess
 import sys
+import urllib.request
 from pathlib import Path
 
 import pytest
@@ -15,6 +16,19 @@ from tests.support.waiting import TIMEOUT_SECONDS, wait_until
 FAILING_ACCEPT_TASK = """
 from fedpace.transport.connection_queue import ConnectionQueue
 ConnectionQueue.take_sockets = lambda *_: 1 / 0
+"""
+HUNG_THREAD = """
+import threading
+from fedpace.server import node
+node._SHUTDOWN_SECONDS = 1.0
+threading.Thread(target=threading.Event().wait).start()
+"""
+# The download then has no deadline, except that of the final close.
+LONG_DRAIN = """
+from fedpace.server import node
+from fedpace.transport.http import server
+node._DRAIN_SECONDS = node._SHUTDOWN_SECONDS = 600.0
+server._SHUTDOWN_SECONDS = 0.0
 """
 TRUNCATED_LOG_LINE = """
 import resource, sys
@@ -30,9 +44,11 @@ sys.stderr.write("complete\\n")
 
 
 @contextlib.contextmanager
-def run_node(directory, *, preamble="", log_path=None, worker_count=1):
+def run_node(directory, *, preamble="", log_path=None, worker_count=1, **options):
     """Run `preamble` and then a node. Yield once the node is ready or has exited."""
-    connection = create_test_installation(directory / "site", settings=IMMEDIATE_PUBLICATION)
+    connection = create_test_installation(
+        directory / "site", settings=IMMEDIATE_PUBLICATION, **options
+    )
     program = f"{preamble}\nfrom fedpace.cli.main import main\nmain()"
     with (
         (log_path or directory / "log").open("wb") as log_file,
@@ -74,3 +90,28 @@ def test_workers_start_on_a_python_without_memfd_create(tmp_path):
     with run_node(tmp_path, preamble=preamble) as (_, connection):
         RawDevice(connection).publish_update(create_payload())
         assert RawDevice(connection).check_in()["version"] == 1
+
+
+@pytest.mark.parametrize("failure", ["", FAILING_ACCEPT_TASK], ids=["signal", "failure"])
+def test_shutdown_ends_at_its_deadline(tmp_path, failure):
+    with run_node(tmp_path, preamble=HUNG_THREAD + failure) as (node, _):
+        if not failure:
+            node.terminate()
+        assert node.wait(60) == 1
+    assert "most recent call first" in (tmp_path / "log").read_text()
+
+
+@pytest.mark.parametrize("worker_count", [0, 1])
+def test_shutdown_waits_for_a_running_download(tmp_path, worker_count):
+    options = {"worker_count": worker_count, "parameter_count": 5_000_000}
+    with run_node(tmp_path, preamble=LONG_DRAIN, **options) as (node, connection):
+        request = urllib.request.Request(
+            f"{connection.urls[0]}/v1/models/default/versions/0/training",
+            headers={"authorization": f"Bearer {connection.get_device_token('meter')}"},
+        )
+        with connection.create_url_opener().open(request, timeout=60) as response:
+            node.terminate()
+            with pytest.raises(subprocess.TimeoutExpired):
+                node.wait(2)
+            assert len(response.read()) == 4 * options["parameter_count"]
+        assert node.wait(TIMEOUT_SECONDS) == 0

@@ -12,11 +12,13 @@ from fedpace.deployment.bind_address import resolve_bind_host
 from fedpace.deployment.limits import raise_open_file_limit
 from fedpace.deployment.logs import configure_logging, ignore_standard_error_failures
 from fedpace.deployment.node_files import find_node_directory, load_node_config, sync_node_files
+from fedpace.runtime.allocator import configure_allocator
 from fedpace.server.node import run_node
 
 
 def run_node_process(path: Path, *, log_level: str, stop_with_parent: bool) -> None:
     """Serve the node at `path` until SIGTERM or SIGINT."""
+    configure_allocator()
     os.umask(0o077)  # A directory archive is outside the node's private directory.
     directory = find_node_directory(path)
     config = load_node_config(directory)

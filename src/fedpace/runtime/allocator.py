@@ -6,11 +6,13 @@ faults and zeroing again, several times over. See journal/ingest-performance.md.
 
 import asyncio
 import ctypes
+import gc
 import platform
 from typing import NoReturn
 
 _IS_GLIBC = platform.libc_ver()[0] == "glibc"
-_RELEASE_INTERVAL_SECONDS = 5.0
+_RELEASE_INTERVAL_SECONDS = 15.0
+_DISABLE_HUGE_PAGES = 41  # PR_SET_THP_DISABLE of prctl(2).
 # Parameter numbers of mallopt(3).
 _TRIM_THRESHOLD, _MMAP_THRESHOLD, _ARENA_MAX = -1, -3, -8
 _PARAMETERS = {
@@ -26,8 +28,21 @@ async def release_memory_periodically() -> NoReturn:
     """Return free pages to the kernel periodically, or the process would stay at its peak."""
     while True:
         await asyncio.sleep(_RELEASE_INTERVAL_SECONDS)
+        # Automatic collection counts objects, not bytes. A failed TLS connection to etcd is a
+        # cycle of a few objects that holds 256 KiB; see journal/memory-growth.md.
+        gc.collect()
         if _IS_GLIBC:
             ctypes.CDLL(None).malloc_trim(0)
+
+
+def disable_huge_pages() -> None:
+    """Keep the kernel from refilling released pages, in this process and its later children.
+
+    NumPy marks the heap under each array of 4 MiB for huge pages. The mark outlives the array, and
+    khugepaged then makes every 2 MiB with one live byte resident again.
+    """
+    if _IS_GLIBC:
+        ctypes.CDLL(None).prctl(_DISABLE_HUGE_PAGES, *map(ctypes.c_ulong, (1, 0, 0, 0)))
 
 
 def configure_allocator() -> None:

@@ -112,6 +112,19 @@ def start_process(
     return ChildProcess(name, connection, process.pid, wait_for_exit)
 
 
+def lead_process_group(connection: Connection) -> None:
+    """Prepare a child whose code may start processes, so that they end with it."""
+    os.setpgid(0, 0)
+    # A forked copy of `connection` would hide this process's exit from its parent.
+    os.register_at_fork(after_in_child=connection.close)
+
+
+def kill_process_group(leader_id: int) -> None:
+    """Do nothing unless that process has called `lead_process_group`."""
+    with suppress(ProcessLookupError, PermissionError):
+        os.killpg(leader_id, signal.SIGKILL)
+
+
 def serve_calls(connection: Connection, function: Callable[..., object]) -> None:
     """The child's end of `ChildProcess.call`. A FedpaceError goes to the caller."""
     while True:
@@ -137,6 +150,7 @@ def exit_with_parent() -> None:
     def wait_for_parent() -> None:
         if (parent := multiprocessing.parent_process()) is not None:
             parent.join()
+            kill_process_group(os.getpid())
             os._exit(1)
 
     threading.Thread(target=wait_for_parent, daemon=True).start()

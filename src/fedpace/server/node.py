@@ -5,10 +5,12 @@ failure of any background task stops the whole process; a restart recovers from 
 """
 
 import asyncio
+import faulthandler
 import gc
 import signal
-from contextlib import AsyncExitStack, closing, nullcontext, suppress
-from functools import partial
+from collections.abc import AsyncIterator
+from contextlib import AsyncExitStack, asynccontextmanager, closing, nullcontext, suppress
+from functools import cache, partial
 from typing import Any
 
 import structlog
@@ -16,7 +18,7 @@ import uvloop
 
 from fedpace.errors import FedpaceError, InvariantError
 from fedpace.runtime import fork_server
-from fedpace.runtime.allocator import configure_allocator, release_memory_periodically
+from fedpace.runtime.allocator import disable_huge_pages, release_memory_periodically
 from fedpace.runtime.retries import retry_until_available
 from fedpace.server.api.admin import AdminApi
 from fedpace.server.api.device import DeviceApi
@@ -35,6 +37,7 @@ from fedpace.transport.http.server import check_port_is_free
 
 _DRAIN_SECONDS = 10.0
 _FINAL_JOB_SECONDS = 1.0
+_SHUTDOWN_SECONDS = 25.0  # Below TimeoutStopSec of deploy/fedpace.service.
 _MEMBERSHIP_CHECK_SECONDS = 0.5
 # Requests allocate many short-lived objects and almost no cycles; the default of 700 makes the
 # collector scan 15,000 waiting requests again and again.
@@ -53,7 +56,7 @@ def run_node(directory: NodeDirectory, config: NodeConfig) -> None:
                 f"If it has moved back here, delete {directory.replaced_path}"
             )
         check_port_is_free(config.get_bind_host(), config.get_own_member().port)
-        configure_allocator()
+        disable_huge_pages()
         gc.freeze()
         gc.set_threshold(_GARBAGE_COLLECTION_THRESHOLD)
         try:
@@ -87,6 +90,7 @@ async def _run_until_signal(
         node = group.create_task(_serve_node(directory, config, front_end, final_jobs))
         watcher = group.create_task(raise_violation())
         await stop_requested.wait()
+        _start_shutdown_deadline()
         _logger.info("stopping", node=config.name)
         with suppress(TimeoutError):
             await asyncio.wait_for(front_end.drain_requests(), _DRAIN_SECONDS)
@@ -95,6 +99,21 @@ async def _run_until_signal(
             await asyncio.wait_for(final_jobs.aclose(), _FINAL_JOB_SECONDS)
         node.cancel()
         watcher.cancel()
+
+
+@cache  # A later call must not extend the deadline.
+def _start_shutdown_deadline() -> None:
+    """At the deadline, print every stack and exit with status 1, whatever hangs."""
+    faulthandler.dump_traceback_later(_SHUTDOWN_SECONDS, exit=True)
+
+
+@asynccontextmanager
+async def _bound_shutdown() -> AsyncIterator[None]:
+    """Start the deadline when the block ends, also by the failure of a task."""
+    try:
+        yield
+    finally:
+        _start_shutdown_deadline()
 
 
 def _handle_loop_error(
@@ -117,7 +136,7 @@ async def _serve_node(
     spool_files = SpoolFiles(directory.spool_directory)
     spool_deletion = spool_files.delete_all_files()
     authenticator = Authenticator(directory.credentials_directory)
-    async with AsyncExitStack() as stack, asyncio.TaskGroup() as group:
+    async with AsyncExitStack() as stack, asyncio.TaskGroup() as group, _bound_shutdown():
         storage = await open_storage(directory, config, stack, group)
         is_embedded = storage.peer_server is None
         await consume_bootstrap(directory, storage.log, is_embedded=is_embedded)

@@ -35,6 +35,8 @@ _POLL_SECONDS = 0.02
 _HANDSHAKE_TIMEOUT_SECONDS = 60.0
 # Per server. It bounds the work ahead of a replication write or a peer's handshake in the threads.
 _MAX_HANDSHAKE_COUNT = 8
+# A half-open connection ends after four minutes, instead of over two hours.
+_KEEPALIVE_OPTIONS = {"TCP_KEEPIDLE": 120, "TCP_KEEPINTVL": 20, "TCP_KEEPCNT": 6}
 
 _logger = structlog.get_logger()
 
@@ -79,6 +81,9 @@ def _set_options(stream_socket: socket.socket) -> None:
     stream_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
     # Otherwise a server would keep the connections of a peer that lost power.
     stream_socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    for name, value in _KEEPALIVE_OPTIONS.items():
+        if (option := getattr(socket, name, None)) is not None:
+            stream_socket.setsockopt(socket.IPPROTO_TCP, option, value)
 
 
 def _compute_connection_limit(process_count: int) -> int:

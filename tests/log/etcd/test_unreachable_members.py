@@ -1,17 +1,21 @@
-"""A coordinator that cannot reach the other members does not stop their quorum."""
+"""A member is restarted for being unreachable only if the fault is its own."""
 
 import asyncio
+import contextlib
 
 import msgspec
+import psutil
 import pytest
 
 from fedpace.errors import UnavailableError
 from fedpace.log.etcd.cold_start import ColdStartCoordinator
 from fedpace.log.etcd.gate_client import GateClient
 from fedpace.log.etcd.gate_messages import STATUS_CALL, SupervisorStatus
+from fedpace.log.etcd.gateway import Gateway, get_peer_url
+from fedpace.log.etcd.membership import is_peer_url_responsive
 from fedpace.transport.peers import PeerClient
 from tests.support.etcd_cluster import EtcdCluster
-from tests.support.waiting import wait_until_async
+from tests.support.waiting import poll_until, wait_until_async
 
 
 class WaitingCoordinator(GateClient):
@@ -54,3 +58,16 @@ async def test_unreachable_client_ports_cause_no_cold_start(cluster: EtcdCluster
         await asyncio.wait([task])
         await peer_client.close()
     assert client.stopped_names == []
+
+
+async def test_member_that_stopped_accepting_is_restarted(cluster: EtcdCluster):
+    (etcd,) = cluster.list_children("node2")
+    limits, voter = etcd.rlimit(psutil.RLIMIT_NOFILE), cluster.voters["node2"]
+    etcd.rlimit(psutil.RLIMIT_NOFILE, (3, limits[1]))
+    async with contextlib.AsyncExitStack() as stack:
+        stack.push_async_callback((gateway := Gateway(cluster.tls)).close)
+        assert not await is_peer_url_responsive(gateway, str(get_peer_url(voter)))
+        with contextlib.suppress(psutil.NoSuchProcess):  # etcd exits if it needed a file too.
+            etcd.rlimit(psutil.RLIMIT_NOFILE, limits)
+        await poll_until(lambda: is_peer_url_responsive(gateway, str(get_peer_url(voter))))
+    await cluster.verify_recovery()

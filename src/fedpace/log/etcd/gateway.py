@@ -6,6 +6,7 @@ The gateway writes bytes as base64 and 64-bit integers as strings, and omits def
 import asyncio
 import functools
 import ssl
+from collections import Counter
 from collections.abc import AsyncGenerator
 from typing import Any, TypeVar
 
@@ -22,6 +23,9 @@ Response = TypeVar("Response")
 
 _SKIPPED_HEADERS = ("Accept", "Accept-Encoding", "User-Agent")
 _KEEPALIVE_SECONDS = 300.0
+# Per member. aiohttp reuses its idle connections in turn, so none would ever expire, and the pool
+# would keep the size that an outage's unanswered requests gave it.
+_MAX_POOLED_COUNT = 6
 
 
 class CompactedError(UnavailableError):
@@ -111,6 +115,7 @@ class Gateway:
         self.verifies_numbering = verifies_numbering
         self._context = tls.create_context(ssl.Purpose.SERVER_AUTH)
         self._session: aiohttp.ClientSession | None = None
+        self._pooled_request_counts: Counter[str] = Counter()
 
     async def call(
         self,
@@ -129,10 +134,15 @@ class Gateway:
     async def send_request(
         self, http_method: str, url: URL, body: bytes | None = None, timeout_seconds: float = 1.0
     ) -> bytes:
+        is_pooled = self._pooled_request_counts[url.authority] < _MAX_POOLED_COUNT
+        self._pooled_request_counts[url.authority] += is_pooled
+        headers = None if is_pooled else {"Connection": "close"}
         try:
             async with (
                 asyncio.timeout(timeout_seconds),
-                self._get_session().request(http_method, url, data=body) as response,
+                self._get_session().request(
+                    http_method, url, data=body, headers=headers
+                ) as response,
             ):
                 data = await response.read()
             if response.status == 200:
@@ -140,6 +150,8 @@ class Gateway:
         except (aiohttp.ClientError, OSError) as error:
             cause = str(error) or f"no answer within timeout_seconds={timeout_seconds}"
             raise UnavailableError(f"etcd at {url} failed: {cause}") from error
+        finally:
+            self._pooled_request_counts[url.authority] -= is_pooled
         message = f"etcd at {url} answered {response.status}: {data[:300].decode(errors='replace')}"
         if b"has been compacted" in data:
             raise CompactedError(message)
@@ -148,6 +160,21 @@ class Gateway:
         if b"message larger than max" in data:
             raise ResponseSizeError(message)
         raise UnavailableError(message)
+
+    async def is_refusing_connections(self, url: URL, timeout_seconds: float) -> bool:
+        """Return whether a new connection is refused or unanswered. Other errors are local."""
+        try:
+            async with (
+                asyncio.timeout(timeout_seconds),
+                aiohttp.ClientSession() as session,
+                session.get(url / "version", ssl=self._context) as response,
+            ):
+                await response.read()
+        except (aiohttp.ClientError, OSError) as error:
+            return isinstance(error, TimeoutError) or isinstance(
+                error.__cause__, ConnectionRefusedError
+            )
+        return False
 
     async def watch_key(self, voter: Member, key: bytes) -> AsyncGenerator[WatchResponse, None]:
         """Yield the changes of `key` from now on, until the member ends the stream."""

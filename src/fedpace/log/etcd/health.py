@@ -2,14 +2,14 @@
 
 import asyncio
 import contextlib
-from collections.abc import Callable
 
 import structlog
+from yarl import URL
 
 from fedpace.errors import UnavailableError
-from fedpace.ledger.records import Member
 from fedpace.log.etcd import anchors, keyspace, membership
-from fedpace.log.etcd.gateway import Gateway, get_peer_url
+from fedpace.log.etcd.gate_client import GateClient
+from fedpace.log.etcd.gateway import Gateway, get_client_url, get_peer_url
 from fedpace.log.etcd.member import LocalMember
 from fedpace.log.etcd.threads import run_to_completion
 
@@ -18,16 +18,15 @@ _logger = structlog.get_logger()
 CHECK_INTERVAL_SECONDS = 2.0
 CHECKS_PER_VERIFICATION = 30
 _MAX_FAILED_CHECK_COUNT = 5
+_MAX_FAILED_CONNECTION_COUNT, _CONNECTION_TIMEOUT_SECONDS = 3, 4.0
 
 
 class HealthMonitor:
-    def __init__(
-        self, member: LocalMember, gateway: Gateway, get_others: Callable[[], list[Member]]
-    ) -> None:
+    def __init__(self, member: LocalMember, gateway: Gateway, client: GateClient) -> None:
         self._member = member
         self._voter = member.voter
         self._gateway = gateway
-        self._get_others = get_others
+        self._client, self._get_others = client, client.get_other_voters
         self.database_bytes = 0
 
     async def monitor_member(self) -> None:
@@ -45,6 +44,7 @@ class HealthMonitor:
                 failed_count = failed_count + 1 if await self._is_hung() else 0
             else:
                 failed_count = 0
+                await self._check_listeners()
                 with contextlib.suppress(UnavailableError):
                     await self._reclaim_space([item for item in alarms if item.alarm == "NOSPACE"])
                     # This verifies the numbering, which a snapshot from the leader can change.
@@ -56,6 +56,27 @@ class HealthMonitor:
                     await anchors.commit_anchor(self._gateway, self._voter)
             await asyncio.sleep(CHECK_INTERVAL_SECONDS)
         raise UnavailableError(f"etcd failed {failed_count} health checks in a row")
+
+    async def _check_listeners(self) -> None:
+        """Raise if the member answers only on its open connections, as after one EMFILE.
+
+        A restart may need a cold start, so it waits until every voter is up.
+        """
+        for url in (get_peer_url(self._voter), get_client_url(self._voter)):
+            if await self._has_listener_failed(url) and len(
+                await self._client.read_statuses()
+            ) == len(self._client.voters):
+                raise UnavailableError(f"etcd no longer accepts connections at {url}")
+
+    async def _has_listener_failed(self, url: URL) -> bool:
+        for _ in range(_MAX_FAILED_CONNECTION_COUNT):
+            if not await self._gateway.is_refusing_connections(url, _CONNECTION_TIMEOUT_SECONDS):
+                return False
+            try:
+                await membership.read_member_status(self._gateway, self._voter)
+            except UnavailableError:  # The member is slow on every connection.
+                return False
+        return True
 
     async def _reclaim_space(self, alarms: list[membership.Alarm]) -> None:
         """Compact, defragment and disarm. A member that is still too large raises a new alarm."""

@@ -109,7 +109,7 @@ class EtcdSupervisor:
         )
         self._catch_up = CatchUp(self._member, self._gateway)
         self._cold_member = ColdMember(self._member, self._gateway, self._client)
-        self._health = HealthMonitor(self._member, self._gateway, self._client.get_other_voters)
+        self._health = HealthMonitor(self._member, self._gateway, self._client)
         self._coordinator = ColdStartCoordinator(self._client, self._gateway)
         self._coordinator_name = names[0]
         self._is_coordinator = node_name == self._coordinator_name

@@ -4,12 +4,20 @@ import asyncio
 import math
 import pkgutil
 from collections.abc import Mapping
+from multiprocessing.connection import Connection
 
 from fedpace.errors import FedpaceError
 from fedpace.ledger.records import LOSS_NAME
 from fedpace.model.encoding import decode_vector
 from fedpace.model.schema import ModelSchema, TensorSpec
-from fedpace.runtime.child_process import ChildExitedError, ChildProcess, serve_calls, start_process
+from fedpace.runtime.child_process import (
+    ChildExitedError,
+    ChildProcess,
+    kill_process_group,
+    lead_process_group,
+    serve_calls,
+    start_process,
+)
 
 _MAX_SCORE_COUNT = 32
 _MAX_NAME_LENGTH = 64
@@ -35,7 +43,7 @@ class HookProcess:
     ) -> dict[str, float]:
         """Return the hook's finite scores, which include LOSS_NAME, or raise HookError."""
         try:
-            self._worker = self._worker or start_process("fedpace-hook", serve_calls, _call_hook)
+            self._worker = self._worker or start_process("fedpace-hook", _serve_hook_calls)
             async with asyncio.timeout(_TIMEOUT_SECONDS):
                 scores: dict[str, float] = await self._worker.call(hook, schema.tensors, content)
         except (ChildExitedError, OSError) as error:
@@ -45,8 +53,14 @@ class HookProcess:
 
     def stop_worker(self) -> None:
         if self._worker is not None:
+            kill_process_group(self._worker.process_id)
             self._worker.close()
             self._worker = None
+
+
+def _serve_hook_calls(connection: Connection) -> None:
+    lead_process_group(connection)
+    serve_calls(connection, _call_hook)
 
 
 def _call_hook(hook: str, tensors: tuple[TensorSpec, ...], content: bytes) -> dict[str, float]:

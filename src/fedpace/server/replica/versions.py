@@ -1,6 +1,6 @@
 """Looks up published versions, and caches the weights that devices download.
 
-Recent versions and the inference weights on offer have their own cache and wait for no slot, so a
+Recent versions and the served inference weights have their own cache and wait for no slot, so a
 burst of downloads of old versions neither evicts nor delays them.
 """
 
@@ -26,6 +26,8 @@ _CACHE_BYTES = 16 << 20
 _CACHED_VERSION_RANGE = (2, 64)
 # Responses in progress may hold this many times as many old versions as one cache.
 _RETAINED_COUNT_FACTOR = 8
+# Old versions are requested in bursts, such as after an outage. Their cache empties afterwards.
+_OLD_WEIGHTS_SECONDS = 15.0
 
 
 class _Form(NamedTuple):
@@ -47,8 +49,11 @@ class VersionCatalog:
         lower, upper = _CACHED_VERSION_RANGE
         count = _CACHE_BYTES // (4 * replica.state.schema.size)
         self._cached_count = min(max(count, lower), upper)
-        self._get_recent_weights = alru_cache(2 * self._cached_count)(self._read_form)
-        self._get_old_weights = alru_cache(self._cached_count)(self._read_old_weights)
+        # One for each form. In a shared cache, float32 weights would also fill the compact share.
+        self._recent_caches = [alru_cache(self._cached_count)(self._read_form) for _ in range(2)]
+        self._get_old_weights = alru_cache(self._cached_count, ttl=_OLD_WEIGHTS_SECONDS)(
+            self._read_old_weights
+        )
         # Only a sealed version can be in an archive, whose outage would occupy every slot.
         self._sealed_slots = ReadSlots("read of a sealed version")
         self._unsealed_slots = ReadSlots("read of an old version")
@@ -94,7 +99,7 @@ class VersionCatalog:
         state, form = self._replica.state, _Form(weights, is_compact)
         try:
             if self._is_recent(version):
-                content = await self._get_recent_weights(form)
+                content = await self._recent_caches[is_compact](form)
                 self._last_reads[is_compact] = weights, content
                 return content
             if (retained := self._retained.get(form)) is not None:

@@ -15,6 +15,7 @@ from fedpace.server.activity import Activity
 from fedpace.server.config import NodeConfig
 from fedpace.server.directory import NodeDirectory
 from fedpace.server.http.rate_limit import RateLimiter
+from fedpace.server.http.response_tracker import ResponseTracker
 from fedpace.server.http.routing import Route, Router
 from fedpace.server.ingest.admission import Admission
 from fedpace.server.replica.replica import Replica
@@ -45,6 +46,7 @@ class FrontEnd:
         self.activity, self.rate_limiter = Activity(), RateLimiter(config.limits)
         self.channel = Channel()  # For the uploads that the ledger process receives itself.
         self._router = Router(self.activity)
+        self._responses = ResponseTracker(self._router.handle_request)
         self._pool: WorkerSupervisor | None = None
 
     def start_listening(
@@ -79,7 +81,7 @@ class FrontEnd:
             tls = TlsFiles(self._directory.credentials_directory)
             group.create_task(
                 serve_http(
-                    self._router.handle_request,
+                    self._responses.handle_request,
                     listener,
                     tls=tls if config.is_tls_enabled() else None,
                     max_discard_bytes=get_max_payload_length(state.schema),
@@ -110,6 +112,7 @@ class FrontEnd:
             group.create_task(self._router.drain_requests())
             if self._pool is not None:
                 group.create_task(self._pool.drain_requests())
+        await self._responses.wait_until_sent()
 
     async def finish_responses(self) -> None:
         if self._pool is not None:

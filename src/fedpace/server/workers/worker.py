@@ -25,6 +25,7 @@ from fedpace.server.authentication import Authenticator
 from fedpace.server.config import NodeConfig
 from fedpace.server.directory import NodeDirectory
 from fedpace.server.http.extent_messages import EXTENTS_PATTERN
+from fedpace.server.http.response_tracker import ResponseTracker
 from fedpace.server.http.routing import Route, Router, get_model_prefix
 from fedpace.server.ingest.spool_files import SpoolFiles
 from fedpace.server.ingest.uploads import UPDATE_PATTERN, Ingest
@@ -120,6 +121,7 @@ class _Worker:
         self._router, self._forwarder = Router(self._activity), Forwarder(ledger)
         self._check_ins = CheckInBatcher(authenticator, self._reader, ledger, self._forwarder)
         self._extents = LocalExtents(self._store.locations.disk, self._forwarder)
+        self._responses = ResponseTracker(self._handle_request)
         self._is_open, self._reported_error_count = False, 0
         ledger.add_handler(calls.POLL_WORKER, self._build_report)
         ledger.add_handler(calls.DRAIN_WORKER, self._drain_requests)
@@ -148,7 +150,7 @@ class _Worker:
 
     async def _serve_http(self, listener: socket.socket) -> None:
         await serve_http(
-            self._handle_request,
+            self._responses.handle_request,
             listener,
             tls=self._tls if self._config.node.is_tls_enabled() else None,
             max_discard_bytes=get_max_payload_length(self._schema),
@@ -207,6 +209,7 @@ class _Worker:
     async def _drain_requests(self, _: None) -> None:
         self._is_open = True  # No later view may open the routes.
         await self._router.drain_requests()
+        await self._responses.wait_until_sent()
 
     async def _finish_responses(self, _: None) -> None:
         self._http_task.cancel()
