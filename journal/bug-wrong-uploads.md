@@ -18,7 +18,7 @@ The delta was computed against weights that training never had. The scale was co
 
 ## Fix
 
-`fit` receives float32, a half-precision result is compared with the rounded base, and a delta becomes float32 before it is encoded. An update that underflows as a whole is sent as float32, or raises `InputError` if the caller chose the encoding. A tensor without a NumPy form, such as PyTorch's bfloat16, raises `InputError`.
+`fit` receives float32, a half-precision result is compared with the rounded base, and a delta becomes float32 before it is encoded. An update that underflows as a whole is sent as float32, or raises `InputError` if the caller chose the encoding. PyTorch's bfloat16, which raised a bare `TypeError`, counts as half precision. Any other tensor without a NumPy form raises `InputError`.
 
 The C function returns one byte and has no error result, and the scale is already written by then. So it writes -128 (-32,768 in int16), which neither library ever produced, and a node refuses that as `non_finite`. Stored payloads decode as before. Encoding NaN as 0 was rejected, since the rest of a diverged update would be applied.
 

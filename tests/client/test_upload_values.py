@@ -63,6 +63,16 @@ def test_half_precision_network_without_a_change_has_no_delta():
     assert not TrainingResult(tensors).compute_delta(SCHEMA, BASE_WEIGHTS).any()
 
 
+@pytest.mark.external
+def test_pytorch_bfloat16_result_has_only_its_own_change():
+    import torch
+
+    network = torch.tensor(BASE_WEIGHTS, dtype=torch.bfloat16) + 0.5
+    result = TrainingResult({"weight": network[:4], "mean": network[4:]})
+    network += 1
+    np.testing.assert_array_equal(result.compute_delta(SCHEMA, BASE_WEIGHTS), 0.5)
+
+
 def test_result_is_unaffected_by_the_next_job_on_the_same_network():
     network = BASE_WEIGHTS.copy()
     result = TrainingResult(SCHEMA.split_vector(network))

@@ -5,7 +5,7 @@ import time
 from collections.abc import Iterator, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field
-from typing import Any
+from typing import Any, cast
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
@@ -74,6 +74,9 @@ class TrainingResult:
             )
         tensors = dict(self.tensors)
         for name, tensor in tensors.items():
+            if _is_pytorch_bfloat16(tensor):
+                tensors[name] = cast(Any, tensor).detach().clone()
+                continue
             with suppress(InputError):  # `compute_delta` raises it for a tensor of the schema.
                 tensors[name] = _convert_tensor(name, tensor).copy()
         object.__setattr__(self, "tensors", tensors)
@@ -86,18 +89,26 @@ class TrainingResult:
                 raise InputError(
                     f"the trained tensors lack {tensor.name!r}; got {list(self.tensors)[:10]}"
                 )
-            trained = _convert_tensor(tensor.name, self.tensors[tensor.name])
+            result: Any = self.tensors[tensor.name]
+            base = base_tensors[tensor.name]
+            if _is_pytorch_bfloat16(result):  # NumPy lacks the dtype, so PyTorch rounds the base.
+                result, base = result.float(), result.new_tensor(base).float().cpu().numpy()
+            trained = _convert_tensor(tensor.name, result)
             if trained.shape != tensor.shape:
                 raise InputError(
                     f"trained tensor {tensor.name!r} has shape={trained.shape}, "
                     f"expected {tensor.shape}"
                 )
-            arrays.append(_subtract_base(trained, base_tensors[tensor.name]))
+            arrays.append(_subtract_base(trained, base))
         with np.errstate(over="ignore"):
             delta = join_tensors(arrays)
         # The coordinator ignores these values, but a step counter would dominate the update's norm.
         delta[schema.get_mask("constant")] = 0
         return delta
+
+
+def _is_pytorch_bfloat16(tensor: object) -> bool:
+    return str(getattr(tensor, "dtype", "")) == "torch.bfloat16"
 
 
 def _convert_tensor(name: str, tensor: ArrayLike) -> NDArray[Any]:

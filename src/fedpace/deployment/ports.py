@@ -13,7 +13,7 @@ _PORT_RANGE = range(10_000, 32_000)
 # On Linux, a socket in the abstract namespace reserves a port among concurrent callers, even while
 # no node listens on it. The oldest reservations are closed to bound the file descriptors.
 _MAX_RESERVATION_COUNT = 256
-_PROBE_TIMEOUT_SECONDS = 0.5
+_PROBE_TIMEOUT_SECONDS = 3.0  # Longer than the round trip of a satellite link.
 _reservations: collections.deque[socket.socket] = collections.deque()
 
 
