@@ -9,6 +9,7 @@ from fedpace.extents.archive import Archive
 from fedpace.ledger import records
 from fedpace.ledger.erasure_clock import ErasureClock
 from fedpace.ledger.settings import RetentionSettings, Settings
+from fedpace.maintenance import garbage
 from fedpace.maintenance.erasure import Eraser
 from tests.support.extent_cluster import VOTERS
 from tests.support.waiting import wait_until_async
@@ -233,3 +234,15 @@ async def test_damaged_seal_does_not_block_the_erasure_of_others(start_maintaine
         shutil.rmtree(directory / extent.file_name)
     await erase_through(cluster, seal, 30, url)
     assert await Archive(url).read_extent(payload) is None
+
+
+async def test_former_publisher_fences_its_last_model_file(start_maintained):
+    cluster = await start_maintained()
+    await cluster.publish_version()
+    await cluster.set_retention(RetentionSettings(erase_after_days=1e5))
+    store, replica = cluster.stores["node1"], cluster.get_replica()
+    assert not garbage.needs_fence(store, replica)
+    assert await cluster.commit_record(records.ClaimRecord("node2", None))
+    assert garbage.needs_fence(store, replica)
+    await replica.start_incarnation()
+    assert not garbage.needs_fence(store, replica)

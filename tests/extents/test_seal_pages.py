@@ -227,3 +227,19 @@ async def test_unreadable_page_is_reported_and_stops_all_deletion(
     with pytest.raises(CorruptionError):
         await cluster.collect_garbage()
     assert all(cluster.stores.list_copies(segment.extent) for segment in history.segments)
+
+
+@pytest.mark.usefixtures("small_pages")
+async def test_lost_page_of_pruned_seals_does_not_stop_deletion(
+    start_maintained: StartMaintained,
+) -> None:
+    cluster = await start_maintained(1)
+    history = await _History(cluster).add_seals(10)
+    (page_extent,) = cluster.metadata.seals[0].get_ledger_extents()
+    await cluster.stop_node("node1")
+    cluster.stores.corrupt_copy("node1", page_extent)
+    await cluster.start_node("node1")
+    await cluster.set_retention(RetentionSettings(prune_after_versions=1))
+    await cluster.wait_for_copies([segment.extent for segment in history.segments[:9]], [])
+    await cluster.collect_garbage()
+    assert all(cluster.stores.list_copies(seal.receipts) for seal in history.seals)

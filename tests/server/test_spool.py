@@ -196,3 +196,11 @@ async def test_partial_uploads_expire_without_a_later_write(tmp_path):
         await node.send_range(device_id, 0, 10)
     await wait_until_async(lambda: node.spool.used_bytes == 0)
     assert await node.count_files() == 0
+
+
+async def test_file_that_a_killed_worker_never_reported_is_deleted(tmp_path):
+    node = Node(tmp_path, partial_upload_seconds=0.05)
+    await node.files.write_bytes("unreported", 0, b"payload")
+    sweep = asyncio.create_task(node.spool.delete_unreported_files())
+    await wait_until_async(lambda: not any(node.directory.iterdir()))
+    sweep.cancel()

@@ -82,6 +82,10 @@ class FileAllocator:
         if outstanding := self._outstanding.get(extent.file_name):
             outstanding.finish_times.pop(extent.offset, None)
 
+    def has_finished_file(self, kind: FileKind) -> bool:
+        """Return whether the last file of this kind exists and takes no more extents."""
+        return kind in self._open_files and self._is_finished(self._open_files[kind])
+
     def skip_numbers(self, minimum_number: int) -> None:
         """Start no more files below `minimum_number`, so that an idle process delays no closing."""
         self.minimum_number = max(self.minimum_number, minimum_number)

@@ -122,7 +122,7 @@ class Archive:
 
     async def list_file_names(self) -> set[str]:
         async with self._open_store() as store:
-            return set((await store.list_with_delimiter_async())["common_prefixes"])
+            return {item["path"].partition("/")[0] async for page in store.list() for item in page}
 
     async def has_object(self, span: Span) -> bool:
         """Return whether an object holds exactly this range."""

@@ -78,6 +78,11 @@ class ExtentReader:
             return memoryview(b"")
         return await self._read_hedged(extent, partial(self._read_extent, extent), includes_local)
 
+    async def read_through_node(self, name: str, extent: Extent) -> memoryview | None:
+        """Have another node read the extent. Return None if it finds no good copy."""
+        attempt = _Attempt(name, self._sources[name])
+        return await self._read_peer(name, extent, attempt, is_relayed=True)
+
     async def read_run(
         self, run: Sequence[Extent], *, includes_local: bool = True
     ) -> dict[Extent, memoryview | FedpaceError]:
@@ -190,12 +195,16 @@ class ExtentReader:
             return await locations.peers.read_span(locations.get_member(name), span)
         return await locations.disk.run_read(locations.disk.files.read_span, span)
 
-    async def _read_peer(self, name: str, extent: Extent, attempt: _Attempt) -> memoryview | None:
+    async def _read_peer(
+        self, name: str, extent: Extent, attempt: _Attempt, *, is_relayed: bool = False
+    ) -> memoryview | None:
+        peers = self._locations.peers
+        read_range = peers.relay_range if is_relayed else peers.read_range
         member, hasher = self._locations.get_member(name), create_hasher()
         data = allocate_aligned(extent.length)
         for start in range(0, extent.length, MAX_READ_BYTES):
             length = min(MAX_READ_BYTES, extent.length - start)
-            chunk = await self._locations.peers.read_range(member, extent, start, length)
+            chunk = await read_range(member, extent, start, length)
             if len(chunk) != length:
                 return None
             attempt.progress_time = time.monotonic()

@@ -5,7 +5,7 @@ from collections.abc import Awaitable, Callable
 
 import msgspec
 
-from fedpace.errors import UnavailableError
+from fedpace.errors import CorruptionError, UnavailableError
 from fedpace.extents.disk import LocalDisk
 from fedpace.extents.runs import Span
 from fedpace.ledger.records import Extent, Member, decode_value, encode_value
@@ -54,6 +54,13 @@ class RemoteDisks:
         body = encode_value(_ReadRequest(extent, start, length))
         return await self._call_member(member, "extent.read", [body], length)
 
+    async def relay_range(
+        self, member: Member, extent: Extent, start: int, length: int
+    ) -> memoryview:
+        """As `read_range`, but the member reads from any source that it can reach."""
+        body = encode_value(_ReadRequest(extent, start, length))
+        return await self._call_member(member, "extent.relay", [body], extent.length)
+
     async def read_span(self, member: Member, span: Span) -> memoryview | None:
         """Return unverified bytes, or None if the member's file does not have the range."""
         data = await self._call_member(member, "extent.span", [encode_value(span)], span.length)
@@ -86,6 +93,7 @@ def add_handlers(
     disk: LocalDisk,
     *,
     read_local: Callable[[Extent], memoryview | None],
+    read_any_copy: Callable[[Extent], Awaitable[memoryview]],
     verify_copy: Callable[[Extent], Awaitable[None]],
 ) -> None:
     async def handle_write(body: memoryview) -> bytes:
@@ -106,6 +114,13 @@ def add_handlers(
             )
         return b"" if data is None else data
 
+    async def handle_relay(body: memoryview) -> ByteBuffer:
+        request = decode_value(body, _ReadRequest)
+        try:
+            return (await read_any_copy(request.extent))[request.start :][: request.length]
+        except CorruptionError:
+            return b""
+
     async def handle_span(body: memoryview) -> ByteBuffer:
         return await disk.run_read(disk.files.read_span, decode_value(body, Span)) or b""
 
@@ -115,5 +130,6 @@ def add_handlers(
     server.add_buffer_handler("extent.write", handle_write)
     server.add_buffer_handler("extent.read", handle_read)
     server.add_buffer_handler("extent.span", handle_span)
+    server.add_buffer_handler("extent.relay", handle_relay)
     serve_call(server, _VERIFY, verify_copy)
     serve_call(server, _PROBE, handle_probe)

@@ -6,6 +6,7 @@ record refers to it. `fedpace.maintenance.jobs` repairs and deletes by that rule
 
 import asyncio
 import contextlib
+import math
 from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
 
@@ -50,6 +51,7 @@ class ExtentStore:
         # A lower bound on the missing extents, until a walk has finished and counted them.
         self.uncounted_missing_count = int(not any(disk.files.iterate_file_names()))
         self.lost_archived_extents: dict[Extent, int] = {}  # With the sequence of their seal.
+        self.peer_available_bytes: dict[str, float] = {}  # By node, from its last heartbeat.
         quorum_count = 1 if peer_client is None else 2
         self.locations = CopyLocations(
             node_name, quorum_count, Placement(members), disk, RemoteDisks(peer_client)
@@ -62,7 +64,11 @@ class ExtentStore:
         )
         if peer_server is not None:
             add_handlers(
-                peer_server, disk, read_local=self._read_copy, verify_copy=self.repairer.verify_copy
+                peer_server,
+                disk,
+                read_local=self._read_copy,
+                read_any_copy=self.read,
+                verify_copy=self.repairer.verify_copy,
             )
 
     def set_members(self, members: Mapping[str, Member]) -> None:
@@ -93,6 +99,26 @@ class ExtentStore:
         otherwise UnavailableError.
         """
         return await self._reader.read(extent)
+
+    async def search_extent(self, extent: Extent) -> memoryview | None:
+        """Read here and through every other voter, which may reach other holders."""
+        locations = self.locations
+        reads = [
+            self._reader.read_through_node(name, extent)
+            for name, member in locations.placement.members.items()
+            if member.is_voter and name != locations.node_name
+        ]
+        tasks = [asyncio.create_task(read) for read in (self.read(extent), *reads)]
+        try:
+            for result in asyncio.as_completed(tasks):
+                with contextlib.suppress(FedpaceError):
+                    if (data := await result) is not None:
+                        return data
+            return None
+        finally:
+            for task in tasks:
+                task.cancel()
+            await asyncio.gather(*tasks, return_exceptions=True)
 
     async def read_extents(self, extents: Sequence[Extent]) -> list[memoryview | None]:
         """As `read`, with neighbours read together, and None where that raises CorruptionError."""
@@ -148,7 +174,13 @@ class ExtentStore:
         """Return whether to seal early, since only sealed payloads can be archived or pruned."""
         member_count = len(self.locations.placement.members)
         held_bytes = unsealed_payload_bytes * min(1.0, COPY_COUNT / member_count)
-        available_bytes = self.locations.disk.space.get_available_bytes()
+        available_bytes = min(
+            self.locations.disk.space.get_available_bytes(),
+            *(
+                self.peer_available_bytes.get(name, math.inf)
+                for name in self.locations.placement.members
+            ),
+        )
         return held_bytes >= max(available_bytes / 2, self.config.max_file_bytes)
 
     def get_status(self) -> StorageStatus:

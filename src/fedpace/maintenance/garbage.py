@@ -60,6 +60,17 @@ def _is_fenced(name: FileName, sequence: int, incarnations: dict[str, int]) -> b
     return name.incarnation <= sequence and incarnations.get(name.writer) != name.incarnation
 
 
+def needs_fence(store: ExtentStore, ledger: LedgerView) -> bool:
+    """Return whether erasure needs a file of this node that only a new incarnation can close."""
+    state, allocator = ledger.state, store.writer.allocator
+    if allocator is None or not state.settings.retention.erase_after_days:
+        return False
+    is_standby = state.publisher not in (None, store.locations.node_name)
+    return allocator.has_finished_file("rollback") or (
+        is_standby and allocator.has_finished_file("model")
+    )
+
+
 class GarbageCollector:
     """It reads each seal and unsealed record once, and keeps their references in bounded memory."""
 

@@ -147,7 +147,7 @@ def start_services(
         front_end.channel,
     )
     versions = VersionCatalog(replica, store, seal_reader)
-    monitor = HeartbeatMonitor(replica, storage.peer_client)
+    monitor = HeartbeatMonitor(replica, storage.peer_client, store)
     missing = MissingSegments(replica, store)
     sum_process = SumProcesses(
         directory.files_directory,
@@ -164,6 +164,7 @@ def start_services(
         monitor.register_handler(storage.peer_server, leadership.can_publish)
     group.create_task(backpressure.run(front_end.reader.shared))
     group.create_task(ingest.run())
+    group.create_task(spool.delete_unreported_files())
     refusal_log = RefusalLog(replica, activity)
     group.create_task(refusal_log.run())
     group.create_task(run_maintenance(store, replica))

@@ -8,6 +8,7 @@ import asyncio
 import time
 from collections import OrderedDict
 from collections.abc import Callable
+from typing import NoReturn
 
 import msgspec
 
@@ -19,6 +20,7 @@ from fedpace.server.ingest.spool_files import SpoolFiles
 from fedpace.server.replica.broadcast import Broadcast
 from fedpace.transport.channel import Channel
 
+_MAX_SWEEP_SECONDS = 60.0
 _PEER_TIMEOUT_SECONDS = 1.0
 _MINIMUM_PEER_BYTES_PER_SECOND = 10e6
 # Charged for each entry on top of its bytes, which bounds the number of entries.
@@ -73,6 +75,15 @@ class Spool:
         """Free disk space. A full disk admits no upload, so no write would ever evict these."""
         while self._discard_oldest_entry(self._limits.body_idle_timeout_seconds):
             pass
+
+    async def delete_unreported_files(self) -> NoReturn:
+        """A worker can exit between writing a file and reporting it. Such a file never expires."""
+        previous_keys: set[str] = set()
+        while True:
+            await asyncio.sleep(min(self._limits.partial_upload_seconds, _MAX_SWEEP_SECONDS))
+            keys = set(await self._files.list_keys()).difference(self._entries)
+            await asyncio.gather(*map(self._files.delete_file, keys & previous_keys))
+            previous_keys = keys - previous_keys
 
     def _record_partial(self, partial: PartialUpload) -> None:
         limits = self._limits

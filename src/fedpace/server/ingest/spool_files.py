@@ -31,6 +31,9 @@ class SpoolFiles:
         """The deletion proceeds whether or not the caller awaits it."""
         return asyncio.wrap_future(self._thread.submit(self._delete_file, key))
 
+    def list_keys(self) -> asyncio.Future[list[str]]:
+        return asyncio.wrap_future(self._thread.submit(self._list_keys))
+
     def read_bytes(self, key: str) -> asyncio.Future[bytes]:
         """Return the bytes held for `key`; after a read error, none."""
         return asyncio.wrap_future(self._thread.submit(self._read_bytes, key))
@@ -42,6 +45,11 @@ class SpoolFiles:
     def _delete_file(self, key: str) -> None:
         with suppress(OSError):
             os.unlink(f"{self._directory}/{key}")
+
+    def _list_keys(self) -> list[str]:
+        with suppress(OSError):
+            return os.listdir(self._directory)
+        return []
 
     def _read_bytes(self, key: str) -> bytes:
         with suppress(OSError), open(f"{self._directory}/{key}", "rb", buffering=0) as file:

@@ -1,15 +1,14 @@
 """Pending segments that no reachable holder could sum.
 
-Publication continues without them, while a background search asks every node and the archive.
-An update is rejected as PAYLOAD_UNAVAILABLE only after that search has kept failing, so a brief
-outage after a long downtime rejects nothing.
+Publication continues without them, while a background search asks every node and the archive,
+also through the other voters. An update is rejected as PAYLOAD_UNAVAILABLE only after that search
+has kept failing, so a brief outage after a long downtime rejects nothing.
 """
 
 import asyncio
 import time
 from collections.abc import Iterable
 
-from fedpace.errors import CorruptionError, UnavailableError
 from fedpace.extents.store import ExtentStore
 from fedpace.ledger.records import Extent
 from fedpace.server.replica.replica import Replica
@@ -42,7 +41,7 @@ class MissingSegments:
         """Return a segment that the search has found. Others could hold up the publisher."""
         if sequence not in self._found_sequences:
             return None
-        if (segment := await self._read_extent(extent)) is None:
+        if (segment := await self._store.search_extent(extent)) is None:
             self._found_sequences.discard(sequence)
         return segment
 
@@ -58,7 +57,7 @@ class MissingSegments:
 
         async def search_remaining() -> None:
             for sequence, missing_time in remaining:
-                if await self._read_extent(segments[sequence]) is not None:
+                if await self._store.search_extent(segments[sequence]) is not None:
                     del self._missing_times[sequence]
                     self._found_sequences.add(sequence)
                 elif time.monotonic() - missing_time >= grace_seconds:
@@ -67,9 +66,3 @@ class MissingSegments:
         if self._missing_times:
             await asyncio.gather(*(search_remaining() for _ in range(_CONCURRENT_SEARCH_COUNT)))
             await asyncio.sleep(_SEARCH_INTERVAL_SECONDS)
-
-    async def _read_extent(self, extent: Extent) -> memoryview | None:
-        try:
-            return await self._store.read(extent)
-        except (UnavailableError, CorruptionError):
-            return None

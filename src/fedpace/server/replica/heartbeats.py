@@ -1,12 +1,14 @@
 """Which members answer, as a hint for assigning work. Safety never depends on it."""
 
 import asyncio
+import math
 from collections.abc import Callable
 from typing import NoReturn
 
 import msgspec
 
 from fedpace.errors import UnavailableError
+from fedpace.extents.store import ExtentStore
 from fedpace.ledger.records import Member
 from fedpace.server.replica.replica import Replica
 from fedpace.transport.calls import Call
@@ -21,6 +23,7 @@ class Heartbeat(msgspec.Struct, frozen=True):
     can_publish: bool
     # The publisher, if it is another node and its last heartbeat to the sender had `can_publish`.
     healthy_publisher: str | None = None
+    available_bytes: float = math.inf  # Above the reserve of the sender's disk.
 
 
 _HEARTBEAT = Call[None, Heartbeat]("heartbeat", None, Heartbeat)
@@ -29,7 +32,10 @@ _HEARTBEAT = Call[None, Heartbeat]("heartbeat", None, Heartbeat)
 class HeartbeatMonitor:
     """Every node answers heartbeats. Voters also send them, since only voters publish."""
 
-    def __init__(self, replica: Replica, peer_client: PeerClient | None) -> None:
+    def __init__(
+        self, replica: Replica, peer_client: PeerClient | None, store: ExtentStore | None = None
+    ) -> None:
+        self._store = store  # Reports its free space, and learns that of the others.
         self._replica, self._peer_client = replica, peer_client
         self._heartbeats: dict[str, Heartbeat | None] = {}
         self._stopped_names: set[str] = set()
@@ -39,7 +45,9 @@ class HeartbeatMonitor:
             publisher = self._replica.state.publisher
             heartbeat = self._heartbeats.get(publisher) if publisher else None
             is_healthy = heartbeat is not None and heartbeat.can_publish
-            return Heartbeat(can_publish(), publisher if is_healthy else None)
+            space = self._store.locations.disk.space if self._store else None
+            available_bytes = space.get_available_bytes() if space else math.inf
+            return Heartbeat(can_publish(), publisher if is_healthy else None, available_bytes)
 
         serve_call(peer_server, _HEARTBEAT, answer_heartbeat)
 
@@ -71,9 +79,10 @@ class HeartbeatMonitor:
 
     async def _probe_member(self, peer_client: PeerClient, member: Member) -> None:
         try:
-            self._heartbeats[member.name] = await send_call(
-                peer_client, member, _HEARTBEAT, None, _TIMEOUT_SECONDS
-            )
+            heartbeat = await send_call(peer_client, member, _HEARTBEAT, None, _TIMEOUT_SECONDS)
+            self._heartbeats[member.name] = heartbeat
+            if self._store is not None:
+                self._store.peer_available_bytes[member.name] = heartbeat.available_bytes
         except UnavailableError as error:
             self._heartbeats[member.name] = None
             if isinstance(error, PeerStoppedError):
