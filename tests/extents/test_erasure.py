@@ -246,3 +246,20 @@ async def test_former_publisher_fences_its_last_model_file(start_maintained):
     assert garbage.needs_fence(store, replica)
     await replica.start_incarnation()
     assert not garbage.needs_fence(store, replica)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=FileExistsError,
+    reason="no seal names what was archived between an export and the disaster after it",
+)
+async def test_object_of_history_that_an_import_dropped_is_erased(start_maintained, tmp_path):
+    (directory := tmp_path / "archive").mkdir()
+    cluster, url = await start_maintained(1), str(directory)
+    file_name = "payload-node1-0-0123abcd-00000007"
+    await Archive(url).write_range(file_name, 0, memoryview(b"payload"))
+    _, seal = await publish_at_age(cluster, 40)
+    await erase_through(cluster, seal, 30, url)
+    await Eraser(cluster.stores["node1"], cluster.get_replica()).erase_archives()
+    if (directory / file_name).exists():
+        raise FileExistsError(file_name)

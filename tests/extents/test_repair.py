@@ -2,6 +2,7 @@ import asyncio
 import math
 import shutil
 
+import msgspec
 import pytest
 
 from fedpace.extents import repair
@@ -222,3 +223,14 @@ async def test_old_disk_reports_missing_copies_during_its_walk(
     await wait_until_async(lambda: store.get_status().missing_count == 0)
     assert min(missing_counts) > 0
     assert store.locations.disk.space.restored_bytes > 0
+
+
+async def test_read_of_a_pruned_extent_starts_no_endless_repair(
+    start_maintained: StartMaintained,
+) -> None:
+    cluster = await start_maintained()
+    pruned = msgspec.structs.replace(cluster.metadata.inference.extent, offset=1 << 20)
+    assert await cluster.stores["node1"].read_extents([pruned]) == [None]
+    queues = [cluster.stores[name].repair_queue for name in VOTERS]
+    assert all(queues)
+    await wait_until_async(lambda: not any(item or item.count_overdue_extents() for item in queues))

@@ -5,6 +5,7 @@ The tests take the part of ingest, the publisher and the sealer, one step at a t
 
 import asyncio
 import os
+import time
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
 
@@ -63,6 +64,7 @@ class MaintainedCluster:
             members=list(self.stores.members.values()),
             entry=VersionEntry(0, 0.0, weights, weights, None, Pace(1, 0.0, 1.0)),
         )
+        state.metadata.time_seconds = time.time()  # The first start follows no downtime.
         seal = await write_seal(capture_seal_contents(state, []), None, self.stores["node1"])
         add_seal(state, seal)
         await self._log.initialize_log(build_manifest(state))

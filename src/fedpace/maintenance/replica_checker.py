@@ -56,6 +56,8 @@ class ReplicaChecker:
         self._unreadable_extents: set[Extent] = set()  # Of the last walk.
         # Of the last walk: whether every source answered that it has no good copy.
         self._failures: dict[Extent, bool] = {}
+        # When a repair last found no good copy. A pruned extent is in no walk's failures.
+        self._loss_times: dict[Extent, float] = {}
         self._retry_seconds, self._retry_time = 0.0, math.inf
         self._had_free_space = True
         # The first walk covers the records that were applied while catching up.
@@ -78,7 +80,11 @@ class ReplicaChecker:
                 store.repair_queue.needs_scan = True
                 self._suspect_files.update(extent.file_name for extent in unconfirmed)
                 raise
-            await self._repair_or_request_walk(damaged)
+            # Each request for a missing copy queues a repair on the peer, which asks back.
+            oldest_time = start_time - _MAX_RETRY_SECONDS
+            await self._repair_or_request_walk(
+                [item for item in damaged if self._loss_times.get(item, -math.inf) < oldest_time]
+            )
         return 0.0 if extents else _POLL_SECONDS
 
     async def scan_if_needed(self) -> float:
@@ -197,6 +203,12 @@ class ReplicaChecker:
         failures = await self._store.repairer.repair_extents(needed)
         failures = {key: error for key, error in failures.items() if not self._is_obsolete(key)}
         self._suspect_files.update(extent.file_name for extent in failures)
+        if len(self._loss_times) > _MAX_TRACKED_FAILURE_COUNT:
+            self._loss_times.clear()
+        for extent in needed:
+            self._loss_times.pop(extent, None)
+            if isinstance(failures.get(extent), CorruptionError):
+                self._loss_times[extent] = time.monotonic()
         return failures
 
     def _is_obsolete(self, extent: Extent) -> bool:
