@@ -17,6 +17,7 @@ import structlog
 import uvloop
 
 from fedpace.errors import FedpaceError, InvariantError
+from fedpace.maintenance.garbage import needs_fence
 from fedpace.runtime import fork_server
 from fedpace.runtime.allocator import disable_huge_pages, release_memory_periodically
 from fedpace.runtime.retries import retry_until_available
@@ -180,7 +181,7 @@ async def _serve_node(
             _check_not_replaced(directory, config, replica)
             storage.set_members(replica.state.members.values())
             # A delayed copy of a StartRecord fences this node, and so does its removal.
-            if replica.is_fenced():
+            if replica.is_fenced() or needs_fence(storage.store, replica):
                 await replica.start_incarnation()
 
 
