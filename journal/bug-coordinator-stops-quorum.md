@@ -16,6 +16,12 @@ Each supervisor now commits the barrier on its own member (`gate.barrier`), and 
 
 The other users of remote barriers were read for the same mistake. `HealthMonitor` and `CatchUp` only ever stop their own member. The standby's takeover had it: see `bug-standby-deposes-publisher.md`.
 
+Afterwards, `start_gate`, `unusable_voters`, `old_disk_hard_case` and `full_disk_cold_start` had no violation in 127 faults (seed 1), and the etcd fuzzer passed 20 of 20 seeds.
+
+## Still open
+
+An independent checker (a model) added a second fault: a pause of one healthy member for 35 s. The firewalled coordinator then begins a cold start that it cannot complete, and nothing is served until its firewall is repaired. No update is lost. No fix was tried. A complete one would read the member list through the supervisors. `test_stall_beside_a_firewalled_coordinator_causes_no_cold_start` is expected to fail.
+
 ## Cost
 
 One peer call per member every 0.5 s, and only while a voter waits.

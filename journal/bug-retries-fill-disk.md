@@ -14,6 +14,8 @@ Every retry computed the step again and wrote a new checkpoint, whose local copy
 
 The publisher and the sealer keep their result after a failure, for as long as the ledger could accept it. `RetriedAppends` returns the extents that are already stored, and writes a failed one again into the same range.
 
+The first version also kept a step that had rejected unreadable payloads. An independent checker (a model) showed that it then rejected 5 of 5 updates whose holders had returned before the voters. Such a step is now discarded when one of its segments is no longer lost.
+
 Two other fixes were rejected. A quorum check before each attempt misses writes that fail although the check passes. Deleting after a failure cannot reach the remote copies, and is unsafe once the record may have been appended.
 
 ## Cost

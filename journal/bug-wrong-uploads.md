@@ -22,6 +22,10 @@ The delta was computed against weights that training never had. The scale was co
 
 The C function returns one byte and has no error result, and the scale is already written by then. So it writes -128 (-32,768 in int16), which neither library ever produced, and a node refuses that as `non_finite`. Stored payloads decode as before. Encoding NaN as 0 was rejected, since the rest of a diverged update would be applied.
 
+## Still open
+
+An independent checker (a model) showed that a half-precision network whose result is widened to float32 still uploads the base's rounding error. Its dtype does not distinguish it from float32 training. No fix was tried; testing whether every value fits the schema's dtype might work. `test_half_precision_network_that_returns_float32_has_no_delta` is expected to fail.
+
 ## Cost
 
 This narrows the protocol. Third-party firmware whose quantizer uses the lowest integer is refused, unless `limits.allow_minimum_integer` is set. Each integer upload needs one more pass; not measured.

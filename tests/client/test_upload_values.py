@@ -97,3 +97,13 @@ def test_flower_update_of_a_float16_model_has_no_rounding_error():
     adapter = _Adapter(flower_client, SCHEMA, {}, None, None)
     result = adapter.train(Job(SCHEMA.split_vector(BASE_WEIGHTS.copy()), 0))
     np.testing.assert_allclose(result.compute_delta(SCHEMA, BASE_WEIGHTS), 2e-4, rtol=1e-3)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="a widened result does not show that its base was rounded",
+)
+def test_half_precision_network_that_returns_float32_has_no_delta():
+    tensors = SCHEMA.split_vector(BASE_WEIGHTS.astype(np.float16).astype(np.float32))
+    assert not TrainingResult(tensors).compute_delta(SCHEMA, BASE_WEIGHTS).any()

@@ -1,5 +1,6 @@
 """A publication or seal that keeps failing uses no more disk space than one attempt."""
 
+import asyncio
 from types import SimpleNamespace
 
 import numpy as np
@@ -13,7 +14,7 @@ from fedpace.server.publication.publisher import Publisher
 from fedpace.server.publication.sealer import Sealer
 from tests.support.core import MemoryCoordinator
 
-pytestmark = pytest.mark.parametrize("stopped_names", [(), ("node2", "node3")])
+with_stopped_nodes = pytest.mark.parametrize("stopped_names", [(), ("node2", "node3")])
 
 
 async def refuse_record(_):
@@ -42,6 +43,7 @@ async def check_failed_attempts(stores, stopped_names, replica, attempt):
         await stores.nodes[name].server.start()
 
 
+@with_stopped_nodes
 async def test_failing_publication_writes_one_checkpoint(start_stores, stopped_names):
     stores, coordinator = await start_stores(), MemoryCoordinator()
     coordinator.upload_updates(("meter", 0, 3))
@@ -79,6 +81,7 @@ async def test_failing_publication_writes_one_checkpoint(start_stores, stopped_n
     np.testing.assert_array_equal(checkpoint.training, [3] * 4)
 
 
+@with_stopped_nodes
 async def test_failing_seal_writes_one_set_of_files(start_maintained, stopped_names):
     cluster = await start_maintained()
     replica = cluster.get_replica()
@@ -87,4 +90,36 @@ async def test_failing_seal_writes_one_set_of_files(start_maintained, stopped_na
     await check_failed_attempts(cluster.stores, stopped_names, replica, sealer.seal_if_due)
     await sealer.seal_if_due()
     state = await read_sealed_state(cluster.stores["node2"].read, replica.state.seals[-1])
-    assert state.sequence == sequence
+    # Maintenance can commit a record before the first attempt.
+    assert state.sequence == replica.state.seals[-1].sequence >= sequence
+
+
+async def test_retry_does_not_reject_a_segment_that_was_found_meanwhile(start_stores):
+    stores, coordinator = await start_stores(), MemoryCoordinator()
+    coordinator.upload_updates(("meter", 0, 3))
+    lost_sequences = {coordinator.state.sequence}
+    missing = SimpleNamespace(
+        get_missing_sequences=lambda: list(lost_sequences),
+        get_lost_sequences=lambda: list(lost_sequences),
+    )
+    replica = SimpleNamespace(
+        node_name="first",
+        state=coordinator.state,
+        incarnation=coordinator.state.incarnations["first"],
+        clock=SimpleNamespace(get_time=lambda: 1e5),
+        commit_record=refuse_record,
+    )
+    store = SimpleNamespace(
+        read=lambda extent: asyncio.sleep(0, coordinator.contents[extent]),
+        writer=stores["node1"].writer,
+    )
+    summation = SimpleNamespace(
+        compute_totals=lambda plan: asyncio.sleep(0, (coordinator.compute_totals(plan), []))
+    )
+    publisher = Publisher(replica, store, summation, missing)
+    with pytest.raises(UnavailableError, match="no quorum"):
+        await publisher.publish_version()
+    lost_sequences.clear()
+    replica.commit_record = lambda record: asyncio.sleep(0, coordinator.apply_record(record))
+    await publisher.publish_version()
+    assert coordinator.get_outcome("meter", 0).get_status() == "applied"

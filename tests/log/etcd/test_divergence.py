@@ -9,7 +9,7 @@ import pytest
 
 from fedpace.errors import CorruptionError
 from fedpace.log.etcd import keyspace
-from fedpace.log.etcd.verification import verify_records, verify_running_member
+from fedpace.log.etcd.verification import MinorityError, verify_records, verify_running_member
 from fedpace.log.ledger_log import Manifest
 from fedpace.log.log_encoding import add_checksum
 from tests.support.etcd_cluster import NAMES, EtcdCluster, read_records, replace_bytes
@@ -64,6 +64,8 @@ async def test_damaged_key_is_found_before_joining_member_inherits_it(cluster: E
             )
         except CorruptionError as error:
             return "key=b'gedpace/head'" in str(error)
+        except MinorityError:  # The page was rewritten between the hash and the records' check.
+            pass
         return False
 
     await poll_until(is_damage_found)

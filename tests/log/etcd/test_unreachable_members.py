@@ -41,18 +41,34 @@ class WaitingCoordinator(GateClient):
 
 @pytest.mark.parametrize("has_barrier_call", [True, False])
 async def test_unreachable_client_ports_cause_no_cold_start(cluster: EtcdCluster, has_barrier_call):
+    await check_that_no_member_is_stopped(cluster, has_barrier_call=has_barrier_call)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="the coordinator begins a cold start that it cannot complete",
+)
+async def test_stall_beside_a_firewalled_coordinator_causes_no_cold_start(
+    cluster: EtcdCluster, monkeypatch
+):
+    monkeypatch.setattr(WaitingCoordinator, "request_barrier", lambda *_: asyncio.sleep(0, False))
+    await check_that_no_member_is_stopped(cluster, has_barrier_call=True, poll_count=100)
+
+
+async def check_that_no_member_is_stopped(cluster: EtcdCluster, has_barrier_call, poll_count=8):
     cluster.kill_nodes("node1")
     await cluster.append_records(1)
     closed_port = cluster.voters["node1"].etcd_client_port
     voters = [
-        msgspec.structs.replace(voter, etcd_client_port=closed_port)
+        msgspec.structs.replace(voter, etcd_client_port=closed_port, etcd_peer_port=closed_port)
         for voter in cluster.voters.values()
     ]
     peer_client = PeerClient(cluster.tls)
     client = WaitingCoordinator(voters, peer_client, has_barrier_call)
     task = asyncio.create_task(ColdStartCoordinator(client, cluster.gateway).run())
     try:
-        await wait_until_async(lambda: client.poll_count > 8)
+        await wait_until_async(lambda: client.stopped_names or client.poll_count > poll_count)
     finally:
         task.cancel()
         await asyncio.wait([task])

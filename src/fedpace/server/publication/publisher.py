@@ -47,6 +47,7 @@ class Publisher:
         self._last_published: tuple[VersionEntry, Checkpoint] | None = None
         # Kept after a failed commit, so that a retry writes no second checkpoint.
         self._step: _Step | None = None
+        self._lost_sequences: set[int] = set()  # The segments that the last step took as lost.
         self._missing = missing
         self._sum_seconds = 0.0  # Of the last step.
 
@@ -62,7 +63,9 @@ class Publisher:
         """Free the uncommitted step and the cached checkpoint if the ledger has moved on."""
         step, replica = self._step, self._replica
         if step and not (
-            self._is_current(step.selection) and step.incarnation == replica.incarnation
+            self._is_current(step.selection)
+            and step.incarnation == replica.incarnation
+            and self._lost_sequences.issubset(self._missing.get_lost_sequences())
         ):
             self._step = None
         if self._last_published and self._last_published[0].version < replica.state.version:
@@ -154,7 +157,7 @@ class Publisher:
         """Weights depend on the whole buffer, so an unreadable segment restarts the step."""
         unreadable_sequences = self._missing.get_missing_sequences()
         while True:
-            lost_sequences = self._missing.get_lost_sequences()
+            lost_sequences = self._lost_sequences = set(self._missing.get_lost_sequences())
             selection = exclude_segments(selection, unreadable_sequences, lost_sequences)
             if len(selection.numbers) == 0:
                 raise UnavailableError("no pending segment is readable")
