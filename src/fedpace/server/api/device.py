@@ -94,7 +94,6 @@ class DeviceApi:
         self, request: Request, version: int, weights: StoredWeights, digest: bytes
     ) -> Response:
         """`digest` is that of `weights`, or of their compact form."""
-        self._check_not_pruned(version)
         versions, is_compact = self._services.versions, digest != weights.digest
         content = await versions.read_weights(version, weights, is_compact=is_compact)
         response = build_download_response(request, digest, content)
@@ -104,14 +103,8 @@ class DeviceApi:
     async def _check_authorization(self, request: Request) -> Response:
         self._admit_request(request, None)
         for text in parse_qs(request.query_string).get("version", ()):
-            self._check_not_pruned(parse_integer("version", text))
+            self._services.versions.check_not_pruned(parse_integer("version", text))
         return build_json_response({"status": "ok"})
-
-    def _check_not_pruned(self, version: int) -> None:
-        """A cache may still hold the weights of a pruned or erased version."""
-        state = self._replica.state
-        if version < state.pruned_version and version not in state.list_live_inference():
-            raise RefusedError(Reason.PRUNED, f"version={version} was pruned")
 
     async def _get_receipt(self, request: Request, version_text: str, device_id: str) -> Response:
         self._admit_request(request, device_id)

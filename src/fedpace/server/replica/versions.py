@@ -92,7 +92,7 @@ class VersionCatalog:
     async def read_weights(
         self, version: int, weights: StoredWeights, *, is_compact: bool = False
     ) -> bytes:
-        self._check_not_pruned(version, weights)
+        self.check_not_pruned(version, weights)
         last_weights, content = self._last_reads[is_compact]
         if weights is last_weights:  # Almost every download, at a tenth of the cache's cost.
             return content
@@ -106,13 +106,16 @@ class VersionCatalog:
                 return retained.content
             return await self._get_old_weights(form, version <= state.get_last_seal().version)
         except (CorruptionError, UnavailableError):
-            self._check_not_pruned(version, weights)
+            self.check_not_pruned(version, weights)
             raise
 
-    def _check_not_pruned(self, version: int, weights: StoredWeights) -> None:
+    def check_not_pruned(self, version: int, weights: StoredWeights | None = None) -> None:
         """The ledger decides. A cache or a file can outlive a version, or hold zeros for it."""
         state = self._replica.state
-        if version < state.pruned_version and state.list_live_inference().get(version) != weights:
+        if version >= state.pruned_version:
+            return
+        live = state.list_live_inference().get(version)
+        if live is None or weights not in (None, live):
             raise RefusedError(Reason.PRUNED, f"version={version} was pruned") from None
 
     def retain_weights(
