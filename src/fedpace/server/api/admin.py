@@ -6,10 +6,11 @@ from typing import Any
 
 import msgspec
 
-from fedpace.errors import InputError
+from fedpace.errors import InputError, UnavailableError
 from fedpace.history.reader import capture_history
 from fedpace.ledger import records
 from fedpace.ledger.records import encode_value
+from fedpace.ledger.settings import Settings
 from fedpace.log.ledger_log import MAX_RECORD_BYTES
 from fedpace.policy.interface import Pace
 from fedpace.policy.resumption import is_resumable_change
@@ -76,7 +77,7 @@ class AdminApi:
         record = await request.read_json(_CONTROL_RECORD_TYPE, MAX_RECORD_BYTES)
         if isinstance(record, records.SettingsRecord):
             metadata = self._replica.state.metadata
-            pace: Pace | None = validate_settings(record.settings, metadata.format_version)
+            pace: Pace | None = self._validate_settings(record.settings)
             validate_data_cap(record.settings, metadata.schema)
             if is_resumable_change(
                 metadata.settings.policy, record.settings.policy, metadata.format_version
@@ -90,6 +91,17 @@ class AdminApi:
         elif isinstance(record, records.MemberRecord):
             _validate_member_record(record, self._replica.state.members)
         return build_json_response({"is_valid": await self._replica.commit_record(record)})
+
+    def _validate_settings(self, settings: Settings) -> Pace:
+        """Only voters need the hook's and the policy's modules, so only they refuse for good."""
+        state, node_name = self._replica.state, self._replica.node_name
+        try:
+            return validate_settings(settings, state.format_version)
+        except InputError as error:
+            voter_names = [name for name, member in state.members.items() if member.is_voter]
+            if voter_names and node_name not in voter_names:
+                raise UnavailableError(f"{node_name} is no voter, and finds: {error}") from error
+            raise
 
     async def _get_history(self, request: Request) -> Response:
         await authorize_administrator(self._services, request)
