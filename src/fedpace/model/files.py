@@ -23,7 +23,7 @@ EXPORT_SUFFIXES = (".safetensors", ".npz", ".h")
 _ROLES_METADATA_KEY = "fedpace.roles"
 # The names that PyTorch, Keras (with TensorFlow's ":0") and Flax give to normalization statistics.
 _STATISTIC_NAME = re.compile(
-    r"(?:(?:^|[./])(?:running|moving)_|batch_stats(?:[./].*)?[./])(mean|var|variance)(?::\d+)?$",
+    r"(?:(?:running|moving)_|batch_stats(?:[./_].*)?[./_])(mean|var|variance)(?::\d+)?$",
     re.IGNORECASE,
 )
 _ADVICE_BY_SUFFIXES = {
