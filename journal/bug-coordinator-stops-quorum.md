@@ -18,9 +18,13 @@ The other users of remote barriers were read for the same mistake. `HealthMonito
 
 Afterwards, `start_gate`, `unusable_voters`, `old_disk_hard_case` and `full_disk_cold_start` had no violation in 127 faults (seed 1), and the etcd fuzzer passed 20 of 20 seeds.
 
-## Still open
+## A second fault
 
-An independent checker (a model) added a second fault: a pause of one healthy member for 35 s. The firewalled coordinator then begins a cold start that it cannot complete, and nothing is served until its firewall is repaired. No update is lost. No fix was tried. A complete one would read the member list through the supervisors. `test_stall_beside_a_firewalled_coordinator_causes_no_cold_start` is expected to fail.
+An independent checker (a model) added a pause of one healthy member for 35 s. The firewalled coordinator then began a cold start that it could not complete, and nothing was served until its firewall was repaired. No update was lost.
+
+That cold start is needed: the stalled member cannot rejoin through one other. Its only direct request to etcd was for the first member's list of members. That now goes through the member's supervisor (`gate.members`), and directly only if the call fails, as with an earlier release. The two members with the newest logs then start without the coordinator's.
+
+`test_firewalled_coordinator_completes_a_cold_start` fails without this. It replaces an expected-failure test which required that no member is stopped, and so would have left the cluster without a quorum.
 
 ## Cost
 

@@ -1,12 +1,14 @@
 import asyncio
 import math
+from types import SimpleNamespace
 
 import pytest
 
 from fedpace.runtime.slots import NewestFirstSlots
 
 
-async def test_newest_waiter_is_first_and_no_slot_is_lost():
+async def test_newest_waiter_is_first_and_no_slot_is_lost(monkeypatch):
+    monkeypatch.setattr("fedpace.runtime.slots._ORDERED_WAIT_SECONDS", 0)
     slots, order = NewestFirstSlots(1), []
 
     async def record_index(index):
@@ -23,3 +25,20 @@ async def test_newest_waiter_is_first_and_no_slot_is_lost():
     await asyncio.wait(tasks)
     await record_index(5)
     assert order == [2, 1, 0, 5]
+
+
+async def test_recent_waiters_start_in_order_before_delayed_ones(monkeypatch):
+    clock, slots, order = SimpleNamespace(), NewestFirstSlots(1), []
+    monkeypatch.setattr("fedpace.runtime.slots.time", clock, raising=False)
+
+    async def record_time(arrival_time):
+        clock.monotonic = lambda: arrival_time
+        async with slots.hold_slot(math.inf):
+            order.append(arrival_time)
+
+    async with slots.hold_slot(math.inf):
+        tasks = [asyncio.create_task(record_time(time)) for time in (0, 1, 2.1, 2.2, 2.3, 2.4)]
+        await asyncio.sleep(0)
+        tasks[3].cancel()
+    await asyncio.wait(tasks)
+    assert order == [2.1, 2.3, 2.4, 1, 0]

@@ -7,8 +7,10 @@ import shutil
 import signal
 from pathlib import Path
 
+from fedpace.errors import UnavailableError
 from fedpace.ledger.records import Member
 from fedpace.log.etcd import health, member, process, supervisor
+from fedpace.log.etcd.gateway import Gateway
 from fedpace.runtime import failpoints
 from fedpace.transport.peers import PeerClient, PeerServer
 from fedpace.transport.tls import TlsFiles
@@ -40,7 +42,27 @@ def run_voter(
         member.LocalMember.defragment_database = lambda _: asyncio.sleep(5)
     if "TEST_PAUSE_BEFORE_TRANSFER" in environment:
         member.reach_failpoint = pause_before_first_transfer
+    if "TEST_FIREWALL" in environment:
+        refuse_other_members(voter, voters)
     asyncio.run(run_supervisor(directory, voter, voters, tls))
+
+
+def refuse_other_members(voter: Member, voters: list[Member]) -> None:
+    """Fail this process's requests to the etcd ports of the other voters."""
+    send_request = Gateway.send_request
+
+    async def send_local_request(gateway, method, url, *arguments, **options):
+        if url.port in other_ports:
+            raise UnavailableError(f"the test's firewall refuses url={url}")
+        return await send_request(gateway, method, url, *arguments, **options)
+
+    other_ports = {
+        port
+        for other in voters
+        if other != voter
+        for port in (other.etcd_client_port, other.etcd_peer_port)
+    }
+    Gateway.send_request = send_local_request
 
 
 def pause_before_first_transfer(failpoint: str) -> None:

@@ -1,6 +1,8 @@
 """Semaphores for work whose clients give up."""
 
 import asyncio
+import time
+from collections import OrderedDict
 from collections.abc import AsyncIterator
 from contextlib import AsyncExitStack, asynccontextmanager
 
@@ -9,17 +11,21 @@ from fedpace.errors import UnavailableError
 # As many as one disk or peer serves at a time.
 _READ_SLOT_COUNT = 8
 _MAX_READ_WAIT_SECONDS = 10.0
+# Below any client's timeout, with time left for the work.
+_ORDERED_WAIT_SECONDS = 0.75
 
 
 class NewestFirstSlots:
-    """Serves the newest waiter first.
+    """Serves the waiters of the last `_ORDERED_WAIT_SECONDS` in order, then the newest other.
 
     In arrival order, a queue longer than the clients' timeout would serve only clients that have
-    left, while their retries keep it that long.
+    left, while their retries keep it that long. Strictly newest first, a short queue that never
+    empties would starve its oldest waiters.
     """
 
     def __init__(self, slot_count: int) -> None:
         self._free_count = slot_count
+        self._recent_waiters: OrderedDict[asyncio.Future[None], float] = OrderedDict()
         self._waiters: dict[asyncio.Future[None], None] = {}
 
     @asynccontextmanager
@@ -36,17 +42,25 @@ class NewestFirstSlots:
 
     async def _wait_for_slot(self, deadline: float) -> None:
         waiter = asyncio.get_running_loop().create_future()
-        self._waiters[waiter] = None
+        self._recent_waiters[waiter] = time.monotonic()
         try:
             async with asyncio.timeout_at(deadline):
                 await waiter
         except BaseException:
+            self._recent_waiters.pop(waiter, None)
             self._waiters.pop(waiter, None)
             if waiter.done() and not waiter.cancelled():
                 self._release_slot()  # It was granted just before the cancellation.
             raise
 
     def _release_slot(self) -> None:
+        while self._recent_waiters:
+            waiter, arrival_time = self._recent_waiters.popitem(last=False)
+            if time.monotonic() - arrival_time >= _ORDERED_WAIT_SECONDS:
+                self._waiters[waiter] = None
+            elif not waiter.done():
+                waiter.set_result(None)
+                return
         while self._waiters:
             if not (waiter := self._waiters.popitem()[0]).done():
                 waiter.set_result(None)

@@ -11,7 +11,7 @@ import os
 import select
 import socket
 import ssl
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
 from typing import Any, TypeVar, cast
@@ -74,9 +74,7 @@ class SocketStream:
 
     def is_closed_by_peer(self) -> bool:
         """Return whether the peer has closed its end, even if unread input precedes that."""
-        poller = select.poll()
-        poller.register(self._descriptor, getattr(select, "POLLRDHUP", select.POLLHUP))
-        return bool(poller.poll(0))
+        return bool(select_closed_streams([self]))
 
     async def accept_socket(self) -> socket.socket:
         """Return the next connection of a listening socket."""
@@ -289,3 +287,11 @@ class SocketStream:
     def _wake_up(self, is_ready: bool) -> None:
         if self._waiter is not None and not self._waiter.done():
             self._waiter.set_result(is_ready)
+
+
+def select_closed_streams(streams: Iterable[SocketStream]) -> list[SocketStream]:
+    """Return the streams whose peer has closed its end, with one system call."""
+    by_descriptor, poller = {stream.get_descriptor(): stream for stream in streams}, select.poll()
+    for descriptor in by_descriptor:
+        poller.register(descriptor, getattr(select, "POLLRDHUP", select.POLLHUP))
+    return [by_descriptor[descriptor] for descriptor, _ in poller.poll(0)]

@@ -16,6 +16,7 @@ from fedpace.errors import InputError
 from fedpace.runtime.handler_errors import report_handler_error
 from fedpace.runtime.tasks import start_supervised_task
 from fedpace.transport.connection_queue import ConnectionQueue
+from fedpace.transport.held_requests import refuse_abandoned_requests
 from fedpace.transport.socket_stream import SocketStream
 
 # A reconnect burst opens 15,000 connections at once. The kernel caps this at net.core.somaxconn.
@@ -32,6 +33,8 @@ _ACCEPT_BATCH_SIZE = 256
 _START_COUNT_RANGE = (1, 8)
 _TARGET_ITERATION_SECONDS = 0.01
 _POLL_SECONDS = 0.02
+# At the connection limit, how often the held requests are checked for clients that have left.
+_SWEEP_INTERVAL_SECONDS = 0.5
 _HANDSHAKE_TIMEOUT_SECONDS = 60.0
 # Per server. It bounds the work ahead of a replication write or a peer's handshake in the threads.
 _MAX_HANDSHAKE_COUNT = 8
@@ -118,6 +121,7 @@ class StreamServer:
         self._handshake_count, self._handshake_finished = 0, asyncio.Event()
         self._streams: dict[asyncio.Task[None], SocketStream] = {}
         self._listeners: dict[asyncio.Task[NoReturn], SocketStream] = {}
+        self._next_sweep_time = 0.0
 
     def start_accepting(
         self,
@@ -188,6 +192,7 @@ class StreamServer:
                     start_count += -1 if is_slow else 1
                     start_count = min(max(start_count, minimum_start_count), max_start_count)
                 elif len(self._streams) >= max_count:
+                    self._free_abandoned_slots()
                     await asyncio.sleep(_POLL_SECONDS)
                 else:
                     await listener.wait_for_input(math.inf)
@@ -200,6 +205,11 @@ class StreamServer:
                 count = min(start_count, 2 * _MAX_HANDSHAKE_COUNT - self._handshake_count)
                 for stream_socket in queue.take_sockets(count):
                     self._start_connection(stream_socket)
+
+    def _free_abandoned_slots(self) -> None:
+        if time.monotonic() >= self._next_sweep_time:
+            refuse_abandoned_requests(self._streams)
+            self._next_sweep_time = time.monotonic() + _SWEEP_INTERVAL_SECONDS
 
     def _start_connection(self, stream_socket: socket.socket) -> None:
         stream = SocketStream(stream_socket)

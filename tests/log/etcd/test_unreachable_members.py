@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import signal
 
 import msgspec
 import psutil
@@ -13,6 +14,7 @@ from fedpace.log.etcd.gate_client import GateClient
 from fedpace.log.etcd.gate_messages import STATUS_CALL, SupervisorStatus
 from fedpace.log.etcd.gateway import Gateway, get_peer_url
 from fedpace.log.etcd.membership import is_peer_url_responsive
+from fedpace.log.etcd.process import has_terminated
 from fedpace.transport.peers import PeerClient
 from tests.support.etcd_cluster import EtcdCluster
 from tests.support.waiting import poll_until, wait_until_async
@@ -41,22 +43,6 @@ class WaitingCoordinator(GateClient):
 
 @pytest.mark.parametrize("has_barrier_call", [True, False])
 async def test_unreachable_client_ports_cause_no_cold_start(cluster: EtcdCluster, has_barrier_call):
-    await check_that_no_member_is_stopped(cluster, has_barrier_call=has_barrier_call)
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="the coordinator begins a cold start that it cannot complete",
-)
-async def test_stall_beside_a_firewalled_coordinator_causes_no_cold_start(
-    cluster: EtcdCluster, monkeypatch
-):
-    monkeypatch.setattr(WaitingCoordinator, "request_barrier", lambda *_: asyncio.sleep(0, False))
-    await check_that_no_member_is_stopped(cluster, has_barrier_call=True, poll_count=100)
-
-
-async def check_that_no_member_is_stopped(cluster: EtcdCluster, has_barrier_call, poll_count=8):
     cluster.kill_nodes("node1")
     await cluster.append_records(1)
     closed_port = cluster.voters["node1"].etcd_client_port
@@ -68,12 +54,28 @@ async def check_that_no_member_is_stopped(cluster: EtcdCluster, has_barrier_call
     client = WaitingCoordinator(voters, peer_client, has_barrier_call)
     task = asyncio.create_task(ColdStartCoordinator(client, cluster.gateway).run())
     try:
-        await wait_until_async(lambda: client.stopped_names or client.poll_count > poll_count)
+        await wait_until_async(lambda: client.stopped_names or client.poll_count > 8)
     finally:
         task.cancel()
         await asyncio.wait([task])
         await peer_client.close()
     assert client.stopped_names == []
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGSTOP, signal.SIGKILL])
+async def test_firewalled_coordinator_completes_a_cold_start(cluster: EtcdCluster, signal_number):
+    """node2's member stalls or exits, and can return only by a cold start."""
+    cluster.kill_nodes("node1")
+    await cluster.append_records(1)
+    cluster.start_nodes("node1", TEST_FIREWALL="1")
+    (etcd,) = cluster.list_children("node2")
+    etcd.send_signal(signal_number)
+    await wait_until_async(lambda: has_terminated(etcd))
+    await cluster.append_records(1)
+    cluster.kill_nodes("node1")
+    await cluster.append_records(1)
+    cluster.start_nodes("node1")
+    await cluster.verify_recovery()
 
 
 async def test_member_that_stopped_accepting_is_restarted(cluster: EtcdCluster):

@@ -189,6 +189,9 @@ class ColdStartCoordinator:
         await self._client.start_member(name, command)
         while not (await self._read_started_status(name)).has_replayed_log:
             await asyncio.sleep(POLL_SECONDS / 2)
+        # This node may be unable to reach the member's ports. An earlier release lacks the call.
+        with contextlib.suppress(UnavailableError):
+            return await self._client.list_members(name)
         return await list_members(self._gateway, self._client.voters[name])
 
     async def _wait_until_running(self, names: list[str]) -> None:

@@ -13,6 +13,7 @@ from fedpace.ledger.records import Member
 from fedpace.log.etcd.gate_messages import (
     BARRIER_CALL,
     EXTEND_LOG_CALL,
+    MEMBERS_CALL,
     READ_LOG_CALL,
     START_CALL,
     STATUS_CALL,
@@ -25,6 +26,7 @@ from fedpace.log.etcd.gate_messages import (
     StopReport,
     SupervisorStatus,
 )
+from fedpace.log.etcd.membership import EtcdMember
 from fedpace.log.etcd.raft_log import LogTail
 from fedpace.transport.peers import PeerClient, PeerHandler
 
@@ -85,6 +87,10 @@ class GateClient:
     async def request_barrier(self, name: str) -> bool:
         """Return whether the voter's own member commits a barrier. Releases before 0.3 raise."""
         return await self._call_voter(name, BARRIER_CALL, None, bool, _BARRIER_TIMEOUT_SECONDS)
+
+    async def list_members(self, name: str) -> list[EtcdMember]:
+        """Return the member list of the voter's own member. Releases before 0.3 raise."""
+        return await self._call_voter(name, MEMBERS_CALL, None, list[EtcdMember])
 
     async def stop_member(self, name: str) -> StopReport:
         return await self._call_voter(name, STOP_CALL, None, StopReport)

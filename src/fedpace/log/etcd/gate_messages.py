@@ -15,6 +15,7 @@ Phase = Literal["waiting", "joining", "starting", "running"]
 
 STATUS_CALL = "gate.status"
 BARRIER_CALL = "gate.barrier"
+MEMBERS_CALL = "gate.members"
 STOP_CALL = "gate.stop"
 START_CALL = "gate.start"
 VERIFY_CALL = "gate.verify"

@@ -23,7 +23,7 @@ import structlog
 
 from fedpace.errors import FedpaceError, InputError, UnavailableError
 from fedpace.ledger.records import VOTER_COUNT, Member
-from fedpace.log.etcd import keyspace, wal
+from fedpace.log.etcd import keyspace, membership, wal
 from fedpace.log.etcd.catch_up import CatchUp
 from fedpace.log.etcd.cold_member import ColdMember
 from fedpace.log.etcd.cold_start import POLL_SECONDS, ColdStartCoordinator
@@ -32,6 +32,7 @@ from fedpace.log.etcd.gate_client import GateClient
 from fedpace.log.etcd.gate_messages import (
     BARRIER_CALL,
     EXTEND_LOG_CALL,
+    MEMBERS_CALL,
     READ_LOG_CALL,
     START_CALL,
     STATUS_CALL,
@@ -95,6 +96,7 @@ class EtcdSupervisor:
         self._handlers: dict[str, PeerHandler] = {
             STATUS_CALL: self._handle_status,
             BARRIER_CALL: self._handle_barrier,
+            MEMBERS_CALL: self._handle_members,
             STOP_CALL: self._handle_stop,
             START_CALL: self._handle_start,
             VERIFY_CALL: self._handle_verify,
@@ -286,6 +288,10 @@ class EtcdSupervisor:
 
     async def _handle_barrier(self, _: bytes) -> bytes:
         return msgspec.msgpack.encode(await self.check_member_commits())
+
+    async def _handle_members(self, _: bytes) -> bytes:
+        members = await membership.list_members(self._gateway, self._member.voter)
+        return msgspec.msgpack.encode(members)
 
     async def _handle_stop(self, _: bytes) -> bytes:
         async with self._lock:

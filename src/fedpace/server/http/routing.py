@@ -11,6 +11,7 @@ from fedpace.protocol.reasons import Reason, RefusedError
 from fedpace.runtime.handler_errors import report_handler_error
 from fedpace.server.activity import Activity
 from fedpace.server.http.request_queue import RequestQueue
+from fedpace.transport.held_requests import hold_request
 from fedpace.transport.http.messages import (
     BodyInterruptedError,
     Request,
@@ -77,7 +78,7 @@ class Router:
             route, arguments = self._find_route(request)
             route_name = route.name
             if (admission := self._queues[route_name].acquire_admission()) is not None:
-                await admission
+                await hold_request(admission)
             response = await self._call_handler(request, route, arguments)
         except Exception as error:
             refusal = convert_to_refusal(error)

@@ -4,6 +4,7 @@ import asyncio
 from collections import deque
 
 from fedpace.protocol.reasons import Reason, RefusedError
+from fedpace.transport.held_requests import hold_request
 
 _TIMEOUT_SECONDS = 20.0
 # The least that a body counts for, which bounds the number of bodies of a small model.
@@ -30,9 +31,9 @@ class MemoryBudget:
         self._wake_waiters()
         try:
             async with asyncio.timeout(_TIMEOUT_SECONDS):
-                await future
+                await hold_request(future)
         except BaseException as error:
-            if not future.cancel() and not future.cancelled():
+            if not future.cancel() and not future.cancelled() and not future.exception():
                 self.release_bytes(byte_count)  # They were granted just before the timeout.
             if not isinstance(error, TimeoutError):
                 raise
