@@ -3,6 +3,7 @@ import math
 import numpy as np
 import pytest
 
+from benchmarks.policy.suite import households
 from benchmarks.policy.suite.catalog import list_cases
 from benchmarks.policy.suite.task import VALIDATION_ROW_COUNT
 from fedpace.simulation.tasks.interface import TrainingJob
@@ -11,7 +12,7 @@ CASES = [
     pytest.param(
         case,
         id=case.name,
-        marks=pytest.mark.skipif(bool(case.skip_reason), reason=str(case.skip_reason)),
+        marks=[pytest.mark.external] if case.family == "torch" else [],
     )
     for case in list_cases("development", includes_skipped=True)
 ]
@@ -19,6 +20,17 @@ CASES = [
 CASES += [
     pytest.param(case, id=f"held_out-{index}") for index, case in enumerate(list_cases("held_out"))
 ]
+
+
+@pytest.fixture(scope="module", autouse=True)
+def generate_households(tmp_path_factory):
+    """These tests check the models' arithmetic, for which any readings do."""
+    path = tmp_path_factory.mktemp("households") / "households.csv"
+    rows = np.random.default_rng(0).gamma(2, 0.1, (7 * 100, 2 + 672))
+    np.savetxt(path, rows, "%.3f", ",", header="household,week,readings")
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv(households.PATH_VARIABLE, str(path))
+        yield
 
 
 def create_task(case, **options):

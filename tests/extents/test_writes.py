@@ -224,6 +224,16 @@ async def test_file_rolls_by_age(start_stores: StartStores) -> None:
     assert (await store.append("payload", [b"x"])).file_name != first.file_name
 
 
+async def test_file_rolls_before_the_erasure_age(start_stores: StartStores) -> None:
+    store = (await start_stores(1))["node1"]
+    first = await store.append("payload", [b"x"])
+    await asyncio.sleep(0.02)
+    store.writer.allocator.set_erasure_age(0)
+    assert (await store.append("payload", [b"x"])).file_name == first.file_name
+    store.writer.allocator.set_erasure_age(0.04)
+    assert (await store.append("payload", [b"x"])).file_name != first.file_name
+
+
 async def test_writer_with_an_old_disk_reuses_no_name(start_stores: StartStores) -> None:
     cluster = await start_stores()
     first = await cluster.append_to_all_holders("node1", "payload", [_DATA])

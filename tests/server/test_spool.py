@@ -47,7 +47,15 @@ class Node:
         self.directory, self.limits = directory / "spool", Limits(**limits)
         self.files, channel = SpoolFiles(self.directory), Channel()
         broadcast = SimpleNamespace(register_query=lambda *_, **__: query_members)
-        self.spool = Spool(self.files, self.limits, broadcast, PAYLOAD_LENGTH, check_free_space)
+        self.erase_after_seconds = 0.0
+        self.spool = Spool(
+            self.files,
+            self.limits,
+            broadcast,
+            PAYLOAD_LENGTH,
+            check_free_space,
+            lambda: self.erase_after_seconds,
+        )
         self.spool.add_handlers(channel)
         self.receiver = Receiver(self.limits, self.files, channel, check_free_space)
 
@@ -194,6 +202,15 @@ async def test_partial_uploads_expire_without_a_later_write(tmp_path):
     node = Node(tmp_path, partial_upload_seconds=0.05)
     for device_id in ("first", "second"):
         await node.send_range(device_id, 0, 10)
+    await wait_until_async(lambda: node.spool.used_bytes == 0)
+    assert await node.count_files() == 0
+
+
+async def test_partial_upload_does_not_outlive_the_erasure_age(tmp_path, monkeypatch):
+    monkeypatch.setattr("fedpace.server.ingest.spool._MAX_SWEEP_SECONDS", 0.05)
+    node = Node(tmp_path)
+    await node.send_range("meter", 0, 10)
+    node.erase_after_seconds = 0.1
     await wait_until_async(lambda: node.spool.used_bytes == 0)
     assert await node.count_files() == 0
 

@@ -1,5 +1,6 @@
 """Assigns each new extent a file, an offset and holders."""
 
+import math
 import secrets
 import sys
 import time
@@ -58,6 +59,7 @@ class FileAllocator:
         self._next_number = self._closed_number = 0
         self.minimum_number = self.unused_payload_number = 0
         self.max_closed_number: int = sys.maxsize  # What the node's other processes allow.
+        self._max_age_seconds = config.max_file_age_seconds
         self._open_files: dict[FileKind, OpenFile] = {}
         self._outstanding: dict[str, _Outstanding] = {}  # By file name, oldest first.
 
@@ -91,6 +93,11 @@ class FileAllocator:
         self.minimum_number = max(self.minimum_number, minimum_number)
         self._next_number = max(self._next_number, minimum_number)
 
+    def set_erasure_age(self, erase_after_seconds: float) -> None:
+        """Finish files sooner if erasure, which deletes whole files, needs it. 0: it is off."""
+        limit_seconds = erase_after_seconds / 4 or math.inf
+        self._max_age_seconds = min(self._config.max_file_age_seconds, limit_seconds)
+
     def close_payload_files(self) -> int:
         """Return the number below which no payload file is written or awaits a record."""
         open_file = self._open_files.get("payload")
@@ -112,7 +119,7 @@ class FileAllocator:
         return (
             file.is_abandoned
             or file.size >= self._config.max_file_bytes
-            or time.monotonic() - file.start_time >= self._config.max_file_age_seconds
+            or time.monotonic() - file.start_time >= self._max_age_seconds
         )
 
     def _has_better_holders(self, kind: FileKind, file: OpenFile) -> bool:

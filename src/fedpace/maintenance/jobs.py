@@ -88,6 +88,8 @@ async def _repeat_job(
 async def _close_payload_files(store: ExtentStore, ledger: LedgerView) -> None:
     metadata, allocator = ledger.state.metadata, store.writer.allocator
     retention, node_name = metadata.settings.retention, store.locations.node_name
+    if allocator is not None:
+        allocator.set_erasure_age(retention.erase_after_seconds)
     if (
         allocator is None
         or allocator.incarnation != metadata.incarnations.get(node_name)

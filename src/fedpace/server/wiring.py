@@ -135,6 +135,7 @@ def start_services(
         broadcast,
         get_max_payload_length(schema),
         store.locations.disk.space.check_free_space,
+        lambda: replica.state.settings.retention.erase_after_seconds,
     )
     backpressure = Backpressure(replica)
     ingest = Ingest(

@@ -22,8 +22,8 @@ async def hold_request(future: asyncio.Future[None]) -> None:
         del _held_futures[task]
 
 
-def refuse_abandoned_requests(streams: Mapping[asyncio.Task[None], SocketStream]) -> None:
-    """Refuse each held request whose task serves one of `streams` that its peer has closed."""
+def refuse_abandoned_requests(streams: Mapping[Any, SocketStream]) -> None:
+    """Refuse each held request whose stream its peer has closed. `streams` are by task."""
     futures = {
         streams[task]: future
         for task, future in _held_futures.items()

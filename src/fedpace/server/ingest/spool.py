@@ -5,6 +5,7 @@ so the spool can exceed its limit only by the writes in progress.
 """
 
 import asyncio
+import math
 import time
 from collections import OrderedDict
 from collections.abc import Callable
@@ -37,7 +38,9 @@ class Spool:
         broadcast: Broadcast,
         max_payload_length: int,
         check_free_space: Callable[[], None],
+        get_erasure_age: Callable[[], float],
     ) -> None:
+        self._get_erasure_age = get_erasure_age  # In seconds, or 0 without erasure.
         self._files, self._limits, self._check_free_space = files, limits, check_free_space
         transfer_seconds = max_payload_length / _MINIMUM_PEER_BYTES_PER_SECOND
         self._query_members = broadcast.register_query(
@@ -80,7 +83,7 @@ class Spool:
         """A worker can exit between writing a file and reporting it. Such a file never expires."""
         previous_keys: set[str] = set()
         while True:
-            await asyncio.sleep(min(self._limits.partial_upload_seconds, _MAX_SWEEP_SECONDS))
+            await asyncio.sleep(min(self._get_lifetime(), _MAX_SWEEP_SECONDS))
             keys = set(await self._files.list_keys()).difference(self._entries)
             await asyncio.gather(*map(self._files.delete_file, keys & previous_keys))
             previous_keys = keys - previous_keys
@@ -106,14 +109,19 @@ class Spool:
 
     def _discard_expired_entries(self) -> None:
         """Run again at the next expiry. Erasure relies on it where no further upload is partial."""
-        lifetime_seconds, self._expiry_timer = self._limits.partial_upload_seconds, None
+        lifetime_seconds, self._expiry_timer = self._get_lifetime(), None
         while self._discard_oldest_entry(lifetime_seconds):
             pass
         if self._entries:
             _, write_time = next(iter(self._entries.values()))
-            self._expiry_timer = asyncio.get_running_loop().call_later(
-                write_time + lifetime_seconds - time.monotonic(), self._discard_expired_entries
-            )
+            # A change of the settings can shorten the lifetime meanwhile.
+            delay = min(write_time + lifetime_seconds - time.monotonic(), _MAX_SWEEP_SECONDS)
+            loop = asyncio.get_running_loop()
+            self._expiry_timer = loop.call_later(delay, self._discard_expired_entries)
+
+    def _get_lifetime(self) -> float:
+        """Return the seconds for which a partial upload is kept after its last write."""
+        return min(self._limits.partial_upload_seconds, self._get_erasure_age() / 2 or math.inf)
 
     async def _find_partial(self, partial: PartialUpload) -> int:
         if (offset := self._get_length(partial.key)) < partial.length:

@@ -38,6 +38,7 @@ class View(msgspec.Struct, frozen=True):
     minimum_file_number: int = 0
     members: dict[str, Member] = {}
     max_update_norm: float = 0.0
+    erase_after_seconds: float = 0.0
     minimum_key_id: int = 0
     minimum_generations: dict[str, int] = {}
 
@@ -71,6 +72,7 @@ class ViewWriter:
             minimum_file_number=allocator.minimum_number if allocator else 0,
             members=dict(state.members),
             max_update_norm=state.settings.max_update_norm,
+            erase_after_seconds=state.settings.retention.erase_after_seconds,
             minimum_key_id=state.minimum_key_id,
             minimum_generations=dict(state.minimum_generations),
         )

@@ -172,6 +172,8 @@ class _Worker:
         allocator = self._store.writer.allocator
         if view.incarnation and (allocator is None or allocator.incarnation != view.incarnation):
             self._store.start_writing(view.incarnation).skip_numbers(view.minimum_file_number)
+        if allocator := self._store.writer.allocator:
+            allocator.set_erasure_age(view.erase_after_seconds)
         if view.download_patterns and not self._is_open:
             self._is_open = True
             prefix = get_model_prefix(self._config.model_name)
