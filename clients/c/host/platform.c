@@ -41,27 +41,36 @@ static bool start_tls(host_state *state, char *name) {
            SSL_connect(state->tls) == 1;
 }
 
-static bool connect_socket(void *context, const char *host) {
-    const struct addrinfo hints = {.ai_socktype = SOCK_STREAM};
+static bool connect_address(host_state *state, const struct addrinfo *address, char *name) {
     const struct timeval timeout = {.tv_sec = IDLE_TIMEOUT_SECONDS};
-    const char *colon = strrchr(host, ':');
-    host_state *state = context;
-    struct addrinfo *address;
-    char name[256];
-    if (!colon) return false;
-    snprintf(name, sizeof name, "%.*s", (int)(colon - host), host);
-    if (getaddrinfo(name, colon + 1, &hints, &address) != 0) return false;
     const int descriptor = socket(address->ai_family, address->ai_socktype, 0);
     const bool is_connected =
         descriptor >= 0 &&
         setsockopt(descriptor, SOL_SOCKET, SO_RCVTIMEO, &timeout, sizeof timeout) == 0 &&
         setsockopt(descriptor, SOL_SOCKET, SO_SNDTIMEO, &timeout, sizeof timeout) == 0 &&
         connect(descriptor, address->ai_addr, address->ai_addrlen) == 0;
-    freeaddrinfo(address);
     state->socket_descriptor = descriptor;
     if (is_connected && (!state->tls_context || start_tls(state, name))) return true;
     if (descriptor >= 0) disconnect_socket(state);
     return false;
+}
+
+static bool connect_socket(void *context, const char *host) {
+    const struct addrinfo hints = {.ai_socktype = SOCK_STREAM};
+    const char *colon = strrchr(host, ':');
+    const int bracket_count = host[0] == '['; /* On each side of an IPv6 address. */
+    struct addrinfo *addresses;
+    bool is_connected = false;
+    char name[256];
+    if (!colon) return false;
+    snprintf(name, sizeof name, "%.*s", (int)(colon - host) - 2 * bracket_count,
+             host + bracket_count);
+    if (getaddrinfo(name, colon + 1, &hints, &addresses) != 0) return false;
+    for (const struct addrinfo *item = addresses; item && !is_connected; item = item->ai_next) {
+        is_connected = connect_address(context, item, name);
+    }
+    freeaddrinfo(addresses);
+    return is_connected;
 }
 
 static bool send_bytes(void *context, const uint8_t *data, size_t length) {
