@@ -118,3 +118,15 @@ def test_import_writes_to_the_original_archive_only_with_keep_archive(start_clus
     run_fedpace("import", tmp_path / "export", tmp_path / "restored", *OPTIONS, "--keep-archive")
     with LocalCluster(tmp_path / "restored"):
         wait_until(lambda: set(archive.rglob("*")) > archived_paths)
+
+
+@pytest.mark.parametrize("node_count", [1, 3])
+def test_import_copied_over_an_old_directory_refuses_the_start(start_cluster, tmp_path, node_count):
+    cluster = start_cluster(node_count=node_count)
+    run_fedpace("export", cluster.directory, tmp_path / "export")
+    cluster.stop_nodes(timeout_seconds=0)
+    run_fedpace("import", tmp_path / "export", tmp_path / "new", *OPTIONS, "--nodes", node_count)
+    shutil.copytree(tmp_path / "new/node1", cluster.directory / "node1", dirs_exist_ok=True)
+    cluster.start_node("node1")
+    assert cluster.processes["node1"].wait(60) == 1
+    assert "holds both an earlier ledger" in cluster.get_log_path("node1").read_text()

@@ -13,7 +13,7 @@ from fedpace.deployment.launcher import LocalCluster
 from fedpace.server.old_copy.suspicion import SUSPICION_SECONDS, Suspicion
 from tests.support.core import MemoryCoordinator
 from tests.support.installations import run_fedpace
-from tests.support.raw_device import RawDevice, assert_refusal, create_payload
+from tests.support.raw_device import RawDevice, assert_refusal, create_payload, get_admin_json
 from tests.support.waiting import wait_until
 
 _SETTINGS = ["policy.name=fedbuff", "policy.options.buffer_size=1", "minimum_interval_seconds=0.01"]
@@ -41,13 +41,16 @@ def restore_copy(cluster, tmp_path):
     shutil.copytree(tmp_path / "copy", cluster.directory / "node1")
 
 
-def start_copy_without_admin_state(cluster, tmp_path):
+def start_copy_without_admin_state(cluster, tmp_path, is_snapshot=False):
     """Publish version 2, lose it, and return its check-in. `admin/` is as if on another host."""
     device = RawDevice(cluster.connection)
     device.publish_update(create_payload())
     lost_base = device.check_in()
     restore_copy(cluster, tmp_path)
-    (cluster.directory / "admin" / "highest_version").unlink()
+    for name in ("highest_version", "ledger_position.json"):
+        (cluster.directory / "admin" / name).unlink(missing_ok=True)
+    if is_snapshot:  # The node then cannot tell that its files were copied.
+        (cluster.directory / "node1/data/old_copy.json").unlink()
     start_node(cluster)
     return lost_base
 
@@ -89,18 +92,86 @@ def test_lost_revocation_alone_refuses_the_start(cluster, tmp_path):
     assert "later revocation" in run_fedpace("serve", cluster.directory, expected_status=1).stderr
 
 
-@pytest.mark.parametrize("evidence", ["check_in", "future_base", "reused_version"])
-def test_one_device_stops_an_old_copy(cluster, tmp_path, evidence):
-    lost_base = start_copy_without_admin_state(cluster, tmp_path)
-    if evidence == "reused_version":
+def list_problem_codes(cluster):
+    return [problem["code"] for problem in get_admin_json(cluster.connection, "status")["problems"]]
+
+
+@pytest.mark.parametrize("is_snapshot", [False, True])
+@pytest.mark.parametrize("is_version_reused", [False, True])
+@pytest.mark.parametrize("evidence", ["check_in", "upload"])
+def test_one_device_reports_an_old_copy_and_three_stop_it(
+    cluster, tmp_path, evidence, is_version_reused, is_snapshot
+):
+    lost_base = start_copy_without_admin_state(cluster, tmp_path, is_snapshot)
+    if is_version_reused:
         RawDevice(cluster.connection).publish_update(create_payload(2))
-    if evidence == "check_in":
-        response = report_version(cluster, 2, "meter-7")
-        assert response is None or response.status == 503
-    else:
+
+    def send_evidence(device_id, kind=evidence):
+        if kind == "check_in":
+            return report_version(cluster, 2, device_id)
         with suppress(OSError):
-            RawDevice(cluster.connection, "meter-7").upload_payload(lost_base, create_payload())
+            device = RawDevice(cluster.connection, device_id)
+            return device.upload_payload(lost_base, create_payload())
+
+    response = send_evidence("meter-5")
+    if not (is_snapshot or is_version_reused):
+        assert response.status == 503
+    assert list_problem_codes(cluster) == ["old_copy_suspected"]
+    assert report_version(cluster, 1, "other").status == 200
+    send_evidence("meter-6")
+    send_evidence("meter-7")
+    if is_snapshot and is_version_reused and evidence == "check_in":
+        assert report_version(cluster, 1, "other").status == 200
+        for number in (5, 6, 7):
+            send_evidence(f"meter-{number}", "upload")
     assert "device 'meter-7' holds a version=2" in read_stop_message(cluster)
+
+
+def test_wrong_digests_for_offered_versions_are_no_evidence(cluster):
+    RawDevice(cluster.connection).publish_update(create_payload())
+    for device_id in "abcd":
+        device = RawDevice(cluster.connection, device_id)
+        base = device.check_in() | {"digest": "0" * 64}
+        assert_refusal(device.upload_payload(base, create_payload()), "unknown_base")
+        assert report_version(cluster, 2, device_id).status == 200
+    assert list_problem_codes(cluster) == []
+
+
+def lose_pending_update(start_cluster, tmp_path, names):
+    """Return a stopped node, after the directories in `names` were restored."""
+    cluster = start_cluster(settings=["policy.name=fedbuff", "minimum_interval_seconds=3600"])
+    cluster.stop_nodes()
+    for name in names:
+        shutil.copytree(cluster.directory / name, tmp_path / name)
+    start_node(cluster)
+    device = RawDevice(cluster.connection)
+    device.upload_payload(device.check_in(), create_payload())
+    cluster.stop_nodes()
+    for name in names:
+        shutil.rmtree(cluster.directory / name)
+        shutil.copytree(tmp_path / name, cluster.directory / name)
+    return cluster
+
+
+def test_lost_pending_update_refuses_every_start_until_confirmed(start_cluster, tmp_path):
+    cluster = lose_pending_update(start_cluster, tmp_path, ["node1"])
+    for _ in range(4):
+        cluster.start_nodes()
+        wait_until(cluster.remove_exited_nodes)
+    assert "later records" in cluster.get_log_path("node1").read_text()
+    run_fedpace("node", "confirm-current", cluster.directory)
+    start_node(cluster)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="A restored copy that includes admin/ and lost no version has the same bytes as a move",
+)
+def test_lost_pending_update_is_reported_if_admin_was_restored_too(start_cluster, tmp_path):
+    cluster = lose_pending_update(start_cluster, tmp_path, ["node1", "admin"])
+    start_node(cluster)
+    assert "old_copy_suspected" in list_problem_codes(cluster)
 
 
 def test_command_from_another_host_stops_an_old_copy(cluster, tmp_path):
@@ -126,7 +197,7 @@ def test_faulty_devices_cannot_keep_a_healthy_node_down(cluster):
 
 
 @pytest.mark.parametrize(
-    ("is_copy", "version", "now_seconds", "has_other_digest", "is_counted"),
+    ("is_copy", "version", "now_seconds", "is_unconfirmed", "is_counted"),
     [
         (True, 160, 1, False, True),
         (True, 161, 1, False, False),
@@ -137,11 +208,12 @@ def test_faulty_devices_cannot_keep_a_healthy_node_down(cluster):
     ],
 )
 def test_only_a_version_that_may_have_been_lost_counts(
-    is_copy, version, now_seconds, has_other_digest, is_counted
+    is_copy, version, now_seconds, is_unconfirmed, is_counted
 ):
     """60 s allow 60 paced versions, and 100 others."""
     suspicion = Suspicion()
     suspicion.add_downtime(MemoryCoordinator().state.metadata, 60, 0)
     suspicion.is_copy = is_copy
-    suspicion.add_claim("a", version, now_seconds, has_other_digest=has_other_digest)
+    for device_id in "abc":
+        suspicion.add_claim(device_id, version, now_seconds, is_confirmed=not is_unconfirmed)
     assert (bool(suspicion.claims), bool(suspicion.stop_cause)) == (is_counted, is_counted)

@@ -7,7 +7,7 @@ import time
 from collections.abc import AsyncIterator, Sequence
 from contextlib import asynccontextmanager
 
-from fedpace.errors import CorruptionError
+from fedpace.errors import CorruptionError, InputError
 from fedpace.extents.config import StorageConfig
 from fedpace.extents.local import LocalFiles
 from fedpace.extents.store import ExtentStore
@@ -24,13 +24,17 @@ from fedpace.ledger.records import (
 )
 from fedpace.ledger.settings import Settings
 from fedpace.ledger.state import LedgerState, create_state
+from fedpace.log.etcd.directory import MemberDirectory
 from fedpace.log.ledger_log import LedgerLog, Manifest
+from fedpace.model.encoding import compute_digest
 from fedpace.model.schema import ModelSchema, Vector
-from fedpace.runtime.durability import sync_path
+from fedpace.runtime.durability import replace_file, sync_path
 from fedpace.runtime.retries import retry_until_available
 from fedpace.server.directory import NodeDirectory
 from fedpace.server.replica.replica import RETRY_SECONDS
 from fedpace.server.settings_check import validate_data_cap, validate_settings
+
+_STARTED_MARKER_NAME = "first_start"
 
 
 def write_initial_state(
@@ -107,6 +111,32 @@ async def write_bootstrap(
         directory.bootstrap_path.write_bytes(encode_value(build_manifest(state)))
         sync_path(directory.bootstrap_path)
         sync_path(directory.data_directory)
+
+
+def check_bootstrap(directory: NodeDirectory) -> None:
+    """Raise if a first state was copied over another ledger, which would otherwise be served.
+
+    Call it before the log is opened. The marker tells an interrupted first start from that case.
+    """
+    if not directory.bootstrap_path.exists():
+        return
+    digest = compute_digest(directory.bootstrap_path.read_bytes())
+    marker_path = directory.data_directory / _STARTED_MARKER_NAME
+    if marker_path.exists() and marker_path.read_bytes() == digest:
+        return
+    member = MemberDirectory(directory.etcd_directory)
+    if (
+        directory.sqlite_path.exists()
+        or member.wal_directory.exists()
+        or member.list_replaced_data()
+    ):
+        raise InputError(
+            f"{directory.data_directory} holds both an earlier ledger and the first state from "
+            "`fedpace import` or `init`. Move it aside and copy the node's new directory again. To "
+            f"keep the earlier ledger instead, delete {directory.bootstrap_path} and any "
+            f"{member.bootstrap_path}"
+        )
+    replace_file(marker_path, digest)
 
 
 async def consume_bootstrap(directory: NodeDirectory, log: LedgerLog, *, is_embedded: bool) -> None:

@@ -26,7 +26,7 @@ from fedpace.server.api.device import DeviceApi
 from fedpace.server.api.operations import OperationsApi
 from fedpace.server.api.status import StatusApi
 from fedpace.server.authentication import Authenticator
-from fedpace.server.bootstrap import consume_bootstrap
+from fedpace.server.bootstrap import check_bootstrap, consume_bootstrap
 from fedpace.server.config import NodeConfig
 from fedpace.server.directory import NodeDirectory, lock_directory
 from fedpace.server.ingest.spool_files import SpoolFiles
@@ -56,6 +56,7 @@ def run_node(directory: NodeDirectory, config: NodeConfig) -> None:
                 f"{config.name} was replaced on another host; disable the node on this machine. "
                 f"If it has moved back here, delete {directory.replaced_path}"
             )
+        check_bootstrap(directory)
         check_port_is_free(config.get_bind_host(), config.get_own_member().port)
         disable_huge_pages()
         gc.freeze()

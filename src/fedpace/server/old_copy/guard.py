@@ -8,6 +8,7 @@ import asyncio
 import shlex
 import time
 from contextlib import suppress
+from functools import partial
 
 import msgspec
 
@@ -18,6 +19,7 @@ from fedpace.runtime.durability import replace_file
 from fedpace.server.directory import NodeDirectory, lock_directory
 from fedpace.server.old_copy import admin_state
 from fedpace.server.old_copy.next_version import compute_unreachable_version
+from fedpace.server.old_copy.offers import OfferFilter
 from fedpace.server.old_copy.suspicion import Suspicion
 from fedpace.server.replica.replica import Replica
 
@@ -47,6 +49,8 @@ class OldCopyGuard:
             cause := admin_state.describe_later_state(self._admin_directory, metadata)
         ):
             raise self._create_error(cause, "delete that file")
+        self._check_sequence()
+        self._offers = OfferFilter(metadata.version)
         now = time.time()
         self._suspicion.add_downtime(metadata, now - metadata.time_seconds, now)
         self._suspicion.is_copy |= self._state.marker_identity not in (None, self._read_identity())
@@ -57,31 +61,44 @@ class OldCopyGuard:
 
     def check_claim(self, device_id: str, version: int, digest: bytes | None = None) -> None:
         """Take an authenticated device's statement that it has received `version`."""
-        state = self._replica.state
+        state, suspicion = self._replica.state, self._suspicion
+        is_foreign = not self._offers.may_have_offered(device_id, version)
         entry = state.versions.get(version)
-        has_other_digest = entry is not None and digest not in (None, entry.training.digest)
-        if version > state.version or has_other_digest:
-            self._suspicion.add_claim(
-                device_id, version, time.time(), has_other_digest=has_other_digest
-            )
-        if self._suspicion.stop_cause:
+        add_claim = partial(suspicion.add_claim, device_id, version, time.time())
+        is_withheld = False
+        if version > state.version:
+            is_withheld = add_claim(is_confirmed=True) and suspicion.is_copy
+        elif digest is None:
+            if is_foreign:  # A gateway may have passed on the version from another check-in.
+                add_claim(is_confirmed=False)
+        elif entry is not None and digest != entry.training.digest:
+            # Faulty firmware sends wrong digests, but for versions that it was offered.
+            is_foreign |= suspicion.unconfirmed_claims.get(device_id) == version
+            if is_foreign or suspicion.is_copy:
+                add_claim(is_confirmed=True)
+        if suspicion.stop_cause:
             self._stop_requested.set()
             raise UnavailableError("this node runs from an old copy of its data, and is stopping")
+        if is_withheld:
+            raise UnavailableError(
+                f"this node runs from a copy of its data that lacks version={version}"
+            )
 
     def check_highest_version(self, subject: str, device_id: str, header: str | None) -> None:
         """Take a check-in's Fedpace-Highest-Version. It is advisory, so a bad one is ignored."""
-        if not (header and header.isascii() and header.isdigit() and len(header) < 20):
-            return
-        version = int(header)
-        if device_id != admin_state.CHECK_DEVICE_ID or not subject.startswith(Role.ADMINISTRATOR):
-            self.check_claim(device_id, version)
-        elif version > self._replica.state.version:
-            self._suspicion.stop_cause = f"an administrator's admin/ records version={version}"
-            self._stop_requested.set()
+        if header and header.isascii() and header.isdigit() and len(header) < 20:
+            version, is_command = int(header), device_id == admin_state.CHECK_DEVICE_ID
+            if not (is_command and subject.startswith(Role.ADMINISTRATOR)):
+                self.check_claim(device_id, version)
+            elif version > self._replica.state.version:
+                self._suspicion.stop_cause = f"an administrator's admin/ records version={version}"
+                self._stop_requested.set()
+        self._offers.add_device(device_id)
 
     def find_problems(self) -> list[Problem]:
-        if self._suspicion.claims and time.time() < self._suspicion.end_time_seconds:
-            return [Problem("old_copy_suspected", self._suspicion.describe_claims())]
+        description = self._suspicion.describe_claims()
+        if description and time.time() < self._suspicion.end_time_seconds:
+            return [Problem("old_copy_suspected", description)]
         return []
 
     async def run(self) -> None:
@@ -96,6 +113,7 @@ class OldCopyGuard:
                 if (jump_seconds := clock_offset - previous_offset) > _MINIMUM_CLOCK_JUMP_SECONDS:
                     metadata = self._replica.state.metadata
                     self._suspicion.add_downtime(metadata, jump_seconds, time.time())
+                    self._offers = OfferFilter(metadata.version)
         finally:
             self._record_version()
             with suppress(OSError):
@@ -106,6 +124,22 @@ class OldCopyGuard:
         if self._admin_directory is not None:
             version = self._replica.state.version
             admin_state.raise_highest_version(self._admin_directory, version)
+            admin_state.raise_highest_sequence(self._admin_directory, self._replica.state.metadata)
+
+    def _check_sequence(self) -> None:
+        """Raise if `admin/` has seen a record that the ledger lacked before this start's record."""
+        if self._admin_directory is None:
+            return
+        metadata = self._replica.state.metadata
+        sequence = admin_state.read_highest_sequence(self._admin_directory, metadata)
+        if (lost_count := sequence - self._replica.incarnation + 1) > 0:
+            # It is stored, because each refused start appends a record.
+            self._suspicion.stop_cause = (
+                f"{self._admin_directory} has seen {lost_count} later records"
+            )
+            with suppress(OSError):
+                _save_state(self._directory, self._state)
+            raise self._create_stop_error()
 
     def _read_identity(self) -> tuple[int, int] | None:
         with suppress(OSError):
@@ -136,8 +170,10 @@ def confirm_current_data(directory: NodeDirectory) -> None:
     """Let a stopped node start again, and need ten times as many devices to stop it next time."""
     with lock_directory(directory):
         state = _load_state(directory)
-        if not (state.suspicion.stop_cause or state.suspicion.claims):
+        if not (state.suspicion.stop_cause or state.suspicion.describe_claims()):
             raise InputError(f"no device or command has reported {directory.root} as an old copy")
+        if (admin_directory := admin_state.find_admin_directory(directory)) is not None:
+            (admin_directory / admin_state.POSITION_NAME).unlink(missing_ok=True)
         _save_state(directory, _StoredState(state.suspicion.dismiss_claims()))
 
 

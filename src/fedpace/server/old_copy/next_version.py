@@ -4,8 +4,8 @@ import math
 
 from fedpace.ledger.state import Metadata
 
-# A record names versions as 64-bit integers, and JSON readers keep only 53 bits.
-MAX_VERSION = 2**53
+# The default policy multiplies the version by 7919 in 64 bits, which overflows from 1.16e15 on.
+MAX_VERSION = 10**15
 # Ledger time can be ahead of this machine's clock, and rollbacks are not paced. Version numbers
 # cost nothing, so the suggested one allows for ten years of both.
 _CLOCK_MARGIN_SECONDS = 10 * 365 * 86400

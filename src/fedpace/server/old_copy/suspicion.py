@@ -2,7 +2,7 @@
 
 A device cannot prove that it holds a version, and its firmware may be faulty or meant for another
 installation. So a claim counts only if the node could have published that version while this
-data was not in use, and one device is enough only if the directory is known to be a copy.
+data was not in use, and no single device can stop the node.
 """
 
 import math
@@ -13,8 +13,8 @@ from fedpace.ledger.state import Metadata
 
 # After a start. Devices that hold lost versions check in well before it ends.
 SUSPICION_SECONDS = 86400.0
-# For a restored snapshot of a disk or virtual machine, which looks like any restart.
-_DEVICE_COUNT_WITHOUT_COPY = 3
+_STOPPING_DEVICE_COUNT = 3
+_MAX_UNCONFIRMED_COUNT = 1000
 _DISMISSAL_FACTOR = 10
 # Rollbacks, and versions that drain a paused node, ignore `minimum_interval_seconds`.
 _UNPACED_VERSION_COUNT = 100
@@ -29,6 +29,7 @@ class Suspicion(msgspec.Struct, kw_only=True):
     end_time_seconds: float = 0.0
     is_copy: bool = False
     claims: dict[str, int] = {}  # The claimed version, by device_id.
+    unconfirmed_claims: dict[str, int] = {}  # Likewise. They are reported, but stop nothing.
     stop_cause: str = ""
     dismissal_count: int = 0
 
@@ -36,33 +37,41 @@ class Suspicion(msgspec.Struct, kw_only=True):
         """Allow for the versions of `downtime_seconds`, besides those of any earlier downtime."""
         if now_seconds >= self.end_time_seconds:
             self.known_version, self.last_version = metadata.version, 0
-            self.is_copy, self.claims = False, {}
+            self.is_copy, self.claims, self.unconfirmed_claims = False, {}, {}
         interval = max(metadata.settings.minimum_interval_seconds, _SHORTEST_INTERVAL_SECONDS)
         version_count = math.ceil(max(downtime_seconds, 0) / interval) + _UNPACED_VERSION_COUNT
         self.last_version = max(self.last_version, metadata.version + version_count)
         self.end_time_seconds = now_seconds + SUSPICION_SECONDS
 
     def add_claim(
-        self, device_id: str, version: int, now_seconds: float, *, has_other_digest: bool
-    ) -> None:
-        """Count a version that is above the current one, or that has another digest here."""
+        self, device_id: str, version: int, now_seconds: float, *, is_confirmed: bool
+    ) -> bool:
+        """Count a version that the device may have from a lost history. Return whether it counts.
+
+        Without `is_confirmed`, the claim has an ordinary explanation too, unless this is a copy.
+        """
         if (
             now_seconds >= self.end_time_seconds
             or not self.known_version < version <= self.last_version
-            # Faulty firmware sends wrong digests on all of its devices, at any time.
-            or (has_other_digest and not self.is_copy)
         ):
-            return
+            return False
+        if not (is_confirmed or self.is_copy):
+            if len(self.unconfirmed_claims) < _MAX_UNCONFIRMED_COUNT:
+                self.unconfirmed_claims[device_id] = version
+            return False
         self.claims[device_id] = version
-        device_count = 1 if self.is_copy else _DEVICE_COUNT_WITHOUT_COPY
-        if len(self.claims) >= device_count * _DISMISSAL_FACTOR**self.dismissal_count:
+        if len(self.claims) >= _STOPPING_DEVICE_COUNT * _DISMISSAL_FACTOR**self.dismissal_count:
             self.stop_cause = self.describe_claims()
+        return True
 
     def describe_claims(self) -> str:
-        device_id, version = next(reversed(self.claims.items()))
+        """Return an empty string if there are none."""
+        if not (claims := self.claims or self.unconfirmed_claims):
+            return ""
+        device_id, version = next(reversed(claims.items()))
         return (
-            f"device {device_id!r} holds a version={version} that this ledger lacks "
-            f"(devices with such a version: {len(self.claims)})"
+            f"device {device_id!r} holds a version={version} that it did not get from this ledger "
+            f"(devices with such a version: {len(claims)})"
         )
 
     def dismiss_claims(self) -> "Suspicion":

@@ -1,0 +1,13 @@
+# An old copy went undetected, and one device stopped a moved node
+
+**Found by:** independent tester (a model), leads.
+
+**How it showed.** A restored embedded node kept serving although ten devices held lost versions. A copy that had lost 50 pending updates started beside a current `admin/`. One wrong header stopped a node that had only been moved.
+
+**Cause.** Once the copy had published the lost numbers again, a check-in was no evidence, and a digest counted only after a file copy, since faulty firmware sends wrong ones too. `admin/` recorded only versions. After a file copy, one claim sufficed.
+
+**Fix.** The node remembers which devices have checked in since its start. A device that holds a later version without having done so got it elsewhere; that raises the problem, and three with another digest, or three on a copied directory, stop the node. `admin/` also records the sequence number, together with the time of the last import, which answers the objection in `old-copy-detection.md`. No single device stops a node; on a copy it gets 503.
+
+**Cost.** 1 MiB of memory, and one more small file write per second. A copy that lost only start records is refused too, until `node confirm-current`. An old copy with one or two witnesses keeps serving the others, with the problem raised. One case cannot be fixed: a restored directory that includes `admin/` and lost no version has the same bytes as a moved one, and no request of a device differs. With `admin/` on another host, such a loss is not detected either.
+
+**Test.** `test_one_device_reports_an_old_copy_and_three_stop_it` and `test_lost_pending_update_refuses_every_start_until_confirmed` in `tests/server/test_old_copy.py`. The open case is the expected failure there.

@@ -1,0 +1,25 @@
+"""Remembers which devices have checked in since a start, in constant memory."""
+
+import zlib
+
+_BIT_COUNT = 1 << 23
+
+
+class OfferFilter:
+    """A Bloom filter with one hash. A collision only hides one device's evidence."""
+
+    def __init__(self, start_version: int) -> None:
+        self._start_version, self._bits = start_version, bytearray(_BIT_COUNT // 8)
+
+    def add_device(self, device_id: str) -> None:
+        index, bit = _compute_position(device_id)
+        self._bits[index] |= 1 << bit
+
+    def may_have_offered(self, device_id: str, version: int) -> bool:
+        """False means that the device did not learn of `version` from this ledger's check-ins."""
+        index, bit = _compute_position(device_id)
+        return version <= self._start_version or bool(self._bits[index] >> bit & 1)
+
+
+def _compute_position(device_id: str) -> tuple[int, int]:
+    return divmod(zlib.crc32(device_id.encode()) % _BIT_COUNT, 8)
