@@ -1,7 +1,9 @@
 """Revocation and key rotation on a running node, over TLS."""
 
 import asyncio
+import http.client
 import shutil
+from contextlib import closing
 
 from fedpace.deployment.connection import load_connection
 from fedpace.deployment.launcher import LocalCluster
@@ -9,6 +11,13 @@ from fedpace.deployment.revocation import revoke_tokens
 from fedpace.ledger.records import CredentialsRecord
 from fedpace.protocol.tokens import Role
 from tests.support.installations import run_fedpace, send_request
+from tests.support.raw_device import (
+    IMMEDIATE_PUBLICATION,
+    RawDevice,
+    assert_refusal,
+    build_upload_headers,
+    create_payload,
+)
 from tests.support.traffic import call_admin, upload_constant
 
 
@@ -105,3 +114,47 @@ def test_import_with_an_older_admin_directory_writes_valid_tokens(start_cluster,
         assert get_status(imported, imported.connection.admin_token, "admin/status") == 200
         assert get_status(imported, issue_token(imported, "a")) == 200
         assert get_status(imported, old_token) == 401
+
+
+def test_second_operator_needs_only_an_administrator_token(start_cluster, tmp_path):
+    cluster = start_cluster()
+    token = issue_token(cluster, "a")
+    for name in ("connection.toml", "ca.pem", "admin.token"):
+        shutil.copy(cluster.directory / "admin" / name, tmp_path)
+    run_fedpace("status", tmp_path)
+    run_fedpace("model", "export", tmp_path, tmp_path / "model.npz")
+    run_fedpace("revoke", tmp_path, "a", "--yes")
+    assert get_status(cluster, token) == 401
+
+
+def test_gateway_cannot_upload_for_a_revoked_device_until_it_is_readmitted(start_cluster):
+    cluster = start_cluster(settings=IMMEDIATE_PUBLICATION)
+    device, old_token = RawDevice(cluster.connection, "a"), issue_token(cluster, "a")
+    device.token = cluster.connection.gateway_token
+    device.publish_update(create_payload(), first_base := device.check_in())
+    for _ in range(2):
+        base = device.check_in()
+        run_fedpace("revoke", cluster.directory, "a", "--yes")
+        assert_refusal(device.upload_payload(base, create_payload()), "forbidden")
+        assert device.get_receipt(first_base).status == 200
+        run_fedpace("readmit", cluster.directory, "a")
+        assert device.upload_payload(base, create_payload()).status == 200
+        assert get_status(cluster, old_token) == 401
+        assert device.wait_for_outcome(base)["status"] == "applied"
+
+
+def test_body_that_follows_a_revocation_is_refused(start_cluster):
+    cluster = start_cluster()
+    device, payload = RawDevice(cluster.connection, "a"), create_payload()
+    base, address = device.check_in(), cluster.connection.urls[0].removeprefix("http://")
+    headers = {name.lower(): value for name, value in build_upload_headers(base, payload).items()}
+    headers |= {"authorization": f"Bearer {device.token}", "content-length": str(len(payload))}
+
+    def generate_body():
+        yield payload[:4]
+        run_fedpace("revoke", cluster.directory, "a", "--yes")
+        yield payload[4:]
+
+    with closing(http.client.HTTPConnection(address, timeout=60)) as client:
+        client.request("PUT", "/v1/models/default/updates/0/a", generate_body(), headers)
+        assert client.getresponse().status == 401

@@ -101,6 +101,8 @@ def test_basic_authentication_reads_but_changes_nothing(authenticator):
     authenticator.authorize_administrator(create_metadata(), header, read_only=True)
     reason = get_reason(authenticator.authorize_administrator, create_metadata(), header)
     assert reason == Reason.UNAUTHENTICATED
+    reason = get_reason(authenticator.authorize_device, create_metadata(), header, "a")
+    assert reason == Reason.UNAUTHENTICATED
 
 
 @pytest.mark.parametrize("claims", ["administrator.0.0.YQ", "device.1.0.YQ"])

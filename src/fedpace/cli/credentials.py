@@ -1,4 +1,4 @@
-"""`fedpace token`, `enroll`, `revoke`, `rotate-key` and `link`."""
+"""`fedpace token`, `enroll`, `revoke`, `readmit`, `rotate-key` and `link`."""
 
 import asyncio
 from pathlib import Path
@@ -38,6 +38,7 @@ def register_commands(app: typer.Typer) -> None:
     app.command("fleet-key")(print_fleet_key)
     app.command("enroll")(enroll_devices)
     app.command("revoke")(revoke_credentials)
+    app.command("readmit")(readmit_revoked_devices)
     app.command("rotate-key")(rotate_fleet_key)
     app.command("link")(link_credentials)
 
@@ -106,6 +107,18 @@ def revoke_credentials(
             "check the spelling and the letter case, or the intended device's token is still valid",
             err=True,
         )
+
+
+def readmit_revoked_devices(
+    directory: InstallationArgument,
+    device_ids: Annotated[list[str], typer.Argument(help="Identifiers of revoked devices.")],
+) -> None:
+    """Let gateways act for revoked devices again. Their old tokens stay invalid."""
+    from fedpace.deployment.revocation import readmit_devices
+    from fedpace.deployment.sources import load_and_probe_connection
+
+    asyncio.run(readmit_devices(load_and_probe_connection(directory), device_ids))
+    typer.echo(f"Gateways can act again for {', '.join(map(repr, device_ids))}.")
 
 
 def rotate_fleet_key(

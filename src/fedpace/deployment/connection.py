@@ -21,6 +21,7 @@ from fedpace.errors import InputError
 from fedpace.files.toml_files import read_toml
 from fedpace.protocol.admin_messages import OPERATOR_PROTOCOL
 from fedpace.protocol.tokens import Role
+from fedpace.server.authentication import ROOT_SECRET_NAME
 from fedpace.server.old_copy.admin_state import ADMIN_DIRECTORY_NAME
 from fedpace.transport.tls import TlsFiles
 
@@ -72,6 +73,10 @@ class Connection:
     def issuer(self) -> TokenIssuer:
         return TokenIssuer(self.admin_directory)
 
+    def find_issuer(self) -> TokenIssuer | None:
+        """Return None for a second operator's directory, which has no root secret."""
+        return self.issuer if (self.admin_directory / ROOT_SECRET_NAME).exists() else None
+
     @property
     def admin_token(self) -> str:
         return self._read_token(Role.ADMINISTRATOR)
@@ -83,6 +88,14 @@ class Connection:
     @property
     def gateway_token(self) -> str:
         return self._read_token(Role.GATEWAY)
+
+    def select_token(self, role: Role) -> str:
+        """Return the token of `role`, or the administrator's if the directory has only that."""
+        paths = [
+            self.admin_directory / TOKEN_FILE_NAMES[item] for item in (role, Role.ADMINISTRATOR)
+        ]
+        has_only_admin_token = not paths[0].exists() and paths[1].exists()
+        return self._read_token(Role.ADMINISTRATOR if has_only_admin_token else role)
 
     def get_device_token(self, device_id: str) -> str:
         return self.issuer.issue_token(Role.DEVICE, device_id)

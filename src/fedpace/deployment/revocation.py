@@ -8,9 +8,9 @@ from fedpace.deployment.connection import Connection
 from fedpace.deployment.credentials import DEFAULT_NAME, merge_token_states, validate_name
 from fedpace.deployment.links import list_linked_directories, load_linked_connection
 from fedpace.deployment.sources import create_admin_client
-from fedpace.errors import FedpaceError, UnavailableError
+from fedpace.errors import FedpaceError, InputError, UnavailableError
 from fedpace.ledger.records import CredentialsRecord
-from fedpace.protocol.tokens import Role, format_subject
+from fedpace.protocol.tokens import Role, format_readmission_subject, format_subject
 
 # Keeps a record of the longest names under the ledger's size limit.
 _SUBJECTS_PER_RECORD = 2000
@@ -33,9 +33,10 @@ async def synchronize_token_state(
         except (FedpaceError, OSError) as error:
             failures[path] = error
     # Even if its nodes are down, an installation may have issued tokens of these generations.
-    state = merge_token_states([member.issuer.state for member in group.values()])
+    issuers = filter(None, (member.find_issuer() for member in group.values()))
+    state = merge_token_states([CredentialsRecord(), *(issuer.state for issuer in issuers)])
     state = await _synchronize_group(group, failures, state)
-    if build_change is not None:
+    if build_change is not None and group.keys() - failures.keys():
         state = merge_token_states([state, build_change(state)])
         state = await _synchronize_group(group, failures, state)
     if not failures:
@@ -78,13 +79,14 @@ async def _synchronize_installation(
     """
     subject = format_subject(Role.ADMINISTRATOR, DEFAULT_NAME)
     generation = change.minimum_generations.get(subject, 0)
-    if generation > connection.issuer.get_generation(Role.ADMINISTRATOR, DEFAULT_NAME):
+    issuer = connection.find_issuer()
+    if issuer and generation > issuer.get_generation(Role.ADMINISTRATOR, DEFAULT_NAME):
         # A later generation is valid before the revocation too, so replacing this directory's own
         # token first leaves no step at which a crash locks the operator out.
-        connection.issuer.save_token_file(Role.ADMINISTRATOR, generation)
+        issuer.save_token_file(Role.ADMINISTRATOR, generation)
     async with create_admin_client(connection) as client:
         logged = merge_token_states([await client.get_metadata()])
-        state = merge_token_states([logged, connection.issuer.state, change])
+        state = merge_token_states([logged, change])
         raised = [
             item
             for item in state.minimum_generations.items()
@@ -95,8 +97,8 @@ async def _synchronize_installation(
             await client.commit_record(
                 CredentialsRecord(state.current_key_id, state.minimum_key_id, generations)
             )
-    if state != connection.issuer.state:
-        connection.issuer.save_state(state)
+    if issuer and state != issuer.state:
+        issuer.save_state(state)
     return state
 
 
@@ -108,6 +110,21 @@ async def revoke_tokens(connection: Connection, role: Role, names: Sequence[str]
 
     def build_change(state: CredentialsRecord) -> CredentialsRecord:
         generations = {item: state.minimum_generations.get(item, 0) + 1 for item in subjects}
+        return CredentialsRecord(minimum_generations=generations)
+
+    await synchronize_token_state(connection, build_change)
+
+
+async def readmit_devices(connection: Connection, device_ids: Sequence[str]) -> None:
+    """Let gateways act for revoked devices again. Their revoked tokens stay invalid."""
+
+    def build_change(state: CredentialsRecord) -> CredentialsRecord:
+        generations = {}
+        for device_id in device_ids:
+            generation = state.minimum_generations.get(format_subject(Role.DEVICE, device_id))
+            if not generation:
+                raise InputError(f"device_id={device_id!r} was never revoked; nothing was changed")
+            generations[format_readmission_subject(device_id)] = generation
         return CredentialsRecord(minimum_generations=generations)
 
     await synchronize_token_state(connection, build_change)

@@ -14,12 +14,13 @@ from fedpace.deployment.connection import Connection, load_connection
 from fedpace.deployment.version_check import check_node_version
 from fedpace.history.export import is_export, open_export
 from fedpace.history.reader import History, HistorySource
+from fedpace.protocol.tokens import Role
 
 _Result = TypeVar("_Result")
 
 
 def create_admin_client(connection: Connection, *, read_only: bool = False) -> AdminClient:
-    token = connection.monitor_token if read_only else connection.admin_token
+    token = connection.select_token(Role.MONITOR) if read_only else connection.admin_token
     return AdminClient(
         connection.urls, connection.model_name, token, ssl_context=connection.operator_ssl_context
     )
@@ -33,7 +34,7 @@ def create_gateway_client(
         connection.urls,
         connection.model_name,
         device_id,
-        connection.gateway_token,
+        connection.select_token(Role.GATEWAY),
         ssl_context=connection.ssl_context,
         proxy=False,
         retry_policy=RetryPolicy(deadline_seconds=deadline_seconds),

@@ -43,6 +43,11 @@ class Claims(NamedTuple):
     generation: int = 0
 
 
+def format_readmission_subject(device_id: str) -> str:
+    """Its generation is the device's when gateways were last allowed to act for that device."""
+    return f"readmitted:{device_id}"
+
+
 def format_subject(role: Role, name: str) -> str:
     """Return the key of a credential in the ledger's `minimum_generations`."""
     return f"{role}:{name}"

@@ -11,7 +11,14 @@ from typing import Protocol
 
 from fedpace.errors import InputError
 from fedpace.protocol.reasons import Reason, RefusedError
-from fedpace.protocol.tokens import ROOT_SECRET_BYTES, Claims, Role, format_subject, verify_token
+from fedpace.protocol.tokens import (
+    ROOT_SECRET_BYTES,
+    Claims,
+    Role,
+    format_readmission_subject,
+    format_subject,
+    verify_token,
+)
 
 ROOT_SECRET_NAME = "root.key"
 # A check-in and the ranges of its download follow each other closely.
@@ -48,9 +55,18 @@ class Authenticator:
         self._verify_header = functools.lru_cache(_CACHED_HEADER_COUNT)(self._verify_signature)
 
     def authorize_device(
-        self, metadata: Revocations, header: str | None, device_id: str | None
+        self,
+        metadata: Revocations,
+        header: str | None,
+        device_id: str | None,
+        *,
+        read_only: bool = False,
     ) -> str:
-        """Return the subject of a credential that may act for `device_id` (None: any device)."""
+        """Return the subject of a credential that may act for `device_id` (None: any device).
+
+        With `read_only`, a gateway or an administrator may also name a revoked device.
+        """
+        _check_not_basic(header)
         claims, subject = self._authenticate_header(metadata, header)
         if claims.role is Role.DEVICE:
             if device_id is not None and device_id != claims.name:
@@ -60,17 +76,20 @@ class Authenticator:
                 )
         elif claims.role is Role.MONITOR:
             raise RefusedError(Reason.FORBIDDEN, "a monitor token cannot use the device API")
+        elif device_id is not None and not read_only and _is_device_revoked(metadata, device_id):
+            raise RefusedError(
+                Reason.FORBIDDEN,
+                f"device_id={device_id!r} is revoked; only its own new token can act for it, "
+                "until `fedpace readmit`",
+            )
         return subject
 
     def authorize_administrator(
         self, metadata: Revocations, header: str | None, *, read_only: bool = False
     ) -> None:
         """Accept an administrator token, or with `read_only` also a monitor token."""
-        # A browser adds remembered Basic credentials even to a form that another site posts.
-        if not read_only and header and header[:6].lower() == "basic ":
-            raise RefusedError(
-                Reason.UNAUTHENTICATED, "this endpoint needs 'Authorization: Bearer TOKEN'"
-            )
+        if not read_only:
+            _check_not_basic(header)
         role = self._authenticate_header(metadata, header)[0].role
         if role is not Role.ADMINISTRATOR and not (read_only and role is Role.MONITOR):
             expected = "administrator or monitor" if read_only else "administrator"
@@ -104,6 +123,20 @@ class Authenticator:
                 Reason.UNAUTHENTICATED, "the token is malformed or belongs to another installation"
             )
         return claims, format_subject(claims.role, claims.name)
+
+
+def _check_not_basic(header: str | None) -> None:
+    """A browser adds remembered Basic credentials even to a request that another site causes."""
+    if header and header[:6].lower() == "basic ":
+        raise RefusedError(
+            Reason.UNAUTHENTICATED, "this endpoint needs 'Authorization: Bearer TOKEN'"
+        )
+
+
+def _is_device_revoked(metadata: Revocations, device_id: str) -> bool:
+    generations = metadata.minimum_generations
+    generation = generations.get(format_subject(Role.DEVICE, device_id), 0)
+    return generation > generations.get(format_readmission_subject(device_id), 0)
 
 
 def _extract_token(header: str) -> str:

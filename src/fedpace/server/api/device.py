@@ -107,7 +107,7 @@ class DeviceApi:
         return build_json_response({"status": "ok"})
 
     async def _get_receipt(self, request: Request, version_text: str, device_id: str) -> Response:
-        self._admit_request(request, device_id)
+        self._admit_request(request, device_id, read_only=True)
         base_version = parse_integer("base_version", version_text)
         await self._replica.run_read_barrier()
         state = self._replica.state
@@ -125,12 +125,17 @@ class DeviceApi:
         self._admit_request(request, None)
         return build_json_response(self._replica.state.schema)
 
-    def _admit_request(self, request: Request, device_id: str | None) -> str:
+    def _admit_request(
+        self, request: Request, device_id: str | None, *, read_only: bool = False
+    ) -> str:
         """Check the identifier, the credential and the rate limit. Return the token's subject."""
         if device_id is not None:
             validate_device_id(device_id)
         subject = self._services.authenticator.authorize_device(
-            self._replica.state.metadata, request.headers.get("authorization"), device_id
+            self._replica.state.metadata,
+            request.headers.get("authorization"),
+            device_id,
+            read_only=read_only,
         )
         if device_id is not None:
             self._rate_limiter.count_request(device_id)

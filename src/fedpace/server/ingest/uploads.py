@@ -17,10 +17,9 @@ from fedpace.server.ingest.receiver import Receiver
 from fedpace.server.ingest.segment_writer import SegmentWriter
 from fedpace.server.ingest.spool_files import SpoolFiles
 from fedpace.server.ingest.upload_request import UploadRequest, parse_upload_request
-from fedpace.server.replica.view import ViewReader
+from fedpace.server.replica.view import View, ViewReader
 from fedpace.transport.channel import Channel
 from fedpace.transport.http.messages import (
-    Body,
     Request,
     Response,
     build_json_response,
@@ -59,28 +58,40 @@ class Ingest:
 
     async def handle_upload(self, request: Request, version_text: str, device_id: str) -> Response:
         validate_device_id(device_id)
-        view = await self._reader.read_view()
-        self._authenticator.authorize_device(view, request.headers.get("authorization"), device_id)
+        view = await self._authorize_request(request, device_id)
         base_version = parse_integer("base_version", version_text)
         try:
             upload = parse_upload_request(
                 self._schema, device_id, base_version, request.headers, view.format_version
             )
-            result = await self._accept_upload(upload, request.body)
+            result = await self._accept_upload(upload, request)
         except Exception as error:
             reason = convert_to_refusal(error).reason
             self._ledger.notify(calls.RECORD_REFUSAL, (device_id, base_version, reason))
             raise
         return build_json_response(result, 202 if isinstance(result, UploadProgress) else 200)
 
-    async def _accept_upload(self, upload: UploadRequest, body: Body) -> Receipt | UploadProgress:
+    async def _authorize_request(self, request: Request, device_id: str) -> View:
+        view = await self._reader.read_view()
+        self._authenticator.authorize_device(view, request.headers.get("authorization"), device_id)
+        return view
+
+    async def _accept_upload(
+        self, upload: UploadRequest, request: Request
+    ) -> Receipt | UploadProgress:
         """Return a receipt only for a durable update. UnavailableError leaves the outcome open."""
+
+        async def commit_if_authorized(_: UploadRequest, payload: ByteBuffer) -> Receipt | None:
+            # The body can arrive long after the headers, and after a revocation.
+            await self._authorize_request(request, upload.device_id)
+            return await self._commit_payload(upload, payload)
+
         ledger = self._ledger
         if not await ledger.call(calls.ADMIT_UPLOAD, upload) and (
             receipt := await ledger.call(calls.RESOLVE_UPLOAD, upload)
         ):
             return receipt
-        result = await self._receiver.receive_payload(upload, body, self._commit_payload)
+        result = await self._receiver.receive_payload(upload, request.body, commit_if_authorized)
         if isinstance(result, Receipt) or (result is not None and upload.is_ranged):
             return result
         if (receipt := await ledger.call(calls.RESOLVE_UPLOAD, upload)) is None:
