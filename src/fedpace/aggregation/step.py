@@ -23,7 +23,13 @@ from fedpace.aggregation.rounding import compute_rounding_tolerance, is_rounding
 from fedpace.aggregation.selection import Selection
 from fedpace.aggregation.sums import FixedPointWeights, IntegerArray, quantize_weights
 from fedpace.errors import FedpaceError
-from fedpace.ledger.records import Extent, PublicationRecord, StoredWeights, VersionEntry
+from fedpace.ledger.records import (
+    Extent,
+    PublicationRecord,
+    StoredWeights,
+    VersionEntry,
+    encode_value,
+)
 from fedpace.ledger.rows import Rows
 from fedpace.ledger.settings import MAX_UPDATES_PER_VERSION
 from fedpace.ledger.updates import RESOLUTION_DTYPE, Outcome
@@ -184,7 +190,10 @@ def finish_step(plan: StepPlan, totals: IntegerArray) -> Publication:
                     inference[is_statistic] = result.inference_statistics
             inference = _insert_parameters(schema, inference, result.inference_parameters)
         state = {name: np.asarray(array) for name, array in result.state.items()}
+        encode_value(list(state))  # The checkpoint must be able to store the keys.
         for name, array in state.items():
+            if plan.selection.format_version >= 3 and not isinstance(name, str):
+                raise TypeError(f"the keys of the state must be strings, got {name!r}")
             _check_array(f"state[{name!r}]", array, array.shape)
         pace = normalize_pace(result.pace)
     saved = SavedPolicy(plan.selection.settings.policy, state)

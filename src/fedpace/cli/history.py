@@ -27,6 +27,12 @@ from fedpace.protocol.messages import DEFAULT_PORT
 _SourceArgument = Annotated[
     Path, typer.Argument(metavar="DIRECTORY", help="A running installation, or an export.")
 ]
+_AllowPolicyOption = Annotated[
+    list[str] | None,
+    typer.Option(
+        "--allow-policy", metavar="MODULE:CLASS", help="A custom policy that may run. Repeatable."
+    ),
+]
 
 
 def register_commands(app: typer.Typer) -> None:
@@ -44,6 +50,7 @@ def verify_directory(
         int | None,
         typer.Option("--processes", min=1, help="Default: one per core, as far as memory allows."),
     ] = None,
+    allowed_policies: _AllowPolicyOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Recompute every version from the logged updates, and compare the digests."""
@@ -58,6 +65,7 @@ def verify_directory(
                 directory,
                 from_version=from_version,
                 process_count=process_count,
+                allowed_policies=allowed_policies or [],
                 on_progress=lambda version, last_version: status.update(
                     f"Verified version {version} of {last_version}"
                 ),
@@ -171,6 +179,7 @@ def import_directory(
             "--allow-missing", help="Continue if the export has lost payloads, models or records."
         ),
     ] = False,
+    allowed_policies: _AllowPolicyOption = None,
     node_assignments: NodeAssignmentsOption = None,
 ) -> None:
     """Create an installation that continues an export's history."""
@@ -195,6 +204,7 @@ def import_directory(
             credentials_from=credentials_from,
             keep_archive=keep_archive,
             allow_missing=allow_missing,
+            allowed_policies=allowed_policies or [],
         )
     typer.echo(
         f"Imported {export} into {directory}. Once devices use it, never start the old "

@@ -5,7 +5,7 @@ A range starts from a seal's snapshot, which the previous range compares with it
 
 import asyncio
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import ExitStack
 from itertools import pairwise
 from multiprocessing.connection import Connection
@@ -43,6 +43,7 @@ async def verify_in_parallel(
     from_version: int,
     process_count: int | None,
     on_progress: Callable[[int, int], None],
+    allowed_policies: Sequence[str] = (),
 ) -> VerificationReport:
     """Raise the error of the first range that fails, or start again if pruning caused it.
 
@@ -54,7 +55,7 @@ async def verify_in_parallel(
         while True:
             try:
                 return await _verify_source(
-                    directory, source, from_version, process_count, on_progress
+                    directory, source, from_version, process_count, on_progress, allowed_policies
                 )
             except (CorruptionError, UnavailableError):
                 if (remainder := await source.follow_pruning()) is None:
@@ -76,6 +77,7 @@ async def _verify_source(
     from_version: int,
     process_count: int | None,
     on_progress: Callable[[int, int], None],
+    allowed_policies: Sequence[str] = (),
 ) -> VerificationReport:
     history, first_seal = source.history, await find_replay_start(source, from_version)
     process_count = process_count or _choose_process_count(history)
@@ -86,6 +88,7 @@ async def _verify_source(
             first_seal,
             None,
             lambda item: on_progress(item.last_version, history.version),
+            allowed_policies,
         )
     sealed_history = msgspec.structs.replace(history, records=[])
     ranges = [*((sealed_history, *pair) for pair in pairwise(seals)), (history, seals[-1], None)]
@@ -95,7 +98,7 @@ async def _verify_source(
     async def run_range(*arguments: object) -> VerificationReport:
         process = await idle_processes.get()
         try:
-            report: VerificationReport = await process.call(directory, *arguments)
+            report: VerificationReport = await process.call(directory, *arguments, allowed_policies)
         finally:
             idle_processes.put_nowait(process)
         return report
@@ -144,10 +147,14 @@ def _serve_ranges(connection: Connection) -> None:
 
 
 def _run_range(
-    directory: Path, history: History, seal: Seal, last_seal: Seal | None
+    directory: Path,
+    history: History,
+    seal: Seal,
+    last_seal: Seal | None,
+    allowed_policies: Sequence[str],
 ) -> VerificationReport:
     async def verify_source() -> VerificationReport:
         async with open_history(directory, history) as source:
-            return await verify_range(source, seal, last_seal)
+            return await verify_range(source, seal, last_seal, None, allowed_policies)
 
     return asyncio.run(verify_source())

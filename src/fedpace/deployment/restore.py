@@ -3,6 +3,7 @@
 import asyncio
 import shutil
 import time
+from collections.abc import Sequence
 from pathlib import Path
 
 import msgspec
@@ -32,6 +33,7 @@ from fedpace.ledger.records import (
     encode_value,
 )
 from fedpace.ledger.state import LedgerState, Metadata
+from fedpace.policy.registry import check_policy_is_allowed
 from fedpace.server.bootstrap import open_offline_store, write_bootstrap
 from fedpace.server.old_copy.next_version import MAX_VERSION, compute_unreachable_version
 from fedpace.server.publication.upgrader import build_upgrade_record
@@ -47,6 +49,7 @@ def import_installation(
     credentials_from: Path | None,
     keep_archive: bool = False,
     allow_missing: bool = False,
+    allowed_policies: Sequence[str] = (),
 ) -> list[str]:
     """Return notices for the operator. Every check precedes the first write.
 
@@ -55,6 +58,7 @@ def import_installation(
     """
     source = open_export(export_directory)
     state = asyncio.run(read_importable_state(source))
+    check_policy_is_allowed(state.settings.policy, allowed_policies)  # The new nodes will run it.
     _check_next_version(state, next_version, keep_version)
     if len(state.members) > 1 and layout.node_count is None and not layout.hosts:
         raise InputError(
@@ -66,6 +70,8 @@ def import_installation(
         check_export(source, state, allow_missing=allow_missing)
     )
     records, notices, replay_start = list(source.history.records), [], None
+    if hook := state.settings.evaluation.hook:
+        notices.append(f"Once started, the voters will import and run evaluation.hook={hook!r}.")
     if missing_extents:
         notices.append(f"Missing extents: {describe_extent_counts(missing_extents)}.")
     if fallback is not None:

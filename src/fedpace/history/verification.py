@@ -6,7 +6,7 @@ the reads that each version will need. Small versions would otherwise cost a rou
 
 import asyncio
 from collections import deque
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Collection, Coroutine
 from contextlib import aclosing
 from dataclasses import replace
 from typing import Any, NamedTuple, TypeVar
@@ -34,6 +34,7 @@ from fedpace.ledger.snapshot import are_states_equal
 from fedpace.ledger.state import LedgerState
 from fedpace.model.encoding import ByteBuffer, compute_digest
 from fedpace.model.schema import ModelSchema
+from fedpace.policy.registry import check_policy_is_allowed
 
 _Result = TypeVar("_Result")
 
@@ -74,8 +75,14 @@ class _Version(NamedTuple):
 class _ReadAhead:
     """A queue of running tasks, in the order in which replay needs their results."""
 
-    def __init__(self, source: HistorySource, state: LedgerState, last_seal: Seal | None) -> None:
-        self._source = source
+    def __init__(
+        self,
+        source: HistorySource,
+        state: LedgerState,
+        last_seal: Seal | None,
+        allowed_policies: Collection[str],
+    ) -> None:
+        self._source, self._allowed_policies = source, allowed_policies
         self._queue: asyncio.Queue[Any] = asyncio.Queue(_MAX_READ_AHEAD_COUNT)
         self._tasks: set[asyncio.Task[Any]] = set()
         self.start_task(self._produce_items(state, last_seal))
@@ -105,6 +112,7 @@ class _ReadAhead:
             async for sequence, record in self._source.read_records(state, last_seal):
                 publication, version = None, state.metadata.version
                 if isinstance(record, PublicationRecord):
+                    check_policy_is_allowed(state.settings.policy, self._allowed_policies)
                     publication = select_logged_updates(state, record), record
                 replay_record(state, sequence, record)
                 if state.metadata.version != version:
@@ -178,6 +186,7 @@ async def verify_range(
     seal: Seal,
     last_seal: Seal | None,
     on_progress: Callable[[VerificationReport], None] | None = None,
+    allowed_policies: Collection[str] = (),
 ) -> VerificationReport:
     """Replay from `seal` to `last_seal`, or to the end of the history.
 
@@ -189,7 +198,7 @@ async def verify_range(
         source.read_extent, schema, entry.training, entry.inference, seal.policy_state
     )
     report = VerificationReport(entry.version, entry.version)
-    async with aclosing(_ReadAhead(source, state, last_seal)) as items:
+    async with aclosing(_ReadAhead(source, state, last_seal, allowed_policies)) as items:
         while (version := await items.get_item()) is not None:
             checkpoint = await _replay_version(items, version, checkpoint)
             report.last_version = version.entry.version

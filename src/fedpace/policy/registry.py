@@ -1,6 +1,8 @@
 """Builds a policy from its logged specification."""
 
 import pkgutil
+import shlex
+from collections.abc import Collection
 
 import msgspec
 
@@ -33,6 +35,16 @@ def resolve_name(spec: PolicySpec, format_version: int = LATEST_FORMAT_VERSION) 
     if spec.name == _DEFAULT_ALIAS:
         return PolicySpec(DEFAULT_NAMES[format_version], spec.options)
     return spec
+
+
+def check_policy_is_allowed(spec: PolicySpec, allowed_names: Collection[str]) -> None:
+    """Raise InputError if `spec`, which comes from a history, names code that is not allowed."""
+    if spec.name not in BUILT_IN_POLICIES and spec.name not in allowed_names:
+        option = shlex.quote(f"--allow-policy={spec.name}") if spec.name.isprintable() else "it"
+        raise InputError(
+            f"the history names the custom policy {spec.name!r}, whose module would be run; "
+            f"if you trust that code, pass {option}"
+        )
 
 
 def create_policy(spec: PolicySpec, format_version: int = LATEST_FORMAT_VERSION) -> Policy:
