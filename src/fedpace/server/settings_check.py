@@ -1,6 +1,8 @@
-"""Checks the settings that name something outside the ledger, before they are logged."""
+"""Checks what the types of the settings cannot check, before they are logged."""
 
 import importlib.util
+
+import msgspec
 
 from fedpace.aggregation.step import normalize_pace
 from fedpace.errors import InputError
@@ -14,9 +16,13 @@ from fedpace.model.schema import ModelSchema
 from fedpace.policy.interface import Pace, PolicySpec
 from fedpace.policy.registry import create_policy
 
+# JSON readers keep 53 bits. Products and quotients of several such floats stay finite.
+_MAX_INTEGER = 2**53
+_MIN_MAGNITUDE, _MAX_MAGNITUDE = 1e-30, 1e30
+
 
 def validate_settings(settings: Settings, format_version: int = FORMAT_VERSION) -> Pace:
-    """Return the initial pace. Raise InputError for an unusable policy, hook or archive."""
+    """Return the initial pace. Raise InputError for an unusable setting."""
     if hook := settings.evaluation.hook:
         # Only the hook's own process imports it; a framework could take a gigabyte here.
         module_name, _, function_name = hook.partition(":")
@@ -28,7 +34,29 @@ def validate_settings(settings: Settings, format_version: int = FORMAT_VERSION) 
             )
     if settings.retention.archive_url:
         validate_archive_url(settings.retention.archive_url)
-    return validate_policy(settings.policy, format_version)
+    pace = validate_policy(settings.policy, format_version)
+    _check_numbers(msgspec.to_builtins(settings))
+    return pace
+
+
+def _check_numbers(table: dict[str, object], prefix: str = "") -> None:
+    """These are no constraints of the types, so that a ledger with such a value still opens."""
+    for name, value in table.items():
+        if isinstance(value, dict):
+            _check_numbers(value, f"{prefix}{name}.")
+        elif isinstance(value, int) and abs(value) > _MAX_INTEGER:
+            raise InputError(
+                f"{prefix}{name} must be at most {_MAX_INTEGER} in magnitude, got {value}"
+            )
+        elif (
+            isinstance(value, float)
+            and value
+            and not _MIN_MAGNITUDE <= abs(value) <= _MAX_MAGNITUDE
+        ):
+            raise InputError(
+                f"{prefix}{name} must have a magnitude from {_MIN_MAGNITUDE} to {_MAX_MAGNITUDE}, "
+                f"got {value}"
+            )
 
 
 def validate_data_cap(settings: Settings, schema: ModelSchema) -> None:

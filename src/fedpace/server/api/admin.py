@@ -1,6 +1,8 @@
 """The administrator's access to the ledger: its metadata, control records and raw history."""
 
 import asyncio
+import math
+import sys
 from collections.abc import Mapping
 from typing import Any
 
@@ -70,7 +72,8 @@ class AdminApi:
         metadata = msgspec.structs.replace(
             state.metadata, versions=versions, segments={}, seals=[], evaluations=[], timeline=None
         )
-        return build_json_response(records.convert_to_oldest_format(metadata)[1])
+        document = msgspec.to_builtins(records.convert_to_oldest_format(metadata)[1])
+        return build_json_response(_replace_infinities(document))
 
     async def _commit_record(self, request: Request) -> Response:
         await authorize_administrator(self._services, request)
@@ -119,6 +122,17 @@ class AdminApi:
         async with self._read_slots:
             contents = await self._services.store.read_extents(extents)
         return build_contents_response(contents)
+
+
+def _replace_infinities(value: object) -> object:
+    """JSON would have null for an infinity, which an earlier release's settings can produce."""
+    if isinstance(value, dict):
+        return {key: _replace_infinities(item) for key, item in value.items()}
+    if isinstance(value, list | tuple):
+        return list(map(_replace_infinities, value))
+    if isinstance(value, float) and math.isinf(value):
+        return math.copysign(sys.float_info.max, value)
+    return value
 
 
 def _validate_member_record(
