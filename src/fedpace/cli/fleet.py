@@ -118,9 +118,8 @@ def run_fleet_command(
         )
     interrupt_on_sigterm()
     display = FleetDisplay(scenario.duration_seconds, as_json)
-    display.show_message(
-        f"To undo this run: fedpace rollback {shlex.quote(str(directory))} {status.version}"
-    )
+    command = shlex.join(["fedpace", "rollback", str(directory), str(status.inference_version)])
+    display.show_message(f"To undo this run: {command}")
     result = run_fleet(load_connection(directory), scenario, processes, display)
     display.show_result(result)
     if plot is not None:

@@ -112,6 +112,12 @@ def is_prunable(metadata: Metadata, sequence: int, version: int) -> bool:
     )
 
 
+def is_restorable(metadata: Metadata, version: int) -> bool:
+    """Return whether pruning has kept the inference weights of `version` for a rollback."""
+    is_live = metadata.format_version >= 3 and version in metadata.list_live_inference()
+    return is_live or version >= metadata.pruned_version
+
+
 def is_erasable(metadata: Metadata, record: records.EraseRecord) -> bool:
     clock, age_seconds = metadata.erasure_clock, metadata.settings.retention.erase_after_seconds
     return (
@@ -161,7 +167,7 @@ def _apply_control_record(
     metadata = state.metadata
     if record.control_epoch != metadata.control_epoch or (
         isinstance(record, records.RollbackRecord)
-        and record.restored_version < metadata.pruned_version
+        and not is_restorable(metadata, record.restored_version)
     ):
         return False
     metadata.control_epoch += 1

@@ -1,5 +1,6 @@
 """The administration endpoint for a rollback."""
 
+from fedpace.ledger.machine import is_restorable
 from fedpace.ledger.records import RollbackRecord, StoredWeights
 from fedpace.protocol.admin_messages import (
     RollbackRequest,
@@ -24,7 +25,9 @@ class OperationsApi:
         await authorize_administrator(self._services, request)
         rollback, replica = await request.read_json(RollbackRequest), self._replica
         entry = await self._services.versions.get_entry(rollback.version)
-        if entry.version < replica.state.pruned_version:
+        if not is_restorable(replica.state.metadata, entry.version):
+            if (result := self._find_result(rollback)).version is not None:
+                return build_json_response(result)
             raise RefusedError(Reason.PRUNED, f"version={entry.version} was pruned")
         # The next step reads these weights. Their old copies may be only in an archive.
         incarnation = replica.incarnation
@@ -42,10 +45,13 @@ class OperationsApi:
                 control_epoch=rollback.control_epoch,
             )
         )
-        # The valid record may be this one, or that of an earlier attempt whose answer was lost.
+        return build_json_response(self._find_result(rollback))
+
+    def _find_result(self, rollback: RollbackRequest) -> RollbackResult:
+        """The valid record may be that of an earlier attempt whose answer was lost."""
         versions = (
             version
-            for version, candidate in replica.state.versions.items()
-            if version > rollback.current_version and candidate.restored_version == entry.version
+            for version, candidate in self._replica.state.versions.items()
+            if version > rollback.current_version and candidate.restored_version == rollback.version
         )
-        return build_json_response(RollbackResult(next(versions, None)))
+        return RollbackResult(next(versions, None))
