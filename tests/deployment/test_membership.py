@@ -127,6 +127,18 @@ def test_replaced_voter_catches_up_and_votes(start_cluster, host):
     shutil.rmtree(directory / "retired")
 
 
+def test_all_voters_move_without_a_seal_between_the_moves(start_cluster):
+    cluster = start_cluster(node_count=3, settings=FAST_SETTINGS)
+    for number in (1, 2, 3):
+        name, host = f"node{number}", f"127.0.0.{number + 1}"
+        cluster.stop_nodes([name])
+        run_fedpace("node", "replace", cluster.directory, name, "--host", host, "--yes")
+        shutil.rmtree(cluster.directory / "retired")
+        cluster.start_node(name)
+        wait_for_nodes(cluster)
+    assert upload_and_resolve(load_connection(cluster.directory), "a").status == "applied"
+
+
 def test_old_machine_of_a_moved_node_does_not_fence_the_replacement(start_cluster, tmp_path):
     cluster = start_cluster(node_count=3, settings=SETTINGS)
     directory, old_directory = cluster.directory, tmp_path / "old"

@@ -1,6 +1,7 @@
 """This node's copy of the ledger state: it follows the log, appends, and runs read barriers."""
 
 import asyncio
+import itertools
 import sys
 from collections.abc import Callable
 from contextlib import aclosing, suppress
@@ -92,11 +93,15 @@ class Replica:
 
     async def load_state(self) -> None:
         """Replace the state with the manifest's snapshot, waiting for a quorum and a copy."""
-        while True:
+        known_members = self._store.locations.placement.members
+        # Voters may have moved since the manifest's seal, or since this node last knew the members.
+        for prefers_known_members in itertools.cycle((True, False)):
             try:
                 manifest = await self._read_manifest()
                 root = decode_value(manifest.data, Root)
-                self._store.set_members(root.members)
+                self._store.set_members(
+                    {**root.members, **known_members} if prefers_known_members else root.members
+                )
                 self._store.set_archive(root.archive_url)
                 try:
                     self.state = await read_sealed_state(self._store.read, root.seal)
