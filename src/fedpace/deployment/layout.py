@@ -9,7 +9,7 @@ from fedpace.files.toml_files import apply_assignments
 from fedpace.ledger.records import VOTER_COUNT, Member
 from fedpace.protocol.messages import DEFAULT_PORT
 from fedpace.server.config import NodeConfig, TlsMode
-from fedpace.server.member_addresses import get_member_ports, is_same_host
+from fedpace.server.member_addresses import get_member_ports, is_same_host, normalize_host
 
 DEFAULT_HOST = "127.0.0.1"
 MAX_NODE_COUNT = 256
@@ -73,6 +73,7 @@ def plan_member(
     failure_domain: str,
 ) -> Member:
     """Return a member on the first ports from `base_port` that no other on `host` uses."""
+    host = normalize_host(host)
     if base_port == 0:
         ports = find_free_ports(_PORT_COUNT)
     else:

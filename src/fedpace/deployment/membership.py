@@ -32,6 +32,7 @@ from fedpace.server.member_addresses import (
     describe_address_conflict,
     get_member_ports,
     is_same_host,
+    normalize_host,
 )
 
 RETIRED_DIRECTORY_NAME = "retired"
@@ -103,7 +104,7 @@ async def replace_node(
     has_own_address = _describe_conflict(connection, member, members) is None
     if has_own_address and name in connection.node_urls and connection.is_node_ready(name):
         raise InputError(f"{name} is still serving; stop it first")
-    member = msgspec.structs.replace(member, host=host or member.host)
+    member = msgspec.structs.replace(member, host=normalize_host(host) if host else member.host)
     config = layout.create_config(member, [*(members | {name: member}).values()])
     _check_address(
         connection, member, members, "a replacement keeps its ports, so pass another --host"

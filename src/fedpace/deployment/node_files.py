@@ -17,6 +17,7 @@ from fedpace.runtime.durability import sync_path
 from fedpace.server.authentication import read_root_secret
 from fedpace.server.config import NodeConfig, is_valid_host
 from fedpace.server.directory import NodeDirectory
+from fedpace.server.member_addresses import normalize_host
 
 
 def write_node_files(directory: NodeDirectory, config: NodeConfig, admin_directory: Path) -> None:
@@ -40,7 +41,9 @@ def write_certificate(
         if not is_valid_host(alias):
             raise InputError(f"an alias must be a host name or an IP address, got {alias!r}")
     load_authority(admin_directory).issue_node_files(
-        directory.credentials_directory, config.name, [config.get_own_member().host, *aliases]
+        directory.credentials_directory,
+        config.name,
+        [config.get_own_member().host, *map(normalize_host, aliases)],
     )
 
 

@@ -130,6 +130,7 @@ def _read_records(
 
     Two stray quotes, such as ditto marks, form a valid quoted cell. It then holds the end of one
     row and the start of another, and so at least as many delimiters as the rest of its record.
+    In a record's last cell, one of them must follow the line break, or no row can start there.
     """
     first_line_number, is_at_end = line_number, False
 
@@ -150,7 +151,10 @@ def _read_records(
             if is_at_end:
                 raise create_error("that never ends")
             if last_line_number > line_number and any(
-                cell.count(delimiter) >= len(record) - 1 and ("\n" in cell) for cell in record
+                "\n" in cell
+                and cell.count(delimiter) >= len(record) - 1
+                and (index == 0 or index < len(record) - 1 or delimiter in cell.partition("\n")[2])
+                for index, cell in enumerate(record)
             ):
                 raise create_error(f"that includes what may be rows, up to line {last_line_number}")
             yield line_number, record

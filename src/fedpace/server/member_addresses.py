@@ -10,8 +10,13 @@ def get_member_ports(member: Member) -> set[int]:
     return {port for port in ports if port is not None}
 
 
+def normalize_host(host: str) -> str:
+    """HTTP clients drop the final dot of an absolute name before they check a certificate."""
+    return host if host.endswith("..") else host.removesuffix(".")
+
+
 def is_same_host(first: str, second: str) -> bool:
-    return first.lower().rstrip(".") == second.lower().rstrip(".")
+    return normalize_host(first).lower() == normalize_host(second).lower()
 
 
 def describe_address_conflict(member: Member, members: Iterable[Member]) -> str | None:

@@ -138,6 +138,14 @@ class _ReadingsReader:
         candidates, columns = list(map(normalize_column_name, names)), self._table.columns
         for known in (columns, [re.sub(r"_?[(\[].*", "", column) for column in columns]):
             if name := next((name for name in candidates if name in known), None):
+                matches = [
+                    column for column, item in zip(columns, known, strict=True) if item == name
+                ]
+                if len(matches) > 1:
+                    raise InputError(
+                        f"{self._options.path}: the columns {matches} all match {name!r}; set "
+                        "value_column, time_column or meter_column to a full name, or keep only one"
+                    )
                 return known.index(name)
         return None
 

@@ -3,6 +3,8 @@
 import pkgutil
 from pathlib import Path
 
+import numpy as np
+
 from fedpace.errors import InputError
 from fedpace.files.toml_files import convert_value
 from fedpace.model.files import load_model
@@ -43,7 +45,8 @@ def create_task(spec: TaskSpec, seed: int = 0) -> Task:
 def load_task_weights(task: Task, path: Path) -> Vector:
     """Return the weights in the model file at `path`, which must have the tensors of `task`."""
     schema, weights = load_model(path)
-    if schema.tensors != task.schema.tensors:
-        tensors = {tensor.name: tensor.shape for tensor in task.schema.tensors}
-        raise InputError(f"{path} must have the task's float32 tensors, in this order: {tensors}")
-    return weights
+    shapes = {tensor.name: tensor.shape for tensor in task.schema.tensors}
+    if set(schema.tensors) != set(task.schema.tensors):
+        raise InputError(f"{path} must have the task's float32 tensors: {shapes}")
+    arrays = schema.split_vector(weights)  # A safetensors file has no order.
+    return np.concatenate([arrays[name].ravel() for name in shapes])

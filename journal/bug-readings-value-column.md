@@ -1,0 +1,13 @@
+# Readings came from the wrong value column
+
+**Found by:** independent tester (a model), usage.
+
+**How it showed.** With `Energy (export)` before `Energy (import)`, or kvarh before kWh, a simulation used the first without a message.
+
+**Cause.** Names are compared without their parenthesis, and the first match won.
+
+**Fix.** Several matches for a value, time, meter or channel column are refused with their names.
+
+**Cost.** Such a file needs `value_column`.
+
+**Test.** `test_value_columns_that_differ_only_in_their_unit_are_refused` in `tests/files/test_ordinary_input.py`.
