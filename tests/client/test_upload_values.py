@@ -9,7 +9,7 @@ from fedpace.client.device import AsyncDeviceClient, Model
 from fedpace.client.flower import _Adapter
 from fedpace.client.job import Job, TrainingResult
 from fedpace.errors import InputError
-from fedpace.model.encoding import Encoding, decode_vector
+from fedpace.model.encoding import HALF_DTYPES, Encoding, decode_vector, round_to_half
 from fedpace.model.schema import ModelSchema, TensorSpec
 
 SCHEMA = ModelSchema(
@@ -99,11 +99,30 @@ def test_flower_update_of_a_float16_model_has_no_rounding_error():
     np.testing.assert_allclose(result.compute_delta(SCHEMA, BASE_WEIGHTS), 2e-4, rtol=1e-3)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="a widened result does not show that its base was rounded",
-)
 def test_half_precision_network_that_returns_float32_has_no_delta():
     tensors = SCHEMA.split_vector(BASE_WEIGHTS.astype(np.float16).astype(np.float32))
     assert not TrainingResult(tensors).compute_delta(SCHEMA, BASE_WEIGHTS).any()
+
+
+@pytest.mark.parametrize("result_dtype", ["float32", "float64"])
+@pytest.mark.parametrize("is_in_schema", [False, True])
+@pytest.mark.parametrize("dtype", HALF_DTYPES)
+def test_widened_result_has_only_its_own_change(dtype, is_in_schema, result_dtype):
+    schema = ModelSchema(
+        (TensorSpec("weight", (200,), dtype=dtype if is_in_schema else "float32"),)
+    )
+    base, step = np.random.default_rng(0).normal(size=(2, 200)).astype(np.float32)
+    start = round_to_half(base, dtype)
+    trained = round_to_half(start + step / 1000, dtype)
+    result = TrainingResult({"weight": trained.astype(result_dtype)})
+    np.testing.assert_array_equal(result.compute_delta(schema, base), trained - start)
+
+
+@pytest.mark.parametrize("dtype", [*HALF_DTYPES, "float32"])
+def test_float32_training_is_compared_with_the_exact_base(dtype):
+    schema = ModelSchema((TensorSpec("weight", (200,), dtype=dtype),))
+    base, step = np.random.default_rng(0).normal(size=(2, 200)).astype(np.float32)
+    results = [base, base + step / 1000] + [np.zeros_like(base)] * (dtype == "float32")
+    for trained in results:
+        delta = TrainingResult({"weight": trained}).compute_delta(schema, base)
+        np.testing.assert_array_equal(delta, trained - base)

@@ -9,12 +9,12 @@ from fedpace.client.device import DeviceClient
 from fedpace.client.job import Job, TrainingResult
 from fedpace.client.runner import DeviceSummary, RunOptions, Tensors, run_device
 from fedpace.errors import InputError
+from fedpace.model.encoding import HALF_DTYPES
 from fedpace.model.schema import ModelSchema
 from fedpace.protocol.messages import Feature
 
 _Arrays = list[NDArray[Any]]
 _Metrics = dict[str, Any]
-_HALF_DTYPES = ("float16", "bfloat16")
 
 
 class NumPyClient(Protocol):
@@ -92,7 +92,7 @@ class _Adapter:
         `fit` would otherwise return the rounding error as part of its change.
         """
         return [
-            tensors[tensor.name].astype("float32" if tensor.dtype in _HALF_DTYPES else tensor.dtype)
+            tensors[tensor.name].astype("float32" if tensor.dtype in HALF_DTYPES else tensor.dtype)
             for tensor in self._tensors
         ]
 

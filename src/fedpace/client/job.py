@@ -11,6 +11,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from fedpace.errors import InputError
+from fedpace.model.encoding import HALF_DTYPES, round_to_half
 from fedpace.model.schema import ModelSchema, Vector, join_tensors
 
 
@@ -99,7 +100,7 @@ class TrainingResult:
                     f"trained tensor {tensor.name!r} has shape={trained.shape}, "
                     f"expected {tensor.shape}"
                 )
-            arrays.append(_subtract_base(trained, base))
+            arrays.append(_subtract_base(trained, base, tensor.dtype))
         with np.errstate(over="ignore"):
             delta = join_tensors(arrays)
         # The coordinator ignores these values, but a step counter would dominate the update's norm.
@@ -124,10 +125,27 @@ def _convert_tensor(name: str, tensor: ArrayLike) -> NDArray[Any]:
     return array
 
 
-def _subtract_base(trained: NDArray[Any], base: Vector) -> NDArray[Any]:
+def _subtract_base(trained: NDArray[Any], base: Vector, schema_dtype: str) -> NDArray[Any]:
     """A half-precision network started from the rounded base. That error is not its change."""
-    is_half_precision = trained.dtype.kind not in "biu" and trained.dtype.itemsize < base.itemsize
     with np.errstate(over="ignore", invalid="ignore"):
-        if is_half_precision:
-            base = base.astype(trained.dtype).astype(np.float32)
-        return np.asarray(trained - base)
+        if trained.dtype.kind in "biu":
+            return np.asarray(trained - base)
+        if trained.dtype.itemsize < base.itemsize:
+            return np.asarray(trained - base.astype(trained.dtype).astype(np.float32))
+        widened_base = _infer_base(trained.ravel(), base.ravel(), schema_dtype)
+        return np.asarray(trained - widened_base.reshape(base.shape))
+
+
+def _infer_base(trained: NDArray[Any], base: Vector, schema_dtype: str) -> Vector:
+    """Return `base`, rounded if `trained` is a half-precision result that was widened.
+
+    All values of such a result fit the half dtype, whereas float32 arithmetic gives one in 8,192
+    that does. Round numbers fit too, so a dtype that the schema does not name also needs a value
+    that differs from its base by exactly the rounding.
+    """
+    for dtype in [schema_dtype] if schema_dtype in HALF_DTYPES else HALF_DTYPES:
+        if np.array_equal(round_to_half(trained.astype(np.float32), dtype), trained):
+            rounded = round_to_half(base, dtype)
+            if dtype == schema_dtype or np.any((trained == rounded) & (rounded != base)):
+                return rounded
+    return base

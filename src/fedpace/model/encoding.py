@@ -13,6 +13,7 @@ from fedpace.model.schema import ModelSchema, TensorSpec, Vector
 ByteBuffer = bytes | bytearray | memoryview
 _Indexes = list[int] | NDArray[np.int64]
 
+HALF_DTYPES = ("bfloat16", "float16")
 _SCALE_BYTES = 4
 # float32 sums the squares of this many values accurately, five times as fast as float64. A total
 # that overflows, or that is small enough for underflow to matter, is computed again in float64.
@@ -102,6 +103,16 @@ def round_vector(schema: ModelSchema, vector: Vector, encoding: int) -> Vector:
     return integers
 
 
+def round_to_half(values: Vector, dtype: str) -> Vector:
+    """Return finite `values` rounded to "float16" or "bfloat16", with ties to even, as float32."""
+    with np.errstate(over="ignore"):
+        if dtype == "float16":
+            return values.astype(np.float16).astype(np.float32)
+        bits = values.view(np.uint32)
+        rounded: Vector = ((bits + 0x7FFF + ((bits >> 16) & 1)) & 0xFFFF0000).view(np.float32)
+        return rounded
+
+
 def decode_vector(
     schema: ModelSchema, payload: ByteBuffer, encoding: int = Encoding.FLOAT32
 ) -> Vector:
@@ -124,7 +135,7 @@ def decode_vector(
 
 
 def has_minimum_integer(schema: ModelSchema, payload: ByteBuffer, encoding: int) -> bool:
-    """Return whether an INT8 tensor holds -128, or an INT16 tensor -32,768. These mark a NaN."""
+    """Return whether an INT8 tensor holds -128, or an INT16 tensor -32,768."""
     if encoding in _FLOAT_ENCODINGS:
         return False
     offset = 0

@@ -14,6 +14,7 @@ from fedpace.errors import InputError
 from fedpace.model import containers
 from fedpace.model.c_header import format_c_header
 from fedpace.model.containers import StoredTensor
+from fedpace.model.encoding import round_to_half
 from fedpace.model.positional_roles import infer_positional_roles
 from fedpace.model.schema import ModelSchema, TensorRole, TensorSpec, Vector, join_tensors
 
@@ -212,9 +213,7 @@ def _export_values(tensor: TensorSpec, values: Vector) -> NDArray[Any]:
     converted: NDArray[Any]
     with np.errstate(over="ignore", invalid="ignore"):
         if tensor.dtype == "bfloat16":
-            # Round to the nearest value with 16 zero low bits, ties to even.
-            bits = flat.view(np.uint32)
-            converted = ((bits + 0x7FFF + ((bits >> 16) & 1)) & 0xFFFF0000).view(np.float32)
+            converted = round_to_half(flat, tensor.dtype)
             is_in_range = np.isfinite(converted).all()
         elif "float" in tensor.dtype:
             converted = flat.astype(tensor.dtype)
