@@ -145,6 +145,10 @@ paths:
         - name: Fedpace-Encoding
           in: header
           schema: {$ref: "#/components/schemas/Encoding"}
+        - name: Fedpace-Nan-Marker
+          in: header
+          description: With 1, the integers -128 in int8 and -32768 in int16 stand for NaN.
+          schema: {type: integer, enum: [0, 1], default: 0}
         - name: Fedpace-Work-Fraction
           in: header
           description: The part of its usual job that the device did.

@@ -20,15 +20,16 @@ The delta was computed against weights that training never had. The scale was co
 
 `fit` receives float32, a half-precision result is compared with the rounded base, and a delta becomes float32 before it is encoded. An update that underflows as a whole is sent as float32, or raises `InputError` if the caller chose the encoding. PyTorch's bfloat16, which raised a bare `TypeError`, counts as half precision. Any other tensor without a NumPy form raises `InputError`.
 
-The C function returns one byte and has no error result, and the scale is already written by then. So it writes -128 (-32,768 in int16), which neither library ever produced, and a node refuses that as `non_finite`. Stored payloads decode as before. Encoding NaN as 0 was rejected, since the rest of a diverged update would be applied.
+The C function returns one byte and has no error result, and the scale is already written by then. So it writes -128 (-32,768 in int16), which neither library ever produced, and a node refuses that as `non_finite` if the upload has `Fedpace-Nan-Marker`, which `fedpace_upload` sends. Stored payloads decode as before. Encoding NaN as 0 was rejected, since the rest of a diverged update would be applied.
 
-## Still open
+## Attempts that an independent checker (a model) broke
 
-An independent checker (a model) showed that a half-precision network whose result is widened to float32 still uploads the base's rounding error. Its dtype does not distinguish it from float32 training. No fix was tried; testing whether every value fits the schema's dtype might work. `test_half_precision_network_that_returns_float32_has_no_delta` is expected to fail.
+- Nodes first refused the lowest integer from everybody, unless a setting allowed it. The released protocol permits any signed byte, so that stopped firmware with its own quantizer. The header replaced the setting.
+- Half precision was first recognized by the result's dtype alone, so a network whose result was widened to float32 still uploaded the base's rounding error. It is now also recognized by its values: all of a tensor's fit the half dtype, which the schema names, or to which at least one unchanged value was rounded.
 
 ## Cost
 
-This narrows the protocol. Third-party firmware whose quantizer uses the lowest integer is refused, unless `limits.allow_minimum_integer` is set. Each integer upload needs one more pass; not measured.
+The C client sends 23 more bytes with each integer request, and such an upload needs one more pass on the node; not measured. Rebuilt C firmware with its own quantizer must stay within ±127 and ±32,767, and one that uses the encoders with its own HTTP code must send the header. The finder's script does the latter without it, so it still reports the fault. A float32 result of a tensor that the schema declares as half precision, and whose values all happen to fit that dtype, is compared with the rounded base. The same rounding goes unrecognized in a float32 schema if every value of the tensor changed; it is then at most half of the smallest step.
 
 ## Test
 

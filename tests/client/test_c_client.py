@@ -211,8 +211,8 @@ def test_update_below_the_encoding_gives_float32(program_directory, tmp_path, en
 def test_node_refuses_a_nan_from_the_int8_encoder(program_directory, start_cluster):
     payload = encode_values(program_directory, "int8", [-0.25, np.nan] * 32)
     device = RawDevice(start_cluster().connection)
-    response = device.upload_payload(device.check_in(), payload, {"fedpace-encoding": "int8"})
-    assert_refusal(response, "non_finite")
+    headers = {"fedpace-encoding": "int8", "fedpace-nan-marker": "1"}
+    assert_refusal(device.upload_payload(device.check_in(), payload, headers), "non_finite")
 
 
 @pytest.mark.parametrize(("minimum_version", "expected_interval"), [(0, 60_000), (1, 0)])
@@ -319,6 +319,7 @@ def test_cycle_with_every_feature(run_call, report_status, sample_count):
         "base-digest": DIGEST,
         "sample-count": str(sample_count),
         "encoding": "mixed_int8",
+        "nan-marker": "1",
         "work-fraction": "250000e-6",
         "downloaded-bytes": "42",
     }

@@ -252,7 +252,8 @@ void fedpace_encode_float32(float value, uint8_t bytes[4]);
 float fedpace_decode_float16(const uint8_t bytes[2]);
 void fedpace_encode_float16(float value, uint8_t bytes[2]);
 /* An int8 tensor is its scale as float32, then one byte per value. A value that is not finite
- * becomes -128, or -32,768 in int16, and the coordinator refuses the update. */
+ * becomes -128, or -32,768 in int16, and the coordinator refuses the update. That needs the header
+ * `Fedpace-Nan-Marker: 1`, which `fedpace_upload` sends. */
 float fedpace_compute_int8_scale(float largest_magnitude);
 float fedpace_decode_int8(uint8_t byte, float scale);
 uint8_t fedpace_encode_int8(float value, float scale);

@@ -41,6 +41,11 @@ static uint32_t send_head(fedpace_client *client, const upload_state *state, uin
     fedpace_write_integer(client, update->sample_count);
     fedpace_write_text(client, "\r\nfedpace-encoding: ");
     fedpace_write_text(client, fedpace_encoding_names[update->encoding]);
+    /* The integer encoders write their minimum for a value that is not finite. */
+    if (update->encoding != FEDPACE_FLOAT32 && update->encoding != FEDPACE_FLOAT16 &&
+        update->encoding != FEDPACE_MIXED_FLOAT16) {
+        fedpace_write_text(client, "\r\nfedpace-nan-marker: 1");
+    }
     if (update->has_training_loss) {
         fedpace_write_text(client, "\r\nfedpace-training-loss: ");
         fedpace_write_float(client, update->training_loss);

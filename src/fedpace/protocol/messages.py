@@ -36,6 +36,7 @@ BASE_DIGEST_HEADER = "fedpace-base-digest"
 SAMPLE_COUNT_HEADER = "fedpace-sample-count"
 TRAINING_LOSS_HEADER = "fedpace-training-loss"  # Optional: of the base weights, before training.
 ENCODING_HEADER = "fedpace-encoding"  # Optional: an EncodingName; float32 by default.
+NAN_MARKER_HEADER = "fedpace-nan-marker"  # Optional: the minimum int8 or int16 stands for NaN.
 WORK_FRACTION_HEADER = "fedpace-work-fraction"  # Optional: the part of the usual job, in (0, 1].
 # Optional: the bytes of weights that the device received since its last acknowledged upload.
 DOWNLOADED_BYTES_HEADER = "fedpace-downloaded-bytes"

@@ -33,9 +33,6 @@ class Limits(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     # Per device and node. A 200 KB download in 2 KB ranges is 100 requests.
     device_requests_per_second: PositiveFloat = 200.0
     device_request_burst: PositiveInteger = 1000
-    # Reads -128 in int8 and -32,768 in int16 as numbers. Turn it on only for firmware whose own
-    # quantizer uses them: the C encoder marks NaN with them. See journal/bug-wrong-uploads.md.
-    allow_minimum_integer: bool = False
 
 
 class NodeConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):

@@ -63,9 +63,7 @@ class SegmentWriter:
         store: ExtentStore,
         ledger: Channel,
         is_in_worker: bool,
-        allows_minimum_integer: bool,
     ) -> None:
-        self._allows_minimum_integer = allows_minimum_integer
         self._schema, self._reader, self._store, self._ledger = schema, reader, store, ledger
         max_payload_length = get_max_payload_length(schema)
         self._threads = ThreadPoolExecutor(_VALIDATION_THREAD_COUNT, "validation")
@@ -89,7 +87,7 @@ class SegmentWriter:
 
         A malformed payload raises RefusedError, and is not stored.
         """
-        arguments = self._schema, payload, request.encoding, self._allows_minimum_integer
+        arguments = self._schema, payload, request.encoding, request.has_nan_marker
         # Right after its arrival the payload is in the CPU cache, and its norm costs little.
         if len(payload) <= self._inline_bytes:
             norm = _compute_norm(*arguments)
@@ -132,9 +130,9 @@ class SegmentWriter:
 
 
 def _compute_norm(
-    schema: ModelSchema, payload: ByteBuffer, encoding: int, allows_minimum_integer: bool
+    schema: ModelSchema, payload: ByteBuffer, encoding: int, has_nan_marker: bool
 ) -> float:
-    if not allows_minimum_integer and has_minimum_integer(schema, payload, encoding):
+    if has_nan_marker and has_minimum_integer(schema, payload, encoding):
         return math.nan
     return compute_payload_norm(decode_vector(schema, payload, encoding))
 

@@ -44,6 +44,7 @@ class UploadRequest(msgspec.Struct, array_like=True, gc=False):
     is_ranged: bool
     work_fraction: float = 1.0
     downloaded_bytes: int = 0
+    has_nan_marker: bool = False  # Whether the minimum int8 or int16 stands for NaN.
 
     def compute_spool_key(self) -> str:
         identity = f"{self.base_version}/{self.encoding.value}/{self.device_id}".encode()
@@ -88,6 +89,7 @@ def parse_upload_request(
     start, stop = _parse_range(headers.get("content-range"), payload_length)
     if (length_text := headers.get("content-length")) is not None:
         check_body_length(parse_integer("content-length", length_text), stop - start)
+    marker_name = messages.NAN_MARKER_HEADER
     return UploadRequest(
         device_id=device_id,
         base_version=base_version,
@@ -102,6 +104,7 @@ def parse_upload_request(
         is_ranged="content-range" in headers,
         work_fraction=work_fraction,
         downloaded_bytes=downloaded_bytes,
+        has_nan_marker=parse_integer(marker_name, headers.get(marker_name, "0"), 1) == 1,
     )
 
 
@@ -125,8 +128,8 @@ def validate_payload(
     if not math.isfinite(norm):
         raise RefusedError(
             Reason.NON_FINITE,
-            "the payload has a NaN or infinite value, or the integer that marks one: "
-            "-128 in int8, -32768 in int16",
+            "the payload has a NaN or infinite value"
+            + (", or the minimum int8 or int16 that marks one" if upload.has_nan_marker else ""),
         )
     if norm > max_update_norm:
         raise RefusedError(

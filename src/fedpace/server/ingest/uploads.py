@@ -49,9 +49,7 @@ class Ingest:
         self._reader, self._ledger = reader, ledger
         check_free_space = store.locations.disk.space.check_free_space
         self._receiver = Receiver(limits, spool_files, ledger, check_free_space)
-        self._segment_writer = SegmentWriter(
-            schema, reader, store, ledger, is_in_worker, limits.allow_minimum_integer
-        )
+        self._segment_writer = SegmentWriter(schema, reader, store, ledger, is_in_worker)
 
     async def run(self) -> None:
         await self._segment_writer.run()
