@@ -12,6 +12,8 @@ from fedpace.deployment.connection import Connection
 from fedpace.errors import UnavailableError
 from fedpace.protocol.admin_messages import NodeStatus
 from fedpace.protocol.storage_status import StorageStatus
+from tests.support.installations import run_fedpace
+from tests.support.raw_device import RawDevice, create_payload
 
 _CONNECTION = Connection(Path("admin"), "model", {})
 
@@ -32,7 +34,7 @@ def node(monkeypatch: pytest.MonkeyPatch) -> NodeStatus:
         is_voting=True,
     )
 
-    async def get_status() -> SimpleNamespace:
+    async def get_status(*, requests_scan: bool) -> SimpleNamespace:
         return SimpleNamespace(nodes={"node3": status})
 
     @asynccontextmanager
@@ -72,3 +74,23 @@ async def test_lost_data_fails_the_wait_unless_it_is_allowed(node: NodeStatus):
         await readiness.wait_for_redundancy(_CONNECTION, 0)
     assert await readiness.find_problems(_CONNECTION)
     await readiness.wait_for_redundancy(_CONNECTION, 0, allows_lost_data=True)
+
+
+async def test_repairs_of_later_records_do_not_stall_the_wait(node: NodeStatus):
+    node.storage.missing_count = 3
+    await readiness.wait_for_redundancy(_CONNECTION, 0)
+    node.storage.is_repairing = True
+    with pytest.raises(UnavailableError, match="node3 is restoring its copies"):
+        await readiness.wait_for_redundancy(_CONNECTION, 0)
+
+
+def test_wait_lasts_until_a_file_that_a_running_node_lost_is_restored(start_cluster):
+    settings = ["policy.name=fedbuff", "policy.options.buffer_size=1"]
+    cluster = start_cluster(node_count=3, settings=settings)
+    RawDevice(cluster.connection).publish_update(create_payload())
+    run_fedpace("node", "wait", cluster.directory)
+    (path,) = (cluster.directory / "node3/data/files").glob("payload-*")
+    content = path.read_bytes()
+    path.unlink()
+    run_fedpace("node", "wait", cluster.directory)
+    assert path.read_bytes().rstrip(b"\0") == content.rstrip(b"\0")

@@ -237,3 +237,49 @@ async def test_repair_of_two_parts_keeps_the_bytes_between_them(start_stores: St
     ]
     assert await cluster["node1"].repairer.repair_extents(parts) == {}
     assert cluster.list_copies(extent) == VOTERS
+
+
+@pytest.mark.parametrize("is_sealed", [False, True])
+async def test_later_walk_restores_a_file_that_was_truncated_after_its_verification(
+    start_maintained: StartMaintained, is_sealed: bool
+) -> None:
+    cluster = await start_maintained(max_file_bytes=8 << 20)
+    extents, store = await _upload_updates(cluster, 3), cluster.stores["node3"]
+    if is_sealed:
+        await cluster.seal_history()
+    await wait_until_async(lambda: store.status.verified_sequence == cluster.metadata.sequence)
+    os.truncate(cluster.stores.root / "node3" / extents[0].file_name, extents[2].offset)
+    store.repair_queue.needs_scan = True
+    await wait_until_async(lambda: not store.get_status().is_repairing)
+    assert cluster.stores.list_copies(extents[2]) == VOTERS
+
+
+async def test_lost_records_are_no_pending_repair_on_a_node_that_never_held_them(
+    start_maintained: StartMaintained,
+) -> None:
+    cluster = await start_maintained(4)
+    await cluster.upload_update("node4")
+    await cluster.publish_version()
+    seal = await cluster.seal_history()
+    await cluster.publish_version()
+    await cluster.seal_history()
+    await cluster.wait_for_copies([seal.records], VOTERS)
+    await cluster.stop_node("node4")
+    for name in VOTERS:
+        cluster.stores.corrupt_copy(name, seal.records)
+    await cluster.start_node("node4")
+    await wait_until_async(lambda: not cluster.stores["node4"].get_status().is_repairing)
+    assert cluster.stores["node4"].get_status().lost_count == 1
+
+
+async def test_losses_beyond_the_tracked_number_are_no_pending_repair(
+    start_maintained: StartMaintained, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(replica_checker, "_MAX_TRACKED_FAILURE_COUNT", 2)
+    cluster = await start_maintained(max_file_bytes=8 << 20)
+    extents = await _upload_updates(cluster, 5)
+    await cluster.stop_node("node3")
+    for name in VOTERS:
+        (cluster.stores.root / name / extents[0].file_name).unlink()
+    await _start_and_wait_for_walk(cluster)
+    assert cluster.stores["node3"].get_status().lost_count == len(extents)

@@ -12,44 +12,49 @@ from fedpace.protocol.admin_messages import NodeStatus
 _POLL_INTERVAL_SECONDS = 0.2
 # A node before release 0.3.0 counts a missing copy 1.2 s after it has applied the record.
 _OLD_NODE_DELAY_SECONDS = 2.5
-_VERIFICATION_TIMEOUT_SECONDS = 30.0
+_VERIFICATION_TIMEOUT_SECONDS = 90.0
 
 
 class _RedundancyCheck:
-    """Requires every node to have verified its copies through a recent ledger position."""
+    """Requires every node to scan its copies, through a ledger position after the check began."""
 
     def __init__(
         self, connection: Connection, ignored_name: str | None, *, allows_lost_data: bool
     ) -> None:
         self._connection, self._ignored_name = connection, ignored_name
         self._allows_lost_data = allows_lost_data
-        # The ledger position since which every node has served and none has had to scan its disk.
-        self.target_sequence: int | None = None
-        self._applied_times: dict[str, float] = {}  # When each node had applied that position.
+        # By node, its position before the scan was requested. Empty unless all have served since.
+        self.target_sequences: dict[str, int] = {}
+        self._applied_times: dict[str, float] = {}  # When each node had applied its position.
 
     async def list_problems(self) -> list[str]:
-        target_sequence, self.target_sequence = self.target_sequence, None
-        try:
-            async with create_admin_client(self._connection) as client:
-                status = await client.get_status()
-        except UnavailableError as error:
-            return [str(error)]
-        members = {name: node for name, node in status.nodes.items() if name != self._ignored_name}
-        if problems := [
-            f"{name} {problem}"
-            for name, node in members.items()
-            if (problem := self._find_problem(node))
-        ]:
-            return problems
-        nodes = {name: node for name, node in members.items() if node is not None}
-        if target_sequence is None:
+        targets, self.target_sequences = self.target_sequences, {}
+        nodes, problems = await self._query_nodes(requests_scan=False)
+        if not problems and targets.keys() != nodes.keys():
             # Each node ran a read barrier for this status.
-            target_sequence, self._applied_times = max(item.sequence for item in nodes.values()), {}
-        self.target_sequence = target_sequence
+            targets, self._applied_times = {name: item.sequence for name, item in nodes.items()}, {}
+            nodes, problems = await self._query_nodes(requests_scan=True)
+        if problems:
+            return problems
+        self.target_sequences = targets
         return [
             f"{name} is restoring its copies"
             for name, node in nodes.items()
-            if not self._has_verified(name, node, target_sequence) or node.storage.missing_count
+            if name not in targets or not self._has_verified(name, node, targets[name])
+        ]
+
+    async def _query_nodes(self, *, requests_scan: bool) -> tuple[dict[str, NodeStatus], list[str]]:
+        """Return the nodes that answered, and the problems that no repair of copies resolves."""
+        try:
+            async with create_admin_client(self._connection) as client:
+                status = await client.get_status(requests_scan=requests_scan)
+        except UnavailableError as error:
+            return {}, [str(error)]
+        members = {name: node for name, node in status.nodes.items() if name != self._ignored_name}
+        return {name: node for name, node in members.items() if node is not None}, [
+            f"{name} {problem}"
+            for name, node in members.items()
+            if (problem := self._find_problem(node))
         ]
 
     def _find_problem(self, node: NodeStatus | None) -> str | None:
@@ -65,15 +70,19 @@ class _RedundancyCheck:
                 f"finds no intact copy of {node.storage.lost_count} extents, so keep every old "
                 "disk (see the runbook for data_lost)"
             )
-        return "is restoring its copies" if node.storage.is_repairing else None
+        return None
 
     def _has_verified(self, name: str, node: NodeStatus, sequence: int) -> bool:
+        if node.storage.is_repairing:
+            return False
+        # `missing_count` also has copies of later records, so under load it may never be 0.
         if node.storage.verified_sequence is not None:
             return node.storage.verified_sequence >= sequence
         now = time.monotonic()
         return (
             node.sequence >= sequence
             and now >= self._applied_times.setdefault(name, now) + _OLD_NODE_DELAY_SECONDS
+            and not node.storage.missing_count
         )
 
 
@@ -82,7 +91,7 @@ async def find_problems(connection: Connection, ignored_name: str | None = None)
     check = _RedundancyCheck(connection, ignored_name, allows_lost_data=False)
     deadline = time.monotonic() + _VERIFICATION_TIMEOUT_SECONDS
     while problems := await check.list_problems():
-        if check.target_sequence is None or time.monotonic() > deadline:
+        if not check.target_sequences or time.monotonic() > deadline:
             break
         await asyncio.sleep(_POLL_INTERVAL_SECONDS)
     return problems

@@ -89,6 +89,14 @@ class LocalFiles:
             return None
         return blocks[skipped_bytes : skipped_bytes + length]
 
+    def find_incomplete_ranges(self, ranges: Iterable[_Range]) -> list[_Range]:
+        """Return the ranges that do not exist or have a hole, without reading any data."""
+        return [
+            item
+            for file_name, file_ranges in _group_by_file(ranges)
+            for item in self._find_holes(file_name, file_ranges)
+        ]
+
     def find_damaged_extents(self, extents: Iterable[Extent]) -> dict[Extent, bool]:
         """Read the extents. Map each one that is missing to False, and each corrupt one to True.
 

@@ -48,6 +48,9 @@ class RepairQueue:
         """Leave out the newest entries, whose copy is probably still on its way."""
         return len(self._due_extents) + self._taken_count
 
+    def list_file_names(self) -> set[str]:
+        return {extent.file_name for extent in [*self._due_times, *self._due_extents]}
+
     def compute_due_time(self) -> float:
         """Return the monotonic time by which every extent added so far is due."""
         return time.monotonic() + _QUEUE_DELAY_SECONDS

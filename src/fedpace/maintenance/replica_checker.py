@@ -53,7 +53,8 @@ class ReplicaChecker:
         # A prefix that is verified once the queue has handled what is due at the given time.
         self._queued_prefix: tuple[float, VerifiedPrefix] | None = None
         self._is_walk_complete = False
-        self._unreadable_extents: set[Extent] = set()  # Of the last walk.
+        self._skipped_parts: dict[Extent | None, bool] = {}  # Of the last walk.
+        self._untracked_loss_count = 0  # Of the last walk, beyond the size of `_failures`.
         # Of the last walk: whether every source answered that it has no good copy.
         self._failures: dict[Extent, bool] = {}
         # When a repair last found no good copy. A pruned extent is in no walk's failures.
@@ -150,11 +151,12 @@ class ReplicaChecker:
         was_complete, self._is_walk_complete = self._is_walk_complete, False
         if not was_complete:
             self._verified = None
-        prefix, suspect_files = self._capture_prefix(), self._suspect_files
+        prefix = self._capture_prefix()
+        suspect_files = self._suspect_files | self._store.repair_queue.list_file_names()
         walk = ReplicaScan(
             self._store, self._ledger, self._retention, self._verified, suspect_files
         )
-        self._suspect_files, untracked_count = set(), 0
+        self._suspect_files, untracked_count, untracked_loss_count = set(), 0, 0
         failures: dict[Extent, bool] = {}
         async for extents in walk.iterate_unconfirmed_extents():
             damaged = await self._store.repairer.find_damaged(extents)
@@ -163,21 +165,31 @@ class ReplicaChecker:
                     failures[extent] = isinstance(error, CorruptionError)
                 else:
                     untracked_count += 1
-        if self._verified is not None and self._unreadable_extents - walk.unreadable_extents:
+                    untracked_loss_count += isinstance(error, CorruptionError)
+        if self._verified is not None and self._skipped_parts.keys() - {None, *walk.skipped_parts}:
             # The prefix has a gap whose records may be readable now, so the next walk reads all.
             self._store.repair_queue.needs_scan = True
         else:
             self._set_verified_prefix(prefix)
             self._is_walk_complete = True
-        self._unreadable_extents = walk.unreadable_extents
         # Pruning may overtake one walk, but the next walk then leaves those extents out.
         lost_extents = [key for key in failures if failures[key] and self._failures.get(key)]
-        if len(lost_extents) > self._store.status.lost_count:
+        lost_count = len(lost_extents) + min(untracked_loss_count, self._untracked_loss_count)
+        if lost_extents and lost_count > self._store.status.lost_count:
             example = describe_extent(lost_extents[0])
-            _logger.error("extents have no good copy", count=len(lost_extents), example=example)
-        self._failures, self._store.status.lost_count = failures, len(lost_extents)
+            _logger.error("extents have no good copy", count=lost_count, example=example)
         # What could not be read is usually among the failures, unless this node is not its holder.
-        return max(untracked_count + len(failures), int(walk.has_skipped_history))
+        skipped = {
+            key: is_lost for key, is_lost in walk.skipped_parts.items() if key not in failures
+        }
+        if skipped.get(None) and failures:
+            del skipped[None]
+        lost_count += sum(skipped[key] and self._skipped_parts.get(key, False) for key in skipped)
+        # The next walk tries these again. If it omitted them, they would count as readable.
+        self._suspect_files.update(key.file_name for key in walk.skipped_parts if key is not None)
+        self._failures, self._skipped_parts = failures, walk.skipped_parts
+        self._store.status.lost_count, self._untracked_loss_count = lost_count, untracked_loss_count
+        return untracked_count + len(failures) + len(skipped)
 
     async def _repair_or_request_walk(self, extents: list[Extent]) -> None:
         # Known failures are retried with a backoff. Otherwise two nodes that lack the same extent

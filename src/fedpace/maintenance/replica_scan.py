@@ -6,9 +6,9 @@ It holds the records of one large seal or a few small ones at a time, and skips 
 import asyncio
 import random
 from collections.abc import AsyncIterator, Iterable, Set
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
-from fedpace.errors import FedpaceError
+from fedpace.errors import CorruptionError, FedpaceError
 from fedpace.extents.placement import Placement
 from fedpace.extents.runs import ByteRange
 from fedpace.extents.store import ExtentStore
@@ -24,6 +24,8 @@ from fedpace.history.seal_spans import read_spans
 from fedpace.ledger.records import Extent, Record, Seal, SealEntry
 from fedpace.ledger.seal_pages import list_kept_extents
 from fedpace.transport.buffers import CHUNK_BYTES, round_up_to_block
+
+_Range = TypeVar("_Range", bound=ByteRange)
 
 _MAX_GROUP_SEAL_COUNT = 16
 _GROUP_RECORD_BYTES = 2 << 20
@@ -44,7 +46,8 @@ class VerifiedPrefix(NamedTuple):
 class ReplicaScan:
     """One pass over the history as of its creation.
 
-    It omits the `verified` prefix, except for live extents and those in `suspect_files`.
+    It omits the `verified` prefix, except for live extents, those in `suspect_files`, and those
+    whose file has since been deleted or truncated.
     """
 
     def __init__(
@@ -59,8 +62,8 @@ class ReplicaScan:
         self._store, self._ledger, self._retention = store, ledger, retention
         self.retained = retention.capture_retained_set()
         self._index = SealIndex(self.retained.history.seals, self._read_page_if_possible)
-        self.has_skipped_history = False
-        self.unreadable_extents: set[Extent] = set()  # Sealed records and pages.
+        # For each part of the history that was skipped, whether it has no good copy anywhere.
+        self.skipped_parts: dict[Extent | None, bool] = {}  # None: the start of replay.
         self.progress = 0.0  # Of `iterate_all_extents`, from 0 to 1.
 
     def iterate_all_extents(self) -> AsyncIterator[list[Extent]]:
@@ -79,11 +82,22 @@ class ReplicaScan:
             and self._store.locations.node_name in self._verified.placement.get_holders(item)
         )
 
+    async def _select_unverified(self, items: Iterable[tuple[int, _Range]]) -> list[_Range]:
+        """Each item is a record's sequence and one of its ranges."""
+        verified: list[_Range] = []
+        unverified: list[_Range] = []
+        for sequence, item in items:
+            (verified if self._is_verified(sequence, item) else unverified).append(item)
+        if verified:
+            disk = self._store.locations.disk
+            unverified += await disk.run_read(lambda: disk.files.find_incomplete_ranges(verified))
+        return unverified
+
     async def _iterate_unverified_extents(
         self, records: Iterable[tuple[int, Record]]
     ) -> AsyncIterator[list[Extent]]:
         async for batch in iterate_extents(records):
-            yield exclude_policy_states(item[1] for item in batch if not self._is_verified(*item))
+            yield exclude_policy_states(await self._select_unverified(batch))
 
     async def _iterate_batches(
         self, seals: AsyncIterator[Seal], target_bytes: int
@@ -117,7 +131,7 @@ class ReplicaScan:
         async for entry in self._index.iterate_entries(lambda _: True, is_newest_first=True):
             extents = list_kept_extents(entry, self.retained.first_snapshot_sequence)
             if isinstance(entry, Seal):
-                extents = [item for item in extents if not self._is_verified(sequence, item)]
+                extents = await self._select_unverified((sequence, item) for item in extents)
                 sequence = entry.sequence
             yield extents
 
@@ -127,8 +141,8 @@ class ReplicaScan:
         try:
             # Pruning may have moved on since the start.
             yield await self._retention.read_replay_extents(self._retention.capture_retained_set())
-        except FedpaceError:
-            self.has_skipped_history = True
+        except FedpaceError as error:
+            self.skipped_parts[None] = isinstance(error, CorruptionError)
         async for group in _group_seals(seals):
             for records in await asyncio.gather(*map(self._read_records_if_possible, group)):
                 async for extents in self._iterate_unverified_extents(records):
@@ -164,27 +178,27 @@ class ReplicaScan:
                     yield seal
 
     async def _has_all_spans(self, seal: Seal) -> bool:
+        if seal.records.file_name in self._suspect_files:
+            return False
         if (spans := await read_spans(self._store.read, seal)) is None:
             return False
         held_spans = filter(self._store.locations.is_holder, spans)
-        return all(self._is_verified(seal.sequence, span) for span in held_spans)
+        return not await self._select_unverified((seal.sequence, span) for span in held_spans)
 
     async def _read_records_if_possible(self, seal: Seal) -> Iterable[tuple[int, Record]]:
         if seal.sequence <= get_retention_start_sequence(self._ledger.state.metadata):
             return ()
         try:
             return await read_sealed_records(self._store.read, seal)
-        except FedpaceError:
-            self.has_skipped_history = True
-            self.unreadable_extents.add(seal.records)
+        except FedpaceError as error:
+            self.skipped_parts[seal.records] = isinstance(error, CorruptionError)
             return ()
 
     async def _read_page_if_possible(self, extent: Extent) -> list[SealEntry]:
         try:
             return await read_page(self._store.read, extent)
-        except FedpaceError:
-            self.has_skipped_history = True
-            self.unreadable_extents.add(extent)
+        except FedpaceError as error:
+            self.skipped_parts[extent] = isinstance(error, CorruptionError)
             return []
 
 

@@ -70,7 +70,9 @@ class StatusApi:
 
     async def _get_status(self, request: Request) -> Response:
         self._authorize_request(request)
-        return build_json_response(await self._collector.collect_cluster_status())
+        requests_scan = ("scan", "1") in parse_qsl(request.query_string)
+        status = await self._collector.collect_cluster_status(requests_scan=requests_scan)
+        return build_json_response(status)
 
     async def _get_metrics(self, request: Request) -> Response:
         self._authorize_request(request)

@@ -32,6 +32,13 @@ class StatusCollector:
         self._query_nodes = services.broadcast.register_query(
             "status", self._answer_query, type(None), NodeStatus
         )
+        self._request_scans = services.broadcast.register_query(
+            "scan_copies", self._request_scan, type(None), bool
+        )
+
+    async def _request_scan(self, _: None) -> bool:
+        self._services.store.repair_queue.needs_scan = True
+        return True
 
     async def _check_quorum(self) -> bool:
         with suppress(UnavailableError, TimeoutError):
@@ -94,10 +101,15 @@ class StatusCollector:
         nodes = await self._query_nodes(None)
         return [_describe_down_node(name) for name, node in nodes.items() if node is None]
 
-    async def collect_cluster_status(self) -> ClusterStatus:
+    async def collect_cluster_status(self, *, requests_scan: bool = False) -> ClusterStatus:
+        """A node that missed the request for a scan counts as down, unless it predates 0.3.0."""
+        scans = await self._request_scans(None) if requests_scan else {}
         nodes, (quality, quality_problems) = await asyncio.gather(
             self._query_nodes(None), self.quality.collect_quality()
         )
+        for name, node in nodes.items():
+            if node and node.storage.verified_sequence is not None and not scans.get(name, True):
+                nodes[name] = None
         state, own_status = self._replica.state, nodes.get(self._replica.node_name)
         problems = [*self._find_ledger_problems(), *quality_problems]
         for name, node in nodes.items():

@@ -1,0 +1,22 @@
+# `node wait` called a cluster safe when it was not, or never returned
+
+The first three cases were found by independent testers (models), history and storage. The others were leads from an independent checker (a model), which the storage developer (a model) reproduced in tests.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| It succeeded while a healed node had none of its missed copies | A copy counted as missing only a second after its record was applied | Each node reports the position through which it has verified its copies. The command compares that with a position taken after it began |
+| It succeeded while a voter's etcd was paused | It checked that the process ran | Each voter must apply a new Raft entry for the status |
+| It succeeded while the only copy was in `retired/` | A lost extent does not count as missing | Lost data fails the command, unless it has `--allow-lost` |
+| It succeeded after a file was deleted from a running node | A process never looked at a verified copy again, except in the scrubber | The command makes every node scan. The scan reads a verified range again if it has a hole or no file |
+| It did not return while a node kept repairing new uploads | It required `missing_count=0`, which includes later records | The requested scan covers the position, so later repairs do not matter |
+| With four nodes, `--allow-lost` did not return | Lost sealed records counted as a pending repair on a node that does not hold them. So did every loss beyond the first 10,000 | Both count as lost |
+
+The last test also exposed a loop. A scan omitted the verified seal whose records the previous scan could not read, took that for their return, and read the whole disk again. Such records are now tried in every scan.
+
+## Cost
+
+Each `node wait` and `node remove` makes every node read the seals' spans and check its files for holes; not measured. Reading all data again on every node was rejected, since it takes hours on a large disk. A copy whose bytes change in place after its verification is therefore left to the scrubber. Its extent still has an intact copy after the loss of one more node.
+
+## Test
+
+`tests/deployment/test_readiness.py`, and the last three tests and `test_sequence_is_verified_only_after_its_missed_copies_are_fetched` in `tests/extents/test_replica_scan.py`.
