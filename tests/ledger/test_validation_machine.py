@@ -58,6 +58,8 @@ def test_auto_mode_serves_again_a_week_after_the_validators_vanished():
         driver.publish_version()
         driver.now_seconds += DAY / 4
     assert driver.metadata.inference_version == 1
+    driver.publish_version()  # The policy computed this one while it relied on the gate.
+    assert (driver.metadata.inference_version, driver.gate.is_gated) == (1, False)
     driver.publish_version()
     assert driver.metadata.inference_version == driver.metadata.version
 

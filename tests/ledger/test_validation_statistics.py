@@ -33,6 +33,7 @@ def test_estimate_is_the_paired_mean_and_its_standard_error():
         (1.0, math.nan),
         (-math.inf, 1.0),
         (-1.0, -3.0),
+        (1.0, -99.9),
         (1.0, -1e30),
         (0.0, 0.0),
         (7.0, 7.0),
@@ -63,9 +64,21 @@ def test_real_regression_on_a_tenth_of_the_devices_is_not_trimmed():
     assert estimate.difference == pytest.approx(0.9 * -0.05 + 0.1 * 3, abs=0.05)
 
 
-@pytest.mark.parametrize(("gain_credit", "expected"), [(0.0, False), (0.2, True)])
-def test_insignificant_gain_is_accepted_only_at_the_risk_of_earlier_gains(gain_credit, expected):
+@pytest.mark.parametrize(
+    ("format_version", "gain_credit", "error", "expected"),
+    [
+        (2, 0.0, 0.03, False),
+        (2, 0.2, 0.03, True),
+        (3, 0.2, 0.03, False),
+        (3, 0.0, 0.02, False),
+        (3, 0.2, 0.02, True),
+    ],
+)
+def test_insignificant_gain_is_accepted_only_at_the_risk_of_earlier_gains(
+    format_version, gain_credit, error, expected
+):
     earlier = Decision(0, 0.0, 1, 0, DecisionReason.NOT_BETTER, None, 40, 1.0, 0.95, 0.03)
     gate = Gate(decisions=[earlier] * 5, gain_credit=gain_credit)
-    estimate = Estimate(40, 1.0, 0.975, 0.03, median_difference=0.0, worse_count=20)
-    assert is_better(estimate, gate, tolerance=0.02, is_complete=True) == expected
+    estimate = Estimate(40, 1.0, 0.975, error, median_difference=0.0, worse_count=20)
+    options = {"tolerance": 0.02, "is_complete": True, "format_version": format_version}
+    assert is_better(estimate, gate, **options) == expected

@@ -10,7 +10,7 @@ POLICY_DECISION_COUNT = 32
 # them by then, because each trial needs a new version.
 MAX_DECISION_COUNT = 2 * POLICY_DECISION_COUNT
 
-_REASONS_WITHOUT_RESULT = (DecisionReason.TOO_FEW_REPORTS, DecisionReason.CANCELLED)
+REASONS_WITHOUT_RESULT = (DecisionReason.TOO_FEW_REPORTS, DecisionReason.CANCELLED)
 
 
 def list_decisions(gate: Gate, start: int, stop: int) -> list[Decision]:
@@ -32,7 +32,7 @@ def list_trial_results(gate: Gate, decision_count: int) -> tuple[TrialResult, ..
             is_accepted=decision.reason == DecisionReason.ACCEPTED,
         )
         for decision in list_decisions(gate, decision_count - POLICY_DECISION_COUNT, decision_count)
-        if decision.reason not in _REASONS_WITHOUT_RESULT
+        if decision.reason not in REASONS_WITHOUT_RESULT
     )
 
 

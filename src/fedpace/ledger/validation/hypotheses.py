@@ -9,17 +9,21 @@ from fedpace.ledger.validation.statistics import compute_mean_and_error
 
 GROUP_REPORT_COUNT = 6
 _FEW_REPORT_COUNT = 8
+_SMALL_FLEET_COUNT = 16  # Below the capacity of `Gate.recent_validators`.
 _POOLED_REPORT_COUNT = 24
 # As shares of the served loss.
 _MARGIN_RATIO = 0.01  # A regression of this size must be improbable after any number of reviews.
 # The same if earlier trials provide part of the evidence, and earlier gains are twice as large.
-_POOLED_MARGIN_RATIO = 0.1
+_POOLED_MARGIN_RATIO, _FORMAT_2_POOLED_MARGIN_RATIO = 0.02, 0.1
 _CLEAR_GAIN_RATIO = 0.1  # Such a gain on every device needs no further evidence.
+_CLEAR_GAIN_TRIAL_COUNT = 3  # Nor does such a mean gain of a small fleet in this many trials.
 _NEGLIGIBLE_GAIN_RATIO = 0.002
 _POOLING_DECAY, _POOLED_DECISION_COUNT, _MAX_SCORE = 0.8, 24, 3.0
 
 
-def is_better(estimate: Estimate, gate: Gate, *, tolerance: float, is_complete: bool) -> bool:
+def is_better(
+    estimate: Estimate, gate: Gate, *, tolerance: float, is_complete: bool, format_version: int = 3
+) -> bool:
     """`is_complete` says that no more devices will be asked, so this is the last review."""
     count, difference, error = estimate.report_count, estimate.difference, estimate.standard_error
     scale = abs(estimate.served_loss)
@@ -37,10 +41,13 @@ def is_better(estimate: Estimate, gate: Gate, *, tolerance: float, is_complete: 
             return True
         if estimate.worse_count == 0 and estimate.median_difference < -_CLEAR_GAIN_RATIO * scale:
             return True
+        if format_version >= 3 and _has_repeated_gain(estimate, gate):
+            return True
     elif count < _POOLED_REPORT_COUNT:
         return False
     score = _compute_score(difference, error, count)
-    margin_ratio = min(_MARGIN_RATIO + gate.gain_credit / 2, _POOLED_MARGIN_RATIO)
+    max_ratio = _POOLED_MARGIN_RATIO if format_version >= 3 else _FORMAT_2_POOLED_MARGIN_RATIO
+    margin_ratio = min(_MARGIN_RATIO + gate.gain_credit / 2, max_ratio)
     return (
         score < (0 if is_complete else -1)
         and difference + 2 * error < margin_ratio * scale
@@ -91,6 +98,19 @@ def is_regressing(trend: Trend, tolerance: float) -> bool:
         return False
     mean, error = compute_mean_and_error(trend.changes)
     return mean - 2 * error > tolerance
+
+
+def _has_repeated_gain(estimate: Estimate, gate: Gate) -> bool:
+    """A trial has most of a small fleet, so the spread between devices overstates its error."""
+    trial, earlier = gate.get_open_trial(), gate.decisions[1 - _CLEAR_GAIN_TRIAL_COUNT :]
+    if trial is None or len(earlier) + 1 < _CLEAR_GAIN_TRIAL_COUNT:
+        return False
+    results: list[Estimate | Decision] = [estimate, *earlier]
+    return all(item.served_version == trial.served_version for item in earlier) and all(
+        len(gate.recent_validators) < min(2 * item.report_count, _SMALL_FLEET_COUNT)
+        and item.candidate_loss - item.served_loss < -_CLEAR_GAIN_RATIO * abs(item.served_loss)
+        for item in results
+    )
 
 
 def _scale_critical_value(normal_value: float, count: int) -> float:

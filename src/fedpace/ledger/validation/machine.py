@@ -11,9 +11,8 @@ from fedpace.ledger.records import (
     ValidationReportRecord,
     ValidationRequestRecord,
 )
-from fedpace.ledger.settings import ValidationSettings
 from fedpace.ledger.state import Metadata
-from fedpace.ledger.validation import requests
+from fedpace.ledger.validation import expiry, requests
 from fedpace.ledger.validation.history import MAX_DECISION_COUNT, summarize_trial
 from fedpace.ledger.validation.review import (
     MAX_REQUEST_COUNT,
@@ -21,9 +20,19 @@ from fedpace.ledger.validation.review import (
     SMALL_TRIAL_COUNT,
     Review,
     classify_speed,
+    is_outstanding,
     review_trial,
 )
-from fedpace.ledger.validation.state import Candidate, Estimate, Gate, Report, Request, Trend, Trial
+from fedpace.ledger.validation.state import (
+    Candidate,
+    Estimate,
+    Gate,
+    Report,
+    Request,
+    Trend,
+    Trial,
+    get_request_key,
+)
 from fedpace.ledger.validation.statistics import compute_relative_change, limit_loss
 
 MAX_SUMMARY_COUNT = 200
@@ -83,9 +92,17 @@ def offer_candidate(metadata: Metadata, candidate: Candidate) -> None:
             gap_seconds = now_seconds - gate.offer_time_seconds
             gate.silence_start_seconds += max(0.0, gap_seconds - _MAX_GAP_RATIO * timeout_seconds)
         gate.offer_time_seconds = now_seconds
-        if now_seconds - gate.silence_start_seconds > timeout_seconds:
+        silence_seconds = now_seconds - gate.silence_start_seconds
+        if metadata.format_version < 3:
+            if silence_seconds > timeout_seconds:
+                _deactivate_gate(gate)
+                _release_candidates(metadata)
+        elif expiry.has_gate_expired(metadata, silence_seconds):
+            expiry.record_expiry(metadata)
             _deactivate_gate(gate)
-            _release_candidates(metadata)
+            # The policy relied on the gate when it computed the candidates, and this version.
+            cancel_trial(metadata)
+            return
     # A hook may score the served version again. A copy of the served weights needs no trial.
     if not is_gating(metadata) or candidate.version == metadata.inference_version:
         _serve_candidate(metadata, candidate)
@@ -98,6 +115,7 @@ def offer_candidate(metadata: Metadata, candidate: Candidate) -> None:
 
 def apply_settings(metadata: Metadata) -> None:
     gate = metadata.validation
+    gate.next_activation_seconds = 0.0
     if metadata.settings.validation.mode == "off":
         _deactivate_gate(gate)
     _release_candidates(metadata)
@@ -107,6 +125,7 @@ def apply_settings(metadata: Metadata) -> None:
 
 def _deactivate_gate(gate: Gate) -> None:
     gate.is_active, gate.has_reports, gate.silence_start_seconds = False, False, None
+    gate.has_requests = False
 
 
 def _release_candidates(metadata: Metadata) -> None:
@@ -155,10 +174,9 @@ def apply_request(metadata: Metadata, record: ValidationRequestRecord) -> bool:
 
 def apply_report(metadata: Metadata, record: ValidationReportRecord) -> bool:
     gate = metadata.validation
-    trial = gate.find_trial(record.trial)
-    if trial is None or not requests.is_accepting_validation(metadata) or record.sample_count < 1:
+    if not requests.is_accepting_validation(metadata) or record.sample_count < 1:
         return False
-    request = trial.requests.get(record.device_id)
+    request = gate.find_request(record.trial, record.device_id)
     if request is None or request.report is not None:
         return False
     now_seconds = metadata.time_seconds = max(metadata.time_seconds, record.time_seconds)
@@ -168,7 +186,8 @@ def apply_report(metadata: Metadata, record: ValidationReportRecord) -> bool:
     request.report = Report(
         limit_loss(record.served_loss), limit_loss(record.candidate_loss), speed_class
     )
-    trial.report_count += 1
+    if (trial := gate.find_trial(record.trial)) is not None:
+        trial.report_count += 1
     gate.has_reports, gate.silence_start_seconds = True, None
     change = compute_relative_change(request.report)
     names = [name for name in (speed_class, request.cohort_group) if name is not None]
@@ -185,24 +204,26 @@ def _serve_candidate(metadata: Metadata, candidate: Candidate) -> None:
 
 
 def _start_trial(metadata: Metadata, candidate: Candidate) -> None:
-    gate, settings = metadata.validation, metadata.settings.validation
-    now_seconds = metadata.time_seconds
+    gate, now_seconds = metadata.validation, metadata.time_seconds
     if gate.age_start_seconds is None:
         gate.age_start_seconds = now_seconds
-    _discard_old_state(gate, settings, now_seconds)
+    _discard_old_state(metadata)
     if gate.first_trial_seconds is None or not gate.trends:
         gate.first_trial_seconds = now_seconds
     # A trial that only `maximum_interval_seconds` has started looks for large changes.
     limit = MAX_REQUEST_COUNT if now_seconds >= gate.next_trial_seconds else SMALL_TRIAL_COUNT
     trial = Trial(gate.trial_count, candidate, metadata.inference_version, now_seconds, limit)
+    trial.format_version = metadata.format_version
     _schedule_review(metadata, trial)
     gate.trials.append(trial)
     gate.candidate, gate.trial_count = None, gate.trial_count + 1
     gate.next_trial_seconds = max(gate.next_trial_seconds, now_seconds)
 
 
-def _discard_old_state(gate: Gate, settings: ValidationSettings, now_seconds: float) -> None:
+def _discard_old_state(metadata: Metadata) -> None:
     """Summarize the trials whose reports are overdue, and forget absent groups and devices."""
+    gate, settings = metadata.validation, metadata.settings.validation
+    now_seconds = metadata.time_seconds
     while (
         gate.trials
         and (decision := gate.trials[0].decision) is not None
@@ -219,6 +240,14 @@ def _discard_old_state(gate: Gate, settings: ValidationSettings, now_seconds: fl
         count = len(trial.requests)
         unexpected_count = count - trial.report_count - count * gate.lost_share
         gate.lost_share += unexpected_count / max(count, _LOST_SHARE_WINDOW)
+        if metadata.format_version >= 3:
+            for device_id, request in trial.requests.items():
+                gate.late_requests[get_request_key(trial.number, device_id)] = request
+    gate.late_requests = {
+        key: request
+        for key, request in gate.late_requests.items()
+        if is_outstanding(settings, request, now_seconds)
+    }
     oldest_seconds = now_seconds - settings.validator_timeout_seconds
     gate.trends = {
         name: trend for name, trend in gate.trends.items() if trend.time_seconds >= oldest_seconds
@@ -237,6 +266,8 @@ def _add_request(metadata: Metadata, trial: Trial, record: ValidationRequestReco
     if group is not None:
         gate.trends.setdefault(group, Trend(time_seconds=now_seconds))
     trial.requests[record.device_id] = Request(record.time_seconds, group)
+    if metadata.format_version >= 3 and not (gate.has_requests or gate.has_reports):
+        gate.has_requests, gate.silence_start_seconds = True, None
     gate.recent_validators.pop(record.device_id, None)
     gate.recent_validators[record.device_id] = now_seconds
     if len(gate.recent_validators) > _RECENT_VALIDATOR_COUNT:

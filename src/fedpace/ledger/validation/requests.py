@@ -8,7 +8,11 @@ from collections.abc import Set
 
 from fedpace.ledger.check_in import compute_cap_wait, get_offered_encoding
 from fedpace.ledger.state import LedgerState, Metadata
-from fedpace.ledger.validation.review import MAX_REQUEST_COUNT, list_outstanding_requests
+from fedpace.ledger.validation.review import (
+    MAX_REQUEST_COUNT,
+    is_outstanding,
+    list_outstanding_requests,
+)
 from fedpace.ledger.validation.state import (
     COHORT_PREFIX,
     MAX_COHORT_COUNT,
@@ -22,6 +26,7 @@ from fedpace.protocol.messages import Feature
 
 MAX_REPEAT_COUNT = 3  # Per device and trial, so that one frequent device cannot end a trial.
 MAX_TRIAL_COUNT = 32  # That await late reports.
+_MAX_LATE_REQUEST_COUNT = 1024
 # A large fleet would otherwise use up a trial's requests before the first report arrives.
 _OUTSTANDING_COUNT = 32
 
@@ -49,7 +54,7 @@ def should_ask_device(
 def should_log_request(metadata: Metadata, device_id: str, cohort: str, now_seconds: float) -> bool:
     """Return whether this check-in of a validating device would change the gate's state."""
     gate = metadata.validation
-    if not is_accepting_validation(metadata):
+    if not is_accepting_validation(metadata) or now_seconds < gate.next_activation_seconds:
         return False
     if (trial := gate.get_open_trial()) is None:
         return not gate.is_active or can_start_trial(metadata, now_seconds)
@@ -76,10 +81,16 @@ def can_start_trial(metadata: Metadata, now_seconds: float) -> bool:
     latest_seconds = gate.trials[-1].start_time_seconds + settings.maximum_interval_seconds
     if now_seconds < max(min(gate.next_trial_seconds, latest_seconds), gate.budget_time_seconds):
         return False
-    # Dropping the oldest trial earlier would discard exactly the slow devices' reports.
-    return len(gate.trials) < MAX_TRIAL_COUNT or not list_outstanding_requests(
-        settings, gate.trials[0], now_seconds
+    if len(gate.trials) < MAX_TRIAL_COUNT:
+        return True
+    # Dropping the oldest trial's requests would discard exactly the slow devices' reports.
+    count = len(list_outstanding_requests(settings, gate.trials[0], now_seconds))
+    if not count or metadata.format_version < 3:
+        return not count
+    count += sum(
+        is_outstanding(settings, item, now_seconds) for item in gate.late_requests.values()
     )
+    return count <= _MAX_LATE_REQUEST_COUNT
 
 
 def is_counted_repeat(trial: Trial, device_id: str) -> bool:

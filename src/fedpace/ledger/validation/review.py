@@ -52,15 +52,16 @@ def classify_speed(settings: ValidationSettings, latency_seconds: float, sample_
 def list_outstanding_requests(
     settings: ValidationSettings, trial: Trial, now_seconds: float
 ) -> list[Request]:
+    return [item for item in trial.requests.values() if is_outstanding(settings, item, now_seconds)]
+
+
+def is_outstanding(settings: ValidationSettings, request: Request, now_seconds: float) -> bool:
     """A device reports before it checks in again, so a repeated check-in ends its request."""
-    oldest_seconds = now_seconds - settings.report_timeout_seconds
-    return [
-        request
-        for request in trial.requests.values()
-        if request.report is None
+    return (
+        request.report is None
         and not request.repeat_count
-        and request.time_seconds > oldest_seconds
-    ]
+        and request.time_seconds > now_seconds - settings.report_timeout_seconds
+    )
 
 
 def review_trial(
@@ -104,7 +105,11 @@ class _Reviewer:
             if hypotheses.is_significantly_worse(estimate, self._tolerance):
                 return Review(overall, DecisionReason.GROUP_WORSE, name)
         if hypotheses.is_better(
-            overall, self._gate, tolerance=self._tolerance, is_complete=is_complete
+            overall,
+            self._gate,
+            tolerance=self._tolerance,
+            is_complete=is_complete,
+            format_version=self._trial.format_version,
         ):
             return self._review_groups(overall)
         if not (is_complete or hypotheses.is_futile(overall)):

@@ -13,6 +13,10 @@ OTHER_COHORTS = "cohort:*"  # Every cohort beyond the first MAX_COHORT_COUNT.
 MAX_COHORT_COUNT = 16
 
 
+def get_request_key(trial_number: int, device_id: str) -> str:
+    return f"{trial_number} {device_id}"
+
+
 class _State(msgspec.Struct, forbid_unknown_fields=True):
     pass
 
@@ -57,6 +61,7 @@ class Trial(_State):
     # The evidence is evaluated again at this count or time, whichever comes first.
     review_report_count: int = 0
     review_time_seconds: float = 0.0
+    format_version: int = 2  # Whose rules decide the trial.
 
 
 class Estimate(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
@@ -119,12 +124,24 @@ class Gate(_State):
     budget_time_seconds: float = -1e18
     is_gated: bool = False  # For StepContext; updated with `is_validated`.
     hook_candidate: Candidate | None = None  # The version that the evaluation hook is scoring.
+    # Unanswered requests of trials that have left `trials`, by `get_request_key`.
+    late_requests: dict[str, Request] = {}
+    # While `has_reports` is false: whether a device has been asked since the gate became active,
+    # how often the gate has expired without that, and when a device may activate it again.
+    has_requests: bool = False
+    idle_expiry_count: int = 0
+    next_activation_seconds: float = 0.0
 
     def get_open_trial(self) -> Trial | None:
         return self.trials[-1] if self.trials and self.trials[-1].decision is None else None
 
     def find_trial(self, number: int) -> Trial | None:
         return next((trial for trial in self.trials if trial.number == number), None)
+
+    def find_request(self, number: int, device_id: str) -> Request | None:
+        if (trial := self.find_trial(number)) is not None:
+            return trial.requests.get(device_id)
+        return self.late_requests.get(get_request_key(number, device_id))
 
     def get_age_seconds(self, now_seconds: float) -> float:
         return 0.0 if self.age_start_seconds is None else now_seconds - self.age_start_seconds

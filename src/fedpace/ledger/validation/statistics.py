@@ -6,6 +6,7 @@ Only sorting, `math.fsum` and IEEE 754 operations are used, so every CPU gives t
 import math
 from collections import Counter, defaultdict
 from collections.abc import Sequence
+from functools import partial
 
 from fedpace.ledger.validation.state import Estimate, Report, Trial
 
@@ -49,16 +50,17 @@ def estimate_trial(trial: Trial) -> tuple[Estimate | None, dict[str, Estimate]]:
                 groups[request.cohort_group].append(pair)
     if not pairs:
         return None, {}
-    overall = estimate_losses(pairs)
+    estimate = partial(estimate_losses, format_version=trial.format_version)
+    overall = estimate(pairs)
     return overall, {
-        name: overall if len(members) == len(pairs) else estimate_losses(members)
+        name: overall if len(members) == len(pairs) else estimate(members)
         for name, members in sorted(groups.items())
     }
 
 
-def estimate_losses(pairs: Sequence[_Pair]) -> Estimate:
+def estimate_losses(pairs: Sequence[_Pair], format_version: int = 3) -> Estimate:
     """`pairs` holds at least one finite (served loss, candidate loss)."""
-    pairs = _limit_influence(_select_plausible_pairs(pairs))
+    pairs = _limit_influence(_select_plausible_pairs(pairs, format_version))
     differences = [candidate - served for served, candidate in pairs]
     difference, standard_error = compute_mean_and_error(differences)
     served_loss = math.fsum([served for served, _ in pairs]) / len(pairs)
@@ -72,8 +74,8 @@ def estimate_losses(pairs: Sequence[_Pair]) -> Estimate:
     )
 
 
-def _select_plausible_pairs(pairs: Sequence[_Pair]) -> Sequence[_Pair]:
-    """Drop huge, negative and constant losses. A property that most reports share is no defect."""
+def _select_plausible_pairs(pairs: Sequence[_Pair], format_version: int) -> Sequence[_Pair]:
+    """Drop huge and constant losses, and error codes. What most reports share is no defect."""
     served_limit = _ABSURD_RATIO * _get_quantile([abs(pair[0]) for pair in pairs], 0.5)
     candidate_limit = _ABSURD_RATIO * _get_quantile([abs(pair[1]) for pair in pairs], 0.5)
     served_limit = served_limit or MAX_LOSS / 2
@@ -86,11 +88,21 @@ def _select_plausible_pairs(pairs: Sequence[_Pair]) -> Sequence[_Pair]:
             if abs(pair[0]) <= served_limit and abs(pair[1]) <= candidate_limit
         ],
     )
-    pairs = _keep_majority(pairs, [pair for pair in pairs if pair[0] >= 0 and pair[1] >= 0])
+    if format_version >= 3:
+        pairs = _keep_majority(pairs, _exclude_error_codes(pairs))
+    else:
+        pairs = _keep_majority(pairs, [pair for pair in pairs if pair[0] >= 0 and pair[1] >= 0])
     counts = Counter(pairs)
     return _keep_majority(
         pairs, [pair for pair in pairs if pair[0] != pair[1] and counts[pair] == 1]
     )
+
+
+def _exclude_error_codes(pairs: Sequence[_Pair]) -> Sequence[_Pair]:
+    """A log-likelihood can be negative, but is not a whole number, and differs between reports."""
+    negatives = {loss for pair in pairs for loss in pair if loss < 0}
+    codes = {loss for loss in negatives if len(negatives) == 1 or loss == math.floor(loss)}
+    return [pair for pair in pairs if codes.isdisjoint(pair)]
 
 
 def _keep_majority(pairs: Sequence[_Pair], selected: Sequence[_Pair]) -> Sequence[_Pair]:

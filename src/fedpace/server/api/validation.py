@@ -105,5 +105,4 @@ class ValidationService:
         return validation.ValidationReceipt("recorded" if is_recorded else "ignored")
 
     def _find_request(self, report: ValidationReport) -> Request | None:
-        trial = self._replica.state.validation.find_trial(report.trial)
-        return None if trial is None else trial.requests.get(report.device_id)
+        return self._replica.state.validation.find_request(report.trial, report.device_id)

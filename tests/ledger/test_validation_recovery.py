@@ -1,0 +1,98 @@
+"""The gate after silence, lost requests, negative losses and changes of its settings."""
+
+import pytest
+
+from fedpace.ledger import records
+from fedpace.ledger.validation.requests import MAX_TRIAL_COUNT
+from fedpace.server.monitoring.gate import find_gate_problems
+from tests.support.validation import GateDriver, Validator, create_validators
+
+FLEET = create_validators(300)
+HOUR_SECONDS, DAY_SECONDS = 3600, 86400
+
+
+def create_driver(loss_factor=0.9, **options):
+    return GateDriver(FLEET, lambda _, version: loss_factor**version, **options)
+
+
+def publish_without_reports(driver, hour_count):
+    for _ in range(hour_count):
+        driver.now_seconds += HOUR_SECONDS
+        driver.publish_version()
+
+
+@pytest.mark.parametrize("offset", [0, 10])
+def test_regression_of_a_minority_counts_although_its_losses_are_negative(offset):
+    def get_loss(validator, version):
+        return offset + (-0.9 + 0.6 * version if validator in FLEET[:100] else 0.9 - 0.05 * version)
+
+    driver = GateDriver(FLEET, get_loss, noise=1e-4)
+    driver.run_trial()
+    assert driver.served_versions == [0]
+
+
+def test_five_devices_get_a_large_gain_that_one_of_them_lacks():
+    fleet = create_validators(5)
+    ratios = dict(zip(fleet, (0.1, 0.2, 0.95, 0.95, 1.1), strict=True))
+    driver = GateDriver(fleet, lambda item, version: ratios[item] if version else 1.0)
+    assert [driver.run_trial().reason for _ in range(3)] == ["not_better", "not_better", "accepted"]
+
+
+def test_version_that_was_found_worse_is_not_served_after_a_silent_week():
+    driver = create_driver(2.0)
+    assert driver.run_trial().reason == "worse"
+    publish_without_reports(driver, 8 * 24)
+    assert driver.served_versions == [0]
+
+
+def test_silence_stays_a_problem_in_mode_required():
+    driver = create_driver(mode="required")
+    publish_without_reports(driver, 7 * 24 + 6)
+    problems = find_gate_problems(driver.coordinator.state, [], driver.now_seconds)
+    assert [problem.code for problem in problems] == ["validators_silent"]
+
+
+def test_validator_that_never_reports_does_not_freeze_the_served_model():
+    driver = create_driver()
+    for _ in range(48):
+        driver.check_in(Validator("prototype"))
+        publish_without_reports(driver, 1)
+    assert len(driver.served_versions) > 24
+
+
+def test_one_check_in_without_a_report_holds_the_served_model_for_six_hours():
+    driver = create_driver()
+    driver.check_in(Validator("prototype"))
+    publish_without_reports(driver, 7)
+    assert driver.served_versions == [0]
+    publish_without_reports(driver, 2)
+    assert driver.served_versions == [0, 9]
+
+
+def test_validator_that_checks_in_once_a_day_is_asked():
+    driver, trials = create_driver(), []
+    for _ in range(5):
+        trials.append(driver.check_in(Validator("daily")))
+        publish_without_reports(driver, 24)
+    assert any(trials)
+
+
+def test_lost_request_does_not_stop_later_trials():
+    driver = GateDriver(create_validators(300, latency_seconds=0), lambda _, version: 0.5**version)
+    driver.run_trial()
+    driver.publish_version()
+    trial = driver.check_in(Validator("offline", latency_seconds=DAY_SECONDS))
+    driver.run_fleet(60, check_in_seconds=0.02, version_seconds=1)
+    assert driver.gate.trial_count > MAX_TRIAL_COUNT + 10
+    report = records.ValidationReportRecord(driver.now_seconds, trial.number, "offline", 1, 3, 16)
+    assert [driver.apply_record(report) for _ in range(2)] == [True, False]
+    assert driver.gate.trends["speed:medium"].changes == [1.0]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a trial samples few devices")
+def test_regression_on_a_few_devices_without_a_cohort_is_withheld():
+    def get_loss(validator, version):
+        return 1 + version * (50 if validator in FLEET[-3:] else -0.1)
+
+    for seed in range(5):
+        assert GateDriver(FLEET, get_loss, seed=seed).run_trial().reason != "accepted"
