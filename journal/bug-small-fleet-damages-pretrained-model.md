@@ -1,0 +1,16 @@
+# Five devices raise a pretrained model's loss on other households
+
+**Found by** an earlier stress test. **Open.**
+
+**Cause.** The optimum of five devices is not the population's. Their losses and their validation cover only their own data.
+
+**Tried.** The table has the autoencoder's peak loss over its start in a week. The last column evaluates 30% of the same runs' change. That design was not built: it withholds half of a real gain, which breaks M2.
+
+| Seed | Validation | `fedpace-3` | 30% of the change |
+|---|---|---|---|
+| 1 | No | 1.44 | 1.04 |
+| 1 | Yes | 1.0 | 1.0 |
+| 2 | No | 2.26 | 1.1 |
+| 2 | Yes | 1.0 | 1.0 |
+
+**Test.** `test_five_devices_keep_the_loss_on_other_households` in `tests/policy/properties/test_known_issues.py` is expected to fail.
