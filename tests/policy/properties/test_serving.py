@@ -8,7 +8,8 @@ from fedpace.policy.interface import PolicySpec
 from fedpace.server.monitoring.gate import explain_gate
 from fedpace.server.monitoring.problems import find_ledger_problems
 from fedpace.simulation.scenario import Distribution, Drift, Interruption
-from fedpace.simulation.tasks.interface import MINORITY, DataClass, Evaluation
+from fedpace.simulation.tasks.interface import MINORITY, DataClass, Evaluation, TrainingJob
+from tests.policy.driver import PolicyDriver
 from tests.policy.properties.fleets import HOUR, ControlledFleet, create_cohort, simulate_fleet
 from tests.policy.properties.quadratic_task import QuadraticTask
 
@@ -59,6 +60,23 @@ def test_fast_devices_do_not_pull_a_trained_model_from_the_slow_ones(reporting):
     task = TwoOptimaTask(reporting, distance=0.0)
     losses = simulate_fleet(task, 0, 5, device_count=200, cohorts=cohorts).get_losses()
     assert losses.max() <= 1.05 * losses[0]
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_short_run_of_a_small_fleet_serves_its_result(seed):
+    task = QuadraticTask(seed, "loss", distance=0.3)
+    shapes = [tensor.shape for tensor in task.schema.tensors]
+    driver = PolicyDriver("fedpace-3", task.start, shapes=shapes)
+    for version in range(15):
+        jobs = [TrainingJob(driver.parameters, i, 0, 20 * version + i) for i in range(20)]
+        deltas, _, losses = zip(*(update[:3] for update in task.train(jobs)), strict=True)
+        result = driver.apply_updates(deltas, training_loss=losses)
+    start, training, served = (
+        task.evaluate(weights).loss
+        for weights in (task.start, result.parameters, result.inference_parameters)
+    )
+    assert training < 0.5 * start
+    assert start - served >= 0.9 * (start - training)
 
 
 @pytest.mark.parametrize("period_hours", [1, 2])

@@ -198,6 +198,7 @@ class DefaultPolicy(PolicyOptions, frozen=True):
             mask = serving.build_group_masks(saved.serving, context, batch)[reports.REFERENCE]
             period_share = min(1.0, np.count_nonzero(mask) / serving.BASELINE_REPORT_COUNT)
             step = np.float32(_BASELINE_RATE * period_share) * mean_update
+            state = replace(state, rate=rate.advance_warm_up(state.rate))
         else:
             is_updated = state.model.is_updated | (mean_update != 0)
             state, step, has_drifted = optimizer.compute_step(

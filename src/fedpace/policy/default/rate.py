@@ -58,6 +58,11 @@ def advance_rate(state: RateState, *, weight_size: float, update_size: float) ->
     return state._replace(age=min(age, _MAX_AGE))
 
 
+def advance_warm_up(state: RateState) -> RateState:
+    """Count a version without a step. Half of the warm-up remains for the curvature's estimate."""
+    return state._replace(age=state.age + (state.age + 1 <= _WARM_UP_COUNT / 2))
+
+
 def detect_drift(state: RateState, trend_power: float, value_count: int) -> tuple[RateState, bool]:
     """Return the next state, and whether the updates have suddenly begun to agree."""
     settled = state.settled_trend_power

@@ -12,6 +12,9 @@ The reference is the reports on the served weights:
 - Unless the loss is falling, every `_PROBE_PERIOD`th version is a probe: its training weights are
   the served weights. Drift raises the probes' losses too, and worse training does not.
 
+While each window's losses are clearly below the previous one's, the served weights also follow the
+training weights between decisions.
+
 Windows are measured in versions, which no outage, pause or clock jump lengthens.
 """
 
@@ -38,7 +41,10 @@ from fedpace.policy.interface import HoldReason, StepContext, UpdateBatch
 
 BASELINE_REPORT_COUNT, _BASELINE_REPORTS_PER_DEVICE = 128, 2
 _PROBE_PERIOD = 7
-_ROUND_TRIP_PROBABILITY, _MIN_WINDOW_LENGTH = 0.95, 8
+_ROUND_TRIP_PROBABILITY = 0.95
+# A window holds a probe. Before the first decision, which has none, a count of reports suffices.
+_MIN_WINDOW_LENGTH, _MIN_WINDOW_REPORT_COUNT = 8, 32
+_MIN_ROUND_TRIP_COUNT = 3  # Of an open window that is judged without waiting for another.
 # Once the known devices have reported this often, no slower ones are expected.
 _DISCOVERY_REPORTS_PER_DEVICE = 12
 _MAX_ELAPSED_SHARE = 1 / 8  # Of `admitted_delay_seconds`. A longer interval is an idle period.
@@ -181,10 +187,31 @@ def advance_windows(
         or state.report_count
         >= share * _DISCOVERY_REPORTS_PER_DEVICE * device_count * table.device_stride
     )
-    if length < max(round_trip, _MIN_WINDOW_LENGTH) or not has_waited:
+    is_complete = length >= max(round_trip, _MIN_WINDOW_LENGTH) or (
+        state.hold_reason == HoldReason.AWAITING_REPORTS
+        and length > round_trip
+        and sum_values(table.counts[OPEN, NORM]) >= _MIN_WINDOW_REPORT_COUNT
+    )
+    if not (is_complete and has_waited):
+        is_improving = state.is_inherited and not state.is_probing
+        if is_improving and verdict.is_open_window_better(table, than_group=CLOSED):
+            served = _blend_weights(state.served, current, 1 / averaging_window)
+            state = state._replace(served=served, held_seconds=0.0)
         return state, table, None
     if not len(state.closed_average):
         return *_shift_windows(state, table, version, {REFERENCE: 1.0, OPEN_PROBES: 1.0}), None
+    is_long = length >= _MIN_ROUND_TRIP_COUNT * (1 + round_trip)
+    if is_long and verdict.is_open_window_better(table, than_group=REFERENCE):
+        # Every speed class has reported on most of it. It becomes the reference one window later.
+        state = state._replace(
+            served=state.open_average,
+            hold_reason=HoldReason.NONE,
+            held_seconds=0.0,
+            is_probing=0.0,
+            is_inherited=1.0,
+        )
+        result = verdict.Verdict(HoldReason.NONE, is_better=True)
+        return *_shift_windows(state, table, version, {REFERENCE: 1.0}), result
     return _decide_window(state, table, context, averaging_window)
 
 
@@ -206,6 +233,8 @@ def _decide_window(
     version = context.version + 1
     move = (state.closed_average - state.served)[: len(context.parameters)]
     result = verdict.judge_closed_window(table, move, state.loss_ratio, state.descent_count)
+    if state.hold_reason == HoldReason.WORSE and verdict.is_damage_recurring(table, result):
+        result = result._replace(reason=HoldReason.WORSE)
     loss_ratio, is_accepted = state.loss_ratio * result.ratio, result.reason is HoldReason.NONE
     state = state._replace(
         hold_reason=result.reason,

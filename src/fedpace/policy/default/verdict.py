@@ -66,6 +66,17 @@ def is_open_window_acceptable(table: ReportTable, verdict: Verdict) -> bool:
     return comparison is not None and comparison.ratio <= min(1, MAX_LOSS_RATIO - comparison.margin)
 
 
+def is_open_window_better(table: ReportTable, *, than_group: int) -> bool:
+    losses = compare_groups(table, than_group, OPEN, LOSS)
+    return losses is not None and losses.ratio + losses.margin < 1
+
+
+def is_damage_recurring(table: ReportTable, verdict: Verdict) -> bool:
+    """Just after a restart, a candidate equals the served weights, which shows no recovery."""
+    losses = compare_groups(table, CLOSED, OPEN, LOSS)
+    return not verdict.is_better and losses is not None and losses.ratio - losses.margin > 1
+
+
 def _is_training_damaged(table: ReportTable) -> bool:
     """The open window and its probes have the same data, so no drift explains a difference."""
     losses = compare_groups(table, OPEN_PROBES, OPEN, LOSS)
