@@ -10,7 +10,7 @@ import msgspec
 import numpy as np
 
 from fedpace.errors import InvariantError
-from fedpace.ledger import records
+from fedpace.ledger import clock_jumps, records
 from fedpace.ledger.arrivals import add_updates
 from fedpace.ledger.erasure_clock import ErasureClock
 from fedpace.ledger.records import Record, Seal, VersionEntry
@@ -120,9 +120,11 @@ def is_restorable(metadata: Metadata, version: int) -> bool:
 
 def is_erasable(metadata: Metadata, record: records.EraseRecord) -> bool:
     clock, age_seconds = metadata.erasure_clock, metadata.settings.retention.erase_after_seconds
+    since_seconds = record.version_time_seconds
+    age_seconds += clock_jumps.compute_jumped_seconds(metadata.clock_jumps, since_seconds)
     return (
         clock is not None
-        and clock.compute_age_seconds(record.version_time_seconds) >= age_seconds
+        and clock.compute_age_seconds(since_seconds) >= age_seconds
         and metadata.erased_sequence < record.sequence <= metadata.seals[-1].sequence
     )
 
@@ -189,6 +191,8 @@ def _apply_control_record(
                 )
             if not record.settings.retention.erase_after_days:
                 metadata.erasure_clock = None
+                if metadata.settings.retention.erase_after_days:
+                    clock_jumps.confirm_jumps(metadata.clock_jumps)
             previous_settings, metadata.settings = metadata.settings, record.settings
             if isinstance(record, records.UpgradeRecord):
                 metadata.format_version = max(metadata.format_version, record.format_version)
@@ -267,6 +271,8 @@ def _apply_metadata_record(metadata: Metadata, record: Record) -> bool:
         case records.ErasureClockRecord() if metadata.settings.retention.erase_after_days:
             metadata.erasure_clock = metadata.erasure_clock or ErasureClock(record.time_seconds)
             metadata.erasure_clock.advance_to(record.time_seconds, metadata.settings.retention)
+        case records.ClockJumpRecord() if metadata.format_version >= 3:
+            return _apply_clock_jump(metadata, record)
         case records.EraseRecord() if metadata.erasure_clock and is_erasable(metadata, record):
             metadata.erasure_clock.discard_periods_before(record.version_time_seconds)
             metadata.erased_sequence = record.sequence
@@ -278,6 +284,19 @@ def _apply_metadata_record(metadata: Metadata, record: Record) -> bool:
             metadata.archive_erasures[url] = record
         case _:
             return False
+    return True
+
+
+def _apply_clock_jump(metadata: Metadata, record: records.ClockJumpRecord) -> bool:
+    start, end = max(record.start_seconds, metadata.time_seconds), record.end_seconds
+    if end <= start:
+        return False
+    jump = clock_jumps.ClockJump(record.lag_start_seconds, end, end - start)
+    clock_jumps.add_jump(metadata.clock_jumps, jump)
+    metadata.time_seconds = end
+    if (clock := metadata.erasure_clock) is not None:  # It must not skip the jump a second time.
+        clock.advance_to(start, metadata.settings.retention)
+        clock.time_seconds = max(clock.time_seconds, end)
     return True
 
 

@@ -429,6 +429,14 @@ class ErasureClockRecord(_Record, frozen=True, tag="erasure_clock"):
     time_seconds: float
 
 
+class ClockJumpRecord(_Record, frozen=True, tag="clock_jump"):
+    """Moves ledger time forward, from format 3 on; see `fedpace.ledger.clock_jumps`."""
+
+    lag_start_seconds: float
+    start_seconds: float
+    end_seconds: float
+
+
 class EraseRecord(_Record, frozen=True, tag="erase"):
     """As PruneRecord, but by age: it waits for no archive, and allows deletion from every archive.
 
@@ -488,6 +496,7 @@ Record = (
     | ArchiveRecord
     | PruneRecord
     | ErasureClockRecord
+    | ClockJumpRecord
     | EraseRecord
     | ArchiveErasureRecord
     | RestoreRecord

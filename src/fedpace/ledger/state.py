@@ -14,6 +14,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from fedpace.ledger.clock_jumps import ClockJump
 from fedpace.ledger.devices import DEVICE_DTYPE, Device, DeviceTable, compute_device_key
 from fedpace.ledger.erasure_clock import ErasureClock
 from fedpace.ledger.key_index import IntegerColumn
@@ -85,6 +86,7 @@ class Metadata(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     erased_sequence: int = 0  # At most `pruned_sequence`.
     archive_erasures: dict[str, ArchiveErasureRecord] = {}  # The latest one of each archive.
     timeline: Timeline | None = None  # None at format 1, and in the virtual simulator.
+    clock_jumps: list[ClockJump] = []  # From format 3 on; oldest first.
 
     def get_last_seal(self) -> Seal:
         return get_last_seal(self.seals)

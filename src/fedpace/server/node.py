@@ -31,7 +31,8 @@ from fedpace.server.config import NodeConfig
 from fedpace.server.directory import NodeDirectory, lock_directory
 from fedpace.server.ingest.spool_files import SpoolFiles
 from fedpace.server.replica.replica import Replica
-from fedpace.server.replica.wall_clocks import synchronize_clock
+from fedpace.server.replica.timekeeper import Timekeeper
+from fedpace.server.replica.wall_clocks import measure_wall_time
 from fedpace.server.wiring import open_storage, start_services
 from fedpace.server.workers.front_end import FrontEnd
 from fedpace.transport.http.server import check_port_is_free
@@ -155,8 +156,11 @@ async def _serve_node(
             lambda error: _logger.warning("catching up with the ledger", cause=str(error)),
         )
         _check_not_replaced(directory, config, replica)
-        if storage.peer_client is not None:
-            await synchronize_clock(replica, storage.peer_client)
+        timekeeper = Timekeeper(
+            replica, directory.clock_path, partial(measure_wall_time, replica, storage.peer_client)
+        )
+        await timekeeper.start_clock()
+        group.create_task(timekeeper.run())
         await replica.start_incarnation()
         await spool_deletion
         services = start_services(

@@ -12,6 +12,7 @@ from fedpace.server.monitoring.hold import find_hold_problems
 BLOCKING_CODES = frozenset({"no_quorum", "etcd_waiting", "publication_stalled", "disk_full"})
 _STALL_SECONDS = 60.0
 _MINIMUM_DISK_DAYS = 1.0
+_CLOCK_LAG_SECONDS = 900.0
 
 
 def find_ledger_problems(state: LedgerState, now_seconds: float) -> Iterator[Problem]:
@@ -49,6 +50,18 @@ def _is_inference_held_back(state: LedgerState) -> bool:
         state.evaluations[-1].version > state.inference_version
         and not state.evaluations[-1].is_accepted
     )
+
+
+def find_clock_problems(lag_seconds: float) -> Iterator[Problem]:
+    difference = f"ledger time is {abs(lag_seconds) / 3600:.1f} h"
+    if lag_seconds > _CLOCK_LAG_SECONDS:
+        yield Problem(
+            "clock_mismatch",
+            f"{difference} behind the wall clock, and jumps to it an hour after that was last set "
+            "or the node started; if the wall clock is wrong, correct it before then",
+        )
+    elif lag_seconds < -_CLOCK_LAG_SECONDS:
+        yield Problem("clock_mismatch", f"{difference} ahead of the wall clock")
 
 
 def find_storage_problems(storage: StorageStatus, *, has_free_space: bool) -> Iterator[Problem]:

@@ -13,7 +13,11 @@ from fedpace.ledger.timeline.machine import count_unlogged_refusals
 from fedpace.protocol.admin_messages import ClusterStatus, NodeStatus, Problem, StalenessSummary
 from fedpace.protocol.reasons import Reason
 from fedpace.server.monitoring.losses import get_timeline
-from fedpace.server.monitoring.problems import find_ledger_problems, find_storage_problems
+from fedpace.server.monitoring.problems import (
+    find_clock_problems,
+    find_ledger_problems,
+    find_storage_problems,
+)
 from fedpace.server.monitoring.quality import QualityCollector
 from fedpace.server.monitoring.scheduling import summarize_scheduling
 from fedpace.server.services import Services
@@ -70,6 +74,7 @@ class StatusCollector:
         if any(state.members.get(voter.name) != voter for voter in services.config.get_voters()):
             message = "node.toml lists an old address of a voter; update it before the next start"
             problems.append(Problem("config_outdated", message))
+        problems += find_clock_problems(self._replica.clock.lag_seconds)
         if services.old_copy_guard is not None:
             problems += services.old_copy_guard.find_problems()
         if (failure := services.leadership.get_failure()) is not None:

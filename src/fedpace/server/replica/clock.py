@@ -8,6 +8,7 @@ class LedgerClock:
 
     def __init__(self) -> None:
         self._offset_seconds = time.time() - time.monotonic()
+        self.lag_seconds = 0.0  # Behind a wall clock that has disagreed since the node's start.
 
     def get_time(self) -> float:
         return time.monotonic() + self._offset_seconds

@@ -1,0 +1,35 @@
+# A start with the clock ahead erased payloads early, and reset the data caps
+
+Found by an independent tester (a model), following a limit in the documents.
+
+## Symptom
+
+An embedded node started once with its clock 40 days ahead. Ledger time stayed ahead, a capped device got a new allowance, and a later `erase_after_days=29` erased payloads that were 25 s old. With erasure already on, each wrong start still added up to a day of age.
+
+## Cause
+
+A starting node trusted the wall clock, and ledger time never decreases. The erasure clock knew only the jumps that came while erasure was on.
+
+## Fix
+
+A node saves its ledger time every 30 s, with the boot's identifier and the time since the boot. Within one boot, that gives the exact downtime. After a reboot the node accepts 15 minutes. Beyond that it resumes at its last known time, reports `clock_mismatch`, and follows the wall clock once that has kept its lead for an hour. A cluster does the same with the median clock.
+
+That jump is a record of format 3, and is no age for erasure until the operator confirms it. What is written during the hour has a time before the jump, although it is new. So a confirmation never applies to it.
+
+| Option | Assessment |
+|---|---|
+| Only record the gap between two starts for erasure | Written first. It left ledger time ahead and the caps reset, and took an idle ledger for downtime |
+| Let ledger time go back | Rejected without a trial: the policy, the gate and the device table rely on its order, and the caps would be reset while the clock is wrong |
+| Never jump without the operator | Rejected: a machine that is off at night would need a command every morning |
+
+## Cost
+
+For an hour after a machine was off for over 15 minutes, records carry earlier times, and traffic counts towards the month in which the node stopped. All of that downtime delays erasure, where its first day used to count; status reports the delay. One small file is replaced every 30 s.
+
+## What remains
+
+A clock that stays ahead for the whole hour cannot be told from downtime, and nor can one at a node's first start with this release. It moves ledger time permanently and can reset the caps. It erases nothing early, unless it is the start that upgrades an installation to format 3.
+
+## Test
+
+`tests/extents/test_clock_jumps.py`, whose expected failure shows what remains, and `tests/server/test_wrong_clock.py`.

@@ -1,0 +1,175 @@
+"""Starts with a wall clock that is ahead, through downtime or by mistake."""
+
+import asyncio
+import time
+
+import msgspec
+import pytest
+
+from fedpace.ledger import clock_jumps, records
+from fedpace.ledger.machine import is_erasable
+from fedpace.ledger.settings import RetentionSettings
+from fedpace.server.monitoring.problems import find_clock_problems
+from fedpace.server.replica import timekeeper
+from tests.support.waiting import wait_until_async
+
+DAY_SECONDS = 86400
+
+
+class Machine:
+    """An embedded node's wall clock and boot clock."""
+
+    def __init__(self, cluster, path):
+        self.cluster, self.path = cluster, path
+        self.offset_days, self.boot_id, self.uptime_days = 0, "first", 0
+        self.task = None
+
+    async def measure_wall_time(self):
+        return time.time() + self.offset_days * DAY_SECONDS
+
+    async def restart_node(self, offset_days, *, boot_id=None):
+        await self.stop_timekeeper()
+        await self.cluster.stop_node("node1")
+        self.offset_days, self.boot_id = offset_days, boot_id or self.boot_id
+        await self.cluster.start_node("node1")
+        keeper = timekeeper.Timekeeper(
+            self.cluster.get_replica(), self.path, self.measure_wall_time
+        )
+        await keeper.start_clock()
+        self.task = asyncio.create_task(keeper.run())
+
+    async def stop_timekeeper(self):
+        if self.task is not None:
+            self.task.cancel()
+            await asyncio.wait([self.task])
+
+    def get_time(self):
+        return self.cluster.get_replica().clock.get_time()
+
+    def get_lead_days(self):
+        return round((self.get_time() - time.time()) / DAY_SECONDS, 2)
+
+    def list_problem_codes(self):
+        lag_seconds = self.cluster.get_replica().clock.lag_seconds
+        return [problem.code for problem in find_clock_problems(lag_seconds)]
+
+    async def upload_update(self):
+        """Return the update's ledger time."""
+        record, now = await self.cluster.write_segment(), self.get_time()
+        assert await self.cluster.commit_record(msgspec.structs.replace(record, time_seconds=now))
+        return now
+
+    async def check_expiry(self, time_seconds):
+        await self.cluster.commit_record(records.ErasureClockRecord(self.get_time()))
+        metadata = msgspec.structs.replace(self.cluster.metadata, erased_sequence=-1)
+        return is_erasable(metadata, records.EraseRecord(0, 0, time_seconds))
+
+    async def set_erasure_days(self, *values):
+        for days in values:
+            await self.cluster.set_retention(RetentionSettings(erase_after_days=days))
+
+
+@pytest.fixture
+async def machine(start_maintained, tmp_path, monkeypatch):
+    machine = Machine(await start_maintained(1), tmp_path / "clock.json")
+
+    def read_boot_clock():
+        return machine.boot_id, time.monotonic() + machine.uptime_days * DAY_SECONDS
+
+    monkeypatch.setattr(timekeeper, "_read_boot_clock", read_boot_clock)
+    monkeypatch.setattr(timekeeper, "_POLL_SECONDS", 0.02)
+    await machine.restart_node(0)
+    yield machine
+    await machine.stop_timekeeper()
+
+
+@pytest.mark.parametrize(("boot_id", "days"), [("first", 0.01), ("second", 40), ("", 40)])
+async def test_wrong_start_does_not_move_ledger_time(machine, boot_id, days):
+    await machine.restart_node(days, boot_id=boot_id)
+    await machine.upload_update()
+    assert machine.get_lead_days() == 0
+    assert machine.list_problem_codes() == ["clock_mismatch"] * (days > 1)
+    machine.offset_days = 0
+    await wait_until_async(lambda: not machine.list_problem_codes())
+    await machine.restart_node(0)
+    assert machine.get_lead_days() == 0
+
+
+async def test_downtime_within_one_boot_counts_at_once(machine):
+    upload_time = await machine.upload_update()
+    machine.uptime_days = 40
+    await machine.restart_node(40)
+    assert (machine.get_lead_days(), machine.list_problem_codes()) == (40, [])
+    await machine.set_erasure_days(29)
+    assert await machine.check_expiry(upload_time)
+
+
+async def test_jump_of_the_wall_clock_does_not_move_a_running_node(machine, monkeypatch):
+    monkeypatch.setattr(timekeeper, "_PROBATION_SECONDS", 0.0)
+    machine.offset_days = 40
+    for _ in range(2):
+        machine.path.unlink()
+        await wait_until_async(machine.path.exists)
+    assert machine.get_lead_days() == 0
+
+
+@pytest.mark.parametrize("initial_days", [0, 4])
+async def test_lasting_lead_is_followed_but_adds_no_age_until_confirmed(
+    machine, monkeypatch, initial_days
+):
+    await machine.set_erasure_days(initial_days)
+    early_time = await machine.upload_update()
+    monkeypatch.setattr(timekeeper, "_PROBATION_SECONDS", 0.0)
+    for days in (2, 4, 6, 8, 10):
+        await machine.restart_node(days, boot_id=str(days))
+        await wait_until_async(lambda days=days: machine.get_lead_days() == days)
+    await machine.set_erasure_days(0.01)
+    assert not await machine.check_expiry(early_time)
+    await machine.set_erasure_days(0, 9.9)
+    assert await machine.check_expiry(early_time)
+
+
+async def test_confirmed_downtime_does_not_age_what_was_written_after_it(machine, monkeypatch):
+    await machine.set_erasure_days(29)
+    early_time = await machine.upload_update()
+    await machine.restart_node(40, boot_id="second")
+    late_time = await machine.upload_update()
+    await machine.restart_node(40)
+    monkeypatch.setattr(timekeeper, "_PROBATION_SECONDS", 0.0)
+    await wait_until_async(lambda: machine.get_lead_days() == 40)
+    await machine.set_erasure_days(0, 29)
+    assert await machine.check_expiry(early_time)
+    assert not await machine.check_expiry(late_time)
+
+
+async def test_start_without_a_saved_time_adds_no_age(machine):
+    upload_time = await machine.upload_update()
+    await machine.stop_timekeeper()
+    machine.path = machine.path.with_name("missing.json")
+    await machine.restart_node(40)
+    await machine.set_erasure_days(29)
+    assert machine.get_lead_days() == 40
+    assert not await machine.check_expiry(upload_time)
+
+
+def test_merging_old_jumps_never_adds_age():
+    jumps = []
+    for start in range(0, 1000, 10):
+        clock_jumps.add_jump(jumps, clock_jumps.ClockJump(start, start + 5, 4))
+    assert len(jumps) == 64
+    for start in range(0, 1000, 10):
+        assert clock_jumps.compute_jumped_seconds(jumps, start) >= (1000 - start) * 0.4
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="ledger time never decreases, so it keeps a lead that lasted for the whole probation",
+)
+async def test_ledger_time_returns_to_a_clock_that_is_corrected_late(machine, monkeypatch):
+    monkeypatch.setattr(timekeeper, "_PROBATION_SECONDS", 0.0)
+    await machine.upload_update()
+    await machine.restart_node(40, boot_id="second")
+    await wait_until_async(lambda: machine.get_lead_days() == 40)
+    await machine.restart_node(0)
+    assert machine.get_lead_days() == 0
