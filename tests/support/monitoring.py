@@ -31,7 +31,14 @@ class TimelineDriver:
         assert self.coordinator.apply_record(record)
 
     def publish_version(
-        self, losses, *, weights=1.0, outcome=Outcome.APPLIED, interval_seconds=5.0, **options
+        self,
+        losses,
+        *,
+        weights=1.0,
+        outcome=Outcome.APPLIED,
+        interval_seconds=5.0,
+        held_seconds=0.0,
+        **options,
     ):
         self.now_seconds += interval_seconds
         self.upload_updates(losses, **options)
@@ -43,6 +50,7 @@ class TimelineDriver:
             version=state.version + 1,
             time_seconds=self.now_seconds,
             restored_version=None,
+            pace=msgspec.structs.replace(state.get_current_entry().pace, held_seconds=held_seconds),
         )
         record = records.PublicationRecord(
             "first",

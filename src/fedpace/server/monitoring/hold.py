@@ -25,6 +25,17 @@ def explain_hold(pace: Pace) -> str | None:
     )
 
 
+def find_weights_version(state: LedgerState, version: int) -> int:
+    """Return the version in which the policy last changed the inference weights of `version`."""
+    while (entry := state.versions.get(version)) and entry.restored_version is None:
+        if version - 1 not in state.versions or not (
+            entry.pace.held_seconds or entry.pace.is_model_held
+        ):
+            break
+        version -= 1
+    return version
+
+
 def find_hold_problems(state: LedgerState) -> Iterator[Problem]:
     pace, options = state.get_current_entry().pace, state.settings.policy.options
     if explanation := explain_hold(pace):

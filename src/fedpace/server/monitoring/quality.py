@@ -12,6 +12,7 @@ from fedpace.ledger.validation.state import TrialSummary
 from fedpace.protocol.admin_messages import Problem
 from fedpace.protocol.quality_status import LossEstimate, QualityStatus
 from fedpace.server.monitoring import gate, losses, suspects
+from fedpace.server.monitoring.hold import find_weights_version
 from fedpace.server.monitoring.movement import MovementProbe
 from fedpace.server.monitoring.progress import (
     Movement,
@@ -24,6 +25,7 @@ from fedpace.server.monitoring.progress import (
 from fedpace.server.services import Services
 
 _DECISION_COUNT = 5
+_LAG_RATIO = 0.2
 # Status must answer without a quorum or an archive. A slower read goes on for the next request.
 _READ_TIMEOUT_SECONDS = 1.0
 
@@ -35,8 +37,10 @@ class QualityAssessment:
         self._state, self._timeline = state, losses.get_timeline(state)
         self._periods = losses.list_current_periods(self._timeline)
         self._summaries = list_trial_summaries(state.validation)
+        self._weights_version = find_weights_version(state, state.inference_version)
         self._served = self._estimate_served_loss()
-        source = self._served.source if self._served else None
+        estimate = self._served or losses.estimate_training_loss(self._periods)
+        source = estimate.source if estimate else None
         periods = losses.list_hook_periods(self._timeline) if source == "hook" else self._periods
         self.progress = assess_progress(periods, source, len(state.devices))
         has_learned = self.progress.trend in ("improving", "converged")
@@ -49,7 +53,7 @@ class QualityAssessment:
         state, served, progress = self._state, self._served, self.progress
         if progress.depends_on_movement:
             progress = apply_movement(progress, movement)
-        explanation = progress.explanation
+        explanation = progress.explanation + self._describe_lag()
         if state.timeline is None:
             explanation = "the ledger keeps losses once every member runs this release"
         elif restart_version := self._timeline.restart_version:
@@ -86,7 +90,25 @@ class QualityAssessment:
             estimate = estimate or losses.estimate_validation_loss(self._summaries, version)
         for version in versions if state.settings.evaluation.hook else []:
             estimate = estimate or losses.find_hook_loss(state, version)
+        if estimate is None and self._weights_version < state.version:
+            # The latest training losses describe weights that are not served.
+            return losses.estimate_past_training_loss(self._timeline, self._weights_version)
         return estimate or losses.estimate_training_loss(self._periods)
+
+    def _describe_lag(self) -> str:
+        """Return a clause if the trend's training losses are far from the served model's."""
+        latest, served = losses.estimate_training_loss(self._periods), self._served
+        if latest is None or self._weights_version == self._state.version:
+            return ""
+        if served and (
+            served.source != "training"
+            or abs(served.loss - latest.loss) <= _LAG_RATIO * abs(served.loss)
+        ):
+            return ""
+        return (
+            f"; this is the loss in training, now {latest.loss:.3g}, whereas devices are served "
+            f"the weights of version {self._weights_version}"
+        )
 
     def _estimate_restored_loss(self) -> LossEstimate | None:
         versions = self._list_restored_versions()
@@ -121,7 +143,9 @@ def estimate_version_loss(
     return (
         losses.estimate_validation_loss(summaries, version)
         or losses.find_hook_loss(state, version)
-        or losses.estimate_past_training_loss(losses.get_timeline(state), version)
+        or losses.estimate_past_training_loss(
+            losses.get_timeline(state), find_weights_version(state, version)
+        )
     )
 
 

@@ -1,0 +1,34 @@
+"""The served loss is never that of training weights that devices are not served."""
+
+import pytest
+
+from fedpace.ledger.settings import Settings, ValidationSettings
+from fedpace.server.monitoring.quality import estimate_version_loss
+from tests.support.core import MEAN_POLICY, MemoryCoordinator
+from tests.support.monitoring import TimelineDriver, assess_quality
+
+
+def test_loss_of_a_version_that_the_gate_keeps_serving():
+    settings = Settings(policy=MEAN_POLICY, validation=ValidationSettings(mode="required"))
+    driver = TimelineDriver(MemoryCoordinator(settings))
+    for index in range(60):
+        driver.publish_version([0.95**index] * 20)
+    quality, _ = assess_quality(driver.state)
+    assert driver.state.inference_version == 0
+    assert quality.served.loss == pytest.approx(1.0, rel=0.1)
+    assert quality.trend == "improving"
+    assert "devices are served the weights of version 0" in quality.explanation
+
+
+def test_loss_of_weights_that_the_policy_holds():
+    driver = TimelineDriver()
+    for index in range(60):
+        driver.publish_version([0.95**index] * 20, held_seconds=5.0 * max(index - 9, 0))
+    quality, _ = assess_quality(driver.state)
+    assert quality.served.loss == pytest.approx(0.95**10, rel=0.1)
+    assert estimate_version_loss(driver.state, [], 60) == quality.served
+    assert "devices are served the weights of version 10" in quality.explanation
+    driver.publish_version([0.95**60] * 20)
+    quality, _ = assess_quality(driver.state)
+    assert quality.served.loss < 0.1
+    assert "served" not in quality.explanation
