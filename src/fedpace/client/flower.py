@@ -1,6 +1,8 @@
 """Runs a Flower `NumPyClient` as a device. This module does not import Flower."""
 
+import functools
 from collections.abc import Mapping, Sequence
+from contextlib import suppress
 from typing import Any, Protocol, Unpack
 
 from numpy.typing import NDArray
@@ -8,7 +10,7 @@ from numpy.typing import NDArray
 from fedpace.client.device import DeviceClient
 from fedpace.client.job import Job, TrainingResult
 from fedpace.client.runner import DeviceSummary, RunOptions, Tensors, run_device
-from fedpace.errors import InputError
+from fedpace.errors import InputError, UnavailableError
 from fedpace.model.encoding import HALF_DTYPES
 from fedpace.model.schema import ModelSchema
 from fedpace.protocol.messages import Feature
@@ -43,12 +45,26 @@ def run_flower_client(
     """
     # `NumPyClient.to_client()`, which a `client_fn` returns, keeps the original here.
     flower_client = getattr(flower_client, "numpy_client", flower_client)
-    adapter = _Adapter(flower_client, client.get_schema(), config or {}, tensor_names, loss_metric)
+
+    @functools.cache
+    def get_adapter() -> _Adapter:
+        return _Adapter(flower_client, client.get_schema(), config or {}, tensor_names, loss_metric)
+
+    def validate(tensors: Tensors) -> tuple[float, int]:
+        return get_adapter().validate(tensors)
+
+    # Wrong shapes are reported at once, or after an outage, which `run_device` outlasts.
+    with suppress(UnavailableError):
+        get_adapter()
     # Flower's own `evaluate` is a placeholder that scores no rows.
     has_evaluate = not flower_client.evaluate.__module__.startswith("flwr.")
     options.setdefault("features", [Feature.COMPACT])  # `fit` knows no deadline.
-    validate = adapter.validate if should_validate and has_evaluate else None
-    return run_device(client, adapter.train, validate, **options)
+    return run_device(
+        client,
+        lambda job: get_adapter().train(job),
+        validate if should_validate and has_evaluate else None,
+        **options,
+    )
 
 
 class _Adapter:
