@@ -1,11 +1,12 @@
 """Authenticated HTTP requests to any node of a cluster, with retries and failover."""
 
 import asyncio
+import math
 import os
 import random
 import ssl
 import time
-from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from datetime import UTC, datetime
 from email.utils import parsedate_to_datetime
@@ -21,6 +22,7 @@ from fedpace.client.connections import (
     normalize_url,
     select_proxy,
 )
+from fedpace.client.request_body import RequestBody
 from fedpace.client.retry import RetryPolicy, RetrySchedule, TransientError
 from fedpace.errors import FedpaceError, InputError, UnavailableError
 from fedpace.model.encoding import ByteBuffer
@@ -29,8 +31,7 @@ from fedpace.protocol.reasons import RETRYABLE_STATUSES, RefusedError
 
 _Result = TypeVar("_Result")
 
-# A body is written in pieces of this size; each one that the socket takes counts as progress.
-_WRITE_BYTES = 64 << 10
+_POLL_COUNT = 8  # The times that a body's send queue is read within the failover time.
 _MAX_RETRY_AFTER_SECONDS = 86400.0  # A wrong header must not silence a device for ever.
 _NO_TIMEOUT = aiohttp.ClientTimeout()
 # OpenSSL's X509_V_ERR_CERT_NOT_YET_VALID and X509_V_ERR_CERT_HAS_EXPIRED.
@@ -64,6 +65,9 @@ class Exchange:
     response_headers: Mapping[str, str] = field(default_factory=dict)
     response_body: bytearray = field(default_factory=bytearray)
     progress_seconds: float = field(default_factory=time.monotonic)
+
+    def record_write(self, byte_count: int) -> None:
+        self.sent_byte_count, self.progress_seconds = byte_count, time.monotonic()
 
     def decode_response(self, response_type: type[_Result]) -> _Result:
         try:
@@ -200,12 +204,13 @@ class Transport:
 
         Raises RefusedError for a permanent refusal, and TransientError if a retry may succeed.
         """
-        start_seconds = time.monotonic()
+        start_seconds, content = time.monotonic(), exchange.request_body
+        body = RequestBody(content, exchange.record_write) if len(content) else None
         try:
             async with asyncio.timeout(None) as timeout:
-                watchdog = asyncio.create_task(self._expire_when_idle(url, exchange, timeout))
+                watchdog = asyncio.create_task(self._expire_when_idle(url, exchange, body, timeout))
                 try:
-                    await self._transfer_exchange(url, exchange)
+                    await self._transfer_exchange(url, exchange, body)
                 finally:
                     watchdog.cancel()
         except TimeoutError:
@@ -243,17 +248,16 @@ class Transport:
             self._session = create_session()
         return self._session
 
-    async def _transfer_exchange(self, url: str, exchange: Exchange) -> None:
-        body_length = len(exchange.request_body)
+    async def _transfer_exchange(
+        self, url: str, exchange: Exchange, body: RequestBody | None
+    ) -> None:
         headers = {"authorization": self._authorization, **exchange.request_headers}
-        if body_length:
-            headers["content-length"] = str(body_length)
         async with self._get_session().request(
             exchange.method,
             URL(url + exchange.path, encoded=True),
             headers=headers,
-            data=_stream_body(exchange) if body_length else None,
-            expect100=exchange.expect_continue and body_length > 0,
+            data=body,
+            expect100=exchange.expect_continue and body is not None,
             allow_redirects=False,
             skip_auto_headers=("accept", "accept-encoding", "user-agent"),
             proxy=self._proxies[url],
@@ -267,26 +271,37 @@ class Transport:
                 exchange.progress_seconds = time.monotonic()
 
     async def _expire_when_idle(
-        self, url: str, exchange: Exchange, timeout: asyncio.Timeout
+        self, url: str, exchange: Exchange, body: RequestBody | None, timeout: asyncio.Timeout
     ) -> None:
         """Expire `timeout` once the exchange is idle for too long, or its node is not ready."""
         policy, failover_seconds = self._policy, self._failover_seconds
         checked_seconds = 0.0
+        poll_seconds = failover_seconds / _POLL_COUNT if body else math.inf
+
+        def get_progress_time() -> float:
+            if body is not None and body.poll_progress():
+                exchange.progress_seconds = time.monotonic()
+            return exchange.progress_seconds
+
         while True:
-            progress_seconds, now_seconds = exchange.progress_seconds, time.monotonic()
+            progress_seconds, now_seconds = get_progress_time(), time.monotonic()
             expiry_seconds = progress_seconds + policy.idle_timeout_seconds
             check_seconds = max(progress_seconds, checked_seconds) + failover_seconds
             if now_seconds >= expiry_seconds:
                 break
             if now_seconds < check_seconds:
-                await asyncio.sleep(min(expiry_seconds, check_seconds) - now_seconds)
+                await asyncio.sleep(
+                    min(min(expiry_seconds, check_seconds) - now_seconds, poll_seconds)
+                )
                 continue
             is_ready = len(self._urls) == 1 or await self._check_readiness(url)
-            if not is_ready and exchange.progress_seconds == progress_seconds:
+            if not is_ready and get_progress_time() == progress_seconds:
                 self._failover_seconds = min(2 * failover_seconds, policy.idle_timeout_seconds)
                 break
             checked_seconds = time.monotonic()
         timeout.reschedule(0)
+        if body is not None:
+            body.discard_queued_bytes()
 
     async def _check_readiness(self, url: str) -> bool:
         """Clients with one session share a probe, or a slow node would get one per request."""
@@ -309,15 +324,6 @@ class Transport:
                 return response.status < 500
         except (aiohttp.ClientError, OSError):
             return False
-
-
-async def _stream_body(exchange: Exchange) -> AsyncIterator[memoryview]:
-    body = memoryview(exchange.request_body)
-    for offset in range(0, len(body), _WRITE_BYTES):
-        chunk = body[offset : offset + _WRITE_BYTES]
-        exchange.sent_byte_count = offset + len(chunk)
-        exchange.progress_seconds = time.monotonic()
-        yield chunk
 
 
 def _parse_retry_after(headers: Mapping[str, str]) -> float:
