@@ -40,6 +40,8 @@ def read_content(directory, content, column=None):
         "device_id,rating\n007,1\nZähler 2,2\nTotal,3\n",
         "device_id,rating\n007,1\nZähler 2,2\nSum,3\n",
         "site,device_id\na,007\nb,Zähler 2\nTotal,2\n",
+        "site,device_id\na,007\nb,Zähler 2\nGrand total:,2\n",
+        "device_id,rating\n007,1\nZähler 2,2\nGrand total,3\n",
         "site,device_id,kwh\na,007,1\nTotal,Zähler 2,1\nGrand total:,,2\n",
         "device_id,site\n007,a\ndevice_id,site\nZähler 2,b\n",
         "id,type,register\n007,meter,total\nZähler 2,meter,total\n",
@@ -47,6 +49,21 @@ def read_content(directory, content, column=None):
 )
 def test_saved_variants_give_the_same_identifiers(tmp_path, content):
     assert read_content(tmp_path, content.encode()) == ["007", "Zähler 2"]
+
+
+def test_value_that_is_also_a_column_name_is_no_header(tmp_path):
+    content = b"device_id,type,interface\nalpha,meter,serial\nbeta,device,radio\n"
+    assert read_content(tmp_path, content) == ["alpha", "beta"]
+
+
+@pytest.mark.parametrize(
+    ("content", "value"), [("site,id\na,17\nb,18\nTotal,2", "2"), ("id\n17\n18\nSum", "Sum")]
+)
+def test_skipped_total_that_could_name_a_device_is_reported(directory, tmp_path, content, value):
+    (path := tmp_path / "in.csv").write_text(content)
+    result = run_fedpace("enroll", directory, path, tmp_path / "out.csv")
+    assert f"line 4: skipped as a total; if {value!r} is a device_id" in result.stderr
+    assert "tokens of 2 devices" in result.stdout
 
 
 def test_column_option_selects_another_column(tmp_path):
@@ -59,6 +76,10 @@ def test_column_option_selects_another_column(tmp_path):
         (b"meter-1\nmeter-2\n", "no header row has a column named device_id .*; set --column"),
         (b"device_id\n", "no rows"),
         (b"site,id\na,17\nb,18\nb Total,1\n", "line 4: '1' could be a total or a device_id"),
+        (b"site,id\na,17\nb,18\nBuilding A total,2\n", "line 4: '2' could be a total or a"),
+        (b"site,id\na,17\nTotal,1\nb,18\n", "line 3: '1' could be a total or a device_id"),
+        (b"Device,E450\nsite,asset tag\nElm,17\n", "both line 2 and an earlier"),
+        (b"Device,Landis\nsite,meter\nElm,17\n", "both line 2 and an earlier"),
         (b"Device,E450\n\nsite,serial\nElm,17\n", "both line 3 and an earlier .* set --column"),
         (b"device_id,site\na,1\n,2\n", "line 3: device_id must have 1 to 128 bytes, got 0"),
         (b"device_id\n" + b"x" * 129, "line 2: .* got 129"),

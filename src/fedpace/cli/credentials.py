@@ -73,7 +73,7 @@ def enroll_devices(
     if output.exists():
         raise InputError(f"{output} already exists; name a new file")
     validate_output_path(output)
-    device_ids = read_device_ids(devices, column)
+    device_ids = read_device_ids(devices, column, _print_warning)
     write_tokens(output, _load_issuer(directory, refresh), device_ids)
     typer.echo(f"Wrote the tokens of {len(device_ids):,} devices to {output}")
 
@@ -92,7 +92,10 @@ def revoke_credentials(
     from fedpace.deployment.sources import load_and_probe_connection
 
     connection = load_and_probe_connection(directory)
-    names = [*(names or []), *([] if devices is None else read_device_ids(devices, column))]
+    names = [
+        *(names or []),
+        *([] if devices is None else read_device_ids(devices, column, _print_warning)),
+    ]
     if not names:
         raise InputError("name the credentials to revoke, or pass --file")
     described = f"{role} {names[0]!r}" if len(names) == 1 else f"{len(names):,} {role}s"
@@ -102,10 +105,9 @@ def revoke_credentials(
     if role is Role.DEVICE and (
         unknown_ids := asyncio.run(find_unknown_devices(connection, names[:_CHECKED_DEVICE_COUNT]))
     ):
-        typer.echo(
-            f"warning: no update was ever acknowledged from {', '.join(map(repr, unknown_ids))}; "
-            "check the spelling and the letter case, or the intended device's token is still valid",
-            err=True,
+        _print_warning(
+            f"no update was ever acknowledged from {', '.join(map(repr, unknown_ids))}; "
+            "check the spelling and the letter case, or the intended device's token is still valid"
         )
 
 
@@ -176,3 +178,7 @@ def _load_issuer(directory: Path, refresh: bool) -> "TokenIssuer":
 
         asyncio.run(synchronize_token_state(connection))
     return connection.issuer
+
+
+def _print_warning(message: str) -> None:
+    typer.echo(f"warning: {message}", err=True)

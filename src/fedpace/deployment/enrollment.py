@@ -3,7 +3,7 @@
 import csv
 import json
 import re
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 
 import msgspec
@@ -11,7 +11,7 @@ import msgspec
 from fedpace.deployment.credentials import TokenIssuer, validate_name
 from fedpace.deployment.private_files import open_private_file
 from fedpace.errors import InputError
-from fedpace.files.csv_files import TOTAL_NAMES, normalize_column_name, open_csv
+from fedpace.files.csv_files import TOTAL_NAMES, CsvTable, normalize_column_name, open_csv
 from fedpace.files.text_files import open_text, report_read_failure
 from fedpace.protocol.tokens import Role
 
@@ -26,6 +26,8 @@ ID_COLUMNS = (
     "meter",
     "id",
 )
+# These names also occur as values, in columns such as `type` and `interface`.
+_VALUE_WORDS = ("serial", "device", "meter")
 # What a spreadsheet saves after it has read a long serial number as a number and lost digits.
 _ROUNDED_NUMBER_PATTERN = re.compile(r"[0-9]([.,][0-9]+)?E\+[0-9]{2,}", re.IGNORECASE)
 # A spreadsheet evaluates a cell that starts with one of these; the apostrophe is the escape.
@@ -33,6 +35,7 @@ _ESCAPED_PREFIXES = ("=", "+", "-", "@", "'")
 _SUMMARY_LABEL_PATTERN = re.compile(
     r"((.+ )?(sub-?)?totals?( .+)?|(sum|count|number)( of .+)?):?", re.IGNORECASE
 )
+_TOTAL_LABEL_PATTERN = re.compile(rf"(grand )?({'|'.join(TOTAL_NAMES)}):?", re.IGNORECASE)
 _COUNT_PATTERN = re.compile(r"[0-9][0-9,. ]*|")
 _CELL_SEPARATOR_PATTERN = re.compile(r'[,;\t|"]')
 
@@ -41,10 +44,21 @@ class _TokenLine(msgspec.Struct):
     device_id: str
 
 
-def read_device_ids(path: Path, column: str | None = None) -> list[str]:
-    """Return the distinct identifiers in file order, as text. It reverses `write_tokens`."""
+def read_device_ids(
+    path: Path,
+    column: str | None = None,
+    report_skipped_row: Callable[[str], None] = lambda message: None,
+) -> list[str]:
+    """Return the distinct identifiers in file order, as text. It reverses `write_tokens`.
+
+    `report_skipped_row` gets a message for a total that could also name a device.
+    """
     device_ids: dict[str, None] = {}
-    rows = _read_json_lines(path) if _is_json_lines(path) else _read_csv_rows(path, column)
+    rows = (
+        _read_json_lines(path)
+        if _is_json_lines(path)
+        else _read_csv_rows(path, column, report_skipped_row)
+    )
     for line_number, device_id in rows:
         try:
             validate_name(device_id)
@@ -75,48 +89,72 @@ def _read_json_lines(path: Path) -> Iterator[tuple[int, str]]:
                 raise InputError(f"{path}, line {line_number}: {error}") from error
 
 
-def _read_csv_rows(path: Path, column: str | None) -> list[tuple[int, str]]:
+def _read_csv_rows(
+    path: Path, column: str | None, report_skipped_row: Callable[[str], None]
+) -> list[tuple[int, str]]:
     """Return each device's line number and identifier, without summary rows and headers."""
     key_names = ID_COLUMNS if column is None else (normalize_column_name(column),)
     rows: list[tuple[int, str]] = []
     possible_counts: list[tuple[int, str]] = []
-    ends_with_total = False
+    final_total = None
     with open_csv(path, key_names, "--column") as table:
         for line_number, cells in table.rows:
             value = cells[table.key_index]
             has_token = any(cell.startswith(f"{Role.DEVICE}.") for cell in cells)
-            if not has_token and _is_possible_header(cells, value, key_names):
-                if list(map(normalize_column_name, cells)) == table.columns:
-                    continue  # Files were concatenated.
+            if list(map(normalize_column_name, cells)) == table.columns:
+                continue  # Files were concatenated.
+            if not has_token and _is_possible_header(table, cells, key_names):
                 raise InputError(
                     f"{path}: both line {line_number} and an earlier line with the column "
                     f"{table.columns[table.key_index]} could be the header; set --column to the "
                     "column's name, or delete the lines above the header"
                 )
-            label = next(filter(None, cells))
+            label, item = next(filter(None, cells)), (line_number, value)
+            is_total = _TOTAL_LABEL_PATTERN.fullmatch(label) is not None and not has_token
             if _COUNT_PATTERN.fullmatch(value) and _SUMMARY_LABEL_PATTERN.fullmatch(label):
-                if re.sub(r"\D", "", value) not in ("", str(len(rows) or "")):
-                    possible_counts.append((line_number, value))
+                if value:
+                    possible_counts.append(item)
+                    is_row_count = re.sub(r"\D", "", value) == str(len(rows))
+                    final_total = item if is_total and is_row_count else None
                 continue
             is_escaped = value.startswith("'") and value[1:].startswith(_ESCAPED_PREFIXES)
             rows.append((line_number, value[1:] if is_escaped else value))
-            ends_with_total = value.casefold() in TOTAL_NAMES and not has_token
-    _check_possible_counts(path, possible_counts, {value for _, value in rows})
-    return rows[:-1] if ends_with_total else rows
+            final_total = item if is_total and value == label else None
+    rows = [row for row in rows if row != final_total]
+    _check_possible_counts(path, [row for row in possible_counts if row != final_total], rows)
+    if final_total is not None and all(value != final_total[1] for _, value in rows):
+        report_skipped_row(
+            f"{path}, line {final_total[0]}: skipped as a total; if {final_total[1]!r} is a "
+            "device_id, name it separately"
+        )
+    return rows
 
 
-def _is_possible_header(cells: Sequence[str], value: str, key_names: Sequence[str]) -> bool:
+def _is_possible_header(table: CsvTable, cells: Sequence[str], key_names: Sequence[str]) -> bool:
     """A preamble such as `Device,E450` passes for the header, and the real one then for a row."""
-    if any(map(str.isdigit, value)):
+    if _has_digit([cells[table.key_index]]):
         return False
+    has_number = _has_digit(table.columns)
+    is_label_with_number = has_number and table.key_index == 0 and len(table.columns) == 2
+    if is_label_with_number and len(key_names) > 1 and not _has_digit(cells):
+        return True  # The real header may name its identifiers in any way.
+    if not has_number and table.columns[table.key_index] not in _VALUE_WORDS:
+        key_names = [name for name in key_names if name not in _VALUE_WORDS]
+        if normalize_column_name(cells[table.key_index]) in _VALUE_WORDS:
+            return len(key_names) > 1
     names = (name for cell in cells for name in _CELL_SEPARATOR_PATTERN.split(cell))
     return any(normalize_column_name(name) in key_names for name in names)
 
 
+def _has_digit(cells: Sequence[str]) -> bool:
+    return any(map(str.isdigit, "".join(cells)))
+
+
 def _check_possible_counts(
-    path: Path, possible_counts: Sequence[tuple[int, str]], device_ids: set[str]
+    path: Path, possible_counts: Sequence[tuple[int, str]], rows: Sequence[tuple[int, str]]
 ) -> None:
     """Refuse a number beside a label such as `Total` if reading it as a device would matter."""
+    device_ids = {value for _, value in rows}
     for line_number, value in possible_counts:
         if value not in device_ids:
             raise InputError(
