@@ -183,6 +183,19 @@ def test_command_from_another_host_stops_an_old_copy(cluster, tmp_path):
     assert "admin/ records version=2" in read_stop_message(cluster)
 
 
+def test_command_from_another_host_finds_a_lost_revocation_after_later_records(cluster, tmp_path):
+    remote_directory = shutil.copytree(cluster.directory / "admin", tmp_path / "remote")
+    run_fedpace("revoke", remote_directory, "stolen", "--yes")
+    cluster.stop_nodes()
+    start_node(cluster)
+    run_fedpace("status", remote_directory)  # A restart alone is no evidence.
+    start_copy_without_admin_state(cluster, tmp_path)
+    for _ in range(5):
+        RawDevice(cluster.connection).publish_update(create_payload())
+    assert "old copy" in run_fedpace("status", remote_directory, expected_status=1).stderr
+    assert "later records" in read_stop_message(cluster)
+
+
 def test_faulty_devices_cannot_keep_a_healthy_node_down(cluster):
     for device_id, version in [("a", 2), ("a", 3), ("b", 2), ("c", 10**12), ("d", "x")]:
         assert report_version(cluster, version, device_id).status == 200

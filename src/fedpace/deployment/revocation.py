@@ -1,5 +1,6 @@
 """Revokes tokens and rotates the fleet key through the ledger, and mirrors both in `admin/`."""
 
+import asyncio
 import shlex
 from collections.abc import Callable, Sequence
 from pathlib import Path
@@ -8,6 +9,7 @@ from fedpace.deployment.connection import Connection
 from fedpace.deployment.credentials import DEFAULT_NAME, merge_token_states, validate_name
 from fedpace.deployment.links import list_linked_directories, load_linked_connection
 from fedpace.deployment.sources import create_admin_client
+from fedpace.deployment.version_check import check_node_position
 from fedpace.errors import FedpaceError, InputError, UnavailableError
 from fedpace.ledger.records import CredentialsRecord
 from fedpace.protocol.tokens import Role, format_readmission_subject, format_subject
@@ -99,6 +101,8 @@ async def _synchronize_installation(
             )
     if issuer and state != issuer.state:
         issuer.save_state(state)
+    if state != logged and len(connection.urls) == 1:
+        await asyncio.to_thread(check_node_position, connection)
     return state
 
 

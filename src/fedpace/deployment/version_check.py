@@ -1,8 +1,9 @@
-"""Compares an embedded node's version with the highest one that `admin/` has recorded."""
+"""Compares an embedded node's version and position with those that `admin/` has recorded."""
 
 import http.client
 import urllib.request
 from contextlib import suppress
+from typing import TypeVar
 
 import msgspec
 
@@ -10,6 +11,8 @@ from fedpace.deployment.connection import Connection
 from fedpace.errors import FedpaceError, InputError
 from fedpace.protocol.messages import HIGHEST_VERSION_HEADER, CheckIn
 from fedpace.server.old_copy import admin_state
+
+_Result = TypeVar("_Result")
 
 _TIMEOUT_SECONDS = 2.0
 
@@ -30,16 +33,45 @@ def check_node_version(connection: Connection) -> None:
             "that file belongs to another installation, delete it"
         )
     admin_state.raise_highest_version(connection.admin_directory, version)
+    check_node_position(connection)
+
+
+def check_node_position(connection: Connection) -> None:
+    """Like `check_node_version`, for a loss of records such as updates and revocations."""
+    recorded = admin_state.read_position(connection.admin_directory)
+    body = msgspec.json.encode(admin_state.PositionRequest(recorded))
+    position = _request_json(connection, "admin/position", admin_state.Position, {}, body)
+    if position is None:
+        return
+    if recorded is not None and (lost_count := position.count_lost_records(recorded)):
+        path = connection.admin_directory / admin_state.POSITION_NAME
+        raise FedpaceError(
+            f"the node runs from an old copy: it lacks {lost_count} records that {path} has seen. "
+            "It stops, and its log names the recovery command. To accept that loss, delete that "
+            "file and run `fedpace node confirm-current`"
+        )
+    admin_state.save_position(connection.admin_directory, position)
 
 
 def _read_version(connection: Connection, highest_version: int) -> int | None:
-    path = f"/v1/models/{connection.model_name}/check-in/{admin_state.CHECK_DEVICE_ID}"
+    headers = {HIGHEST_VERSION_HEADER: str(highest_version)}
+    endpoint = f"check-in/{admin_state.CHECK_DEVICE_ID}"
+    check_in = _request_json(connection, endpoint, CheckIn, headers)
+    return None if check_in is None else check_in.version
+
+
+def _request_json(
+    connection: Connection,
+    endpoint: str,
+    response_type: type[_Result],
+    headers: dict[str, str],
+    body: bytes | None = None,
+) -> _Result | None:
+    """Return None after any failure, such as the 404 of an earlier release."""
+    url = f"{connection.urls[0]}/v1/models/{connection.model_name}/{endpoint}"
     with suppress(OSError, InputError, ValueError, http.client.HTTPException, msgspec.DecodeError):
-        headers = {
-            "authorization": f"Bearer {connection.admin_token}",
-            HIGHEST_VERSION_HEADER: str(highest_version),
-        }
-        request = urllib.request.Request(connection.urls[0] + path, headers=headers)
+        headers = headers | {"authorization": f"Bearer {connection.admin_token}"}
+        request = urllib.request.Request(url, body, headers)
         with connection.create_url_opener().open(request, timeout=_TIMEOUT_SECONDS) as response:
-            return msgspec.json.decode(response.read(), type=CheckIn).version
+            return msgspec.json.decode(response.read(), type=response_type)
     return None

@@ -1,4 +1,4 @@
-"""The administration endpoint for a rollback."""
+"""The administration endpoints for a rollback, and for the detection of an old copy."""
 
 from fedpace.ledger.machine import is_restorable
 from fedpace.ledger.records import RollbackRecord, StoredWeights
@@ -9,6 +9,7 @@ from fedpace.protocol.admin_messages import (
 from fedpace.protocol.reasons import Reason, RefusedError
 from fedpace.server.api.admin import authorize_administrator
 from fedpace.server.http.routing import Route, get_model_prefix
+from fedpace.server.old_copy.admin_state import PositionRequest
 from fedpace.server.services import Services
 from fedpace.transport.http.messages import Request, Response, build_json_response
 
@@ -19,7 +20,17 @@ class OperationsApi:
 
     def get_routes(self) -> list[Route]:
         prefix = get_model_prefix(self._replica.state.model_name) + "/admin"
-        return [Route("rollback", f"{prefix}/rollback", {"POST": self._roll_back})]
+        return [
+            Route("rollback", f"{prefix}/rollback", {"POST": self._roll_back}),
+            Route("position", f"{prefix}/position", {"POST": self._check_position}),
+        ]
+
+    async def _check_position(self, request: Request) -> Response:
+        await authorize_administrator(self._services, request)
+        if (guard := self._services.old_copy_guard) is None:
+            raise RefusedError(Reason.NOT_FOUND, "only an embedded node can be an old copy")
+        recorded = (await request.read_json(PositionRequest)).recorded
+        return build_json_response(guard.check_position(recorded))
 
     async def _roll_back(self, request: Request) -> Response:
         await authorize_administrator(self._services, request)

@@ -21,12 +21,29 @@ POSITION_NAME = "ledger_position.json"
 CHECK_DEVICE_ID = "fedpace-version-check"
 
 
-class _Position(msgspec.Struct):
-    """An import keeps `installation_id`, but continues from its export's sequence number."""
+class Position(msgspec.Struct, frozen=True):
+    """How far one run of an embedded node has come."""
 
     installation_id: str
+    # An import keeps `installation_id`, but continues from its export's sequence number.
     import_time_seconds: float
+    run_id: str  # Random, since two starts from the same data have the same `incarnation`.
+    incarnation: int
     sequence: int
+
+    def count_lost_records(self, earlier: "Position") -> int:
+        """Return how many records of `earlier` this run's ledger lacks."""
+        if (earlier.installation_id, earlier.import_time_seconds) != (
+            self.installation_id,
+            self.import_time_seconds,
+        ):
+            return 0
+        sequence = self.sequence if earlier.run_id == self.run_id else self.incarnation - 1
+        return max(0, earlier.sequence - sequence)
+
+
+class PositionRequest(msgspec.Struct):
+    recorded: Position | None
 
 
 def find_admin_directory(directory: NodeDirectory) -> Path | None:
@@ -51,28 +68,23 @@ def raise_highest_version(admin_directory: Path, version: int) -> None:
             replace_file(admin_directory / HIGHEST_VERSION_NAME, f"{version}\n".encode())
 
 
-def read_highest_sequence(admin_directory: Path, metadata: Metadata) -> int:
-    """Return the last sequence number that was recorded for this ledger, or 0."""
-    with suppress(OSError, ValueError, msgspec.DecodeError):
-        position = msgspec.json.decode(
-            (admin_directory / POSITION_NAME).read_bytes(), type=_Position
-        )
-        if position == _build_position(metadata, position.sequence):
-            return position.sequence
-    return 0
-
-
-def raise_highest_sequence(admin_directory: Path, metadata: Metadata) -> None:
-    if (sequence := metadata.sequence) > read_highest_sequence(admin_directory, metadata):
-        with suppress(OSError):
-            content = msgspec.json.encode(_build_position(metadata, sequence))
-            replace_file(admin_directory / POSITION_NAME, content)
-
-
-def _build_position(metadata: Metadata, sequence: int) -> _Position:
+def build_position(metadata: Metadata, run_id: str, incarnation: int) -> Position:
     events = list(metadata.timeline.events) if metadata.timeline else []
     import_times = [event.time_seconds for event in events if event.kind is EventKind.IMPORT]
-    return _Position(metadata.installation_id, import_times[-1] if import_times else 0.0, sequence)
+    import_time = import_times[-1] if import_times else 0.0
+    return Position(metadata.installation_id, import_time, run_id, incarnation, metadata.sequence)
+
+
+def read_position(admin_directory: Path) -> Position | None:
+    with suppress(OSError, ValueError, msgspec.DecodeError):
+        return msgspec.json.decode((admin_directory / POSITION_NAME).read_bytes(), type=Position)
+    return None
+
+
+def save_position(admin_directory: Path, position: Position) -> None:
+    if position != read_position(admin_directory):
+        with suppress(OSError):
+            replace_file(admin_directory / POSITION_NAME, msgspec.json.encode(position))
 
 
 def describe_later_state(admin_directory: Path, metadata: Metadata) -> str | None:

@@ -5,6 +5,7 @@ no guard, because it catches up from its peers.
 """
 
 import asyncio
+import secrets
 import shlex
 import time
 from contextlib import suppress
@@ -49,7 +50,13 @@ class OldCopyGuard:
             cause := admin_state.describe_later_state(self._admin_directory, metadata)
         ):
             raise self._create_error(cause, "delete that file")
-        self._check_sequence()
+        self._run_id = secrets.token_hex(8)
+        if self._admin_directory:
+            self.check_position(admin_state.read_position(self._admin_directory))
+        if self._suspicion.stop_cause:
+            with suppress(OSError):  # It is stored, because each refused start appends a record.
+                _save_state(directory, self._state)
+            raise self._create_stop_error()
         self._offers = OfferFilter(metadata.version)
         now = time.time()
         self._suspicion.add_downtime(metadata, now - metadata.time_seconds, now)
@@ -95,6 +102,14 @@ class OldCopyGuard:
                 self._stop_requested.set()
         self._offers.add_device(device_id)
 
+    def check_position(self, recorded: admin_state.Position | None) -> admin_state.Position:
+        """Take the position that a copy of `admin/` has recorded, and return the current one."""
+        position = self._build_position()
+        if recorded is not None and (lost_count := position.count_lost_records(recorded)):
+            self._suspicion.stop_cause = f"admin/ has seen {lost_count} later records"
+            self._stop_requested.set()
+        return position
+
     def find_problems(self) -> list[Problem]:
         description = self._suspicion.describe_claims()
         if description and time.time() < self._suspicion.end_time_seconds:
@@ -124,22 +139,11 @@ class OldCopyGuard:
         if self._admin_directory is not None:
             version = self._replica.state.version
             admin_state.raise_highest_version(self._admin_directory, version)
-            admin_state.raise_highest_sequence(self._admin_directory, self._replica.state.metadata)
+            admin_state.save_position(self._admin_directory, self._build_position())
 
-    def _check_sequence(self) -> None:
-        """Raise if `admin/` has seen a record that the ledger lacked before this start's record."""
-        if self._admin_directory is None:
-            return
-        metadata = self._replica.state.metadata
-        sequence = admin_state.read_highest_sequence(self._admin_directory, metadata)
-        if (lost_count := sequence - self._replica.incarnation + 1) > 0:
-            # It is stored, because each refused start appends a record.
-            self._suspicion.stop_cause = (
-                f"{self._admin_directory} has seen {lost_count} later records"
-            )
-            with suppress(OSError):
-                _save_state(self._directory, self._state)
-            raise self._create_stop_error()
+    def _build_position(self) -> admin_state.Position:
+        metadata, incarnation = self._replica.state.metadata, self._replica.incarnation
+        return admin_state.build_position(metadata, self._run_id, incarnation)
 
     def _read_identity(self) -> tuple[int, int] | None:
         with suppress(OSError):
