@@ -8,6 +8,7 @@ import importlib
 import importlib.metadata
 import os
 import pkgutil
+import signal
 import sys
 from typing import Annotated
 
@@ -44,6 +45,8 @@ def main() -> None:
         create_app()(prog_name="fedpace")
     except (FedpaceError, OSError) as error:
         sys.exit(f"error: {error}")
+    except KeyboardInterrupt:  # Typer handles it only once the commands are imported.
+        sys.exit(128 + signal.SIGINT)
 
 
 def _print_version(is_requested: bool) -> None:

@@ -5,9 +5,10 @@ import multiprocessing
 import os
 import signal
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import contextmanager, suppress
+from multiprocessing import resource_tracker
 from multiprocessing.connection import Connection
 from pathlib import Path
 from typing import Any, Literal
@@ -101,7 +102,7 @@ def start_process(
     process = context.Process(
         target=_run_with_parent, args=(name, function, child_connection, *arguments), daemon=True
     )
-    with child_connection:
+    with child_connection, defer_interrupts():
         process.start()
 
     def wait_for_exit() -> int | None:
@@ -110,6 +111,26 @@ def start_process(
         return status
 
     return ChildProcess(name, connection, process.pid, wait_for_exit)
+
+
+@contextmanager
+def defer_interrupts() -> Iterator[None]:
+    """Block SIGINT in this thread, and until `ignore_interrupts` in the processes that it starts.
+
+    Otherwise Ctrl-C makes each one that is still importing modules print a traceback.
+    """
+    resource_tracker.ensure_running()  # Its start unblocks the signal.
+    previous_signals = signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGINT])
+    try:
+        yield
+    finally:
+        signal.pthread_sigmask(signal.SIG_SETMASK, previous_signals)
+
+
+def ignore_interrupts() -> None:
+    """For a child process, since Ctrl-C reaches its parent too."""
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGINT])
 
 
 def lead_process_group(connection: Connection) -> None:
@@ -137,7 +158,7 @@ def serve_calls(connection: Connection, function: Callable[..., object]) -> None
 
 def run_child(name: str, function: Callable[..., None], *arguments: object) -> None:
     """Run `function` until it returns or its parent closes the connection."""
-    signal.signal(signal.SIGINT, signal.SIG_IGN)  # Ctrl-C reaches the parent too.
+    ignore_interrupts()
     with suppress(OSError):
         Path("/proc/self/comm").write_text(name)  # For `ps` and `top`.
     with suppress(EOFError, ConnectionError):

@@ -1,7 +1,6 @@
 """Tunes the baselines on a scenario's seed, then runs every policy on seeds that follow it."""
 
 import multiprocessing
-import signal
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import BrokenExecutor, Executor, ProcessPoolExecutor, as_completed
 from contextlib import contextmanager
@@ -14,7 +13,12 @@ import msgspec
 from fedpace.errors import InputError
 from fedpace.ledger.settings import Settings
 from fedpace.policy.registry import create_policy
-from fedpace.runtime.child_process import ChildExitedError, exit_with_parent
+from fedpace.runtime.child_process import (
+    ChildExitedError,
+    defer_interrupts,
+    exit_with_parent,
+    ignore_interrupts,
+)
 from fedpace.simulation.comparison.families import FAMILIES
 from fedpace.simulation.comparison.metrics import Horizon, RunScore, get_horizons, score_run
 from fedpace.simulation.comparison.tuning import TunedBaseline, tune_family
@@ -93,7 +97,8 @@ def compare_policies(
     with _start_executor(process_count) as executor:
         tuned: list[TunedBaseline] = []
         report_progress("Tuning", 0, len(family_names))
-        futures = [executor.submit(tune, name) for name in family_names]
+        with defer_interrupts():
+            futures = [executor.submit(tune, name) for name in family_names]
         for count, future in enumerate(as_completed(futures), 1):
             tuned += future.result()
             report_progress("Tuning", count, len(family_names))
@@ -103,7 +108,9 @@ def compare_policies(
         distinct = [item for index, item in enumerate(configured) if item not in configured[:index]]
         runs = [msgspec.structs.replace(item, seed=seed) for item in distinct for seed in seeds]
         results = []
-        for result in executor.map(partial(run_simulation, evaluate_training=False), runs):
+        with defer_interrupts():
+            outputs = executor.map(partial(run_simulation, evaluate_training=False), runs)
+        for result in outputs:
             results.append(result)
             report_progress("Comparing", len(results), len(runs))
     entries = []
@@ -186,7 +193,7 @@ def _start_executor(process_count: int) -> Iterator[Executor]:
 
 
 def _initialize_worker() -> None:
-    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    ignore_interrupts()
     exit_with_parent()
 
 
