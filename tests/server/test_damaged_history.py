@@ -8,6 +8,11 @@ import pytest
 
 from fedpace.deployment.launcher import LocalCluster
 from fedpace.history.export import open_export
+from fedpace.history.salvage import salvage_state
+from fedpace.history.sealing import Root
+from fedpace.ledger.records import SealRecord, decode_value, encode_value
+from fedpace.log.sqlite_log import SqliteLog
+from fedpace.server.directory import NodeDirectory
 from tests.server.test_history import UPDATE_COUNT, assert_receipts_are_kept, start_with_history
 from tests.support.installations import run_fedpace
 from tests.support.traffic import call_admin, open_device, run_json, upload_and_resolve
@@ -129,3 +134,39 @@ def test_offline_export_ignores_seals_whose_files_did_not_arrive(start_cluster, 
     with LocalCluster(tmp_path / "new") as cluster:
         assert_receipts_are_kept(cluster.connection, receipts)
         assert run_json("verify", cluster.directory)["update_count"] == len(receipts)
+
+
+def test_import_of_a_read_only_export_creates_private_writable_files(export, tmp_path):
+    for path in (export / "files").iterdir():
+        path.chmod(0o444)
+    (export / "files").chmod(0o555)
+    run_fedpace("import", export, tmp_path / "new", *OPTIONS)
+    (export / "files").chmod(0o700)
+    directory = tmp_path / "new/node1/data/files"
+    assert directory.stat().st_mode & 0o777 == 0o700
+    assert {path.stat().st_mode & 0o777 for path in directory.iterdir()} == {0o600}
+
+
+@pytest.mark.parametrize("field", ["snapshot", "snapshot_metadata"])
+def test_offline_export_survives_damage_to_the_snapshot_of_the_manifest(original, tmp_path, field):
+    node = NodeDirectory(shutil.copytree(original[0], tmp_path / "node1"))
+
+    async def read_seal():
+        log = SqliteLog(node.sqlite_path, is_read_only=True)
+        manifest = await log.read_manifest()
+        await log.close()
+        return decode_value(manifest.data, Root).seal
+
+    seal = asyncio.run(read_seal())
+    corrupt_extent(node.files_directory, getattr(seal, field))
+    run_fedpace("export", "--offline", node.root, tmp_path / "export", expected_status=1)
+    run_fedpace("import", tmp_path / "export", tmp_path / "new", *OPTIONS, "--allow-missing")
+    with LocalCluster(tmp_path / "new") as cluster:
+        assert_receipts_are_kept(cluster.connection, original[1])
+
+
+def test_later_seal_in_the_log_replaces_a_damaged_first_snapshot(export):
+    source, (first, second, *_) = open_export(export), read_state(export).seals
+    corrupt_extent(export / "files", first.snapshot)
+    records = [(second.sequence + 1, encode_value(SealRecord("node1", 1, second)))]
+    assert asyncio.run(salvage_state(source, first, records)).get_last_seal() == second

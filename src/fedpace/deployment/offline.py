@@ -12,7 +12,8 @@ from fedpace.extents.archive import Archive
 from fedpace.extents.names import parse_file_name
 from fedpace.history.export import FILES_DIRECTORY_NAME, open_files
 from fedpace.history.export_contents import read_in_groups
-from fedpace.history.reader import History, HistorySource, capture_history, read_sealed_state
+from fedpace.history.reader import EncodedRecords, History, HistorySource, capture_history
+from fedpace.history.salvage import salvage_state
 from fedpace.history.sealing import Root
 from fedpace.ledger.machine import apply_record
 from fedpace.ledger.records import Extent, SealRecord, decode_record, decode_value
@@ -66,24 +67,33 @@ async def _read_log_history(log: LedgerLog, file_directories: Sequence[Path]) ->
     disks = [open_files(history, directory) for directory in file_directories]
     archives = [Archive(root.archive_url)] if root.archive_url else []
     source = HistorySource(history, partial(_read_extents, disks, archives))
-    state = await read_sealed_state(source.read_extent, root.seal)
-    sequence, head, records = state.sequence, await log.read_head(), []
-    async with aclosing(log.follow_records(sequence)) as batches:
-        while sequence < head:
-            for data in await anext(batches):
-                sequence, record = sequence + 1, decode_record(data)
-                # A seal is committed before every voter has its files. The log has its records.
-                if (
-                    isinstance(record, SealRecord)
-                    and record.seal != root.seal
-                    and (await read_in_groups(source, record.get_extents()))
-                ):
-                    continue
-                if apply_record(state, sequence, record):
-                    records.append((sequence, data))
+    logged, records = await _read_log_records(log, root.seal.sequence), []
+    state = await salvage_state(source, root.seal, logged)
+    start_seal = state.get_last_seal()
+    for sequence, data in logged[start_seal.sequence - root.seal.sequence :]:
+        record = decode_record(data)
+        # A seal is committed before every voter has its files. The log has its records.
+        if (
+            isinstance(record, SealRecord)
+            and record.seal != start_seal
+            and (await read_in_groups(source, record.get_extents()))
+        ):
+            continue
+        if apply_record(state, sequence, record):
+            records.append((sequence, data))
     records = [item for item in records if item[0] > state.seals[-1].sequence]
     archives += [Archive(url) for url in state.archive_urls if url != root.archive_url]
     return source._replace(history=capture_history(state, records))
+
+
+async def _read_log_records(log: LedgerLog, start_sequence: int) -> EncodedRecords:
+    """Return every record after `start_sequence`, the invalid ones too."""
+    records: list[bytes] = []
+    record_count = await log.read_head() - start_sequence
+    async with aclosing(log.follow_records(start_sequence)) as batches:
+        while len(records) < record_count:
+            records += await anext(batches)
+    return list(enumerate(records, start_sequence + 1))
 
 
 async def _read_extents(

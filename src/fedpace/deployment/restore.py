@@ -1,7 +1,6 @@
 """Creates a new installation from an export: to move to a cluster, or after a disaster."""
 
 import asyncio
-import shutil
 import time
 from collections.abc import Sequence
 from pathlib import Path
@@ -34,6 +33,7 @@ from fedpace.ledger.records import (
 )
 from fedpace.ledger.state import LedgerState, Metadata
 from fedpace.policy.registry import check_policy_is_allowed
+from fedpace.runtime.private_copy import copy_private_tree
 from fedpace.server.bootstrap import open_offline_store, write_bootstrap
 from fedpace.server.old_copy.next_version import MAX_VERSION, compute_unreachable_version
 from fedpace.server.publication.upgrader import build_upgrade_record
@@ -135,7 +135,7 @@ def import_installation(
             )
         )
         first_directory = created.seed_directories[0]
-        shutil.copytree(export_directory / FILES_DIRECTORY_NAME, first_directory.files_directory)
+        copy_private_tree(export_directory / FILES_DIRECTORY_NAME, first_directory.files_directory)
 
         async def write_state() -> None:
             async with open_offline_store(first_directory, created.members[0]) as store:

@@ -1,11 +1,56 @@
 """Finds what is still usable in a history that has lost extents."""
 
+from collections.abc import Sequence
 from contextlib import suppress
 
 from fedpace.errors import CorruptionError
 from fedpace.history.device_names import read_device_ids
-from fedpace.history.reader import HistorySource, read_sealed_state, replay_record
-from fedpace.ledger.records import Seal, StoredWeights
+from fedpace.history.reader import (
+    EncodedRecords,
+    History,
+    HistorySource,
+    decode_records,
+    read_sealed_records,
+    read_sealed_state,
+    replay_record,
+)
+from fedpace.ledger.records import Seal, SealEntry, SealRecord, StoredWeights
+from fedpace.ledger.snapshot import decode_snapshot_metadata
+from fedpace.ledger.state import LedgerState
+
+
+async def salvage_state(
+    source: HistorySource, seal: Seal, later_records: EncodedRecords
+) -> LedgerState:
+    """Return the state at `seal`, or else at a seal in `later_records`.
+
+    If the snapshot of `seal` is damaged, the state is recomputed from an earlier one.
+    """
+    try:
+        return await read_sealed_state(source.read_extent, seal)
+    except CorruptionError:
+        with suppress(CorruptionError):
+            seals = [*await _list_earlier_seals(source, seal), seal]
+            history = History(seals, [], seal.version, None, 0)
+            return await source._replace(history=history).read_final_state()
+        for _, record in decode_records(later_records):
+            if isinstance(record, SealRecord) and record.seal.sequence > seal.sequence:
+                with suppress(CorruptionError):
+                    return await read_sealed_state(source.read_extent, record.seal)
+        raise
+
+
+async def _list_earlier_seals(source: HistorySource, seal: Seal) -> Sequence[SealEntry]:
+    """Without the snapshot's metadata, only the record of the previous seal leads further."""
+    with suppress(CorruptionError):
+        return list(
+            decode_snapshot_metadata(await source.read_extent(seal.snapshot_metadata)).seals
+        )
+    return [
+        record.seal
+        for _, record in await read_sealed_records(source.read_extent, seal)
+        if isinstance(record, SealRecord) and record.seal.sequence == seal.previous_sequence
+    ][-1:]
 
 
 async def find_replayable_seal(source: HistorySource) -> Seal | None:

@@ -1,7 +1,6 @@
 """Runs a copy of a stopped member's data as a cluster of one, which no other process can join."""
 
 import contextlib
-import shutil
 from collections.abc import AsyncIterator
 from functools import partial
 
@@ -19,6 +18,7 @@ from fedpace.log.etcd.process import (
 )
 from fedpace.log.etcd.threads import run_to_completion
 from fedpace.log.etcd.verification import verify_records
+from fedpace.runtime.private_copy import copy_private_tree
 from fedpace.runtime.retries import retry_until_available
 from fedpace.transport.tls import TlsFiles
 
@@ -65,9 +65,7 @@ def _copy_data(source: MemberDirectory, target: MemberDirectory) -> None:
     state = wal.read_wal_state(source.wal_directory)
     if state is None:
         raise InputError(f"{source.wal_directory} holds no etcd log")
-    shutil.copytree(
-        source.data_directory, target.data_directory, ignore=shutil.ignore_patterns("*.tmp")
-    )
+    copy_private_tree(source.data_directory, target.data_directory, ignored_suffix=".tmp")
     # `--force-new-cluster` discards the entries after the commit index that this member knew,
     # although the leader may have acknowledged them.
     wal.write_commit_index(target.wal_directory, state.position[1])
