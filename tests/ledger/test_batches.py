@@ -88,9 +88,12 @@ def test_batch_gives_the_same_bits_as_separate_records(seed, monkeypatch):
 
 
 def test_batch_holds_every_field_of_its_headers():
-    assert UpdateHeader.__struct_fields__ == ("device_id", *segments.HEADER_DTYPE.names)
+    names = "device_id", *segments.HEADER_DTYPE.names, "role_norms"
+    assert UpdateHeader.__struct_fields__ == names
     drawn = draw_segments(np.random.default_rng(0), 9, has_duplicates=True)
-    [record] = segments.build_segment_records("first", 1, 0.0, drawn, 2)
+    headers = max((items for _, items in drawn), key=len)
+    headers[0] = msgspec.structs.replace(headers[0], role_norms=(0.25, 3.0))
+    [record] = segments.build_segment_records("first", 1, 0.0, drawn, 3)
     listed = segments.list_segments(record, 77)
     assert list(listed.values()) == drawn
     assert set(map(segments.get_record_sequence, listed)) == {77}

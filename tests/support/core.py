@@ -16,6 +16,7 @@ from fedpace.ledger.updates import Outcome
 from fedpace.model.encoding import (
     compute_digest,
     compute_payload_norm,
+    compute_role_norms,
     decode_vector,
     encode_vector,
 )
@@ -109,9 +110,10 @@ class MemoryCoordinator:
             vector = np.broadcast_to(np.float32(values), self.schema.size)
             payload = encode_vector(self.schema, vector)
             digest, norm = compute_digest(payload), compute_payload_norm(vector)
-            headers.append(
-                records.UpdateHeader(device_id, base_version, digest, 1, None, norm, 0, len(data))
-            )
+            fields = device_id, base_version, digest, 1, None, norm, 0, len(data)
+            has_role_norms = self.state.metadata.format_version >= 3
+            role_norms = compute_role_norms(self.schema, vector) if has_role_norms else None
+            headers.append(records.UpdateHeader(*fields, role_norms=role_norms))
             data += payload
         incarnation = self.state.metadata.incarnations[node]
         now = self.get_time()

@@ -9,6 +9,7 @@ from dataclasses import replace
 
 from fedpace.aggregation.checkpoint import Checkpoint, SavedPolicy
 from fedpace.aggregation.selection import Selection
+from fedpace.aggregation.statistics import exclude_statistics
 from fedpace.policy.interface import Policy, PolicyState, ResumablePolicy, StepContext
 
 
@@ -38,6 +39,7 @@ def load_policy_state(
     """`saved` is from the result of `select_start`."""
     if saved is None:
         return policy.initialize_state(context)
+    state = exclude_statistics(saved.state)
     if saved.is_rolled_back and isinstance(policy, ResumablePolicy):
-        return policy.resume_state(saved.state, context)
-    return saved.state
+        return policy.resume_state(state, context)
+    return state

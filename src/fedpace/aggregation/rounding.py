@@ -19,8 +19,8 @@ def compute_rounding_tolerance(
 ) -> float:
     """Return a share of the norm that a whole job's update typically has in the parameters.
 
-    A header's norm also covers running statistics, which can be thousands of times larger. The
-    parameters' part of it is estimated from `weighted_sum`, which covers all tensors too.
+    Before format 3, `batch.norm` also covers running statistics, which can be thousands of times
+    larger. The parameters' part of it is estimated from `weighted_sum`, which has the same tensors.
     """
     parameter_share = compute_payload_norm(parameter_sum) / (
         compute_payload_norm(weighted_sum) or 1

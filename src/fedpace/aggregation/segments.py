@@ -7,7 +7,7 @@ import msgspec
 import numpy as np
 
 from fedpace.aggregation.step import StepPlan
-from fedpace.aggregation.sums import IntegerArray, sum_updates
+from fedpace.aggregation.sums import BufferScaling, IntegerArray, sum_updates
 from fedpace.ledger.records import Extent
 from fedpace.model.encoding import ByteBuffer, Encoding, decode_vector, get_payload_length
 from fedpace.model.schema import ModelSchema, Vector
@@ -25,22 +25,22 @@ class SegmentTask(msgspec.Struct, frozen=True, array_like=True):
     encodings: list[int]
     update_shifts: list[int]
     integers: list[list[int]]
+    statistic_shifts: list[int] = []  # Empty without a `BufferScaling`.
 
 
 def build_segment_tasks(plan: StepPlan) -> list[SegmentTask]:
     sequences = plan.rows["segment"]
     offsets, encodings = plan.rows["offset"].tolist(), plan.rows["encoding"].tolist()
     shifts, integers = plan.fixed_point.update_shifts.tolist(), plan.fixed_point.integers.T.tolist()
+    buffers = plan.fixed_point.buffers
+    statistic_shifts = buffers.statistic_shifts.tolist() if buffers else []
     boundaries = [0, *(np.flatnonzero(np.diff(sequences)) + 1).tolist(), len(sequences)]
     tasks = []
     for start, stop in pairwise(boundaries):
         sequence, rows = int(sequences[start]), slice(start, stop)
+        columns = offsets[rows], encodings[rows], shifts[rows], integers[rows]
         extent = plan.selection.segments[sequence]
-        tasks.append(
-            SegmentTask(
-                sequence, extent, offsets[rows], encodings[rows], shifts[rows], integers[rows]
-            )
-        )
+        tasks.append(SegmentTask(sequence, extent, *columns, statistic_shifts[rows]))
     return tasks
 
 
@@ -69,7 +69,11 @@ def sum_segments(
 
     shifts = np.array([shift for task in tasks for shift in task.update_shifts], np.int64)
     integers = np.array([column for task in tasks for column in task.integers], np.int64).T
-    return sum_updates(generate_updates(), shifts, integers, schema.size), unreadable_sequences
+    buffers = None
+    if statistic_shifts := [shift for task in tasks for shift in task.statistic_shifts]:
+        buffers = BufferScaling.from_schema(schema, np.array(statistic_shifts, np.int64))
+    totals = sum_updates(generate_updates(), shifts, integers, schema.size, buffers)
+    return totals, unreadable_sequences
 
 
 def _decode_updates(

@@ -21,7 +21,18 @@ from fedpace.aggregation.checkpoint import Checkpoint, SavedPolicy
 from fedpace.aggregation.continuation import load_policy_state, mark_rollback, select_start
 from fedpace.aggregation.rounding import compute_rounding_tolerance, is_rounding_exact
 from fedpace.aggregation.selection import Selection
-from fedpace.aggregation.sums import FixedPointWeights, IntegerArray, quantize_weights
+from fedpace.aggregation.statistics import (
+    CLIP_RATIO,
+    StatisticsPlan,
+    advance_statistics,
+    plan_statistics,
+)
+from fedpace.aggregation.sums import (
+    FixedPointWeights,
+    IntegerArray,
+    quantize_by_role,
+    quantize_weights,
+)
 from fedpace.errors import FedpaceError
 from fedpace.ledger.records import (
     Extent,
@@ -32,7 +43,7 @@ from fedpace.ledger.records import (
 )
 from fedpace.ledger.rows import Rows
 from fedpace.ledger.settings import MAX_UPDATES_PER_VERSION
-from fedpace.ledger.updates import RESOLUTION_DTYPE, Outcome
+from fedpace.ledger.updates import RESOLUTION_DTYPE, Outcome, get_role_norms
 from fedpace.model.arithmetic import Float64Array
 from fedpace.model.schema import ModelSchema, Vector
 from fedpace.policy.interface import (
@@ -44,9 +55,6 @@ from fedpace.policy.interface import (
     UpdateBatch,
 )
 from fedpace.policy.registry import create_policy
-
-# Of the version's median norm. Healthy devices stay below it.
-_STATISTIC_CLIP_RATIO = 10.0
 
 
 class StepFailedError(FedpaceError):
@@ -64,6 +72,7 @@ class StepPlan:
     batch: UpdateBatch
     weights: Float64Array
     fixed_point: FixedPointWeights
+    statistics: StatisticsPlan | None = None  # None before format 3, or without statistics.
 
 
 @dataclass(frozen=True)
@@ -139,11 +148,12 @@ def plan_step(selection: Selection, parent: Checkpoint) -> StepPlan:
         has_hook=bool(settings.evaluation.hook),
         statistics=parent.training[schema.get_mask("statistic", "variance")],
     )
+    parameter_norms, statistic_norms = get_role_norms(rows)
     batch = UpdateBatch(
         device_index=rows["device_index"].astype(np.int64),
         staleness=context.version - rows["base_version"],
         sample_count=rows["sample_count"].astype(np.int64),
-        norm=rows["norm"].copy(),
+        norm=parameter_norms.copy(),
         training_loss=rows["training_loss"].copy(),
         delay_seconds=rows["delay_seconds"].copy(),
         gap_seconds=rows["gap_seconds"].copy(),
@@ -153,25 +163,42 @@ def plan_step(selection: Selection, parent: Checkpoint) -> StepPlan:
         state = load_policy_state(parent.policy, policy, context)
         weights = np.asarray(policy.compute_weights(state, context, batch), np.float64)
         _check_array("weights", weights.astype(np.float32), (max(1, len(weights)), len(rows)))
-        all_weights = weights
+        all_weights, statistics = weights, None
         if _has_statistics(schema):
             if isinstance(policy, ClippingPolicy):
                 clipping = policy.compute_clipping(state, context, batch)
             else:
                 clipping = _compute_clipping(batch.norm)
-            # A statistic's update points from its base version to the device's value. Dividing by
-            # 1 + staleness keeps the many stale updates in flight from overshooting together.
-            all_weights = np.vstack([weights, clipping / (len(rows) * (1 + batch.staleness))])
-    fixed_point = quantize_weights(all_weights, batch.norm)
-    return StepPlan(selection, parent, policy, state, context, rows, batch, weights, fixed_point)
+            if selection.format_version >= 3:
+                saved = parent.policy
+                entries = saved.state if saved and not saved.is_rolled_back else {}
+                statistics = plan_statistics(entries, context, batch, clipping, statistic_norms)
+            else:
+                # Dividing by 1 + staleness keeps the updates in flight from overshooting together.
+                all_weights = np.vstack([weights, clipping / (len(rows) * (1 + batch.staleness))])
+    if selection.format_version >= 3:
+        statistic_weights = statistics.weights if statistics else None
+        fixed_point = quantize_by_role(
+            schema, weights, parameter_norms, statistic_weights, statistic_norms
+        )
+    else:
+        fixed_point = quantize_weights(all_weights, parameter_norms)
+    return StepPlan(
+        selection, parent, policy, state, context, rows, batch, weights, fixed_point, statistics
+    )
 
 
 def finish_step(plan: StepPlan, totals: IntegerArray) -> Publication:
     schema, sums = plan.selection.schema, plan.fixed_point.scale_totals(totals)
     training = plan.parent.training.copy()
     with _report_policy_failure():
-        if _has_statistics(schema):
-            is_statistic = schema.get_mask("statistic", "variance")
+        is_statistic, statistics_state = schema.get_mask("statistic", "variance"), PolicyState()
+        if plan.statistics:
+            is_variance = schema.get_mask("variance")[is_statistic]
+            training[is_statistic], statistics_state = advance_statistics(
+                plan.statistics, plan.context, sums[-1, is_statistic], is_variance
+            )
+        elif _has_statistics(schema):
             training[is_statistic] += sums[-1, is_statistic]
             training[schema.get_mask("variance") & (training < 0)] = 0
         parameter_sums = np.ascontiguousarray(
@@ -184,12 +211,15 @@ def finish_step(plan: StepPlan, totals: IntegerArray) -> Publication:
         if result.inference_parameters is not None:
             if _has_statistics(schema):
                 # Statistics must match the parameters, so they are averaged at the same rate.
-                previous = plan.parent.inference
-                inference = previous + np.float32(result.inference_share) * (training - previous)
+                previous, share = plan.parent.inference, result.inference_share
+                if plan.statistics and not (parameter_sums.any() or result.pace.is_model_held):
+                    share = max(share, plan.statistics.period_share)  # The parameters are frozen.
+                inference = previous + np.float32(share) * (training - previous)
                 if result.inference_statistics is not None:
                     inference[is_statistic] = result.inference_statistics
             inference = _insert_parameters(schema, inference, result.inference_parameters)
         state = {name: np.asarray(array) for name, array in result.state.items()}
+        state |= statistics_state
         encode_value(list(state))  # The checkpoint must be able to store the keys.
         for name, array in state.items():
             if plan.selection.format_version >= 3 and not isinstance(name, str):
@@ -202,7 +232,9 @@ def finish_step(plan: StepPlan, totals: IntegerArray) -> Publication:
         # The norm of the updates says nothing about the model's sensitivity to a frozen value.
         is_frozen = (sums[0] == 0) & (training == plan.parent.training)
         if is_rounding_exact(schema, training, is_frozen):
-            tolerance = compute_rounding_tolerance(plan.batch, sums[0], parameter_sums[0])
+            # From format 3 on, `batch.norm` covers only the parameters.
+            covered_sum = parameter_sums[0] if plan.selection.format_version >= 3 else sums[0]
+            tolerance = compute_rounding_tolerance(plan.batch, covered_sum, parameter_sums[0])
     return Publication(plan.selection, checkpoint, pace, plan.weights[0], tolerance)
 
 
@@ -233,7 +265,7 @@ def _has_statistics(schema: ModelSchema) -> bool:
 
 def _compute_clipping(norms: Float64Array) -> Float64Array:
     """Statistics bypass the policy's clipping, so one faulty device could otherwise set them."""
-    limit = _STATISTIC_CLIP_RATIO * np.median(norms[norms > 0]) if norms.any() else 1.0
+    limit = CLIP_RATIO * np.median(norms[norms > 0]) if norms.any() else 1.0
     return np.asarray(limit / np.maximum(norms, limit))
 
 

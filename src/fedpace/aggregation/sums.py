@@ -3,16 +3,20 @@
 Update i is scaled by 2^shift[i] so that its norm is at most 2^VALUE_BITS, and rounded. Weights
 become integers of at most WEIGHT_BITS bits. A block of BLOCK_SIZE products then stays within 2^53,
 where float64 is exact, so BLAS computes all sums of a block in one product. Blocks add in int64.
+
+From format 3 on, the parameters and the running statistics of an update each have their own shift,
+since their units differ, and the constant tensors count as zero.
 """
 
 from collections.abc import Iterable, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from fedpace.model.arithmetic import Float64Array, sum_rows
-from fedpace.model.schema import Vector
+from fedpace.model.schema import ModelSchema, Vector
 
 IntegerArray = NDArray[np.int64]
 
@@ -25,6 +29,25 @@ _MAX_FLOAT32_EXPONENT = 127
 # Values per call: a tile of float64 fits the L2 cache.
 _TILE_SIZE = 1 << 16
 _MAX_BLOCK_BYTES = 128 << 20
+# An integer weight below this has a rounding error above 1%.
+_MIN_INTEGER, _MAX_ADDED_ROW_COUNT = 50, 3
+
+
+class BufferScaling(NamedTuple):
+    """Replaces `update_shifts` in the columns that are not parameters."""
+
+    statistic_shifts: IntegerArray  # One per update.
+    is_statistic: NDArray[np.bool_]  # One per column.
+    is_constant: NDArray[np.bool_]
+
+    @classmethod
+    def from_schema(cls, schema: ModelSchema, statistic_shifts: IntegerArray) -> "BufferScaling":
+        masks = schema.get_mask("statistic", "variance"), schema.get_mask("constant")
+        return cls(statistic_shifts, *masks)
+
+    def select_columns(self, columns: slice) -> "BufferScaling":
+        masks = self.is_statistic[columns], self.is_constant[columns]
+        return BufferScaling(self.statistic_shifts, *masks)
 
 
 @dataclass(frozen=True)
@@ -34,12 +57,17 @@ class FixedPointWeights:
     update_shifts: IntegerArray
     integers: IntegerArray
     sum_shifts: IntegerArray
+    buffers: BufferScaling | None = None
+    added_row_count: int = 0  # This many rows after the first are further parts of its sum.
 
     def scale_totals(self, totals: IntegerArray) -> Vector:
         """Return the real-valued sums, given the total of every `sum_updates` result."""
         scales = np.ldexp(1.0, -self.sum_shifts)[:, None]
         with np.errstate(over="ignore"):
-            return np.multiply(totals, scales, out=np.empty(totals.shape, np.float32))
+            sums: Vector = np.multiply(totals, scales, out=np.empty(totals.shape, np.float32))
+            for index in range(self.added_row_count):
+                sums[index + 1] += sums[index]
+        return sums[self.added_row_count :]
 
 
 def quantize_weights(weights: Float64Array, norms: Float64Array) -> FixedPointWeights:
@@ -57,8 +85,46 @@ def quantize_weights(weights: Float64Array, norms: Float64Array) -> FixedPointWe
     return FixedPointWeights(update_shifts, integers, sum_shifts)
 
 
+def quantize_by_role(
+    schema: ModelSchema,
+    weights: Float64Array,
+    parameter_norms: Float64Array,
+    statistic_weights: Float64Array | None,
+    statistic_norms: Float64Array,
+) -> FixedPointWeights:
+    """The sums of `weights` hold in the parameters' columns, and the last sum in the statistics'.
+
+    Updates that far larger ones would round to zero in the first row get further rows.
+    """
+    result = quantize_weights(weights, parameter_norms)
+    for index in range(_MAX_ADDED_ROW_COUNT):
+        row = weights[index]
+        is_small = (np.abs(result.integers[index]) < _MIN_INTEGER) & (row * parameter_norms != 0)
+        if not is_small.any():
+            break
+        weights = np.vstack(
+            [weights[:index], row * ~is_small, row * is_small, weights[index + 1 :]]
+        )
+        result = replace(quantize_weights(weights, parameter_norms), added_row_count=index + 1)
+    if len(schema.parameter_shapes) == len(schema.tensors):
+        return result
+    if statistic_weights is None:
+        return replace(result, buffers=BufferScaling.from_schema(schema, result.update_shifts))
+    last = quantize_weights(statistic_weights[None], statistic_norms)
+    return replace(
+        result,
+        integers=np.vstack([result.integers, last.integers]),
+        sum_shifts=np.append(result.sum_shifts, last.sum_shifts),
+        buffers=BufferScaling.from_schema(schema, last.update_shifts),
+    )
+
+
 def sum_updates(
-    updates: Iterable[Vector], update_shifts: IntegerArray, integers: IntegerArray, size: int
+    updates: Iterable[Vector],
+    update_shifts: IntegerArray,
+    integers: IntegerArray,
+    size: int,
+    buffers: BufferScaling | None = None,
 ) -> IntegerArray:
     """Return the exact totals of any subset of a version's updates, each of `size` values.
 
@@ -66,7 +132,10 @@ def sum_updates(
     columns of `integers` are those of FixedPointWeights for the subset.
     """
     totals = np.zeros((len(integers), size), np.int64)
-    scales = np.ldexp(np.float32(1), update_shifts.astype(np.int32))
+    scales = _compute_scales(update_shifts)
+    if buffers is not None:
+        updates = _scale_by_role(updates, scales, buffers)
+        scales = np.ones_like(scales)
     start = 0
     for block in _generate_scaled_blocks(updates, scales, size):
         block_weights = integers[:, start : start + len(block)].astype(np.float64)
@@ -80,6 +149,23 @@ def sum_updates(
     if start != len(scales):
         raise ValueError(f"expected {len(scales)} updates, got {start}")
     return totals
+
+
+def _compute_scales(shifts: IntegerArray) -> Vector:
+    return np.ldexp(np.float32(1), shifts.astype(np.int32))
+
+
+def _scale_by_role(
+    updates: Iterable[Vector], scales: Vector, buffers: BufferScaling
+) -> Iterator[Vector]:
+    statistic_scales = _compute_scales(buffers.statistic_shifts)
+    statistics, constants = map(np.flatnonzero, (buffers.is_statistic, buffers.is_constant))
+    rows = (row for matrix in updates for row in np.atleast_2d(matrix))
+    for row, scale, statistic_scale in zip(rows, scales, statistic_scales, strict=True):
+        with np.errstate(over="ignore"):  # Only in the columns that are replaced.
+            scaled = row * scale
+        scaled[statistics], scaled[constants] = row[statistics] * statistic_scale, 0
+        yield scaled
 
 
 def _generate_scaled_blocks(

@@ -19,7 +19,7 @@ from fedpace.ledger.segments import (
     list_segments,
 )
 from fedpace.ledger.state import LedgerState
-from fedpace.ledger.updates import UPDATE_DTYPE, Outcome
+from fedpace.ledger.updates import NO_ROLE_NORMS, UPDATE_DTYPE, Outcome
 from fedpace.model.encoding import Encoding
 
 _NO_DEVICE = (0, 0, -1, -1, math.nan, math.nan, 0, 0)
@@ -44,6 +44,11 @@ def add_updates(state: LedgerState, record: SegmentRecord | BatchRecord) -> None
             _add_segment(state, segment_id, *segment)
 
 
+def _get_max_norm(state: LedgerState) -> float:
+    """A node that lags the ledger may have checked an update against an earlier setting."""
+    return state.settings.max_update_norm if state.format_version >= 3 else math.inf
+
+
 def _add_segment(
     state: LedgerState, segment_id: int, extent: Extent, headers: list[UpdateHeader]
 ) -> None:
@@ -57,6 +62,8 @@ def _add_segment(
             row or _NO_DEVICE
         )
         if state.check_base_version(last_version, base_version) is not None:
+            continue
+        if header.norm > _get_max_norm(state):
             continue
         if metadata.format_version >= 2:
             usage[:] = add_job(
@@ -72,7 +79,7 @@ def _add_segment(
             index, base_version, header.digest, _PENDING, -1, 0.0, last_version, last_update,
             header.sample_count, header.norm, loss, now, now - base_time,
             base_time - last_base_time, segment_id, header.offset, header.encoding,
-            header.work_fraction,
+            header.work_fraction, *(header.role_norms or NO_ROLE_NORMS),
         ))
         # fmt: on
         metadata.segments[segment_id] = extent
@@ -89,10 +96,14 @@ def _add_columns(state: LedgerState, record: BatchRecord) -> None:
     segment_ids = [get_segment_id(metadata.sequence, index) for index in range(len(record.extents))]
     segment_column = np.repeat(segment_ids, record.header_counts)
     is_admitted = state.compute_admissions(devices["base_version"], headers["base_version"])
+    is_admitted &= ~(headers["norm"] > _get_max_norm(state))
+    norms = np.full((len(headers), 2), NO_ROLE_NORMS)
+    if record.role_norms:
+        norms[:] = [pair or NO_ROLE_NORMS for pair in record.role_norms]
     if not is_admitted.all():
-        headers, keys, indexes, devices, segment_column = (
+        headers, keys, indexes, devices, segment_column, norms = (
             array.compress(is_admitted, axis=0)
-            for array in (headers, keys, indexes, devices, segment_column)
+            for array in (headers, keys, indexes, devices, segment_column, norms)
         )
     now, versions = metadata.time_seconds, metadata.versions
     base_times = np.array(
@@ -103,6 +114,7 @@ def _add_columns(state: LedgerState, record: BatchRecord) -> None:
     for name in _COPIED_COLUMNS:
         rows[name] = headers[name]
     rows["outcome"], rows["version"], rows["segment"] = _PENDING, -1, segment_column
+    rows["parameter_norm"], rows["statistic_norm"] = norms.T
     rows["previous_base_version"] = devices["base_version"]
     rows["previous_update"] = devices["last_update"]
     rows["arrival_time_seconds"], rows["delay_seconds"] = now, now - base_times

@@ -1,11 +1,15 @@
 """Format 2, which release 0.2.0 reads and writes. The table in this module never changes.
 
-A field that it does not list was added later. Its default must mean what 0.2.0 did. The device and
-update tables have the same columns in formats 2 and 3.
+A field that it does not list was added later. Its default must mean what 0.2.0 did. The device
+table has the same columns in formats 2 and 3.
 """
+
+import numpy as np
 
 from fedpace.ledger import format_1
 from fedpace.ledger.released_format import ReleasedFormat
+
+UPDATE_DTYPE = np.dtype([*format_1.UPDATE_DTYPE.descr, ("work_fraction", "<f4")])
 
 FIELD_NAMES = format_1.FIELD_NAMES | {
     "StartRecord": "node event_time_seconds",

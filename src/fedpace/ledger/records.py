@@ -78,6 +78,8 @@ class UpdateHeader(
     offset: int = 0
     work_fraction: float = 1.0
     downloaded_bytes: int = 0  # 0: not reported, so the float32 weights count.
+    # Of the parameters and of the running statistics. None before format 3, or without buffers.
+    role_norms: tuple[float, float] | None = None
 
 
 class CompactForm(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
@@ -241,6 +243,7 @@ class BatchRecord(WriterRecord, frozen=True, tag="batch"):
     header_counts: list[int]
     device_ids: list[str]
     headers: bytes
+    role_norms: list[tuple[float, float] | None] = []  # One per header; empty if all are None.
 
     def get_extents(self) -> list[Extent]:
         return self.extents

@@ -15,7 +15,7 @@ _MINIMUM_GROWTH = 1024
 _MINIMUM_MAPPING_BYTES = 32 << 20
 _FORMAT_CODES = {"uint8": "B", "uint32": "I", "int64": "q", "float32": "f", "float64": "d"}
 # The value of a column in rows that were stored without it, where that value is not 0.
-_COLUMN_DEFAULTS = {"work_fraction": 1}
+_COLUMN_DEFAULTS = {"work_fraction": 1, "parameter_norm": -1, "statistic_norm": -1}
 
 
 class RowBuffer:

@@ -14,7 +14,7 @@ from fedpace.ledger.rows import Rows
 
 Segment = tuple[Extent, list[UpdateHeader]]
 
-# The fields of UpdateHeader after `device_id`. A `training_loss` of None is NaN.
+# UpdateHeader without `device_id` and `role_norms`. A `training_loss` of None is NaN.
 HEADER_DTYPE = np.dtype(
     [
         ("base_version", "<i8"),
@@ -56,6 +56,7 @@ def build_segment_records(
         if len(group) == 1 and (format_version < 2 or len(headers) < MINIMUM_COLUMN_LENGTH):
             records.append(SegmentRecord(node, incarnation, time_seconds, extents[0], headers))
             continue
+        role_norms = [header.role_norms for header in headers]
         records.append(
             BatchRecord(
                 node,
@@ -65,6 +66,7 @@ def build_segment_records(
                 header_counts=[len(item[1]) for item in group],
                 device_ids=[header.device_id for header in headers],
                 headers=np.array(list(map(_get_header_fields, headers)), HEADER_DTYPE).tobytes(),
+                role_norms=role_norms if any(role_norms) else [],
             )
         )
     return records
@@ -74,10 +76,13 @@ def list_segments(record: SegmentRecord | BatchRecord, sequence: int) -> dict[in
     """Return the segments of the record with `sequence`, by their identifiers."""
     if isinstance(record, SegmentRecord):
         return {sequence: (record.extent, record.headers)}
+    rows = decode_headers(record).tolist()
+    if record.role_norms:
+        rows = [(*row, norms) for row, norms in zip(rows, record.role_norms, strict=True)]
     headers = [
         UpdateHeader(device_id, version, digest, count, None if math.isnan(loss) else loss, *others)
         for device_id, (version, digest, count, loss, *others) in zip(
-            record.device_ids, decode_headers(record).tolist(), strict=True
+            record.device_ids, rows, strict=True
         )
     ]
     segments, start = {}, 0

@@ -9,7 +9,7 @@ import struct
 import msgspec
 import numpy as np
 
-from fedpace.ledger import format_1
+from fedpace.ledger import format_1, format_2
 from fedpace.ledger.devices import DEVICE_DTYPE, DeviceTable
 from fedpace.ledger.records import decode_value, encode_value
 from fedpace.ledger.rows import RowBuffer, convert_rows
@@ -39,6 +39,8 @@ class SnapshotDecoder:
                 format_1.DEVICE_DTYPE,
                 0,
             )
+        elif header.metadata.format_version == 2:
+            update_dtype = format_2.UPDATE_DTYPE
         rows = np.frombuffer(data, update_dtype, count, offset)
         numbers = np.frombuffer(data, "<i8", number_count, offset + rows.nbytes)
         self._updates = UpdateTable(convert_rows(rows, UPDATE_DTYPE), header.first_update, numbers)
@@ -65,6 +67,8 @@ def encode_snapshot(state: LedgerState, device_count: int | None = None) -> list
     else:
         pending_numbers = updates.get_pending_numbers()
         rows, numbers = updates.copy_rows(pending_numbers), pending_numbers.astype("<i8").tobytes()
+        if format_version == 2:
+            rows = format_1.remove_added_columns(rows, format_2.UPDATE_DTYPE)
     header = encode_value(
         SnapshotHeader(state.metadata, state.get_sealed_update_count(), len(rows)), format_version
     )

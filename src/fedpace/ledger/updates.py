@@ -59,9 +59,21 @@ UPDATE_DTYPE = np.dtype(
         ("offset", "<i8"),
         ("encoding", "u1"),
         ("work_fraction", "<f4"),
+        ("parameter_norm", "<f8"),  # With the next, the header's `role_norms` or NO_ROLE_NORMS.
+        ("statistic_norm", "<f8"),
     ]
 )
 RESOLUTION_DTYPE = np.dtype([("offset", "<u4"), ("outcome", "u1"), ("weight", "<f4")])
+NO_ROLE_NORMS = (-1.0, -1.0)
+
+
+def get_role_norms(rows: Rows) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
+    """Return the norms of the parameters and of the statistics. `norm` bounds an unlogged one."""
+    is_logged = rows["parameter_norm"] >= 0
+    return (
+        np.where(is_logged, rows["parameter_norm"], rows["norm"]),
+        np.where(is_logged, rows["statistic_norm"], rows["norm"]),
+    )
 
 
 class UpdateTable:

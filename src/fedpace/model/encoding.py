@@ -165,6 +165,14 @@ def _quantize_tensors(
     return np.repeat(scales, sizes), integers.clip(-limit, limit, out=integers)
 
 
+def compute_role_norms(schema: ModelSchema, vector: Vector) -> tuple[float, float] | None:
+    """Return the norms of the parameters and of the running statistics; None without buffers."""
+    if len(schema.parameter_shapes) == len(schema.tensors):
+        return None
+    parameters, statistics = schema.role_indexes
+    return compute_payload_norm(vector[parameters]), compute_payload_norm(vector[statistics])
+
+
 def compute_payload_norm(vector: Vector) -> float:
     """Return the L2 norm, to about six digits. It is non-finite exactly when a value is.
 

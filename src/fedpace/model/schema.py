@@ -63,6 +63,12 @@ class ModelSchema(msgspec.Struct, frozen=True, dict=True, forbid_unknown_fields=
         sizes = np.array([tensor.size for tensor in self.tensors])
         return np.cumsum(sizes) - sizes, sizes
 
+    @cached_property
+    def role_indexes(self) -> tuple[NDArray[np.intp], NDArray[np.intp]]:
+        """The indexes of the parameters in the flat vector, and those of the running statistics."""
+        parameters, statistics = self.get_mask("parameter"), self.get_mask("statistic", "variance")
+        return np.flatnonzero(parameters), np.flatnonzero(statistics)
+
     def get_mask(self, *roles: TensorRole) -> NDArray[np.bool_]:
         """Return a mask over the flat vector that selects the tensors with one of `roles`."""
         selected = [tensor.role in roles for tensor in self.tensors]

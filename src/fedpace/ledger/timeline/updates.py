@@ -13,6 +13,7 @@ from fedpace.ledger.timeline.outliers import (
     get_median_norm,
 )
 from fedpace.ledger.timeline.state import LossSum, SpeedTotals, Suspect, Timeline
+from fedpace.ledger.updates import get_role_norms
 from fedpace.model.arithmetic import Float64Array
 from fedpace.protocol.admin_messages import DELAY_BUCKETS
 
@@ -60,7 +61,10 @@ def count_staleness(applied: Rows, version: int) -> dict[int, int]:
 
 def track_suspects(timeline: Timeline, applied: Rows, version: int, applied_count: int) -> int:
     """Return how many of the version's `applied` updates are abnormal."""
-    reference = _extend_reference(timeline.recent_norms, applied["norm"])
+    parameter_norms, statistic_norms = get_role_norms(applied)
+    # Devices that train no parameter may still adapt the running statistics.
+    norms = np.where(parameter_norms > 0, parameter_norms, statistic_norms)
+    reference = _extend_reference(timeline.recent_norms, norms)
     if len(reference) < _MINIMUM_REFERENCE_COUNT:
         return 0
     median, peak = get_median_norm(reference), timeline.peak_norm
@@ -70,7 +74,7 @@ def track_suspects(timeline: Timeline, applied: Rows, version: int, applied_coun
         previous_spread = timeline.norm_spread or spread
         timeline.norm_spread = previous_spread + _SPREAD_GAIN * (spread - previous_spread)
     with np.errstate(over="ignore"):
-        ratios = np.minimum(applied["norm"] / median, _MAX_NORM_RATIO)
+        ratios = np.minimum(norms / median, _MAX_NORM_RATIO)
     large_ratio = max(OUTLIER_NORM_RATIO, _PEAK_NORM_RATIO * peak / median)
     is_dispersed = timeline.norm_spread >= _DISPERSED_SPREAD
     find_updates = find_abnormal_dispersed_updates if is_dispersed else find_abnormal_updates

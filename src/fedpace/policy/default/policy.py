@@ -110,7 +110,9 @@ class DefaultPolicy(PolicyOptions, frozen=True):
     def compute_clipping(
         self, state: PolicyState, context: StepContext, batch: UpdateBatch
     ) -> Float64Array:
-        return _compute_weighting(_State.load(state), context, batch).clipping
+        saved = _State.load(state)
+        discount = weighting.compute_discount(batch, saved.optimizer.rate.age)
+        return _compute_weighting(saved, context, batch).clipping * discount
 
     def apply_step(
         self,

@@ -14,6 +14,7 @@ from fedpace.ledger.records import UpdateHeader
 from fedpace.model.encoding import (
     ByteBuffer,
     compute_payload_norm,
+    compute_role_norms,
     decode_vector,
     get_max_payload_length,
     has_minimum_integer,
@@ -51,6 +52,7 @@ class _Upload:
     request: UploadRequest
     payload: ByteBuffer
     norm: float
+    role_norms: tuple[float, float] | None
     refusal: RefusedError | None = None
     receipt: Receipt | None = None
 
@@ -90,10 +92,10 @@ class SegmentWriter:
         arguments = self._schema, payload, request.encoding, request.has_nan_marker
         # Right after its arrival the payload is in the CPU cache, and its norm costs little.
         if len(payload) <= self._inline_bytes:
-            norm = _compute_norm(*arguments)
+            norms = _compute_norm(*arguments)
         else:
-            norm = await asyncio.wrap_future(self._threads.submit(_compute_norm, *arguments))
-        upload = _Upload(request, payload, norm)
+            norms = await asyncio.wrap_future(self._threads.submit(_compute_norm, *arguments))
+        upload = _Upload(request, payload, *norms)
         await self._batcher.submit(upload)
         if upload.refusal is not None:
             # A new exception, so that no reference cycle keeps the payload in memory.
@@ -109,7 +111,8 @@ class SegmentWriter:
 
     async def _write_segment(self, uploads: list[_Upload]) -> None:
         self._last_upload_count = len(uploads)
-        arguments = uploads, (await self._reader.read_view()).max_update_norm
+        view = await self._reader.read_view()
+        arguments = uploads, view.max_update_norm, view.format_version
         if sum(len(upload.payload) for upload in uploads) <= self._inline_bytes:
             headers = _validate_uploads(*arguments)
         else:
@@ -131,13 +134,17 @@ class SegmentWriter:
 
 def _compute_norm(
     schema: ModelSchema, payload: ByteBuffer, encoding: int, has_nan_marker: bool
-) -> float:
+) -> tuple[float, tuple[float, float] | None]:
+    """Return the header's `norm` and `role_norms`."""
     if has_nan_marker and has_minimum_integer(schema, payload, encoding):
-        return math.nan
-    return compute_payload_norm(decode_vector(schema, payload, encoding))
+        return math.nan, None
+    vector = decode_vector(schema, payload, encoding)
+    return compute_payload_norm(vector), compute_role_norms(schema, vector)
 
 
-def _validate_uploads(uploads: list[_Upload], max_update_norm: float) -> list[UpdateHeader]:
+def _validate_uploads(
+    uploads: list[_Upload], max_update_norm: float, format_version: int
+) -> list[UpdateHeader]:
     """Set `refusal` on each malformed upload, and return the headers of the others."""
     headers, offset = [], 0
     for upload in uploads:
@@ -159,6 +166,7 @@ def _validate_uploads(uploads: list[_Upload], max_update_norm: float) -> list[Up
                 offset,
                 request.work_fraction,
                 request.downloaded_bytes,
+                upload.role_norms if format_version >= 3 else None,
             )
         )
         offset += len(upload.payload)

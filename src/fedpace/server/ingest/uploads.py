@@ -8,7 +8,7 @@ from fedpace.extents.store import ExtentStore
 from fedpace.model.encoding import ByteBuffer
 from fedpace.model.schema import ModelSchema
 from fedpace.protocol.messages import Receipt, UploadProgress, validate_device_id
-from fedpace.protocol.reasons import RefusedError
+from fedpace.protocol.reasons import Reason, RefusedError
 from fedpace.server.authentication import Authenticator
 from fedpace.server.config import Limits
 from fedpace.server.http.routing import convert_to_refusal
@@ -97,9 +97,19 @@ class Ingest:
             raise UnavailableError("the upload was not recorded")
         return receipt
 
-    async def _commit_payload(self, upload: UploadRequest, payload: ByteBuffer) -> Receipt | None:
+    async def _write_upload(self, upload: UploadRequest, payload: ByteBuffer) -> Receipt | None:
         try:
             return await self._segment_writer.write_upload(upload, payload)
+        except RefusedError as error:
+            if error.reason != Reason.NORM_TOO_LARGE:
+                raise
+        # That refusal is final, so it needs the `max_update_norm` from after a read barrier.
+        receipt = await self._ledger.call(calls.RESOLVE_UPLOAD, upload)
+        return receipt or await self._segment_writer.write_upload(upload, payload)
+
+    async def _commit_payload(self, upload: UploadRequest, payload: ByteBuffer) -> Receipt | None:
+        try:
+            return await self._write_upload(upload, payload)
         except RefusedError:
             await self._ledger.call(calls.DISCARD_PARTIAL, upload.compute_spool_key())
             raise

@@ -30,7 +30,7 @@ from fedpace.policy.admission import JobAdmission
 from fedpace.policy.registry import create_policy
 from fedpace.protocol.messages import Feature
 from fedpace.simulation.tasks.interface import TrainingJob
-from fedpace.simulation.virtual.trainer import Trainer
+from fedpace.simulation.virtual.trainer import HEADER_COLUMNS, Trainer
 
 _NODE = "virtual"
 _NO_EXTENT = records.Extent("", 0, 0, 0, ())
@@ -180,7 +180,8 @@ class VirtualCoordinator:
     def _select_trained_updates(self, now_seconds: float) -> Selection:
         selection = select_updates(self.state, now_seconds)
         rows = selection.rows
-        rows["sample_count"], rows["norm"], rows["training_loss"] = self._trainer.finish_jobs().T
+        for name, column in zip(HEADER_COLUMNS, self._trainer.finish_jobs().T, strict=True):
+            rows[name] = column
         is_valid = (rows["norm"] <= selection.settings.max_update_norm) & (rows["sample_count"] > 0)
         if is_valid.all():
             return selection

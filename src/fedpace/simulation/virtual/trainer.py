@@ -8,12 +8,14 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedpace.aggregation.sums import FixedPointWeights, IntegerArray, sum_updates
+from fedpace.ledger.updates import NO_ROLE_NORMS
 from fedpace.model.arithmetic import Float64Array
-from fedpace.model.encoding import compute_payload_norm, round_vector
+from fedpace.model.encoding import compute_payload_norm, compute_role_norms, round_vector
 from fedpace.model.schema import Vector
 from fedpace.simulation.tasks.interface import Task, TrainingJob
 
-HEADER_COLUMN_COUNT = 3
+HEADER_COLUMNS = "sample_count", "norm", "training_loss", "parameter_norm", "statistic_norm"
+HEADER_COLUMN_COUNT = len(HEADER_COLUMNS)
 
 
 class Trainer(Protocol):
@@ -25,7 +27,7 @@ class Trainer(Protocol):
         """Release what is held for a job that was refused, and so will never be added."""
 
     def finish_jobs(self) -> Float64Array:
-        """Return each job's sample count, update norm and training loss, one row per job."""
+        """Return one row of HEADER_COLUMNS per job."""
 
     def sum_updates(
         self,
@@ -47,7 +49,12 @@ def train_jobs(task: Task, jobs: Sequence[TrainingJob]) -> tuple[list[Vector], F
         for job, update in zip(jobs, updates, strict=True)
     ]
     headers = [
-        (update.sample_count, compute_payload_norm(delta), update.training_loss)
+        (
+            update.sample_count,
+            compute_payload_norm(delta),
+            update.training_loss,
+            *(compute_role_norms(task.schema, delta) or NO_ROLE_NORMS),
+        )
         for update, delta in zip(updates, deltas, strict=True)
     ]
     return deltas, np.array(headers, np.float64).reshape(-1, HEADER_COLUMN_COUNT)
@@ -78,4 +85,6 @@ class LocalTrainer:
         upcoming_jobs: Iterable[TrainingJob],
     ) -> IntegerArray:
         deltas = compress(self._deltas, is_applied)
-        return sum_updates(deltas, weights.update_shifts, weights.integers, self._task.schema.size)
+        return sum_updates(
+            deltas, weights.update_shifts, weights.integers, self._task.schema.size, weights.buffers
+        )

@@ -5,7 +5,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from fedpace.aggregation.sums import BLOCK_SIZE, IntegerArray, sum_updates
+from fedpace.aggregation.sums import BLOCK_SIZE, BufferScaling, IntegerArray, sum_updates
 from fedpace.simulation.tasks.interface import Task, TrainingJob
 from fedpace.simulation.virtual.shared_matrix import SharedMatrix
 from fedpace.simulation.virtual.trainer import HEADER_COLUMN_COUNT, train_jobs
@@ -68,10 +68,12 @@ def _sum_columns(
     rows: IntegerArray,
     update_shifts: IntegerArray,
     integers: IntegerArray,
+    buffers: BufferScaling | None,
 ) -> None:
     updates = shared.updates.map_rows(int(rows.max()) + 1)[:, columns]
     blocks = (
         updates[rows[start : start + BLOCK_SIZE]] for start in range(0, len(rows), BLOCK_SIZE)
     )
-    totals = sum_updates(blocks, update_shifts, integers, updates.shape[1])
+    buffers = buffers.select_columns(columns) if buffers else None
+    totals = sum_updates(blocks, update_shifts, integers, updates.shape[1], buffers)
     shared.totals.map_rows(len(totals))[: len(totals), columns] = totals

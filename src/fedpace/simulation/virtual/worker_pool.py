@@ -93,7 +93,8 @@ class WorkerPool:
         """The result is a view that the next call overwrites."""
         totals = self._shared.totals.map_rows(len(weights.integers))[: len(weights.integers)]
         rows = np.array(self._finished_rows)[is_applied]
-        message = pickle.dumps(("sum", (rows, weights.update_shifts, weights.integers)))
+        arguments = rows, weights.update_shifts, weights.integers, weights.buffers
+        message = pickle.dumps(("sum", arguments))
         for worker in self._workers:
             worker.send_message(message)
         for job in upcoming_jobs:
