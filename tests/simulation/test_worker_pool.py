@@ -28,7 +28,7 @@ def test_jobs_trained_ahead_are_summed_or_discarded_in_bounded_memory(
             pool.discard_job(jobs[1])
             pool.add_job(jobs[2])
             headers = pool.finish_jobs()
-            assert headers.tolist() == [[1, version, 0]] * 2
+            assert headers.tolist() == [[1, version, 0, -1, -1]] * 2
             weights = quantize_weights(np.array([[1.0, 2.0]]), headers[:, 1])
             jobs = create_jobs(version + 1)
             totals = pool.sum_updates(np.ones(2, bool), weights, jobs)
