@@ -21,7 +21,7 @@ from fedpace.ledger.records import Member
 from fedpace.ledger.settings import Settings
 from fedpace.log.etcd.supervisor import prepare_bootstrap
 from fedpace.model.schema import ModelSchema, TensorSpec, Vector
-from fedpace.runtime.durability import sync_path
+from fedpace.runtime.durability import create_directory, sync_path
 from fedpace.server.bootstrap import write_initial_state
 from fedpace.server.directory import NodeDirectory
 
@@ -88,7 +88,7 @@ def create_installation(
     source = None if credentials_from is None else load_connection(credentials_from)
     members = layout.plan_members()
     configs = [layout.create_config(member, members) for member in members]
-    directory.mkdir(parents=True, exist_ok=True)
+    create_directory(directory)
     if any(path.name != "lost+found" for path in directory.iterdir()):
         raise InputError(f"{directory} is not empty; initialization never overwrites data")
 

@@ -1,14 +1,13 @@
 """Reads the history from one stopped node, for recovery when no quorum is left."""
 
-import logging
 from collections.abc import AsyncIterator, Sequence
 from contextlib import AsyncExitStack, aclosing, asynccontextmanager
 from functools import partial
 from pathlib import Path
 
 from fedpace.deployment.node_files import find_node_directory, load_node_config
-from fedpace.errors import CorruptionError, InputError, UnavailableError
-from fedpace.extents.archive import Archive
+from fedpace.deployment.surviving_archive import SurvivingArchive
+from fedpace.errors import CorruptionError, InputError
 from fedpace.extents.names import parse_file_name
 from fedpace.history.export import FILES_DIRECTORY_NAME, open_files
 from fedpace.history.export_contents import read_in_groups
@@ -22,8 +21,6 @@ from fedpace.log.ledger_log import LedgerLog
 from fedpace.log.sqlite_log import SqliteLog
 from fedpace.server.directory import NodeDirectory, lock_directory
 from fedpace.transport.tls import TlsFiles
-
-_logger = logging.getLogger(__name__)
 
 
 @asynccontextmanager
@@ -65,7 +62,7 @@ async def _read_log_history(log: LedgerLog, file_directories: Sequence[Path]) ->
     root = decode_value(manifest.data, Root)
     history = History([root.seal], [], root.seal.version, None, 0)
     disks = [open_files(history, directory) for directory in file_directories]
-    archives = [Archive(root.archive_url)] if root.archive_url else []
+    archives = [SurvivingArchive(root.archive_url)] if root.archive_url else []
     source = HistorySource(history, partial(_read_extents, disks, archives))
     logged, records = await _read_log_records(log, root.seal.sequence), []
     state = await salvage_state(source, root.seal, logged)
@@ -82,7 +79,7 @@ async def _read_log_history(log: LedgerLog, file_directories: Sequence[Path]) ->
         if apply_record(state, sequence, record):
             records.append((sequence, data))
     records = [item for item in records if item[0] > state.seals[-1].sequence]
-    archives += [Archive(url) for url in state.archive_urls if url != root.archive_url]
+    archives += [SurvivingArchive(url) for url in state.archive_urls if url != root.archive_url]
     return source._replace(history=capture_history(state, records))
 
 
@@ -97,22 +94,16 @@ async def _read_log_records(log: LedgerLog, start_sequence: int) -> EncodedRecor
 
 
 async def _read_extents(
-    disks: Sequence[HistorySource], archives: list[Archive], extents: Sequence[Extent]
+    disks: Sequence[HistorySource], archives: list[SurvivingArchive], extents: Sequence[Extent]
 ) -> list[bytes | memoryview | None]:
-    """The disaster may have taken an archive too; one that fails is removed from `archives`."""
     contents: list[bytes | memoryview | None] = [None] * len(extents)
     for disk in disks:
         indexes = [index for index, content in enumerate(contents) if content is None]
         copies = await disk.read_extents([extents[index] for index in indexes])
         for index, content in zip(indexes, copies, strict=True):
             contents[index] = content
-    for archive in list(archives):
-        try:
-            for index, extent in enumerate(extents):
-                if contents[index] is None:
-                    contents[index] = await archive.read_extent(extent)
-        except UnavailableError as error:
-            if archive in archives:
-                archives.remove(archive)
-                _logger.warning("warning: continuing without an archive: %s", error)
+    for archive in archives:
+        for index, extent in enumerate(extents):
+            if contents[index] is None:
+                contents[index] = await archive.read_extent(extent)
     return contents

@@ -7,9 +7,10 @@ missing.jsonl   the extents that had no intact copy, if there were any
 """
 
 import asyncio
+import os
 import shutil
-from collections.abc import Callable, Iterable, Sequence
-from contextlib import ExitStack
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from typing import BinaryIO
 
@@ -138,17 +139,22 @@ async def _write_files(
     content = encode_value(
         msgspec.structs.replace(history, missing_extent_count=report.missing_extent_count)
     )
-    with _create_private_file(directory / _HISTORY_FILE_NAME) as history_file:
+    with _create_private_file(path := directory / f".{_HISTORY_FILE_NAME}") as history_file:
         history_file.write(content + compute_digest(content))
-    for path in [*directory.iterdir(), directory]:
-        sync_path(path)
+    sync_path(directory)
+    path.rename(directory / _HISTORY_FILE_NAME)
+    sync_path(directory)
     return report
 
 
-def _create_private_file(path: Path) -> BinaryIO:
+@contextmanager
+def _create_private_file(path: Path) -> Iterator[BinaryIO]:
     """The history names every device, so it gets the same mode as the payloads."""
     path.touch(mode=0o600)
-    return path.open("wb")
+    with path.open("wb") as file:
+        yield file
+        file.flush()
+        os.fsync(file.fileno())
 
 
 class _Copier:

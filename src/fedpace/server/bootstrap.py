@@ -2,7 +2,6 @@
 
 import asyncio
 import secrets
-import shutil
 import time
 from collections.abc import AsyncIterator, Sequence
 from contextlib import asynccontextmanager
@@ -29,6 +28,7 @@ from fedpace.log.ledger_log import LedgerLog, Manifest
 from fedpace.model.encoding import compute_digest
 from fedpace.model.schema import ModelSchema, Vector
 from fedpace.runtime.durability import replace_file, sync_path
+from fedpace.runtime.private_copy import copy_private_tree
 from fedpace.runtime.retries import retry_until_available
 from fedpace.server.directory import NodeDirectory
 from fedpace.server.replica.replica import RETRY_SECONDS
@@ -104,9 +104,7 @@ async def write_bootstrap(
     add_seal(state, await write_seal(contents, policy_state, store))
     for directory in directories:
         if directory != directories[0]:
-            shutil.copytree(
-                directories[0].files_directory, directory.files_directory, dirs_exist_ok=True
-            )
+            copy_private_tree(directories[0].files_directory, directory.files_directory)
         LocalFiles(directory.files_directory).sync_all_files()
         directory.bootstrap_path.write_bytes(encode_value(build_manifest(state)))
         sync_path(directory.bootstrap_path)
