@@ -35,6 +35,7 @@ class Selection:
     trials: tuple[TrialResult, ...]
     is_validated: bool
     is_gated: bool
+    stale_count: int
 
     def get_applied_rows(self) -> Rows:
         return self.rows.compress(self.outcomes == Outcome.APPLIED)
@@ -73,6 +74,7 @@ def select_updates(
         trials=list_trial_results(gate, stop_decision),
         is_validated=gate.is_validated,
         is_gated=gate.is_gated or metadata.settings.validation.mode == "required",
+        stale_count=gate.stale_count,
     )
 
 

@@ -145,6 +145,7 @@ def plan_step(selection: Selection, parent: Checkpoint) -> StepPlan:
         trials=selection.trials,
         is_validated=selection.is_validated,
         is_gated=selection.is_gated,
+        stale_count=selection.stale_count,
         has_hook=bool(settings.evaluation.hook),
         statistics=parent.training[schema.get_mask("statistic", "variance")],
     )

@@ -98,6 +98,7 @@ class StepContext:
     has_hook: bool = False  # An evaluation hook scores new inference weights.
     # The running statistics of the training weights, flat.
     statistics: Vector = field(default_factory=lambda: np.zeros(0, np.float32))
+    stale_count: int = 0  # All uploads that `max_staleness` has refused so far.
 
 
 @dataclass(frozen=True)

@@ -14,6 +14,7 @@ from fedpace.ledger.timeline.state import Event, EventKind, LossSum, Period, Spe
 from fedpace.ledger.updates import Outcome
 from fedpace.ledger.validation.history import list_decisions
 from fedpace.ledger.validation.statistics import limit_loss
+from fedpace.protocol.reasons import Reason
 
 HARMFUL_REASONS = (DecisionReason.WORSE, DecisionReason.GROUP_WORSE)
 
@@ -115,6 +116,14 @@ def _add_refusals(metadata: Metadata, timeline: Timeline, record: RefusalRecord)
     }
     for reason, count in reason_counts.items():
         timeline.refusal_counts[reason] = timeline.refusal_counts.get(reason, 0) + count
+    # Until the bound is reached again, a rollback is the cause of every stale upload.
+    if (
+        metadata.format_version >= 3
+        and Reason.TOO_STALE in reason_counts
+        and metadata.version - metadata.minimum_base_version >= metadata.settings.max_staleness
+    ):
+        timeline.stale_count += reason_counts[Reason.TOO_STALE]
+        timeline.stale_time_seconds = record.time_seconds
     if delay_counts:
         speeds = {key: SpeedTotals(refused_count=count) for key, count in delay_counts.items()}
         _add_period(metadata, timeline, time_seconds=record.time_seconds, speeds=speeds)

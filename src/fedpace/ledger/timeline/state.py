@@ -133,6 +133,9 @@ class Timeline(msgspec.Struct, forbid_unknown_fields=True):
     decision_counts: dict[str, int] = {}  # All of the gate's decisions, by reason.
     refusal_counts: dict[str, int] = {}  # By reason, over all nodes and their restarts.
     refusal_records: dict[str, RefusalRecord] = {}  # The last one of each member.
+    # From format 3 on. Uploads that `max_staleness` refused, and when the latest were logged.
+    stale_count: int = 0
+    stale_time_seconds: float = 0.0
 
 
 def sum_losses(losses: Iterable[LossSum | None]) -> LossSum | None:

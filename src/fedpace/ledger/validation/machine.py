@@ -71,6 +71,8 @@ def _update_step_inputs(metadata: Metadata) -> None:
     gate = metadata.validation
     gate.is_validated = _is_validated(metadata)
     gate.is_gated = metadata.format_version >= 3 and is_gating(metadata)
+    if metadata.timeline is not None:
+        gate.stale_count = metadata.timeline.stale_count
 
 
 def apply_publication(metadata: Metadata, record: PublicationRecord) -> None:

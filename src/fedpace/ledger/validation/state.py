@@ -131,6 +131,7 @@ class Gate(_State):
     has_requests: bool = False
     idle_expiry_count: int = 0
     next_activation_seconds: float = 0.0
+    stale_count: int = 0  # For StepContext; updated with `is_validated`.
 
     def get_open_trial(self) -> Trial | None:
         return self.trials[-1] if self.trials and self.trials[-1].decision is None else None

@@ -1,5 +1,7 @@
 """The timing of `fedpace-3`: the pace and the schedule, measured without outages."""
 
+import msgspec
+
 from fedpace.policy import scheduling
 from fedpace.policy.default import delays, pacing, timing
 from fedpace.policy.default.options import PolicyOptions
@@ -32,6 +34,10 @@ def advance_timing(
         batch,
         admitted_seconds,
     )
+    delay_state, covered_seconds = delays.extend_admitted_delay(
+        delay_state, context, batch, admitted_seconds
+    )
+    options = msgspec.structs.replace(options, admitted_delay_seconds=covered_seconds)
     recent_delays = load_part(state, "pacing", pacing.PacingState).delays
     delay_state, batch = delays.select_usual_delays(
         delay_state, recent_delays, context, batch, admitted_seconds

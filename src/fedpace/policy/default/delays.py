@@ -24,12 +24,20 @@ _IDLE_PERIOD_COUNT = 32
 _RECURRENCE_COUNT, _RECURRENCE_RATIO = 2, 2.0
 # An update is late above both `admitted_delay_seconds` and this multiple of the slow delays.
 _LATE_RATIO, _SLOW_QUANTILE = 2.0, 0.9
+# If this share of the devices is refused within about `admitted_delay_seconds`, the pace covers
+# the first multiple of that option, for the second multiple of it.
+_REFUSED_SHARE, _EXTENSION_RATIO, _EXTENSION_DURATION_RATIO = 0.005, 8.0, 16.0
 
 
 class DelayState(NamedTuple):
     idle_versions: Float64Array  # The version that was current in each recent idle period.
     idle_seconds: Float64Array
     late_seconds: float = 0.0  # For how long late updates have been arriving.
+    stale_count: float = -1.0  # Of the previous step's context; -1 before the first.
+    device_count: float = 0.0
+    # A decaying count of the refused uploads, and of those that only the extension admitted.
+    refused_count: float = 0.0
+    extension_seconds: float = 0.0  # For how much longer the pace covers longer jobs.
 
 
 def initialize_delays() -> DelayState:
@@ -87,6 +95,32 @@ def select_usual_delays(
     # The oldest recent delays are those that this version displaces.
     delays[is_late] = np.resize(recent_delays, late_count)
     return state, replace(batch, delay_seconds=delays)
+
+
+def extend_admitted_delay(
+    state: DelayState, context: StepContext, batch: UpdateBatch, admitted_delay_seconds: float
+) -> tuple[DelayState, float]:
+    """Return the next state, and the delay that the staleness bound must cover.
+
+    An upload beyond the bound is refused, so only the count of refusals shows its delay.
+    """
+    elapsed_seconds, count = max(0.0, context.elapsed_seconds), state.refused_count
+    if elapsed_seconds:
+        count *= admitted_delay_seconds / (admitted_delay_seconds + elapsed_seconds)
+    if state.stale_count >= 0:
+        count += max(0.0, context.stale_count - state.stale_count)
+    if seconds := max(0.0, state.extension_seconds - elapsed_seconds):
+        count += int(np.count_nonzero(batch.delay_seconds > admitted_delay_seconds))
+    device_count = max(state.device_count, int(batch.device_index.max()) + 1)
+    if count >= max(1.0, _REFUSED_SHARE * device_count):
+        seconds = _EXTENSION_DURATION_RATIO * admitted_delay_seconds
+    state = state._replace(
+        stale_count=context.stale_count,
+        device_count=device_count,
+        refused_count=count,
+        extension_seconds=seconds,
+    )
+    return state, admitted_delay_seconds * (_EXTENSION_RATIO if seconds else 1.0)
 
 
 def _is_recurring(state: DelayState, idle_seconds: float) -> bool:

@@ -11,7 +11,7 @@ from fedpace.ledger.validation.machine import is_gating
 from fedpace.ledger.validation.state import TrialSummary
 from fedpace.protocol.admin_messages import Problem
 from fedpace.protocol.quality_status import LossEstimate, QualityStatus
-from fedpace.server.monitoring import gate, losses, suspects
+from fedpace.server.monitoring import gate, losses, refused_groups, suspects
 from fedpace.server.monitoring.hold import find_weights_version
 from fedpace.server.monitoring.movement import MovementProbe
 from fedpace.server.monitoring.progress import (
@@ -81,6 +81,7 @@ class QualityAssessment:
         ):
             yield Problem("training_stalled", quality.explanation)
         yield from gate.find_gate_problems(self._state, self._summaries, now_seconds)
+        yield from refused_groups.find_refused_groups(self._state, now_seconds)
         yield from suspects.find_device_problems(quality)
 
     def _estimate_served_loss(self) -> LossEstimate | None:

@@ -131,6 +131,8 @@ class VirtualCoordinator:
         )
         if self.state.updates.pending_count == pending_count:
             self._trainer.discard_job(job)
+            # A node logs this count through the timeline.
+            self.state.validation.stale_count += base_version < self.state.minimum_base_version
             return False
         self._trainer.add_job(job)
         return True

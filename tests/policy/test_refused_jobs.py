@@ -1,0 +1,67 @@
+"""Uploads beyond the staleness bound slow the pace while they keep coming, and are reported."""
+
+import numpy as np
+
+from fedpace.ledger.records import RefusalRecord
+from fedpace.ledger.settings import Settings
+from fedpace.model.schema import ModelSchema, TensorSpec
+from fedpace.policy.interface import PolicySpec
+from fedpace.server.monitoring.progress import Movement
+from fedpace.server.monitoring.quality import QualityAssessment
+from tests.support.core import MemoryCoordinator
+
+MAX_STALENESS, ADMITTED_SECONDS, JOB_SECONDS = 30, 40, 200
+
+
+class FastFleet(MemoryCoordinator):
+    """One device, whose update and version take two seconds together."""
+
+    def __init__(self):
+        policy = PolicySpec("fedpace-3", {"admitted_delay_seconds": ADMITTED_SECONDS})
+        schema = ModelSchema((TensorSpec("weights", (4,)),))
+        super().__init__(Settings(policy, MAX_STALENESS), schema, np.ones(4, np.float32))
+        self.publish_versions(2 * MAX_STALENESS)
+
+    def publish_versions(self, version_count):
+        for _ in range(version_count):
+            self.upload_updates(("fast", self.state.version, 0.001))
+            self.publish_version()
+
+    def refuse_uploads(self, count):
+        writer = "first", self.state.incarnations["first"]
+        self.apply_record(
+            RefusalRecord(*writer, self.get_time(), 1, {"too_stale": count}, {3: count})
+        )
+        self.publish_versions(2)
+
+    def is_job_covered(self):
+        return MAX_STALENESS * self.state.get_pace().minimum_interval_seconds > JOB_SECONDS
+
+    def list_problem_codes(self):
+        assessment = QualityAssessment(self.state)
+        status = assessment.build_status(Movement.UNKNOWN, {})
+        return [problem.code for problem in assessment.find_problems(status, self.get_time())]
+
+
+def test_pace_covers_jobs_whose_uploads_were_refused():
+    fleet = FastFleet()
+    assert not fleet.is_job_covered()
+    fleet.refuse_uploads(20)
+    assert fleet.is_job_covered()
+    assert "updates_refused" in fleet.list_problem_codes()
+
+
+def test_pace_returns_after_a_single_burst_of_refusals():
+    fleet = FastFleet()
+    fleet.refuse_uploads(20)
+    fleet.publish_versions(10 * ADMITTED_SECONDS)
+    assert not fleet.is_job_covered()
+
+
+def test_refusals_after_a_rollback_are_no_evidence_of_slow_jobs():
+    fleet = FastFleet()
+    assert fleet.apply_record(fleet.prepare_rollback(fleet.state.get_current_entry()))
+    fleet.refuse_uploads(20)
+    fleet.publish_versions(MAX_STALENESS)
+    assert not fleet.is_job_covered()
+    assert "updates_refused" not in fleet.list_problem_codes()
