@@ -18,6 +18,7 @@ from fedpace.errors import CorruptionError, InputError
 from fedpace.ledger import format_1, format_2
 from fedpace.ledger.released_format import NotRepresentableError
 from fedpace.ledger.settings import Settings
+from fedpace.policy.admission import CheckInCount
 from fedpace.policy.interface import Pace
 
 # The latest format. The first byte of each stored value is the format that its reader needs.
@@ -395,6 +396,7 @@ class RefusalRecord(WriterRecord, frozen=True, tag="refusal"):
     first_incarnation: int
     reason_counts: dict[str, int]
     delay_counts: dict[int, int]  # Permanently refused uploads, by index in DELAY_BUCKETS.
+    check_ins: CheckInCount | None = None  # From format 3 on, while admission may limit them.
 
 
 class SealRecord(WriterRecord, frozen=True, tag="seal"):

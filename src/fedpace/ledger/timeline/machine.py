@@ -80,6 +80,7 @@ def observe_record(
             append_event(timeline.events, event)
         case RefusalRecord():
             _add_refusals(metadata, timeline, record)
+            _store_check_ins(metadata, timeline, record)
     gate, counts = metadata.validation, timeline.decision_counts
     for decision in list_decisions(gate, sum(counts.values()), gate.decision_count):
         counts[decision.reason.value] = counts.get(decision.reason.value, 0) + 1
@@ -127,6 +128,12 @@ def _add_refusals(metadata: Metadata, timeline: Timeline, record: RefusalRecord)
     if delay_counts:
         speeds = {key: SpeedTotals(refused_count=count) for key, count in delay_counts.items()}
         _add_period(metadata, timeline, time_seconds=record.time_seconds, speeds=speeds)
+
+
+def _store_check_ins(metadata: Metadata, timeline: Timeline, record: RefusalRecord) -> None:
+    if record.check_ins is not None:
+        counts = timeline.check_in_counts | {record.node: record.check_ins}
+        timeline.check_in_counts = {key: counts[key] for key in counts if key in metadata.members}
 
 
 def _add_decision(metadata: Metadata, timeline: Timeline, decision: records.Decision) -> None:

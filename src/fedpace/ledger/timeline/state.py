@@ -7,6 +7,7 @@ from collections.abc import Iterable
 import msgspec
 
 from fedpace.ledger.records import RefusalRecord
+from fedpace.policy.admission import CheckInCount
 
 
 class _Value(msgspec.Struct, frozen=True, array_like=True, gc=False, forbid_unknown_fields=True):
@@ -136,6 +137,7 @@ class Timeline(msgspec.Struct, forbid_unknown_fields=True):
     # From format 3 on. Uploads that `max_staleness` refused, and when the latest were logged.
     stale_count: int = 0
     stale_time_seconds: float = 0.0
+    check_in_counts: dict[str, CheckInCount] = {}  # The last one of each member.
 
 
 def sum_losses(losses: Iterable[LossSum | None]) -> LossSum | None:

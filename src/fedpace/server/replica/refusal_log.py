@@ -1,4 +1,4 @@
-"""Logs this node's refusal counts, so that their totals survive its restarts."""
+"""Logs this node's counts of refusals and check-ins, for the other nodes and its own restarts."""
 
 import asyncio
 from contextlib import suppress
@@ -7,6 +7,7 @@ from typing import NoReturn
 from fedpace.errors import FedpaceError
 from fedpace.ledger.records import RefusalRecord
 from fedpace.ledger.timeline.machine import count_unlogged_refusals
+from fedpace.policy.admission import CheckInCount
 from fedpace.server.activity import Activity
 from fedpace.server.replica.replica import Replica
 
@@ -18,16 +19,36 @@ class RefusalLog:
     def __init__(self, replica: Replica, activity: Activity) -> None:
         self._replica, self._activity = replica, activity
         self.first_incarnation = replica.incarnation
+        if (saved := self._get_check_in_counts().get(replica.node_name)) is not None:
+            activity.admission.restore_count(saved)
+        self.read_check_in_counts()
 
     async def run(self) -> NoReturn:
         while True:
-            member_count = len(self._replica.state.members)
-            await asyncio.sleep(max(_MINIMUM_INTERVAL_SECONDS, member_count))
+            await asyncio.sleep(self._get_interval_seconds())
+            self.read_check_in_counts()
             await self.commit_counts()
+
+    def read_check_in_counts(self) -> None:
+        """Tell admission how the check-ins are spread over the nodes."""
+        replica, counts = self._replica, self._get_check_in_counts()
+        if counts:
+            state = replica.state
+            self._activity.admission.set_other_counts(
+                state.settings.scheduling.get_job_rate(state.get_current_entry().pace),
+                (count for name, count in counts.items() if name != replica.node_name),
+                now_seconds=replica.clock.get_time(),
+                max_age_seconds=2 * self._get_interval_seconds(),
+                node_count=len(state.members),
+            )
 
     async def commit_counts(self) -> None:
         """The counts are cumulative, so the next call makes up for one that failed."""
         replica, activity = self._replica, self._activity
+        check_ins = activity.admission.get_count(len(replica.state.members))
+        logged = self._get_check_in_counts().get(replica.node_name)
+        if replica.state.format_version < 3 or check_ins == logged:
+            check_ins = None
         record = RefusalRecord(
             replica.node_name,
             replica.incarnation,
@@ -35,8 +56,16 @@ class RefusalLog:
             self.first_incarnation,
             {reason.value: count for reason, count in activity.refusal_counts.items() if count},
             {index: count for index, count in enumerate(activity.delay_refusal_counts) if count},
+            check_ins,
         )
         timeline = replica.state.timeline
-        if timeline is not None and any(count_unlogged_refusals(timeline, record)):
+        if timeline is not None and (check_ins or any(count_unlogged_refusals(timeline, record))):
             with suppress(FedpaceError, OSError):
                 await replica.commit_record(record)
+
+    def _get_check_in_counts(self) -> dict[str, CheckInCount]:
+        timeline = self._replica.state.timeline
+        return timeline.check_in_counts if timeline else {}
+
+    def _get_interval_seconds(self) -> float:
+        return max(_MINIMUM_INTERVAL_SECONDS, len(self._replica.state.members))

@@ -1,0 +1,15 @@
+# Admission depended on the spread over the nodes, and forgot its count
+
+**Found by** a review of the failures that this journal had recorded, and by a developer (a model).
+
+**Symptom.** With one of three nodes down, two thirds of the job rate were admitted; with all devices on one node, a third. A restarted node admitted every check-in until it had counted them again.
+
+**Cause.** Each node multiplied its own count by the number of members, and kept it only in memory.
+
+**Fix** (format 3). While check-ins may be limited, a node adds its count to the record of its refusals, every 10 s. The others read it from the ledger, and a stopped node's count decays while theirs rise. A node starts from its own last count and wait limit.
+
+**Rejected, by reasoning only.** A query among the members needs a new call, and does nothing for an embedded node's restart.
+
+**Cost.** One small record per node every 10 s in a fleet that exceeds the job rate. For the first 20 s of such a period, the estimate may lack some nodes.
+
+**Test.** `tests/server/test_admission_counts.py`.
