@@ -6,8 +6,8 @@
 
 **Cause.** Names are compared without their parenthesis, and the first match won.
 
-**Fix.** Several matches for a value, time, meter or channel column are refused with their names.
+**Fix.** Several matches for a value, time, meter or channel column are refused with their names. So is a single match that names an exported or reactive quantity, if the file has other columns.
 
 **Cost.** Such a file needs `value_column`.
 
-**Test.** `test_value_columns_that_differ_only_in_their_unit_are_refused` in `tests/files/test_ordinary_input.py`.
+**Test.** `test_ambiguous_value_column_is_refused` in `tests/files/test_ordinary_input.py`.

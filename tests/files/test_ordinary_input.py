@@ -32,10 +32,37 @@ def test_two_line_cell_is_accepted_unless_a_row_could_start_in_it(tmp_path):
         read_device_ids(path)
 
 
-@pytest.mark.parametrize("names", ["Energy (kvarh),Energy (kWh)", "kwh,kwh"])
-def test_value_columns_that_differ_only_in_their_unit_are_refused(tmp_path, names):
+@pytest.mark.parametrize(
+    "names",
+    [
+        "Energy (kvarh),Energy (kWh)",
+        "kwh,kwh",
+        "Reading (kvarh),Energy (kWh)",
+        "Energy (export),Import",
+    ],
+)
+def test_ambiguous_value_column_is_refused(tmp_path, names):
     (path := tmp_path / "readings.csv").write_text(
         f"meter_id,time,{names}\na,2026-03-02 00:00,1,2\n"
     )
-    with pytest.raises(InputError, match=r"all match .* set value_column"):
+    with pytest.raises(InputError, match="set value_column"):
         read_readings(ReadingsOptions(str(path)))
+
+
+def read_two_days(path, first_name, second_name, value="1"):
+    header = ";".join(["meter_id", *(f"V{number}" for number in range(8))])
+    rows = [f"{name};{value};2;1;2;1;2;1;2" for name in (first_name, second_name)]
+    path.write_text("\n".join([header, *rows]))
+    return read_readings(ReadingsOptions(str(path), readings_per_day=8))
+
+
+def test_spellings_of_one_meter_are_joined_or_refused(tmp_path):
+    meters = read_two_days(tmp_path / "a.csv", "Z\u00e4hler", "Za\u0308hler")
+    assert {name: len(days) for name, days in meters.items()} == {"Z\u00e4hler": 2}
+    with pytest.raises(InputError, match="line 3: the meters 'm1' and 'M1' differ only in"):
+        read_two_days(tmp_path / "b.csv", "m1", "M1")
+
+
+@pytest.mark.parametrize("space", " \u00a0\u202f")
+def test_spaces_can_separate_thousands(tmp_path, space):
+    assert read_two_days(tmp_path / "a.csv", "a", "b", f"1{space}210,25")["a"][0, 0] == 1210.25

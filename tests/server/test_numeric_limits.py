@@ -2,12 +2,14 @@
 
 import pytest
 
+from fedpace.deployment.layout import Layout
 from fedpace.deployment.overrides import override_settings
 from fedpace.errors import InputError
 from fedpace.ledger.settings import Settings
 from fedpace.policy.interface import PolicySpec
 from fedpace.server import bootstrap
 from fedpace.server.settings_check import validate_policy
+from fedpace.simulation.scenario import load_scenario
 from tests.support.installations import run_fedpace
 
 
@@ -24,6 +26,15 @@ from tests.support.installations import run_fedpace
 def test_unrepresentable_setting_is_refused(key, value):
     with pytest.raises(InputError, match=key):
         override_settings(Settings(), ["policy.name=fedbuff", f"{key}={value}"])
+
+
+@pytest.mark.parametrize("value", ["inf", "nan", 5e-324, 1e308])
+def test_unrepresentable_node_limit_or_scenario_setting_is_refused(value):
+    layout = Layout(node_assignments=[f"limits.device_requests_per_second={value}"])
+    with pytest.raises(InputError, match="device_requests_per_second"):
+        layout.create_config(*(members := layout.plan_members()), members)
+    with pytest.raises(InputError, match="max_reports_per_hour"):
+        load_scenario("demo", [f"coordinator.validation.max_reports_per_hour={value}"])
 
 
 def test_infinity_that_an_earlier_release_stored_can_be_corrected(start_cluster, monkeypatch):

@@ -119,6 +119,9 @@ def wait_for_members(
     """Wait until any one node may stop: all serve, vote and hold their copies."""
     from fedpace.deployment.readiness import wait_for_redundancy
     from fedpace.deployment.sources import load_and_probe_connection
+    from fedpace.files.number_bounds import check_number_bounds
+
+    check_number_bounds({"--timeout": timeout})
 
     def show_problems(problems: list[str]) -> None:
         typer.echo(f"Waiting: {'; '.join(problems)}", err=True)

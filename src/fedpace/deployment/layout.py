@@ -3,8 +3,11 @@
 from collections.abc import Sequence
 from dataclasses import dataclass
 
+import msgspec
+
 from fedpace.deployment.ports import find_free_ports
 from fedpace.errors import InputError
+from fedpace.files.number_bounds import check_number_bounds
 from fedpace.files.toml_files import apply_assignments
 from fedpace.ledger.records import VOTER_COUNT, Member
 from fedpace.protocol.messages import DEFAULT_PORT
@@ -60,7 +63,9 @@ class Layout:
             config = NodeConfig(name=member.name, tls=self.tls, members=known_members)
         except ValueError as error:
             raise InputError(str(error)) from error
-        return apply_assignments(config, self.node_assignments)
+        config = apply_assignments(config, self.node_assignments)
+        check_number_bounds(msgspec.to_builtins(config))
+        return config
 
 
 def plan_member(

@@ -4,7 +4,7 @@ from typing import Annotated
 
 import msgspec
 
-PositiveFloat = Annotated[float, msgspec.Meta(gt=0)]
+PositiveFloat = Annotated[float, msgspec.Meta(ge=1e-30)]
 PositiveInteger = Annotated[int, msgspec.Meta(gt=0)]
 
 

@@ -9,6 +9,7 @@ _GROUPED_PATTERNS = {
     mark: re.compile(rf"[+-]?[1-9]\d{{0,2}}(\{mark}\d{{3}})+(\{decimal_mark}\d*)?")
     for mark, decimal_mark in (".,", ",.")
 }
+_SPACED_PATTERN = re.compile(r"[+-]?[1-9]\d{0,2}([ \u00a0\u202f]\d{3})+([.,]\d*)?")
 _ADVICE = "set decimal_separator to '.' or ',', and the other one then separates thousands"
 
 
@@ -31,6 +32,8 @@ class NumberParser:
 
     def parse_number(self, text: str, line_number: int) -> float:
         """Raise ValueError if `text` is no number. Call `validate_marks` after the last one."""
+        if _SPACED_PATTERN.fullmatch(text):
+            text = "".join(text.split())
         if separator := self._thousands_separator:
             if separator in text:
                 if not _GROUPED_PATTERNS[separator].fullmatch(text):

@@ -7,6 +7,7 @@ import msgspec
 from fedpace.aggregation.step import normalize_pace
 from fedpace.errors import InputError
 from fedpace.extents.archive import validate_archive_url
+from fedpace.files.number_bounds import check_number_bounds
 from fedpace.ledger.data_usage import compute_minimum_cap
 from fedpace.ledger.records import FORMAT_VERSION
 from fedpace.ledger.settings import Settings
@@ -15,10 +16,6 @@ from fedpace.model.encoding import Encoding, get_payload_length
 from fedpace.model.schema import ModelSchema
 from fedpace.policy.interface import Pace, PolicySpec
 from fedpace.policy.registry import create_policy
-
-# JSON readers keep 53 bits. Products and quotients of several such floats stay finite.
-_MAX_INTEGER = 2**53
-_MIN_MAGNITUDE, _MAX_MAGNITUDE = 1e-30, 1e30
 
 
 def validate_settings(settings: Settings, format_version: int = FORMAT_VERSION) -> Pace:
@@ -35,28 +32,8 @@ def validate_settings(settings: Settings, format_version: int = FORMAT_VERSION) 
     if settings.retention.archive_url:
         validate_archive_url(settings.retention.archive_url)
     pace = validate_policy(settings.policy, format_version)
-    _check_numbers(msgspec.to_builtins(settings))
+    check_number_bounds(msgspec.to_builtins(settings))
     return pace
-
-
-def _check_numbers(table: dict[str, object], prefix: str = "") -> None:
-    """These are no constraints of the types, so that a ledger with such a value still opens."""
-    for name, value in table.items():
-        if isinstance(value, dict):
-            _check_numbers(value, f"{prefix}{name}.")
-        elif isinstance(value, int) and abs(value) > _MAX_INTEGER:
-            raise InputError(
-                f"{prefix}{name} must be at most {_MAX_INTEGER} in magnitude, got {value}"
-            )
-        elif (
-            isinstance(value, float)
-            and value
-            and not _MIN_MAGNITUDE <= abs(value) <= _MAX_MAGNITUDE
-        ):
-            raise InputError(
-                f"{prefix}{name} must have a magnitude from {_MIN_MAGNITUDE} to {_MAX_MAGNITUDE}, "
-                f"got {value}"
-            )
 
 
 def validate_data_cap(settings: Settings, schema: ModelSchema) -> None:

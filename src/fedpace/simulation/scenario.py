@@ -13,6 +13,7 @@ from typing import Annotated, Any
 import msgspec
 
 from fedpace.errors import InputError
+from fedpace.files.number_bounds import check_number_bounds
 from fedpace.files.toml_files import apply_assignments, read_toml
 from fedpace.ledger.settings import Settings
 from fedpace.protocol.messages import Feature
@@ -157,4 +158,7 @@ def load_scenario(source: str | Path, assignments: Sequence[str] = ()) -> Scenar
         resets.append("task.options={}")
     if changed.coordinator.policy.name != scenario.coordinator.policy.name:
         resets.append("coordinator.policy.options={}")
-    return apply_assignments(scenario, [*resets, *assignments]) if resets else changed
+    if resets:
+        changed = apply_assignments(scenario, [*resets, *assignments])
+    check_number_bounds(msgspec.to_builtins(changed.coordinator), "coordinator.")
+    return changed

@@ -7,6 +7,7 @@ Wide by time: a time column, then one column per meter.
 
 import math
 import re
+import unicodedata
 from array import array
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
@@ -38,6 +39,8 @@ _TIME_COLUMNS = ("timestamp", "datetime", "date_time", "time", "start_time", "da
 _END_COLUMNS = ("end", "end_time", "end_date")
 _CHANNEL_COLUMNS = ("channel", "consumption_category", "direction", "register", "obis", "obis_code")
 _VALUE_COLUMNS = ("value", "kwh", "reading", "consumption", "energy", "load", "power")
+# In a column such as `Energy (export)` or `Reading (kvarh)`.
+_OTHER_QUANTITY = re.compile(r"export|generat|feed|solar|reactive|var|vah")
 _CLOCK_TIME = r"\d{1,2}:\d{2}(?::\d{2})?(?:_?[ap]m)?"
 _READING_COLUMN = re.compile(
     rf"[a-z_]*(?P<number>\d{{1,9}})"
@@ -111,6 +114,7 @@ class _ReadingsReader:
         self._table, self._options = table, options
         self._reading_indexes = _order_reading_columns(table.columns)
         self._numbers = NumberParser(options.decimal_separator, table.delimiter)
+        self._spellings: dict[str, str] = {}  # Each meter's name, by its casefolded form.
         # A long file repeats each time for every meter.
         self._parse_time = lru_cache(maxsize=1 << 17)(self._compute_seconds)
 
@@ -287,7 +291,7 @@ class _ReadingsReader:
         if not name and len(indexes) == 1:
             return indexes[0]
         index = self._find_column([name] if name else _VALUE_COLUMNS)
-        if index is None:
+        if index is None or (not name and _OTHER_QUANTITY.search(self._table.columns[index])):
             names = [self._table.columns[index] for index in indexes]
             raise InputError(f"{self._options.path}: set value_column to one of {names}")
         return index
@@ -313,7 +317,14 @@ class _ReadingsReader:
     def _get_meter(self, text: str, line_number: int) -> str:
         if not text:
             raise self._create_error(line_number, "the meter's name is empty")
-        return " ".join(text.split())
+        meter = " ".join(unicodedata.normalize("NFKC", text).split())
+        if (first := self._spellings.setdefault(meter.casefold(), meter)) != meter:
+            raise self._create_error(
+                line_number,
+                f"the meters {first!r} and {meter!r} differ only in letter case; "
+                "spell them alike, or rename one",
+            )
+        return meter
 
     def _parse_value(self, cells: list[str], index: int, line_number: int) -> float:
         text = cells[index]
