@@ -133,6 +133,7 @@ async def test_burst_of_receipt_lookups_is_bounded_and_the_newest_is_served_firs
     monkeypatch.setattr(slots, "_MAX_READ_WAIT_SECONDS", 0)
     with pytest.raises(UnavailableError, match="could start"):
         await find_receipt(4)
+    await asyncio.sleep(slots._ORDERED_WAIT_SECONDS + 0.01)  # A shorter queue is served in order.
     is_disk_working.set()
     await lookups
     assert finished_indexes == [0, 3, 2, 1]
