@@ -6,7 +6,8 @@ The floor is the later of the pruned and the archived sequence. The nodes keep:
 - the pending payloads, the current version, and the inference weights on offer or on trial;
 - the same three as of the seal at which replay starts, and that seal's snapshot;
 - every snapshot from the floor or the manifest on, whichever is earlier;
-- the records, receipts, versions and pages of every seal.
+- the records, receipts, versions and pages of every seal;
+- the files of which the archive lacks an extent.
 """
 
 import asyncio
@@ -37,6 +38,7 @@ class RetainedSet:
     live_extents: list[Extent]
     incarnations: dict[str, int]
     closed_file_numbers: dict[str, int]
+    unarchived_file_names: set[str]
 
     def decode_unsealed_records(self, after_sequence: int = 0) -> Iterator[tuple[int, Record]]:
         """Yield the records after the last seal and `after_sequence`, newest first."""
@@ -74,6 +76,7 @@ class Retention:
             list_live_extents(metadata),
             dict(metadata.incarnations),
             dict(metadata.closed_file_numbers),
+            {file_name for _, file_name in metadata.list_archive_gaps()},
         )
 
     async def read_replay_extents(self, retained: RetainedSet) -> list[Extent]:

@@ -23,6 +23,8 @@ from fedpace.ledger.updates import RESOLUTION_DTYPE, Outcome, UpdateNumbers
 from fedpace.ledger.validation import evaluations
 from fedpace.ledger.validation import machine as validation
 
+_MAX_ARCHIVE_GAP_COUNT = 1024
+
 
 def apply_record(state: LedgerState, sequence: int, record: Record) -> bool:
     """Apply the next record in place. Return False if it is invalid and was ignored.
@@ -216,7 +218,7 @@ def _apply_restore(state: LedgerState, record: records.RestoreRecord) -> None:
     metadata.members = {member.name: member for member in record.members}
     metadata.incarnations, metadata.publisher = {}, None
     # The import holds the whole history, and the old archive may be what was lost.
-    metadata.archived_sequences, metadata.archive_urls = {}, []
+    metadata.archived_sequences, metadata.archive_urls, metadata.archive_gaps = {}, [], []
     metadata.control_epoch += 1
     if record.has_new_credentials:
         metadata.current_key_id, metadata.minimum_key_id, metadata.minimum_generations = 0, 0, {}
@@ -264,6 +266,8 @@ def _apply_metadata_record(metadata: Metadata, record: Record) -> bool:
                 metadata.archive_urls.append(record.url)
             archived = metadata.archived_sequences
             archived[record.node] = max(archived.get(record.node, 0), record.sequence)
+        case records.ArchiveGapRecord() if metadata.format_version >= 3:
+            return _apply_archive_gap(metadata, record)
         case records.PruneRecord(sequence, version) if (
             sequence > metadata.pruned_sequence and is_prunable(metadata, sequence, version)
         ):
@@ -284,6 +288,18 @@ def _apply_metadata_record(metadata: Metadata, record: Record) -> bool:
             metadata.archive_erasures[url] = record
         case _:
             return False
+    return True
+
+
+def _apply_archive_gap(metadata: Metadata, record: records.ArchiveGapRecord) -> bool:
+    gap = record.sequence, record.file_name
+    others = [item for item in metadata.list_archive_gaps() if item != gap]
+    if record.is_filled and record.url in metadata.archive_urls:
+        metadata.archive_gaps = others
+    elif not record.is_filled and len(others) < _MAX_ARCHIVE_GAP_COUNT:
+        metadata.archive_gaps = [*others, gap]
+    else:
+        return False
     return True
 
 

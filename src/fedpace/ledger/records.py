@@ -418,6 +418,18 @@ class ArchiveRecord(_Record, frozen=True, tag="archive"):
     url: str
 
 
+class ArchiveGapRecord(_Record, frozen=True, tag="archive_gap"):
+    """The archive lacks extents of this file and seal, so the nodes keep it. From format 3 on.
+
+    With `is_filled`, the archive at `url` has them now.
+    """
+
+    sequence: int
+    file_name: str
+    url: str
+    is_filled: bool = False
+
+
 class PruneRecord(_Record, frozen=True, tag="prune"):
     """Replay now starts at the seal with this `sequence`; earlier payloads may be deleted.
 
@@ -499,6 +511,7 @@ Record = (
     | RefusalRecord
     | SealRecord
     | ArchiveRecord
+    | ArchiveGapRecord
     | PruneRecord
     | ErasureClockRecord
     | ClockJumpRecord

@@ -87,6 +87,12 @@ class Metadata(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     archive_erasures: dict[str, ArchiveErasureRecord] = {}  # The latest one of each archive.
     timeline: Timeline | None = None  # None at format 1, and in the virtual simulator.
     clock_jumps: list[ClockJump] = []  # From format 3 on; oldest first.
+    # From format 3 on: the seal's sequence and the file name of each unfilled ArchiveGapRecord.
+    archive_gaps: list[tuple[int, str]] = []
+
+    def list_archive_gaps(self) -> list[tuple[int, str]]:
+        """Pruning ends a gap, as it does any other loss."""
+        return [gap for gap in self.archive_gaps if gap[0] > self.pruned_sequence]
 
     def get_last_seal(self) -> Seal:
         return get_last_seal(self.seals)

@@ -13,7 +13,7 @@ from fedpace.extents.store import ExtentStore
 from fedpace.history.reader import LedgerView, read_sealed_records
 from fedpace.history.retention import iterate_history_extents
 from fedpace.history.seal_index import open_intact_seal_index
-from fedpace.ledger.records import ALL_NODES, Seal
+from fedpace.ledger.records import ALL_NODES, ArchiveGapRecord, Extent, Seal
 from fedpace.maintenance.replica_checker import compute_scrub_interval
 
 _logger = structlog.get_logger()
@@ -69,8 +69,28 @@ class ArchiveScrubber:
                 return
             await self._limiter.consume_bytes(build_span(run).length)
             for extent, data in zip(run, await self._store.read_extents(run), strict=True):
-                if data is None and extent not in lost:
-                    await self._ledger.run_read_barrier()  # Another node may have erased it.
-                    if not self._is_pruned(seal.sequence):
-                        lost[extent] = seal.sequence
-                        _logger.error("archived extent is lost", extent=describe_extent(extent))
+                if data is None:
+                    await commit_gap(self._store, self._ledger, seal, extent)
+
+
+async def commit_gap(store: ExtentStore, ledger: LedgerView, seal: Seal, extent: Extent) -> bool:
+    """Report an unreadable extent. Return whether it is pruned, or the nodes keep its file."""
+    gap = seal.sequence, extent.file_name
+    await ledger.run_read_barrier()  # Another node may have erased it, or filled the gap.
+    metadata = ledger.state.metadata
+    if seal.sequence <= metadata.pruned_sequence:
+        return True
+    report_loss(store, seal, extent)
+    return gap in metadata.archive_gaps or (
+        metadata.format_version >= 3
+        and await ledger.commit_record(
+            ArchiveGapRecord(*gap, metadata.settings.retention.archive_url)
+        )
+    )
+
+
+def report_loss(store: ExtentStore, seal: Seal, extent: Extent) -> None:
+    lost = store.lost_archived_extents
+    if extent not in lost and len(lost) < _MAX_TRACKED_COUNT:
+        lost[extent] = seal.sequence
+        _logger.error("archived extent is lost", extent=describe_extent(extent))

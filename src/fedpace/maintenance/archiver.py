@@ -7,12 +7,16 @@ members, so a change of members cannot leave an extent in nobody's share.
 A directory that the nodes do not share would leave one copy, on one node. So the node that
 completes a seal must see every share, and also another node's marker: it may have uploaded all
 the shares itself.
+
+An extent that cannot be read does not stop the archive. It is logged as a gap first, so the nodes
+keep its file, and it is archived once a read succeeds or an operator has restored the file.
 """
 
 import asyncio
 import time
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Awaitable, Callable, Iterator
+from functools import partial
 
 from fedpace.errors import CorruptionError, UnavailableError
 from fedpace.extents.archive import Archive, build_marker
@@ -21,11 +25,13 @@ from fedpace.extents.store import ExtentStore
 from fedpace.history.reader import LedgerView, read_sealed_records
 from fedpace.history.retention import get_retention_start_sequence, iterate_history_extents
 from fedpace.history.seal_index import open_seal_index
-from fedpace.ledger.records import ALL_NODES, ArchiveRecord, Extent, Seal
+from fedpace.ledger.records import ALL_NODES, ArchiveGapRecord, ArchiveRecord, Extent, Seal
+from fedpace.maintenance.archive_scrubber import commit_gap, report_loss
 from fedpace.runtime.failpoints import reach_failpoint
 
 _IDLE_SECONDS = 0.5
 _POLL_SECONDS = 0.05
+_GAP_INTERVAL_FACTOR = 20
 # Bounds memory, apart from a single larger extent.
 _MAX_OBJECT_BYTES = 32 << 20
 _MAX_GAP_BYTES = 1 << 20
@@ -74,6 +80,40 @@ class Archiver:
             reach_failpoint("archive.after_record")
         return 0.0
 
+    async def fill_gaps(self) -> float:
+        """Only the publisher does this. It also reports what is still lost, after a restart."""
+        metadata, start_time = self._ledger.state.metadata, time.monotonic()
+        if metadata.publisher in (None, self._store.locations.node_name):
+            for sequence, file_name in metadata.list_archive_gaps():
+                await self._fill_gap(sequence, file_name)
+        return max(_IDLE_SECONDS, _GAP_INTERVAL_FACTOR * (time.monotonic() - start_time))
+
+    async def _fill_gap(self, sequence: int, file_name: str) -> None:
+        metadata, lost_extents = self._ledger.state.metadata, list[Extent]()
+        index = open_seal_index(metadata.seals, self._store.read)
+        if (seal := await index.find_first_seal(lambda entry: entry.sequence >= sequence)) is None:
+            return
+        runs = [
+            run
+            for share in (await self._read_shares(seal)).values()
+            for run in _split_into_objects({item for item in share if item.file_name == file_name})
+        ]
+        for run in runs:
+            contents = zip(run, await self._store.read_extents(run), strict=True)
+            lost_extents += [extent for extent, data in contents if data is None]
+        for extent in lost_extents:
+            report_loss(self._store, seal, extent)
+        if (
+            lost_extents
+            or (url := metadata.settings.retention.archive_url) not in metadata.archive_urls
+        ):
+            return
+        archive = self._store.locations.add_archive(url)
+        await self._check_markers(archive)
+        for run in runs:
+            await self._archive_run(archive, run, self._store.read)
+        await self._ledger.commit_record(ArchiveGapRecord(sequence, file_name, url, is_filled=True))
+
     async def _read_shares(self, seal: Seal) -> dict[str, set[Extent]]:
         extents = seal.get_extents()
         records = await read_sealed_records(self._store.read, seal)
@@ -97,7 +137,7 @@ class Archiver:
             for run in _split_into_objects(shares[node_name]):
                 if not self._is_pending(node_name, archive, seal):
                     break
-                await self._archive_run(archive, seal, run)
+                await self._archive_run(archive, run, partial(self._read_best_copy, seal))
             else:
                 reach_failpoint("archive.before_record")
                 await self._ledger.commit_record(
@@ -106,24 +146,30 @@ class Archiver:
                 taken_over.add(node_name)
         self._absent_nodes = taken_over - {self._store.locations.node_name}
 
-    async def _archive_run(self, archive: Archive, seal: Seal, run: list[Extent]) -> None:
+    async def _archive_run(
+        self,
+        archive: Archive,
+        run: list[Extent],
+        read_extent: Callable[[Extent], Awaitable[memoryview]],
+    ) -> None:
         start = run[0].offset
         if len(run) == 1:
-            data = await self._read_best_copy(seal, run[0])
+            data = await read_extent(run[0])
         else:
             data = memoryview(bytearray(build_span(run).length))
             for extent in run:
                 position = extent.offset - start
-                data[position : position + extent.length] = await self._read_best_copy(seal, extent)
+                data[position : position + extent.length] = await read_extent(extent)
         await archive.write_range(run[0].file_name, start, data)
         self._store.status.archived_bytes += len(data)
 
     async def _read_best_copy(self, seal: Seal, extent: Extent) -> memoryview:
-        """An extent with no intact copy is archived with its damaged bytes, and stays reported."""
+        """An extent with no intact copy is archived with its damaged bytes, as a gap."""
         try:
             return await self._store.read(extent)
         except CorruptionError:
-            self._store.lost_archived_extents[extent] = seal.sequence
+            if not await commit_gap(self._store, self._ledger, seal, extent):
+                raise
         disk = self._store.locations.disk
         data = await disk.run_read(disk.files.read_span, build_span([extent]))
         return data or memoryview(bytes(extent.length))
@@ -142,7 +188,7 @@ class Archiver:
                     f"this node cannot see what was archived for node={node_name}; "
                     f"archive_url={archive.url} must be the same storage on every node"
                 )
-            await self._archive_run(archive, seal, run)
+            await self._archive_run(archive, run, partial(self._read_best_copy, seal))
 
     async def _write_marker(self, archive: Archive) -> None:
         marker = build_marker(archive, self._store.locations.node_name)

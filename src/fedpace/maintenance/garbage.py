@@ -117,6 +117,7 @@ class GarbageCollector:
         for extent in retained.live_extents:
             self._highest_numbers.add_file(extent.file_name)
         retained_names = {extent.file_name for extent in [*retained.live_extents, *replay_extents]}
+        retained_names |= retained.unarchived_file_names
         self._last_pass, file_count = (retained, retained_names), 0
         async for file_names in disk.iterate_file_names():
             file_count += len(file_names)

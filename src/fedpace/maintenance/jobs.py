@@ -24,7 +24,7 @@ _RETENTION_INTERVAL_SECONDS = 0.5
 _MINIMUM_RETRY_SECONDS = 0.5
 # Pruning must resume soon after a failover, while a failing archive should not be flooded.
 _MAX_RETRY_SECONDS = dict.fromkeys(
-    ("archive", "archive_erasure", "archive_scrub", "archive_recheck"), 30.0
+    ("archive", "archive_gaps", "archive_erasure", "archive_scrub", "archive_recheck"), 30.0
 )
 _DEFAULT_MAX_RETRY_SECONDS = 2.0
 
@@ -34,6 +34,7 @@ async def run_maintenance(store: ExtentStore, ledger: LedgerView) -> None:
     retention = Retention(store, ledger)
     collector = GarbageCollector(store, retention)
     checker = ReplicaChecker(store, ledger, retention, collector)
+    archiver = Archiver(store, ledger)
     eraser, archive_scrubber = Eraser(store, ledger), ArchiveScrubber(store, ledger)
 
     async def update_retention() -> float:
@@ -47,7 +48,8 @@ async def run_maintenance(store: ExtentStore, ledger: LedgerView) -> None:
         "scrub": checker.scrub_history,
         "garbage": collector.collect_garbage,
         "policy_state": PolicyStateCollector(store, ledger).collect_garbage,
-        "archive": Archiver(store, ledger).archive_next_seal,
+        "archive": archiver.archive_next_seal,
+        "archive_gaps": archiver.fill_gaps,
         "archive_scrub": archive_scrubber.scrub_archive,
         "archive_recheck": archive_scrubber.recheck_lost_extents,
         "erasure": eraser.erase_expired_seals,
