@@ -1,15 +1,19 @@
 """Retention by age, on the nodes and in archives."""
 
+import os
 import shutil
+import time
 
 import msgspec
 import pytest
 
 from fedpace.extents.archive import Archive
+from fedpace.extents.names import parse_file_name
 from fedpace.ledger import records
 from fedpace.ledger.erasure_clock import ErasureClock
 from fedpace.ledger.settings import RetentionSettings, Settings
 from fedpace.maintenance import garbage
+from fedpace.maintenance.archiver import Archiver
 from fedpace.maintenance.erasure import Eraser
 from tests.support.extent_cluster import VOTERS
 from tests.support.waiting import wait_until_async
@@ -248,18 +252,59 @@ async def test_former_publisher_fences_its_last_model_file(start_maintained):
     assert not garbage.needs_fence(store, replica)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=FileExistsError,
-    reason="no seal names what was archived between an export and the disaster after it",
-)
+async def write_object(directory, file_name, age_days):
+    await Archive(str(directory)).write_range(file_name, 0, memoryview(b"payload"))
+    set_age(directory / file_name, age_days)
+
+
+def set_age(file_directory, age_days):
+    for path in file_directory.iterdir():
+        os.utime(path, (time.time() - age_days * DAY_SECONDS,) * 2)
+
+
 async def test_object_of_history_that_an_import_dropped_is_erased(start_maintained, tmp_path):
+    """The archiver stores a later process's payloads, whose records this ledger does not have."""
     (directory := tmp_path / "archive").mkdir()
     cluster, url = await start_maintained(1), str(directory)
-    file_name = "payload-node1-0-0123abcd-00000007"
-    await Archive(url).write_range(file_name, 0, memoryview(b"payload"))
-    _, seal = await publish_at_age(cluster, 40)
+    payload, seal = await publish_at_age(cluster, 40)
+    await cluster.get_replica().start_incarnation()
+    retained, last_seal = await publish_at_age(cluster, 1)
+    await cluster.wait_for_archive(last_seal, url)
+    await cluster.stop_node("node1")
+    await cluster.start_node("node1")
+    store, replica = cluster.stores["node1"], cluster.get_replica()
+    expired, recent = [await store.append("payload", [b"payload"]) for _ in range(2)]
+    for extent, age_days in ((expired, 31), (recent, 29)):
+        await Archiver(store, replica)._archive_run(Archive(url), [extent], store.read)
+        set_age(directory / extent.file_name, age_days)
+    set_age(directory / retained.file_name, 31)  # As by a wrong clock of the archive.
+    unmarked_name = str(parse_file_name(payload.file_name)._replace(number=99))
+    foreign_name = "payload-node1-0-0123abcd-00000007"
+    for name in (unmarked_name, foreign_name):
+        await write_object(directory, name, 31)
+    shutil.rmtree(next(directory.glob(f"owner-*-{parse_file_name(unmarked_name).token}")))
+
     await erase_through(cluster, seal, 30, url)
+    await Eraser(store, replica).erase_archives()
+    expected_names = {retained.file_name, recent.file_name, foreign_name}
+    assert {path.name for path in directory.glob("payload-*")} == expected_names
+
+
+@pytest.mark.parametrize("keeps_archive", [True, False])
+async def test_import_erases_earlier_archives_only_if_it_keeps_the_archive(
+    start_maintained, tmp_path, keeps_archive
+):
+    cluster, payloads = await start_maintained(1), []
+    for directory in (directories := [tmp_path / "old", tmp_path / "new"]):
+        directory.mkdir()
+        payload, seal = await publish_at_age(cluster, 40)
+        payloads.append(payload)
+        await cluster.wait_for_archive(seal, str(directory))
+    if not keeps_archive:
+        await cluster.set_retention(RetentionSettings())
+    members = list(cluster.metadata.members.values())
+    assert await cluster.commit_record(records.RestoreRecord(0.0, members, None))
+    await cluster.get_replica().start_incarnation()
+    await erase_through(cluster, seal, 30, str(directories[1]))
     await Eraser(cluster.stores["node1"], cluster.get_replica()).erase_archives()
-    if (directory / file_name).exists():
-        raise FileExistsError(file_name)
+    assert (directories[0] / payloads[0].file_name).exists() != keeps_archive

@@ -97,6 +97,10 @@ def import_installation(
     if state.format_version < FORMAT_VERSION:
         append_record(build_upgrade_record(state.metadata))
     retention = state.settings.retention
+    if (urls := state.metadata.list_used_archive_urls()) and not (
+        keep_archive and retention.archive_url
+    ):
+        notices.append(f"The new installation erases nothing from {', '.join(urls)}.")
     if retention.archive_url and not keep_archive:
         append_record(_build_archive_removal(state.metadata))
         notices.append(

@@ -19,6 +19,7 @@ from obstore.store import LocalStore, S3Store
 
 from fedpace.errors import InputError, UnavailableError
 from fedpace.extents.checksum import compute_checksum
+from fedpace.extents.names import FileName
 from fedpace.extents.runs import ByteRange, Span
 from fedpace.ledger.records import Extent
 from fedpace.runtime.durability import replace_file, sync_path
@@ -120,9 +121,18 @@ class Archive:
                 if is_deleted(entry["path"].partition("/")[2]):
                     await store.delete_async(entry["path"])
 
-    async def list_file_names(self) -> set[str]:
+    async def list_files(self, is_old: Callable[[float], bool]) -> dict[str, list[int]]:
+        """Map each file to the starts of its objects whose modification time `is_old`."""
+        files: dict[str, list[int]] = {}
         async with self._open_store() as store:
-            return {item["path"].partition("/")[0] async for page in store.list() for item in page}
+            async for page in store.list():
+                for entry in page:
+                    file_name, _, name = entry["path"].partition("/")
+                    starts = files.setdefault(file_name, [])
+                    match = _DELETABLE_PATTERN.fullmatch(name)
+                    if match and is_old(entry["last_modified"].timestamp()):
+                        starts.append(int(match[1]))
+        return files
 
     async def has_object(self, span: Span) -> bool:
         """Return whether an object holds exactly this range."""
@@ -221,6 +231,11 @@ def build_marker(archive: Archive, node_name: str) -> Extent:
     """A marker holds the URL, so that one copied from an earlier archive names its origin."""
     content = archive.url.encode()
     return Extent(f"marker-{node_name}", 0, len(content), compute_checksum(content), ())
+
+
+def build_owner_name(installation_id: str, name: FileName) -> str:
+    """Return the name of the marker that assigns the files of one process to an installation."""
+    return f"owner-{installation_id}-{name.writer}-{name.incarnation}-{name.token}"
 
 
 def _describe_error(error: Exception) -> str:

@@ -120,13 +120,16 @@ def is_restorable(metadata: Metadata, version: int) -> bool:
     return is_live or version >= metadata.pruned_version
 
 
-def is_erasable(metadata: Metadata, record: records.EraseRecord) -> bool:
+def is_expired(metadata: Metadata, since_seconds: float) -> bool:
+    """Return whether data of this ledger time has reached `retention.erase_after_days`."""
     clock, age_seconds = metadata.erasure_clock, metadata.settings.retention.erase_after_seconds
-    since_seconds = record.version_time_seconds
     age_seconds += clock_jumps.compute_jumped_seconds(metadata.clock_jumps, since_seconds)
+    return clock is not None and clock.compute_age_seconds(since_seconds) >= age_seconds
+
+
+def is_erasable(metadata: Metadata, record: records.EraseRecord) -> bool:
     return (
-        clock is not None
-        and clock.compute_age_seconds(since_seconds) >= age_seconds
+        is_expired(metadata, record.version_time_seconds)
         and metadata.erased_sequence < record.sequence <= metadata.seals[-1].sequence
     )
 
@@ -217,6 +220,9 @@ def _apply_restore(state: LedgerState, record: records.RestoreRecord) -> None:
     metadata = state.metadata
     metadata.members = {member.name: member for member in record.members}
     metadata.incarnations, metadata.publisher = {}, None
+    if metadata.format_version >= 3:
+        keeps_archive = bool(metadata.settings.retention.archive_url)
+        metadata.former_archive_urls = metadata.list_used_archive_urls() if keeps_archive else []
     # The import holds the whole history, and the old archive may be what was lost.
     metadata.archived_sequences, metadata.archive_urls, metadata.archive_gaps = {}, [], []
     metadata.control_epoch += 1

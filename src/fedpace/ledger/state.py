@@ -89,6 +89,12 @@ class Metadata(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     clock_jumps: list[ClockJump] = []  # From format 3 on; oldest first.
     # From format 3 on: the seal's sequence and the file name of each unfilled ArchiveGapRecord.
     archive_gaps: list[tuple[int, str]] = []
+    # From format 3 on: the archives from before an import that kept the archive. Only for erasure.
+    former_archive_urls: list[str] = []
+
+    def list_used_archive_urls(self) -> list[str]:
+        urls = *self.former_archive_urls, *self.archive_urls, self.settings.retention.archive_url
+        return [url for url in dict.fromkeys(urls) if url]
 
     def list_archive_gaps(self) -> list[tuple[int, str]]:
         """Pruning ends a gap, as it does any other loss."""

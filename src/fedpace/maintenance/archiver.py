@@ -19,7 +19,8 @@ from collections.abc import Awaitable, Callable, Iterator
 from functools import partial
 
 from fedpace.errors import CorruptionError, UnavailableError
-from fedpace.extents.archive import Archive, build_marker
+from fedpace.extents.archive import Archive, build_marker, build_owner_name
+from fedpace.extents.names import parse_file_name
 from fedpace.extents.runs import build_span, group_into_runs
 from fedpace.extents.store import ExtentStore
 from fedpace.history.reader import LedgerView, read_sealed_records
@@ -32,6 +33,7 @@ from fedpace.runtime.failpoints import reach_failpoint
 _IDLE_SECONDS = 0.5
 _POLL_SECONDS = 0.05
 _GAP_INTERVAL_FACTOR = 20
+_MAX_CACHED_MARKER_COUNT = 1024
 # Bounds memory, apart from a single larger extent.
 _MAX_OBJECT_BYTES = 32 << 20
 _MAX_GAP_BYTES = 1 << 20
@@ -42,6 +44,7 @@ class Archiver:
         self._store, self._ledger = store, ledger
         # Nodes whose previous share this node took over. It does not wait for them again.
         self._absent_nodes: set[str] = set()
+        self._owner_markers: set[tuple[str, str]] = set()  # Written: the URL and the name.
 
     async def archive_next_seal(self) -> float:
         """Return once the oldest unarchived seal is complete, with the seconds until the next."""
@@ -160,6 +163,7 @@ class Archiver:
             for extent in run:
                 position = extent.offset - start
                 data[position : position + extent.length] = await read_extent(extent)
+        await self._write_owner_marker(archive, run[0].file_name)
         await archive.write_range(run[0].file_name, start, data)
         self._store.status.archived_bytes += len(data)
 
@@ -193,6 +197,18 @@ class Archiver:
     async def _write_marker(self, archive: Archive) -> None:
         marker = build_marker(archive, self._store.locations.node_name)
         await archive.write_range(marker.file_name, 0, memoryview(archive.url.encode()))
+
+    async def _write_owner_marker(self, archive: Archive, file_name: str) -> None:
+        """Erasure needs it for objects whose records are lost, as in a recovery from an export."""
+        if (name := parse_file_name(file_name)) is None:
+            return
+        installation_id = self._ledger.state.metadata.installation_id
+        owner_name = build_owner_name(installation_id, name)
+        if (archive.url, owner_name) not in self._owner_markers:
+            await archive.write_range(owner_name, 0, memoryview(installation_id.encode()))
+            if len(self._owner_markers) >= _MAX_CACHED_MARKER_COUNT:
+                self._owner_markers.clear()
+            self._owner_markers.add((archive.url, owner_name))
 
     async def _check_markers(self, archive: Archive) -> None:
         locations = self._store.locations

@@ -5,6 +5,9 @@ between, the next publisher repeats the deletions. Garbage collection deletes th
 
 An upload in flight or a copy from another archive can add expired objects later. So each archive is
 also swept for the objects of all erased seals, after each start and then at intervals.
+
+An import drops the records that followed its export, but not their objects. So a sweep also deletes
+an object of this installation that no retained seal names, once it was modified long enough ago.
 """
 
 import math
@@ -14,7 +17,8 @@ from collections.abc import AsyncIterator, Iterable
 from functools import partial
 
 from fedpace.errors import CorruptionError, FedpaceError
-from fedpace.extents.archive import Archive, MissingArchiveError, build_marker
+from fedpace.extents.archive import Archive, MissingArchiveError, build_marker, build_owner_name
+from fedpace.extents.names import parse_file_name
 from fedpace.extents.runs import ByteRange, Span
 from fedpace.extents.store import ExtentStore
 from fedpace.history.reader import LedgerView, capture_history, decode_records, read_sealed_records
@@ -24,7 +28,7 @@ from fedpace.history.seal_reader import SealReader
 from fedpace.history.seal_spans import read_spans
 from fedpace.ledger.clock_jumps import compute_jumped_seconds
 from fedpace.ledger.erasure_clock import get_erasure_interval
-from fedpace.ledger.machine import is_erasable
+from fedpace.ledger.machine import is_erasable, is_expired
 from fedpace.ledger.records import (
     ArchiveErasureRecord,
     EraseRecord,
@@ -49,6 +53,7 @@ class Eraser:
         self._seal_reader = SealReader(store.read)
         # The clock and settings of the last search that left nothing expired, and its last seal.
         self._searched: tuple[float, RetentionSettings, int] | None = None
+        self._archives: dict[str, Archive] = {}
         self._sweep_times: dict[str, float] = {}  # By URL, when the next sweep is due.
 
     async def erase_expired_seals(self) -> float:
@@ -92,10 +97,13 @@ class Eraser:
     async def erase_archives(self) -> float:
         """An archive that fails delays no other; its error is raised at the end."""
         metadata, failure = self._ledger.state.metadata, None
-        urls = dict.fromkeys([*metadata.archive_urls, metadata.settings.retention.archive_url])
-        for url in filter(None, urls) if self._is_publisher() else ():
+        urls = metadata.list_used_archive_urls() if self._is_publisher() else []
+        # A former archive must not become a source of reads, which it would fail if it is lost.
+        known = self._archives | self._store.locations.archives
+        self._archives = {url: known.get(url) or Archive(url) for url in urls}
+        for archive in self._archives.values():
             try:
-                await self._erase_unless_retired(self._store.locations.add_archive(url))
+                await self._erase_unless_retired(archive)
             except FedpaceError as error:
                 failure = error
         if failure is not None:
@@ -146,10 +154,22 @@ class Eraser:
 
     async def _sweep_archive(self, archive: Archive, erased_sequence: int) -> None:
         start_time, ranges = time.monotonic(), list[ByteRange]()
-        file_names = await archive.list_file_names()
+        metadata = self._ledger.state.metadata
+        files = await archive.list_files(partial(is_expired, metadata))
+        owner_names = set(files)
         async for seal in self._iterate_seals(0, erased_sequence, math.inf):
             seal_ranges = await self._list_erasable_ranges(seal)
-            ranges += [item for item in seal_ranges if item.file_name in file_names]
+            ranges += [item for item in seal_ranges if item.file_name in files]
+            # Releases before 0.3.0 wrote no owner markers.
+            names = filter(None, (parse_file_name(item.file_name) for item in seal_ranges))
+            owner_names.update(build_owner_name(metadata.installation_id, item) for item in names)
+        for file_name, starts in files.items():
+            if (
+                (name := parse_file_name(file_name)) is not None
+                and name.kind != "ledger"
+                and build_owner_name(metadata.installation_id, name) in owner_names
+            ):
+                ranges += [Span(file_name, start, 1, ()) for start in starts]
         if ranges:
             await self._delete_objects(archive, ranges)
         self._sweep_times[archive.url] = start_time + max(
