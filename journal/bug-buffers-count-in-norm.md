@@ -1,6 +1,6 @@
 # Statistics and counters counted in an update's norm
 
-**Found** as two leads by an independent tester (a model), and reproduced by developers (models).
+**Found** as two leads by an independent tester (a model), and reproduced on the simulator by the policy's developer (a model).
 
 **Symptom.** Devices with a large delta of a running variance or a batch counter counted as abnormal, and got no weight. Beside a variance's delta of 900,000, the parameters' deltas of 0.0003 were rounded to zero, which explains why batch normalization on inputs scaled by 3,000 never learned.
 
@@ -10,4 +10,4 @@
 
 **Cost.** 16 bytes per update in memory, and 19 in the log. Models with buffers need a second pass over each payload, on arrival and in the sum; I did not time it.
 
-**Test.** `test_large_delta_outside_the_parameters_does_not_lower_the_weight` in `tests/server/test_update_norms.py`, and `test_parameters_keep_their_precision_beside_a_huge_buffer`.
+**Test.** `test_large_delta_outside_the_parameters_does_not_lower_the_weight` in `tests/server/test_update_norms.py`, `test_parameters_keep_their_precision_beside_a_huge_buffer` and `test_batch_counter_does_not_silence_devices_with_more_data`.

@@ -2,10 +2,9 @@
 
 import pytest
 
-from fedpace.model.schema import TensorSpec
 from fedpace.simulation.scenario import Drift
 from tests.policy.properties.fleets import HOUR, PLAIN_FEDBUFF, create_cohort, simulate_fleet
-from tests.policy.properties.quadratic_task import QuadraticTask, draw_tensors
+from tests.policy.properties.quadratic_task import QuadraticTask
 from tests.policy.properties.test_serving import DriftingTask, TwoOptimaTask
 
 
@@ -49,20 +48,3 @@ def test_first_decision_waits_for_devices_that_are_a_hundred_times_slower():
         TwoOptimaTask("loss", distance=0.0), 0, 0.5, cohorts=cohorts
     ).get_losses()
     assert losses.max() <= 1.05 * losses[0]
-
-
-@expect_failure("the norm in an update's header includes the deltas of constant tensors")
-def test_batch_counter_does_not_silence_devices_with_more_data():
-    def count_batches(job, delta):
-        delta[-1] = 64 if job.class_index else 8
-        return delta
-
-    tensors = [*draw_tensors(0), TensorSpec("num_batches_tracked", (), "constant")]
-    task = QuadraticTask(0, "loss", tensors=tensors, distance=0.1, change_delta=count_batches)
-    task.classes, task.masks = TwoOptimaTask("loss", distance=0.0).classes, task.masks[[0, 0]]
-    cohorts = (
-        create_cohort("small", share=0.7, data_mix={"majority": 1}),
-        create_cohort("large", share=0.3, data_mix={"minority": 1}),
-    )
-    sample = simulate_fleet(task, 0, 2, cohorts=cohorts).samples[-1]
-    assert sample.compute_weight_shares()["large"] >= 0.15

@@ -7,8 +7,14 @@ import pytest
 
 from fedpace.model.schema import TensorSpec
 from tests.policy.driver import PolicyDriver
-from tests.policy.properties.fleets import PLAIN_FEDBUFF, ControlledFleet, simulate_fleet
+from tests.policy.properties.fleets import (
+    PLAIN_FEDBUFF,
+    ControlledFleet,
+    create_cohort,
+    simulate_fleet,
+)
 from tests.policy.properties.quadratic_task import QuadraticTask, draw_tensors
+from tests.policy.properties.test_serving import TwoOptimaTask
 
 
 def train_tensors(seed, *, frozen_shape=None, frozen_scale=0.0, bias_offset=0.0):
@@ -88,3 +94,19 @@ def test_unequal_dataset_sizes_are_not_divergence(reporting):
     expected = simulate_fleet(task, 0, 8, device_count=100, coordinator=PLAIN_FEDBUFF).get_losses()
     assert expected[-1] < 0.93 * expected[0]
     assert simulate_fleet(task, 0, 8, device_count=100).get_losses()[-1] <= 1.02 * expected[-1]
+
+
+def test_batch_counter_does_not_silence_devices_with_more_data():
+    def count_batches(job, delta):
+        delta[-1] = 64 if job.class_index else 8
+        return delta
+
+    tensors = [*draw_tensors(0), TensorSpec("num_batches_tracked", (), "constant")]
+    task = QuadraticTask(0, "loss", tensors=tensors, distance=0.1, change_delta=count_batches)
+    task.classes, task.masks = TwoOptimaTask("loss", distance=0.0).classes, task.masks[[0, 0]]
+    cohorts = (
+        create_cohort("small", share=0.7, data_mix={"majority": 1}),
+        create_cohort("large", share=0.3, data_mix={"minority": 1}),
+    )
+    sample = simulate_fleet(task, 0, 2, cohorts=cohorts).samples[-1]
+    assert sample.compute_weight_shares()["large"] >= 0.15
