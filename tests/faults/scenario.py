@@ -15,7 +15,7 @@ from tests.faults.history import MAX_FAILURE_FRACTION, Run, write_run
 from tests.faults.injection import archive_faults
 from tests.faults.injection.cluster import Cluster
 from tests.faults.injection.faults import Fault, crash_at_failpoint, ensure_partition
-from tests.faults.injection.isolation import Disk, Network
+from tests.faults.injection.isolation import Disk, Network, ThinDisk
 from tests.faults.injection.operator import STATUS_TIMEOUT_SECONDS, Changes, Operator, run_fedpace
 from tests.faults.injection.stored_payloads import read_stored_bytes, search_payloads
 from tests.faults.recording.devices import Workload
@@ -31,7 +31,7 @@ GATE_GUARANTEE, DATA_CAP_GUARANTEE, ERASURE_GUARANTEE = 28, 31, 32
 INITIAL_MAX_STALENESS = 20
 # The resolution deadline is maximum_interval_seconds plus this.
 DEADLINE_MARGIN_SECONDS = 15.0
-_DISK_BYTES = 8 << 30
+_DISK_BYTES, _THIN_DISK_BYTES = 8 << 30, 2 << 30
 # The policy whose weights and steps the checks recompute.
 _FORMULA_POLICY = "fedbuff"
 
@@ -44,6 +44,8 @@ class Scenario:
     round_count: int | None = None
     # A node crashes here during the first start.
     first_failpoint: str = ""
+    # It is a violation if no node crashed at one of these.
+    required_failpoints: tuple[str, ...] = ()
     node_count: int = 3
     worker_count: int = 2
     # Arguments of `fedpace init`.
@@ -57,6 +59,8 @@ class Scenario:
     prune_after_versions: int = 0
     # Each node gets its own network namespace and file system.
     is_isolated: bool = False
+    # Those file systems are in memory, and their writes can fail.
+    has_thin_disks: bool = False
     # If above 0, the nodes share this many cores, and the recorders get the others.
     node_core_count: int = 0
     workloads: tuple[Workload, ...] = field(default_factory=lambda: (Workload(),))
@@ -119,9 +123,14 @@ def run_scenario(
         write_run(directory, run)
         for node in cluster.nodes:
             if node.disk:
-                node.disk.unmount()
+                node.disk.close()
     report = create_report(name, evidence)
-    report.violations += (violations := scenario.check_report(report))
+    violations = scenario.check_report(report) + [
+        f"no node crashed at failpoint={name}"
+        for name in scenario.required_failpoints
+        if f"crash_at:{name}" not in report.event_counts
+    ]
+    report.violations += violations
     report.violation_count += len(violations)
     if not report.violation_count:
         shutil.rmtree(installation)
@@ -164,7 +173,11 @@ def create_cluster(scenario: Scenario, directory: Path, seed: int) -> Cluster:
     if scenario.is_isolated:
         for node in cluster.nodes:
             node.data_directory.mkdir(exist_ok=True)
-            node.disk = Disk(node.data_directory, _DISK_BYTES)
+            node.disk = (
+                ThinDisk(node.data_directory, _THIN_DISK_BYTES)
+                if scenario.has_thin_disks
+                else Disk(node.data_directory, _DISK_BYTES)
+            )
     if core_count := scenario.node_core_count:
         cores = sorted(os.sched_getaffinity(0))
         for node in cluster.nodes:

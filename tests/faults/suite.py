@@ -2,6 +2,7 @@
 
 import functools
 import signal
+from collections.abc import Callable
 from dataclasses import replace
 
 import msgspec
@@ -10,6 +11,7 @@ from tests.faults.injection import (
     archive_faults,
     disk_faults,
     faults,
+    firewalls,
     imports,
     membership,
     sequences,
@@ -18,7 +20,7 @@ from tests.faults.injection import (
 )
 from tests.faults.injection.cluster import Cluster
 from tests.faults.injection.evaluation_hook import HOOK_SETTINGS
-from tests.faults.injection.faults import get_failpoint_faults
+from tests.faults.injection.faults import Fault, find_failpoints, get_failpoint_faults
 from tests.faults.injection.resources import accumulate_versions
 from tests.faults.recording.devices import Workload
 from tests.faults.report import Report
@@ -43,6 +45,7 @@ _FAILOVER_SECONDS, _PUBLICATION_MARGIN_SECONDS, _RESTART_SECONDS = 2.0, 5.0, 10.
 _FAILOVER_FAULT_SECONDS = 8.0
 _INTERVAL_SECONDS = 1.0
 _ERASURE_SECONDS = 40.0
+_MAX_TRIAL_GAP_SECONDS = 60.0
 _WITHOUT_ARCHIVE = (*COMMON_GUARANTEES, *OPERATOR_GUARANTEES, RESUMPTION_GUARANTEE)
 _WITH_ARCHIVE = (*_WITHOUT_ARCHIVE, ARCHIVE_GUARANTEE)
 # An export lacks pruned history, so only the checks that need none of it apply.
@@ -108,6 +111,12 @@ def check_restart_times(report: Report) -> list[str]:
     ]
 
 
+def check_trial_gap(report: Report) -> list[str]:
+    if report.trial_gap_seconds > _MAX_TRIAL_GAP_SECONDS:
+        return [f"no trial began for {report.trial_gap_seconds} s, limit {_MAX_TRIAL_GAP_SECONDS}"]
+    return []
+
+
 def kill_overloaded_publisher(cluster: Cluster) -> None:
     """The queues first get time to fill."""
     cluster.supervise_nodes(10, 10)
@@ -130,8 +139,9 @@ _WRITE_FAILPOINTS = (
     "extent.after_write",
     "extent.after_quorum",
 )
+_CLEANUP_FAILPOINTS = ("archive.", "extent.after_delete")
 _CRASHES = get_failpoint_faults(faults.crash_at_failpoint, *_WRITE_FAILPOINTS) + (
-    get_failpoint_faults(faults.crash_during_cleanup, "archive.", "extent.after_delete")
+    get_failpoint_faults(faults.crash_during_cleanup, *_CLEANUP_FAILPOINTS)
 )
 _WORKLOAD = Workload(sessions_per_second=300, validator_fraction=0.15)
 _FOLLOWING_WORKLOAD = msgspec.structs.replace(_WORKLOAD, follows_credentials=True)
@@ -147,6 +157,13 @@ _BASE = Scenario(
     guarantees=_WITH_ARCHIVE,
 )
 _UNARCHIVED = replace(_BASE, has_archive=False, guarantees=_WITHOUT_ARCHIVE)
+# Without the operator, whose pauses would hide a stall of publication.
+_FIREWALLED = replace(
+    _UNARCHIVED,
+    is_isolated=True,
+    has_operator=False,
+    guarantees=(*COMMON_GUARANTEES, PARTITION_GUARANTEE),
+)
 _EVALUATED = replace(
     _BASE,
     settings=(*FAST_SETTINGS, *HOOK_SETTINGS),
@@ -213,6 +230,17 @@ _MEMORY = Scenario(
     check_report=check_restart_times,
 )
 
+
+def _run_once(base: Scenario, *fault_list: Fault) -> Scenario:
+    """Inject every fault, however long that takes on this machine."""
+    return replace(base, faults=list(fault_list), round_count=1, seconds=1200)
+
+
+def _require_crashes(action: Callable[[Cluster, str], object], *prefixes: str) -> Scenario:
+    scenario = _run_once(_BASE, *get_failpoint_faults(action, *prefixes))
+    return replace(scenario, required_failpoints=tuple(find_failpoints(*prefixes)))
+
+
 DEFAULT_SCENARIOS = {
     # With the default settings, a damaged record is not trimmed before a node needs it.
     **{
@@ -224,6 +252,7 @@ DEFAULT_SCENARIOS = {
             faults=group,
             round_count=1,
             seconds=1200,
+            required_failpoints=unusable_voters.RECOVERY_FAILPOINTS if name == "full_disk" else (),
         )
         for name, group in unusable_voters.SEQUENCE_GROUPS.items()
     },
@@ -253,6 +282,30 @@ DEFAULT_SCENARIOS = {
             sequences.interrupt_rejoin, "gate.after_remove", "gate.after_add", "gate.before_promote"
         ),
     ),
+    "every_failpoint.writes": _require_crashes(faults.crash_at_failpoint, *_WRITE_FAILPOINTS),
+    "every_failpoint.cleanup": _require_crashes(faults.crash_during_cleanup, *_CLEANUP_FAILPOINTS),
+    "every_failpoint.gate": replace(
+        _require_crashes(
+            functools.partial(sequences.crash_in_start_gate, timeout_seconds=30),
+            "gate.after",
+            "gate.before",
+        ),
+        first_failpoint="gate.during_bootstrap",
+        required_failpoints=tuple(find_failpoints("gate.after", "gate.before", "gate.during_boot")),
+    ),
+    "failed_writes.embedded": _run_once(
+        replace(_BASE, node_count=1, is_isolated=True, has_thin_disks=True),
+        *disk_faults.WRITE_FAILURES,
+    ),
+    "failed_writes.cluster": _run_once(
+        replace(_UNARCHIVED, is_isolated=True, has_thin_disks=True),
+        *disk_faults.WRITE_FAILURES,
+        disk_faults.erase_disks_after_node_wait,
+    ),
+    "node_wait": _run_once(_UNARCHIVED, disk_faults.erase_disks_after_node_wait),
+    "full_log_disk": _run_once(_BASE, disk_faults.fill_log_disk),
+    "firewalls.ports": _run_once(_FIREWALLED, *firewalls.PORT_PARTITIONS),
+    "firewalls.coordinator": _run_once(_FIREWALLED, firewalls.restart_firewalled_coordinator),
     # Without an archive, only the other nodes have the lost data.
     "lost_disks": replace(
         _UNARCHIVED,
@@ -338,6 +391,14 @@ DEFAULT_SCENARIOS = {
         faults=imports.IMPORTS,
         guarantees=(*_EVALUATED.guarantees, IMPORT_GUARANTEE),
     ),
+    # A crash loses validation requests, which must not stop the trials for the default 900 s.
+    "lost_validations": replace(
+        _BASE,
+        settings=tuple(item for item in FAST_SETTINGS if "report_timeout" not in item),
+        faults=[faults.kill_node, faults.kill_all_nodes],
+        seconds=180,
+        check_report=check_trial_gap,
+    ),
     "data_cap": _CAPPED,
     # Nothing is 30 days old, no validator has been silent for a week, and no month has ended.
     "future_clock.cluster": replace(
@@ -355,12 +416,6 @@ DEFAULT_SCENARIOS = {
     "erasure": replace(
         _BASE,
         settings=(*FAST_SETTINGS, f"retention.erase_after_days={_ERASURE_SECONDS / 86400}"),
-        # An open file and the spool hold a payload for these times, so they are compressed too.
-        node_settings=(
-            *_BASE.node_settings,
-            "storage.max_file_age_seconds=10",
-            "limits.partial_upload_seconds=20",
-        ),
         faults=[
             faults.kill_node,
             faults.kill_all_nodes,

@@ -1,12 +1,14 @@
 """Every check passes on a correct history, and fails on each doctored one and on an empty one."""
 
+import re
 from collections.abc import Callable
 from pathlib import Path
 
 import numpy as np
 import pytest
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
+import fedpace
 from tests.faults.__main__ import select_by_commit
 from tests.faults.checks import CHECKS, check_guarantees
 from tests.faults.checks.evidence import Evidence, subtract_intervals
@@ -28,10 +30,12 @@ from tests.faults.history import (
     Response,
     Update,
 )
+from tests.faults.injection.evaluation_hook import compute_loss
+from tests.faults.injection.faults import find_failpoints
 from tests.faults.node_logs import find_log_errors
 from tests.faults.recording.payloads import generate_signs
 from tests.faults.report import create_report, measure_stalls
-from tests.faults.suite import ROTATING_SCENARIOS, SCENARIOS
+from tests.faults.suite import DEFAULT_SCENARIOS, ROTATING_SCENARIOS, SCENARIOS
 
 Change = Callable[[History], object]
 
@@ -108,6 +112,10 @@ def change_evaluation(version: int, **fields: object) -> Change:
 def stop_scoring(history: History) -> None:
     history.run.resolution_deadline_seconds = 9
     change_evaluation(3, scores={}, is_accepted=False)(history)
+    withhold_version_3(history)
+
+
+def withhold_version_3(history: History) -> None:
     for request in history.requests:
         if request.response.inference_version == 3:
             request.response.inference_version = 1
@@ -246,6 +254,7 @@ DOCTORED_HISTORIES: list[tuple[int, str, Change]] = [
     (23, "retired key accepted", change_response("key_probe", 29, "k", 200)),
     (24, "regression accepted", accept_regression),
     (24, "good version rejected", change_evaluation(3, is_accepted=False)),
+    (24, "wrong best loss", change_evaluation(1, scores={"loss": 1.0, "best_loss": 0.99})),
     (24, "other weights scored", change_evaluation(1, scores={"loss": 1.01})),
     (24, "rejected version offered", change_response("check_in", 25, inference_version=2)),
     (24, "accepted version withheld", change_response("check_in", 25, inference_version=0)),
@@ -381,7 +390,7 @@ def test_short_outages_do_not_restart_the_deadline(number: int) -> None:
         (22, 503, "overloaded", 2, False),
         (22, 0, None, 2, False),
         # The load ends at 45.
-        (46, 0, None, 2, True),
+        (46, 0, None, 2, False),
         (46, 503, "unavailable", 2, False),
         # The partition lasts from 10.5 to 14, and its node serves again at once.
         (12, 503, "unavailable", 50, True),
@@ -418,15 +427,28 @@ def test_hook_compares_with_best_version_that_the_gate_served(
     history = HISTORY_VARIANTS[24]()
     change_evaluation(2, is_accepted=True)(history)
     history.records[2].decisions = [LedgerDecision(0, 1, "accepted" if is_served else "worse", 12)]
+    # The check also needs a version that the hook has rejected.
+    history.versions[3].inference_digest = "e".ljust(64, "0")
+    scores = {"loss": compute_loss(history.versions[3].served_digest)}
+    change_evaluation(3, scores=scores, is_accepted=False)(history)
+    withhold_version_3(history)
     history.records.insert(0, LedgerRecord("validation_request"))
-    violations = CHECKS[24](Evidence(history)).violations
-    assert all("wrong decision" not in violation for violation in violations) == is_correct
+    assert (not CHECKS[24](Evidence(history)).violations) == is_correct
 
 
 def test_commits_select_every_rotating_scenario() -> None:
     names = {name for number in range(100) for name in select_by_commit(f"{number:06x}")[0]}
     assert names == set(ROTATING_SCENARIOS)
     assert not any(SCENARIOS[name].is_isolated for name in names)
+
+
+def test_every_failpoint_is_required_by_a_default_scenario() -> None:
+    scenarios = DEFAULT_SCENARIOS.values()
+    required = {name for scenario in scenarios for name in scenario.required_failpoints}
+    sources = "".join(path.read_text() for path in Path(fedpace.__file__).parent.rglob("*.py"))
+    assert sorted(required) == find_failpoints()
+    # A name that is no literal would escape `find_failpoints`.
+    assert not re.findall(r'(?<!def )reach_failpoint\((?!"[\w.]+"\))', sources)
 
 
 def test_subtract_intervals_handles_nested_exclusions() -> None:
@@ -445,6 +467,20 @@ def test_step_error_detects_a_missing_or_repeated_update(factor: float, is_corre
     model = (factor * generate_signs(0, 4)).astype("<f4")
     models = {0: np.zeros(4, "<f4").tobytes(), 1: model.tobytes()}
     assert (compute_step_error(Evidence(create_history()), 1, models) <= 1) == is_correct
+
+
+def test_step_error_detects_missing_updates_beside_an_outlier() -> None:
+    history, expected = create_history(), np.zeros(64)
+    history.updates, history.requests = [], []
+    for seed, magnitude in enumerate([2.0**9] + [2.0**-10] * 200):
+        update = Update(f"meter-{seed}", 0, "digest", 1, seed, magnitude)
+        history.requests.append(create_request("upload", 1, update, 200, Response()))
+        history.updates.append(LedgerUpdate(*astuple(update)[:4], 1, "applied", 1, 0, 1.0))
+        expected += magnitude * generate_signs(seed, 64)
+    missing = sum(2.0**-10 * generate_signs(seed, 64) for seed in range(1, 6))
+    for model, is_correct in ((expected, True), (expected - missing, False)):
+        models = {0: bytes(256), 1: model.astype("<f4").tobytes()}
+        assert (compute_step_error(Evidence(history), 1, models) <= 1) == is_correct
 
 
 @pytest.mark.parametrize(

@@ -51,6 +51,16 @@ def test_long_step_delays_the_limits_by_a_bounded_time(monkeypatch, last_step_se
     assert node.poll_limits(2) == (True, True)
 
 
+def test_limit_is_logged_once_per_window(monkeypatch):
+    node, messages = Node(monkeypatch), []
+    logger = SimpleNamespace(warning=lambda message, **_: messages.append(message))
+    monkeypatch.setattr(backpressure, "_logger", logger)
+    node.poll_limits(29)
+    assert messages == []
+    node.poll_limits(150)
+    assert messages == ["limiting requests"] * 2
+
+
 def test_few_pending_updates_do_not_limit_commits(monkeypatch):
     node = Node(monkeypatch)
     monkeypatch.setattr(backpressure, "_MINIMUM_PENDING_COUNT", 2)

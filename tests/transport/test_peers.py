@@ -10,6 +10,7 @@ from fedpace.deployment.certificates import create_authority
 from fedpace.errors import InputError, UnavailableError
 from fedpace.extents.config import StorageConfig
 from fedpace.ledger.records import encode_value
+from fedpace.transport import peers
 from fedpace.transport.peers import PeerClient, PeerServer, PeerStoppedError
 from fedpace.transport.tls import TlsFiles
 from tests.support.extent_cluster import ExtentCluster
@@ -58,6 +59,31 @@ async def test_late_result_is_not_given_to_the_next_call(cluster: ExtentCluster)
     with pytest.raises(UnavailableError, match=r"timeout_seconds=0\.1"):
         await _call_node2(cluster, b"first", timeout_seconds=0.1)
     cluster.resume_node("node2")
+    assert await _call_node2(cluster, b"ab") == b"ba"
+
+
+async def test_call_that_is_too_short_to_connect_gets_a_spare_connection(
+    cluster, monkeypatch
+) -> None:
+    is_reachable, attempts, open_stream = asyncio.Event(), set(), peers.open_tls_stream
+
+    async def open_delayed_stream(*arguments):
+        attempts.add(task := asyncio.current_task())
+        try:
+            await is_reachable.wait()
+            return await open_stream(*arguments)
+        finally:
+            attempts.discard(task)
+
+    monkeypatch.setattr(peers, "open_tls_stream", open_delayed_stream)
+    for _ in range(3):
+        with pytest.raises(UnavailableError, match="timeout_seconds"):
+            await _call_node2(cluster, b"", timeout_seconds=0.01)
+    await asyncio.sleep(0.05)
+    (attempt,) = attempts
+    is_reachable.set()
+    await asyncio.wait([attempt])
+    is_reachable.clear()
     assert await _call_node2(cluster, b"ab") == b"ba"
 
 

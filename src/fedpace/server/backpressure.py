@@ -9,6 +9,8 @@ import asyncio
 import time
 from typing import NoReturn
 
+import structlog
+
 from fedpace.server.replica.replica import Replica
 from fedpace.server.replica.view import SharedValues
 
@@ -29,6 +31,8 @@ _SATURATED_LAG_SECONDS = 0.05
 _OVERLOAD_SHARE = 0.6
 _WINDOW_SECONDS = 10.0
 
+_logger = structlog.get_logger()
+
 
 class Backpressure:
     """Keep `run` running."""
@@ -40,7 +44,7 @@ class Backpressure:
         self.total_seconds = 0.0  # Under either limit.
         self._version = replica.state.version
         self._version_time = self._poll_time = time.monotonic()
-        self._saturated_share = 0.0
+        self._saturated_share = self._next_log_time = 0.0
 
     async def run(self, shared: SharedValues) -> NoReturn:
         while True:
@@ -69,6 +73,14 @@ class Backpressure:
             and self._replica.state.updates.pending_count >= _MINIMUM_PENDING_COUNT
         )
         self.is_limiting_requests = is_overdue or self._saturated_share > _OVERLOAD_SHARE
+        # A held request times out at its client, so nothing else tells the operator why.
+        if self.is_limiting_requests and now >= self._next_log_time:
+            self._next_log_time = now + _WINDOW_SECONDS
+            _logger.warning(
+                "limiting requests",
+                excess_seconds=round(self.excess_seconds, 1),
+                saturated_share=round(self._saturated_share, 2),
+            )
 
     def _compute_excess_seconds(self) -> float:
         replica, state = self._replica, self._replica.state

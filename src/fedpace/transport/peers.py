@@ -5,6 +5,7 @@ retried. A handler runs to its end even if the caller has given up.
 """
 
 import asyncio
+import contextlib
 import socket
 import ssl
 import time
@@ -28,6 +29,7 @@ BufferHandler = Callable[[memoryview], Awaitable[ByteBuffer]]
 _RESULT_NAME, _ERROR_NAME = "result", "error"
 _IDENTITY_CALL_NAME = "identity"
 _MAX_IDLE_SECONDS = 60.0
+_SPARE_CONNECTION_TIMEOUT_SECONDS = 10.0
 # A client that only writes replicas offers this ALPN name. It is legible before the handshake, so
 # the server can pass the connection to a worker. Release 0.1.0 ignores it.
 _REPLICA_PROTOCOL = "fedpace-replica"
@@ -114,6 +116,7 @@ class PeerClient:
             self._context.set_alpn_protocols([_REPLICA_PROTOCOL])
         # Each idle connection and the end of its last call, oldest first.
         self._pools: defaultdict[Member, deque[tuple[SocketStream, float]]] = defaultdict(deque)
+        self._spare_tasks: dict[Member, asyncio.Task[None]] = {}
 
     async def call(
         self, member: Member, name: str, body: bytes, *, timeout_seconds: float
@@ -132,6 +135,8 @@ class PeerClient:
             if isinstance(error, ConnectionError | ssl.SSLEOFError):
                 # If the peer's machine restarted, each of these would fail one more call.
                 self._close_idle_connections(member, 0.0)
+            elif isinstance(error, TimeoutError) and member not in self._spare_tasks:
+                self._spare_tasks[member] = asyncio.create_task(self._open_spare_connection(member))
             cause = str(error) or f"no answer within timeout_seconds={timeout_seconds}"
             is_stopped = isinstance(error, ConnectionRefusedError)
             error_type = PeerStoppedError if is_stopped else UnavailableError
@@ -142,6 +147,9 @@ class PeerClient:
         return reply.body
 
     async def close(self) -> None:
+        for task in self._spare_tasks.values():
+            task.cancel()
+        await asyncio.gather(*self._spare_tasks.values(), return_exceptions=True)
         for member in self._pools:
             self._close_idle_connections(member, 0.0)
 
@@ -179,6 +187,16 @@ class PeerClient:
             connection.close()
             raise
         return connection
+
+    async def _open_spare_connection(self, member: Member) -> None:
+        """A call on a new connection takes four round trips, and may never fit its timeout."""
+        try:
+            with contextlib.suppress(OSError):
+                async with asyncio.timeout(_SPARE_CONNECTION_TIMEOUT_SECONDS):
+                    connection = await self._open_connection(member)
+                self._pools[member].append((connection, time.monotonic()))
+        finally:
+            del self._spare_tasks[member]
 
     def _close_idle_connections(self, member: Member, idle_seconds: float) -> None:
         pool = self._pools[member]

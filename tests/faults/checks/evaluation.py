@@ -61,6 +61,7 @@ def _check_decisions(
 
     Once devices validate, a version that the hook accepted may be served later or never. The best
     loss then lies between that of all accepted versions and that of those known to be served.
+    The record's own `best_loss` must lie in that range, and determines the decision.
     """
 
     def compute_version_loss(version: int) -> float:
@@ -85,6 +86,15 @@ def _check_decisions(
             loss,
             best_loss,
         )
+        if (logged_loss := record.scores.get("best_loss")) is not None:
+            verdict.require(
+                min(accepted_losses[key], loss) <= logged_loss <= min(served_losses[key], loss)
+                and record.is_accepted == (loss <= logged_loss * (1 + MAX_REGRESSION_RATIO)),
+                "the logged best_loss is impossible, or the decision does not follow from it",
+                record,
+                accepted_losses[key],
+                served_losses[key],
+            )
         if record.is_accepted:
             accepted_losses[key] = min(accepted_losses[key], loss)
             if version < last_ungated_version:

@@ -33,8 +33,10 @@ def compute_step_error(evidence: Evidence, version: int, models: Mapping[int, by
             scale = (row.weight or 0) * update.magnitude
             expected += scale * generate_signs(update.seed, len(model))
             scales.append(scale)
-    # A few float32 roundings of the sum and the result, and one of each term to 24 bits of the
-    # largest term, since the sum is in fixed point.
+    # A few float32 roundings of the sum and the result.
     rounding_error = 2.0**-20 * (sum(scales) + np.abs(expected)) + 1e-37
-    rounding_error += 2.0**-23 * len(scales) * max(scales)
+    # Each weight is rounded to 24 bits of the largest term, but by at most 1%. These errors have
+    # independent signs, so 7 times their norm is exceeded with a probability below 1e-10.
+    term_errors = np.minimum(2.0**-23 * max(scales), 0.0102 * np.array(scales))
+    rounding_error += min(term_errors.sum(), 7 * float(np.linalg.norm(term_errors)))
     return float((np.abs(model - expected) / rounding_error).max())

@@ -23,7 +23,7 @@ def check_failure_rates(evidence: Evidence, verdict: Verdict) -> None:
         if latest_ends[bisect.bisect(starts, request.end)] < request.start:
             kind = request.kind if request.end < load_end else f"{request.kind} after the load"
             request_counts[kind] += 1
-            if _has_failed(request, load_end):
+            if _has_failed(request):
                 failure_counts[kind] += 1
                 examples.setdefault(kind, request)
     verdict.require(request_counts["upload"], "no upload was sent outside the faults")
@@ -50,10 +50,8 @@ def _list_disturbed_intervals(evidence: Evidence) -> list[Interval]:
     )
 
 
-def _has_failed(request: Request, load_end: float) -> bool:
-    """After `load_end`, only a refusal counts. The recorder then saturates the lookups in sealed
-    history, which serve the newest request first, and guarantees 1 and 2 need the answers."""
-    if request.http_status == INDETERMINATE and request.end < load_end:
+def _has_failed(request: Request) -> bool:
+    if request.http_status == INDETERMINATE:
         # The recorder itself drops the connection of some uploads, and retries none of those.
         return request.kind != "upload" or request.is_retried
     return request.response.reason in UNCONDITIONAL_REASONS

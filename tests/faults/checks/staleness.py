@@ -12,6 +12,8 @@ from tests.faults.history import LedgerUpdate, Request
 
 # A command that timed out may still commit, and a node's view of free space may lag, this long.
 _LAG_SECONDS = 15.0
+# A pool without space fails a write with ENOSPC.
+_FULL_DISK_FAULTS = ["disk_full", "disk_watermark", "failed_writes"]
 # The limit is 1,000 requests in 5 s. One download can be two requests, and a paused node handles
 # its backlog at once.
 _RATE_LIMIT_REQUEST_COUNT, _RATE_LIMIT_WINDOW_SECONDS = 500, 30.0
@@ -118,7 +120,7 @@ class _ReasonOracle:
                 for event in evidence.get_events("retire_keys")
             )
         if reason in ("paused", "disk_full"):
-            kinds = ["pause_uploads"] if reason == "paused" else ["disk_full", "disk_watermark"]
+            kinds = ["pause_uploads"] if reason == "paused" else _FULL_DISK_FAULTS
             lag_seconds = _LAG_SECONDS if reason == "disk_full" else 0
             return any(
                 event.start < request.end and request.start < event.end + lag_seconds

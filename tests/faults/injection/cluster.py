@@ -5,7 +5,7 @@ import math
 import random
 import signal
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -32,6 +32,8 @@ class Cluster:
         self.nodes = [self.create_node() for _ in range(run.node_count)]
         # No fault starts after this time.
         self.deadline = math.inf
+        # When a node reached the last failpoint that `wait_for_failpoint` returned.
+        self.failpoint_time = 0.0
         self.voters = self.nodes[:3]
         # Nodes whose disk fails writes. They may stop, but must recover afterwards.
         self.failing_nodes: set[Node] = set()
@@ -85,10 +87,14 @@ class Cluster:
         """Allow the node to report these files as corrupt, because of the innermost fault."""
         self._open_faults[-1].damaged_files += [(node.index, name) for name in file_names]
 
-    def cut_links(self, links: list[tuple[Node, Node]]) -> contextlib.AbstractContextManager[None]:
+    def cut_links(
+        self, links: list[tuple[Node, Node]], ports: Sequence[int] = ()
+    ) -> contextlib.AbstractContextManager[None]:
         if self._network is None:
             raise RuntimeError("a partition needs a scenario with is_isolated=True")
-        return self._network.drop_packets([(first.index, second.index) for first, second in links])
+        return self._network.drop_packets(
+            [(first.index, second.index) for first, second in links], ports
+        )
 
     def cut_off_node(self, node: Node) -> contextlib.AbstractContextManager[None]:
         others = [other for other in self.nodes if other is not node]
@@ -98,7 +104,7 @@ class Cluster:
         self,
         name: str,
         signal_number: signal.Signals,
-        trigger: Callable[[], None] = lambda: None,
+        trigger: Callable[[], object] = lambda: None,
         timeout_seconds: float = 20.0,
     ) -> Node | None:
         """Arm a failpoint, call `trigger`, and return the node that reaches it in time."""
@@ -110,8 +116,13 @@ class Cluster:
             time.sleep(0.01)
         armed_path.unlink(missing_ok=True)
         for path in self._control_directory.glob("fired.*"):
+            # The rename set ctime. `trigger` may have run for seconds since.
+            self.failpoint_time = time.monotonic() - (time.time() - path.stat().st_ctime)
             path.unlink()
-            return self.nodes[int(path.suffix[1:])]
+            node = self.nodes[int(path.suffix[1:])]
+            if signal_number == signal.SIGSTOP:
+                node.wait_for_stopped_process()
+            return node
         return None
 
     def supervise_nodes(self, minimum_seconds: float = 0.3, maximum_seconds: float = 3.0) -> None:

@@ -7,11 +7,13 @@ import os
 import signal
 import time
 from collections.abc import Iterator
+from pathlib import Path
 
 from tests.faults.injection.cluster import Cluster
-from tests.faults.injection.faults import Fault, restart_nodes
-from tests.faults.injection.isolation import Disk
+from tests.faults.injection.faults import Fault, keep_node_down, restart_nodes
+from tests.faults.injection.isolation import Disk, ThinDisk
 from tests.faults.injection.node import Node
+from tests.faults.injection.operator import run_fedpace
 
 # A power loss or a full disk can tear a write that began up to this long before it.
 _UNSYNCHRONIZED_SECONDS = 2.0
@@ -87,6 +89,10 @@ def _get_disk(node: Node) -> Disk:
 
 def cut_power(cluster: Cluster, *, is_total: bool) -> None:
     nodes = cluster.shuffle_voters() + cluster.nodes[3:] if is_total else [cluster.choose_node()]
+    _cut_power(cluster, "power_loss_all" if is_total else "power_loss", nodes)
+
+
+def _cut_power(cluster: Cluster, kind: str, nodes: list[Node]) -> None:
     start_time = time.time() - _UNSYNCHRONIZED_SECONDS
 
     def remount_disks(_: Node) -> None:
@@ -96,7 +102,7 @@ def cut_power(cluster: Cluster, *, is_total: bool) -> None:
             _get_disk(node).unmount()
             _get_disk(node).mount()
 
-    restart_nodes(cluster, "power_loss_all" if is_total else "power_loss", nodes, remount_disks)
+    restart_nodes(cluster, kind, nodes, remount_disks)
 
 
 @contextlib.contextmanager
@@ -128,6 +134,55 @@ def keep_disk_full(cluster: Cluster, node: Node) -> Iterator[None]:
 def fill_disk(cluster: Cluster) -> None:
     with keep_disk_full(cluster, cluster.choose_node()):
         cluster.supervise_nodes(2, 6)
+
+
+def fail_disk_writes(cluster: Cluster, *, restarts_node: bool) -> None:
+    """Writes and fsyncs fail for a while, and a later power loss discards the page cache.
+
+    Nothing may be acknowledged on top of data that stayed in that cache, also after a restart.
+    """
+    node, start_time = cluster.choose_node(), time.time() - _UNSYNCHRONIZED_SECONDS
+    if not isinstance(disk := node.disk, ThinDisk):
+        raise TypeError("this fault needs a scenario with has_thin_disks=True")
+    file_names: set[str] = set()
+    with _tolerate_exits(cluster, node), cluster.record_fault("failed_writes", node):
+        with disk.fail_writes():
+            for _ in range(cluster.generator.randint(100, 160)):
+                # A torn policy state is deleted a few versions later.
+                file_names.update(node.list_written_files(start_time))
+                cluster.supervise_nodes(0.01, 0.01)
+            if restarts_node:
+                node.stop()
+        if restarts_node:
+            node.start()
+        cluster.supervise_nodes(10, 10)
+        cluster.record_damage(node, sorted(file_names.union(node.list_written_files(start_time))))
+        _cut_power(cluster, "power_loss", [node])
+
+
+def fill_log_disk(cluster: Cluster) -> None:
+    """No node can write its log, through a failover that has much to report."""
+    for output_path in (Path("/dev/full"), None):
+        for node in cluster.nodes:
+            with cluster.record_fault("kill_node:full_log" if output_path else "kill_node", node):
+                node.stop()
+                node.start(output_path)
+            cluster.wait_until_restored()
+        if output_path:
+            keep_node_down(cluster, is_publisher=True)
+            cluster.wait_until_restored()
+
+
+def erase_disks_after_node_wait(cluster: Cluster) -> None:
+    """A node misses copies. Then every disk is lost in turn, as soon as `node wait` allows it."""
+    lagging, *others = cluster.shuffle_voters()
+    with cluster.record_fault("pause_all", lagging):
+        lagging.send_signal(signal.SIGSTOP)
+        cluster.supervise_nodes(5, 8)
+        lagging.send_signal(signal.SIGCONT)
+    for node in (*others, lagging):
+        run_fedpace("node", "wait", cluster.operator.directory)
+        restart_nodes(cluster, "empty_disk", [node], Node.erase_disk)
 
 
 def slow_down_disk(cluster: Cluster) -> None:
@@ -163,6 +218,10 @@ DATA_LOSS_FAULTS: list[Fault] = [
     corrupt_live_file,
     functools.partial(corrupt_stopped_node, kind="corrupt_file_at_restart", pattern="files/*"),
     functools.partial(corrupt_stopped_node, kind="corrupt_etcd", pattern="etcd/current/member/*/*"),
+]
+WRITE_FAILURES: list[Fault] = [
+    functools.partial(fail_disk_writes, restarts_node=restarts_node)
+    for restarts_node in (False, True)
 ]
 DEVICE_FAULTS: list[Fault] = [
     functools.partial(cut_power, is_total=False),

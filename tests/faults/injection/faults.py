@@ -7,6 +7,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 import fedpace
+from tests.faults.history import Event
 from tests.faults.injection.cluster import Cluster
 from tests.faults.injection.node import Node, Part
 
@@ -18,9 +19,9 @@ _MINIMUM_PARTITION_SECONDS = 4.0
 
 def restart_nodes(
     cluster: Cluster, kind: str, nodes: list[Node], change: Callable[[Node], None] | None = None
-) -> None:
+) -> Event:
     """Kill `nodes` at once, apply `change` to the first, and start them at random intervals."""
-    with cluster.record_fault(kind, *nodes):
+    with cluster.record_fault(kind, *nodes) as event:
         for node in nodes:
             node.send_signal(signal.SIGKILL)
         for node in nodes:
@@ -30,6 +31,7 @@ def restart_nodes(
         for node in nodes:
             cluster.supervise_nodes(0, 2 / len(nodes))
             node.start()
+    return event
 
 
 def kill_node(cluster: Cluster) -> None:
@@ -160,21 +162,22 @@ def ensure_partition(cluster: Cluster) -> None:
         cluster.wait_until_restored()
 
 
-def find_failpoints() -> list[str]:
-    """Return every failpoint in the product, so that a new one is covered without a change."""
+def find_failpoints(*prefixes: str) -> list[str]:
+    """Return the product's failpoints, or those with one of `prefixes`, from its source."""
     sources = (path.read_text() for path in Path(fedpace.__file__).parent.rglob("*.py"))
     pattern = re.compile(r'reach_failpoint\("([\w.]+)"\)')
-    return sorted({name for source in sources for name in pattern.findall(source)})
+    names = {name for source in sources for name in pattern.findall(source)}
+    return sorted(name for name in names if name.startswith(prefixes or ""))
 
 
 def crash_at_failpoint(
     cluster: Cluster,
     name: str,
-    trigger: Callable[[], None] = lambda: None,
+    trigger: Callable[[], object] = lambda: None,
     timeout_seconds: float = 20.0,
 ) -> bool:
     if node := cluster.wait_for_failpoint(name, signal.SIGKILL, trigger, timeout_seconds):
-        restart_nodes(cluster, f"crash_at:{name}", [node])
+        restart_nodes(cluster, f"crash_at:{name}", [node]).start = cluster.failpoint_time
     return node is not None
 
 
@@ -195,8 +198,7 @@ def get_failpoint_faults(action: Callable[[Cluster, str], object], *prefixes: st
     def inject_fault(cluster: Cluster, name: str) -> None:
         action(cluster, name)
 
-    names = [name for name in find_failpoints() if name.startswith(prefixes)]
-    return [functools.partial(inject_fault, name=name) for name in names]
+    return [functools.partial(inject_fault, name=name) for name in find_failpoints(*prefixes)]
 
 
 PROCESS_FAULTS: list[Fault] = [

@@ -11,7 +11,7 @@ import os
 import shutil
 import struct
 import subprocess
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 from fedpace.runtime.durability import sync_path
@@ -69,11 +69,13 @@ class Network:
         return ["nsenter", f"--net={self._namespace_paths[node_index]}"]
 
     @contextlib.contextmanager
-    def drop_packets(self, links: list[tuple[int, int]]) -> Iterator[None]:
-        """Silently drop what the first node of each pair sends to the second."""
+    def drop_packets(self, links: list[tuple[int, int]], ports: Sequence[int]) -> Iterator[None]:
+        """Silently drop what the first node of each pair sends to the second's `ports`, or all."""
+        selectors = [["ipproto", "tcp", "dport", str(port)] for port in ports] or [[]]
         rules = [
-            ["from", self.hosts[source], "to", self.hosts[destination], "blackhole"]
+            ["from", self.hosts[source], "to", self.hosts[destination], *selector, "blackhole"]
             for source, destination in links
+            for selector in selectors
         ]
         for rule in rules:
             run_command("ip", "rule", "add", *rule)
@@ -87,8 +89,8 @@ class Network:
 class Disk:
     """An ext4 file system in a sparse file, mounted on a node's data directory."""
 
-    def __init__(self, directory: Path, size_bytes: int) -> None:
-        self._directory, self._image_path = directory, directory.with_suffix(".img")
+    def __init__(self, directory: Path, size_bytes: int, image_path: Path | None = None) -> None:
+        self._directory, self._image_path = directory, image_path or directory.with_suffix(".img")
         with self._image_path.open("wb") as image:
             image.truncate(size_bytes)
         run_command("mkfs.ext4", "-q", "-m", "0", "-d", directory, self._image_path)
@@ -99,6 +101,9 @@ class Disk:
 
     def unmount(self) -> None:
         run_command("umount", self._directory)
+
+    def close(self) -> None:
+        self.unmount()
 
     def cut_power(self) -> None:
         """Fail every further write, and discard whatever has not been fsynced."""
@@ -117,18 +122,44 @@ class Disk:
         finally:
             run_command("fsfreeze", "--unfreeze", self._directory)
 
-    @contextlib.contextmanager
-    def limit_free_space(self, free_bytes: int) -> Iterator[None]:
-        path = self._directory / "filler"
-        with path.open("wb") as file:
-            offset = 0
-            for _ in range(3):  # The node may allocate or free blocks meanwhile.
-                length = shutil.disk_usage(self._directory).free - free_bytes
-                with contextlib.suppress(OSError):
-                    os.posix_fallocate(file.fileno(), offset, max(length, 1))
-                offset += max(length, 1)
-        try:
-            yield
-        finally:
-            path.unlink()
-            sync_path(self._directory)  # Otherwise a power loss brings the file back.
+    def limit_free_space(self, free_bytes: int) -> contextlib.AbstractContextManager[None]:
+        return _fill_file_system(self._directory, free_bytes)
+
+
+class ThinDisk(Disk):
+    """A disk whose image is in a pool of memory, which can run out while the disk has space."""
+
+    def __init__(self, directory: Path, size_bytes: int) -> None:
+        self._pool_directory = directory.with_suffix(".pool")
+        self._pool_directory.mkdir()
+        options = f"size={size_bytes + (1 << 20)}"
+        run_command("mount", "-t", "tmpfs", "-o", options, "none", self._pool_directory)
+        super().__init__(directory, size_bytes, self._pool_directory / "disk.img")
+        # The journal and the inode tables stay allocated, since fstrim releases only free blocks.
+        run_command("fallocate", "--length", size_bytes, self._image_path)
+        run_command("fstrim", directory)
+
+    def close(self) -> None:
+        super().close()
+        run_command("umount", "--lazy", self._pool_directory)
+
+    def fail_writes(self) -> contextlib.AbstractContextManager[None]:
+        """A write to a new block fails with O_DIRECT, and otherwise at its fsync."""
+        return _fill_file_system(self._pool_directory, 0)
+
+
+@contextlib.contextmanager
+def _fill_file_system(directory: Path, free_bytes: int) -> Iterator[None]:
+    path = directory / "filler"
+    with path.open("wb") as file:
+        offset = 0
+        for _ in range(3):  # The node may allocate or free blocks meanwhile.
+            length = shutil.disk_usage(directory).free - free_bytes
+            with contextlib.suppress(OSError):
+                os.posix_fallocate(file.fileno(), offset, max(length, 1))
+            offset += max(length, 1)
+    try:
+        yield
+    finally:
+        path.unlink()
+        sync_path(directory)  # Otherwise a power loss brings the file back.

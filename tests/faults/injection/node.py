@@ -58,9 +58,9 @@ class Node:
         """Restrict all the node's processes to `core`, from its next start."""
         self._command = ["taskset", "-c", str(core), *self._command]
 
-    def start(self) -> None:
+    def start(self, output_path: Path | None = None) -> None:
         self.write_log("start")
-        with self.log_path.open("ab") as log:
+        with (output_path or self.log_path).open("ab") as log:
             self.process = subprocess.Popen(
                 self._command,
                 env=self._environment,
@@ -102,6 +102,15 @@ class Node:
             if time.monotonic() > deadline:
                 raise TimeoutError(f"node {self.index} left processes running: {processes}")
             time.sleep(0.02)
+
+    def wait_for_stopped_process(self) -> None:
+        """A process reports a failpoint before it stops itself, and would miss an early SIGCONT."""
+        deadline = time.monotonic() + 10
+        while time.monotonic() < deadline:
+            with contextlib.suppress(psutil.NoSuchProcess):
+                if any(item.status() == psutil.STATUS_STOPPED for item in self.get_processes()):
+                    return
+            time.sleep(0.005)
 
     def set_clock_offset(self, offset_seconds: float) -> None:
         _write_float(self._clock_path, offset_seconds)

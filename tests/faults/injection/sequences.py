@@ -51,13 +51,13 @@ def run_lagging_survivor(cluster: Cluster) -> None:
             current.start()
 
 
-def crash_in_start_gate(cluster: Cluster, name: str) -> None:
+def crash_in_start_gate(cluster: Cluster, name: str, timeout_seconds: float = 6) -> None:
     """Crash at a step of a rejoin or, if a rejoin has no such step, of a full restart."""
     voters = cluster.shuffle_voters()
     for nodes in (voters[:1], voters):
         kind = "kill_all_nodes" if nodes == voters else "kill_node"
         trigger = functools.partial(restart_nodes, cluster, kind, nodes)
-        if crash_at_failpoint(cluster, name, trigger, timeout_seconds=6):
+        if crash_at_failpoint(cluster, name, trigger, timeout_seconds):
             return
 
 

@@ -274,6 +274,7 @@ def _get_database_path(node: Node) -> Path:
     return node.etcd_directory.wal_directory.parent / "snap" / "db"
 
 
+RECOVERY_FAILPOINTS = ("gate.during_verification", "gate.during_extension")
 # Most sequences wait a minute for a voter to lag, so the groups run in parallel.
 SEQUENCE_GROUPS: dict[str, list[Fault]] = {
     "applied_index": [
@@ -294,8 +295,7 @@ SEQUENCE_GROUPS: dict[str, list[Fault]] = {
         functools.partial(start_without_reserve, rejoin_failpoint="gate.before_promote"),
         *get_failpoint_faults(
             functools.partial(start_without_reserve, rejoin_failpoint="gate.after_add"),
-            "gate.during_verification",
-            "gate.during_extension",
+            *RECOVERY_FAILPOINTS,
         ),
     ],
 }

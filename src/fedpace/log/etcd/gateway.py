@@ -132,7 +132,7 @@ class Gateway:
         return decode_response(data, response_type)
 
     async def send_request(
-        self, http_method: str, url: URL, body: bytes | None = None, timeout_seconds: float = 1.0
+        self, http_method: str, url: URL, body: bytes | None = None, timeout_seconds: float = 3.0
     ) -> bytes:
         is_pooled = self._pooled_request_counts[url.authority] < _MAX_POOLED_COUNT
         self._pooled_request_counts[url.authority] += is_pooled

@@ -68,7 +68,7 @@ async def read_applied_index(gateway: Gateway, metrics_url: URL) -> int:
 
 async def is_peer_url_responsive(gateway: Gateway, peer_url: str) -> bool:
     try:
-        await gateway.send_request("GET", URL(peer_url) / "version")
+        await gateway.send_request("GET", URL(peer_url) / "version", timeout_seconds=1.0)
     except UnavailableError:
         return False
     return True
