@@ -106,3 +106,14 @@ def test_waits_reach_hours_only_after_hours_of_a_low_job_rate():
     waits = request_waits(admission, times, job_rate=0.05)
     assert waits[times < DAY_SECONDS + HOUR_SECONDS / 2].max() < 1.2 * HOUR_SECONDS
     assert waits[-100:].mean() > 3 * HOUR_SECONDS
+
+
+def test_outages_that_are_hours_apart_are_no_radio_window():
+    paces = []
+    for seconds in (HOUR_SECONDS, 0.0):
+        fleet = TimedFleet()
+        fleet.publish_versions(100)
+        for _ in range(2):
+            fleet.publish_versions(int(5 * HOUR_SECONDS / INTERVAL_SECONDS), idle_seconds=seconds)
+        paces.append(fleet.publish_versions(120, idle_seconds=seconds))
+    assert_similar_paces(*paces)

@@ -22,6 +22,8 @@ _FIRST_LIMIT_SECONDS, _FIRST_ACTIVE_SECONDS = 480.0, 60.0
 _IDLE_PERIOD_COUNT = 32
 # After this many idle periods of about its length, a gap is the fleet's radio window.
 _RECURRENCE_COUNT, _RECURRENCE_RATIO = 2, 2.0
+# Such a period counts for this many times `admitted_delay_seconds` of active time.
+_RECURRENCE_AGE_RATIO = 2.0
 # An update is late above both `admitted_delay_seconds` and this multiple of the slow delays.
 _LATE_RATIO, _SLOW_QUANTILE = 2.0, 0.9
 # If this share of the devices is refused within about `admitted_delay_seconds`, the pace covers
@@ -32,6 +34,8 @@ _REFUSED_SHARE, _EXTENSION_RATIO, _EXTENSION_DURATION_RATIO = 0.005, 8.0, 16.0
 class DelayState(NamedTuple):
     idle_versions: Float64Array  # The version that was current in each recent idle period.
     idle_seconds: Float64Array
+    gap_seconds: Float64Array  # Of the recent idle periods and radio windows.
+    gap_ages: Float64Array  # The active seconds since each of those.
     late_seconds: float = 0.0  # For how long late updates have been arriving.
     stale_count: float = -1.0  # Of the previous step's context; -1 before the first.
     device_count: float = 0.0
@@ -41,7 +45,7 @@ class DelayState(NamedTuple):
 
 
 def initialize_delays() -> DelayState:
-    return DelayState(np.empty(0), np.empty(0))
+    return DelayState(np.empty(0), np.empty(0), np.empty(0), np.empty(0))
 
 
 def subtract_idle_time(
@@ -57,9 +61,19 @@ def subtract_idle_time(
     if not schedule.version_count:
         limit_seconds, active_seconds = _FIRST_LIMIT_SECONDS, _FIRST_ACTIVE_SECONDS
     idle_seconds = context.elapsed_seconds - active_seconds
-    if context.elapsed_seconds > limit_seconds and not (
+    is_gap = context.elapsed_seconds > limit_seconds
+    ages = state.gap_ages + (active_seconds if is_gap else context.elapsed_seconds)
+    is_recent = ages <= _RECURRENCE_AGE_RATIO * admitted_delay_seconds
+    state = state._replace(gap_seconds=state.gap_seconds[is_recent], gap_ages=ages[is_recent])
+    is_idle = is_gap and not (
         idle_seconds <= admitted_delay_seconds and _is_recurring(state, idle_seconds)
-    ):
+    )
+    if is_gap:
+        state = state._replace(
+            gap_seconds=np.append(state.gap_seconds, idle_seconds)[-_IDLE_PERIOD_COUNT:],
+            gap_ages=np.append(state.gap_ages, 0.0)[-_IDLE_PERIOD_COUNT:],
+        )
+    if is_idle:
         state = state._replace(
             idle_versions=np.append(state.idle_versions, context.version)[-_IDLE_PERIOD_COUNT:],
             idle_seconds=np.append(state.idle_seconds, idle_seconds)[-_IDLE_PERIOD_COUNT:],
@@ -124,6 +138,6 @@ def extend_admitted_delay(
 
 
 def _is_recurring(state: DelayState, idle_seconds: float) -> bool:
-    ratios = state.idle_seconds / idle_seconds
+    ratios = state.gap_seconds / idle_seconds
     is_similar = (ratios > 1 / _RECURRENCE_RATIO) & (ratios < _RECURRENCE_RATIO)
     return int(np.count_nonzero(is_similar)) >= _RECURRENCE_COUNT
