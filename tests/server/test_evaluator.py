@@ -14,7 +14,11 @@ from fedpace.ledger.settings import (
     Settings,
     ValidationSettings,
 )
+from fedpace.ledger.validation import evaluations
+from fedpace.protocol.quality_status import LossEstimate
 from fedpace.server.monitoring.problems import find_ledger_problems
+from fedpace.server.monitoring.progress import Movement
+from fedpace.server.monitoring.quality import QualityAssessment
 from fedpace.server.publication.evaluation import Evaluator
 from fedpace.server.publication.hook_process import HookError, HookProcess, HookResultError
 from tests.support.core import MEAN_POLICY, MemoryCoordinator
@@ -150,3 +154,20 @@ def test_corrected_module_is_imported_after_a_change_of_settings(tmp_path, monke
 
     asyncio.run(evaluate_with_each_hook())
     assert [item.is_accepted for item in driver.state.evaluations] == [True, True]
+
+
+@pytest.mark.parametrize("probability", [0.1, 0.5])
+def test_discrete_noise_of_the_hook_does_not_let_regressions_add_up(probability):
+    driver, generator = HookDriver(), np.random.default_rng(0)
+    driver.compute_loss = lambda value: value * (1 - 0.02 * (generator.random() < probability))
+    served = [value for value in 1.001 ** np.arange(400) if driver.is_value_served(value)]
+    assert 1.01 < max(served) < 1.05 + 2 * 0.02
+
+
+def test_served_loss_is_the_hooks_after_its_evaluation_has_left_the_state(monkeypatch):
+    monkeypatch.setattr(evaluations, "MAX_EVALUATION_COUNT", 5)
+    driver = HookDriver()
+    assert driver.is_value_served(0.5)
+    assert not any(driver.is_value_served(9.0) for _ in range(5))
+    served = QualityAssessment(driver.state).build_status(Movement.UNKNOWN, {}).served
+    assert served == LossEstimate("hook", 0.5, 1, 1)

@@ -87,6 +87,9 @@ def find_hook_loss(state: LedgerState, version: int) -> LossEstimate | None:
     for evaluation in reversed(state.evaluations):
         if evaluation.version == version and LOSS_NAME in evaluation.scores:
             return LossEstimate("hook", evaluation.scores[LOSS_NAME], 1, version)
+    # The state keeps only the latest evaluations, and all of them may have been withheld.
+    if version == state.inference_version and LOSS_NAME in state.inference_scores:
+        return LossEstimate("hook", state.inference_scores[LOSS_NAME], 1, version)
     return None
 
 

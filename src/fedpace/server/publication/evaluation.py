@@ -13,7 +13,7 @@ from fedpace.ledger.records import (
     EvaluationStartRecord,
     VersionEntry,
 )
-from fedpace.server.publication.hook_baseline import BEST_LOSS_NAME, compute_best_loss
+from fedpace.server.publication.hook_baseline import BEST_LOSS_NAME, HookNoise, compute_best_loss
 from fedpace.server.publication.hook_process import HookError, HookProcess
 from fedpace.server.replica.replica import Replica
 from fedpace.server.replica.versions import VersionCatalog
@@ -27,13 +27,13 @@ class Evaluator:
     ) -> None:
         self._replica, self._versions = replica, versions
         self._hook_process = hook_process
-        self._control_epoch = replica.state.control_epoch
+        self._control_epoch, self._noise = replica.state.control_epoch, HookNoise()
 
     async def evaluate_if_due(self) -> None:
         state = self._replica.state
         if self._control_epoch != state.control_epoch:
             # The settings may name a corrected hook, which only a new process imports.
-            self._control_epoch = state.control_epoch
+            self._control_epoch, self._noise = state.control_epoch, HookNoise()
             self._hook_process.stop_worker()
         entry, hook = state.get_current_entry(), state.settings.evaluation.hook
         last = state.evaluations[-1] if state.evaluations else None
@@ -74,6 +74,7 @@ class Evaluator:
             partial(score_weights, content),
             served_scores,
             candidate_scores,
+            self._noise,
         )
         ratio = self._replica.state.settings.evaluation.max_regression_ratio
         best_loss = min(best_loss, loss)

@@ -7,6 +7,7 @@ The served weights are scored again each time, which shows whether the logged lo
 import math
 import statistics
 from collections.abc import Awaitable, Callable, Mapping, Sequence
+from dataclasses import dataclass
 
 from fedpace.ledger.records import LOSS_NAME
 from fedpace.server.publication.hook_process import HookResultError
@@ -20,6 +21,18 @@ _ROUNDING_TOLERANCE = 1e-9
 # A noisy hook's data has changed if its logged loss is this many deviations from new samples.
 _DEVIATION_COUNT, _SAMPLE_COUNT = 10.0, 6
 _ATTEMPT_COUNT = 3
+_MAX_NOISE_RATIO, _NOISE_DECAY = 0.1, 0.999  # The decay is per evaluation.
+
+
+@dataclass
+class HookNoise:
+    """Repeated scores of a discrete metric are often equal, so one evaluation can miss noise."""
+
+    ratio: float = 0.0  # The largest recent spread of the same weights' losses, over their size.
+
+    def add_losses(self, losses: Sequence[float]) -> None:
+        ratio = (max(losses) - min(losses)) / (max(map(abs, losses)) or 1.0)
+        self.ratio = max(self.ratio, min(ratio, _MAX_NOISE_RATIO))
 
 
 async def compute_best_loss(
@@ -27,6 +40,7 @@ async def compute_best_loss(
     score_candidate: _ScoreFunction,
     served_scores: _Scores,
     candidate_scores: Sequence[_Scores],
+    noise: HookNoise,
 ) -> float:
     """Return the best loss on the hook's current data, or raise HookError if it is unknown.
 
@@ -39,24 +53,28 @@ async def compute_best_loss(
     if not served_scores:
         return min(best_loss, await _score_initial_weights(score_served, score_candidate))
     logged_loss = served_scores[LOSS_NAME]
-    if (loss := await _find_changed_loss(score_served, logged_loss)) is None:
+    noise.ratio *= _NOISE_DECAY
+    loss = await _find_changed_loss(score_served, logged_loss, noise)
+    # Accepted scores are the lucky ones, so each such rise would let the best loss rise too.
+    if loss is None or 0 < loss - logged_loss <= 2 * noise.ratio * abs(loss):
         return best_loss
     # The served version keeps its distance from the best, or each change would allow a regression.
     excess = logged_loss - served_scores.get(BEST_LOSS_NAME, logged_loss)
     return loss - excess * abs(loss / logged_loss) if logged_loss else loss
 
 
-async def _find_changed_loss(score_served: _ScoreFunction, logged_loss: float) -> float | None:
+async def _find_changed_loss(
+    score_served: _ScoreFunction, logged_loss: float, noise: HookNoise
+) -> float | None:
     """Return the served weights' loss, or None if noise explains its distance to `logged_loss`."""
     losses: list[float] = []
     for _ in range(_SAMPLE_COUNT):
         losses.append((await score_served())[LOSS_NAME])
-        noise = _DEVIATION_COUNT * statistics.stdev(losses) if len(losses) > 1 else 0.0
+        noise.add_losses(losses)
+        margin = _DEVIATION_COUNT * statistics.stdev(losses) if len(losses) > 1 else 0.0
         mean = statistics.mean(losses)
-        if math.isclose(mean, logged_loss, rel_tol=_ROUNDING_TOLERANCE, abs_tol=noise):
+        if math.isclose(mean, logged_loss, rel_tol=_ROUNDING_TOLERANCE, abs_tol=margin):
             return None
-        if len(losses) > 1 and not noise:
-            break
     return mean
 
 
