@@ -12,7 +12,7 @@ A call's timeout includes opening its connection, which makes four round trips i
 
 ## Fix
 
-After a timeout, `PeerClient` opens one spare connection to that member in the background, within 10 s. The requests to etcd that a start needs wait 3 s instead of 1 s. The liveness probe keeps 1 s.
+After a timeout, `PeerClient` opens one spare connection to that member in the background, within 10 s. The requests to etcd that a start needs wait 3 s instead of 1 s. The liveness probe keeps 1 s. The call for the voters' clocks waits 10 s for the first answer, and 0.5 s more for the other.
 
 A first attempt kept only a connection that was still being opened at the timeout. It fixed the single voter, but not the cold start, whose 1 s ended during the fourth round trip.
 
@@ -30,4 +30,4 @@ One connection attempt at a time to a member that does not answer.
 
 ## Test
 
-`test_call_that_is_too_short_to_connect_gets_a_spare_connection` in `tests/transport/test_peers.py`.
+`test_call_that_is_too_short_to_connect_gets_a_spare_connection` in `tests/transport/test_peers.py`, and `test_distant_voter_is_awaited_but_a_silent_one_is_not` in `tests/server/test_wall_clocks.py`.

@@ -406,7 +406,6 @@ DEFAULT_SCENARIOS = {
         settings=(*_CAPPED.settings, "retention.erase_after_days=30"),
         faults=[faults.start_with_future_clock],
     ),
-    # An embedded node cannot tell this from downtime, so its data cap starts a new month.
     "future_clock.embedded": replace(
         _BASE,
         node_count=1,

@@ -2,7 +2,13 @@
 
 import os
 from pathlib import Path
+from unittest.mock import AsyncMock, Mock
 
+import pytest
+
+from fedpace.log.etcd import wal
+from fedpace.log.etcd.catch_up import CatchUp
+from fedpace.log.etcd.cold_member import ColdMember
 from fedpace.log.etcd.directory import MemberDirectory
 
 
@@ -17,3 +23,18 @@ def test_latest_files_are_rewritten_with_their_content(tmp_path: Path):
     directory.rewrite_latest_files()
     assert [path for path in paths if path.stat().st_mtime] == paths[1:]
     assert all(path.read_bytes() == content for path in paths)
+
+
+@pytest.mark.parametrize("is_cold_start", [True, False])
+async def test_etcd_does_not_restart_on_files_that_could_not_be_rewritten(
+    monkeypatch, is_cold_start
+):
+    member = Mock(stop=AsyncMock())
+    member.directory.rewrite_latest_files.side_effect = OSError("fsync failed")
+    monkeypatch.setattr(wal, "read_wal_state", lambda _: Mock(has_wrong_type=False))
+    with pytest.raises(OSError, match="fsync failed"):
+        if is_cold_start:
+            await ColdMember(member, Mock(), Mock()).start(Mock(initial_cluster=None))
+        else:
+            await CatchUp(member, Mock()).receive_snapshot([])
+    member.start_process.assert_not_called()
