@@ -89,6 +89,26 @@ def test_lost_request_does_not_stop_later_trials():
     assert driver.gate.trends["speed:medium"].changes == [1.0]
 
 
+def test_raised_report_rate_ends_the_wait():
+    driver = create_driver(0.5, max_reports_per_hour=1)
+    driver.run_trial()
+    driver.change_settings(max_reports_per_hour=3000)
+    driver.run_trial()
+    assert driver.served_versions == [0, 1, 2]
+
+
+def test_lowered_report_timeout_ends_the_wait():
+    driver = create_driver(0.5, report_timeout_seconds=7 * DAY_SECONDS, mode="required")
+    driver.publish_version()
+    for index in range(20):
+        driver.apply_record(records.ValidationRequestRecord(driver.now_seconds, f"offline-{index}"))
+    driver.run_fleet(600)
+    assert driver.served_versions == [0]
+    driver.change_settings(report_timeout_seconds=10)
+    driver.run_fleet(60)
+    assert driver.served_versions == [0, 1]
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a trial samples few devices")
 def test_regression_on_a_few_devices_without_a_cohort_is_withheld():
     def get_loss(validator, version):

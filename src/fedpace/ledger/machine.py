@@ -72,6 +72,8 @@ def _apply_other_record(state: LedgerState, record: Record) -> bool:
             return add_seal(state, record.seal)
         case records.RestoreRecord():
             _apply_restore(state, record)
+        case records.ValidationRequestRecord():
+            return validation.apply_request(state, record)
         case _:
             return _apply_metadata_record(state.metadata, record)
     return True
@@ -205,7 +207,7 @@ def _apply_control_record(
                     timeline.start_timeline(metadata)
             _raise_minimum_base_version(metadata)
             evaluations.apply_settings(metadata, previous_settings.evaluation)
-            validation.apply_settings(metadata)
+            validation.apply_settings(metadata, previous_settings.validation)
         case records.PauseRecord():
             metadata.is_paused = record.is_paused
         case records.MemberRecord(member=member) if member is not None:
@@ -263,8 +265,6 @@ def _apply_metadata_record(metadata: Metadata, record: Record) -> bool:
                 generations[subject] = max(generations.get(subject, 0), generation)
         case records.EvaluationStartRecord() | records.EvaluationRecord():
             return evaluations.apply_evaluation(metadata, record)
-        case records.ValidationRequestRecord():
-            return validation.apply_request(metadata, record)
         case records.ValidationReportRecord():
             return validation.apply_report(metadata, record)
         case records.ArchiveRecord() if record.url == metadata.settings.retention.archive_url:

@@ -11,8 +11,9 @@ from fedpace.ledger.records import (
     ValidationReportRecord,
     ValidationRequestRecord,
 )
-from fedpace.ledger.state import Metadata
-from fedpace.ledger.validation import expiry, requests
+from fedpace.ledger.settings import ValidationSettings
+from fedpace.ledger.state import LedgerState, Metadata
+from fedpace.ledger.validation import expiry, requests, usage
 from fedpace.ledger.validation.history import MAX_DECISION_COUNT, summarize_trial
 from fedpace.ledger.validation.review import (
     MAX_REQUEST_COUNT,
@@ -115,14 +116,26 @@ def offer_candidate(metadata: Metadata, candidate: Candidate) -> None:
     _review_open_trial(metadata)
 
 
-def apply_settings(metadata: Metadata) -> None:
+def apply_settings(metadata: Metadata, previous: ValidationSettings) -> None:
     gate = metadata.validation
-    gate.next_activation_seconds = 0.0
+    if metadata.format_version >= 3:
+        _reschedule_trials(metadata, previous)
     if metadata.settings.validation.mode == "off":
         _deactivate_gate(gate)
     _release_candidates(metadata)
     _restart_age(gate)
     _update_step_inputs(metadata)
+
+
+def _reschedule_trials(metadata: Metadata, previous: ValidationSettings) -> None:
+    """Recompute the times that were derived from the `previous` settings."""
+    gate, now_seconds = metadata.validation, metadata.time_seconds
+    gate.next_activation_seconds = 0.0
+    if (debt_seconds := gate.budget_time_seconds - now_seconds) > 0:
+        ratio = previous.max_reports_per_hour / metadata.settings.validation.max_reports_per_hour
+        gate.budget_time_seconds = now_seconds + min(ratio, 1.0) * debt_seconds
+    if (trial := gate.get_open_trial()) is not None:
+        trial.review_time_seconds = now_seconds
 
 
 def _deactivate_gate(gate: Gate) -> None:
@@ -153,7 +166,8 @@ def _restart_age(gate: Gate) -> None:
     gate.age_start_seconds, gate.next_trial_seconds = None, 0.0
 
 
-def apply_request(metadata: Metadata, record: ValidationRequestRecord) -> bool:
+def apply_request(state: LedgerState, record: ValidationRequestRecord) -> bool:
+    metadata = state.metadata
     gate, device_id, cohort = metadata.validation, record.device_id, record.cohort
     now_seconds = max(metadata.time_seconds, record.time_seconds)
     if not requests.should_log_request(metadata, device_id, cohort, now_seconds) or (
@@ -171,6 +185,7 @@ def apply_request(metadata: Metadata, record: ValidationRequestRecord) -> bool:
     trial = gate.get_open_trial()
     if trial and requests.needs_device(metadata, trial, device_id, cohort, now_seconds):
         _add_request(metadata, trial, record)
+        usage.count_validation(state, device_id)
     return True
 
 

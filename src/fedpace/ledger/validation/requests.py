@@ -6,7 +6,6 @@ A node calls `should_ask_device`, commits a ValidationRequestRecord if so, and t
 
 from collections.abc import Set
 
-from fedpace.ledger.check_in import compute_cap_wait, get_offered_encoding
 from fedpace.ledger.state import LedgerState, Metadata
 from fedpace.ledger.validation.review import (
     MAX_REQUEST_COUNT,
@@ -21,7 +20,7 @@ from fedpace.ledger.validation.state import (
     Gate,
     Trial,
 )
-from fedpace.model.encoding import get_payload_length
+from fedpace.ledger.validation.usage import is_within_cap
 from fedpace.protocol.messages import Feature
 
 MAX_REPEAT_COUNT = 3  # Per device and trial, so that one frequent device cannot end a trial.
@@ -44,11 +43,9 @@ def should_ask_device(
     metadata = state.metadata
     if not should_log_request(metadata, device_id, cohort, now_seconds):
         return False
-    encoding = get_offered_encoding(metadata, state.get_current_entry().inference, features)
-    length, device = get_payload_length(metadata.schema, encoding), state.find_device(device_id)
-    return not metadata.validation.is_active or not compute_cap_wait(
-        metadata, device, now_seconds, upload_bytes=0, download_bytes=2 * length
-    )
+    # Without a candidate, the request only activates the gate, and costs the device nothing.
+    is_activation = not (metadata.validation.is_active or metadata.validation.list_candidates())
+    return is_activation or is_within_cap(state, device_id, features, now_seconds)
 
 
 def should_log_request(metadata: Metadata, device_id: str, cohort: str, now_seconds: float) -> bool:

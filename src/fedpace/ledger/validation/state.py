@@ -131,6 +131,8 @@ class Gate(_State):
     has_requests: bool = False
     idle_expiry_count: int = 0
     next_activation_seconds: float = 0.0
+    # Under a data cap, by device_id: the last request's time, and the count since its last update.
+    unreported_validations: dict[str, tuple[float, int]] = {}
     stale_count: int = 0  # For StepContext; updated with `is_validated`.
 
     def get_open_trial(self) -> Trial | None:

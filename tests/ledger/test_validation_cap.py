@@ -1,0 +1,61 @@
+"""Validation keeps a device within the data cap."""
+
+import msgspec
+
+from fedpace.ledger.data_usage import REQUEST_RECEIVED_BYTES, REQUEST_SENT_BYTES
+from fedpace.ledger.scheduling_settings import SchedulingSettings
+from fedpace.ledger.settings import Settings, ValidationSettings
+from fedpace.ledger.validation.requests import should_ask_device
+from tests.support.core import MEAN_POLICY
+from tests.support.validation import GateDriver, Validator
+
+CAP_BYTES, DAY_SECONDS = 1_000_000, 86400
+VALIDATION_BYTES = 3 * (REQUEST_SENT_BYTES + REQUEST_RECEIVED_BYTES)
+VALIDATOR = Validator("meter")
+
+
+class CappedDriver(GateDriver):
+    def __init__(self):
+        scheduling = SchedulingSettings(monthly_data_cap_bytes=CAP_BYTES)
+        validation = ValidationSettings(mode="required")
+        settings = Settings(MEAN_POLICY, scheduling=scheduling, validation=validation)
+        super().__init__([VALIDATOR], lambda _, version: 0.9**version, settings=settings)
+
+    def is_device_asked(self):
+        state = self.coordinator.state
+        return should_ask_device(state, VALIDATOR.device_id, "", set(), self.now_seconds)
+
+    def check_in(self, validator):
+        return super().check_in(validator) if self.is_device_asked() else None
+
+    def upload_update(self, downloaded_bytes):
+        record = self.coordinator.prepare_segment([("meter", self.metadata.version, 1.0)])
+        header = msgspec.structs.replace(record.headers[0], downloaded_bytes=downloaded_bytes)
+        self.apply_record(
+            msgspec.structs.replace(record, time_seconds=self.now_seconds, headers=[header])
+        )
+
+
+def test_capped_device_is_not_asked_before_the_gate_is_active():
+    driver = CappedDriver()
+    driver.publish_version()
+    assert driver.is_device_asked()
+    driver.upload_update(downloaded_bytes=CAP_BYTES)
+    assert not driver.is_device_asked()
+
+
+def test_device_that_only_validates_stays_within_the_cap():
+    driver = CappedDriver()
+    driver.run_fleet(30 * DAY_SECONDS, check_in_seconds=1800, version_seconds=7200)
+    assert 0.4 * CAP_BYTES < driver.request_count * VALIDATION_BYTES <= 0.6 * CAP_BYTES
+    driver.run_fleet(3 * DAY_SECONDS, check_in_seconds=1800, version_seconds=7200)
+    assert driver.request_count * VALIDATION_BYTES > 0.7 * CAP_BYTES  # The next month has begun.
+
+
+def test_reported_validations_are_not_counted_twice():
+    driver = CappedDriver()
+    driver.run_fleet(10 * DAY_SECONDS, check_in_seconds=1800, version_seconds=7200)
+    driver.upload_update(downloaded_bytes=1)
+    count = driver.request_count
+    driver.run_fleet(DAY_SECONDS, check_in_seconds=1800, version_seconds=7200)
+    assert driver.request_count >= count + 4
