@@ -114,9 +114,13 @@ def export_directory(
     if other_nodes and not offline:
         raise InputError("--files-from needs --offline")
 
+    log_losses: list[str] = []
+
     async def export_source() -> ExportReport:
         async with (
-            open_stopped_node(directory, other_nodes or []) if offline else open_history(directory)
+            open_stopped_node(directory, other_nodes or [], log_losses.append)
+            if offline
+            else open_history(directory)
         ) as source:
             with Console(stderr=True).status("Reading the ledger") as status:
                 return await write_export(
@@ -129,6 +133,7 @@ def export_directory(
                 )
 
     report = asyncio.run(export_source())
+    report.losses += log_losses
     if as_json:
         print_json(report)
     else:

@@ -1,7 +1,7 @@
 """Reads the history from one stopped node, for recovery when no quorum is left."""
 
-from collections.abc import AsyncIterator, Sequence
-from contextlib import AsyncExitStack, aclosing, asynccontextmanager
+from collections.abc import AsyncIterator, Callable, Sequence
+from contextlib import AsyncExitStack, aclosing, asynccontextmanager, suppress
 from functools import partial
 from pathlib import Path
 
@@ -18,33 +18,46 @@ from fedpace.ledger.machine import apply_record
 from fedpace.ledger.records import Extent, SealRecord, decode_record, decode_value
 from fedpace.log.etcd.recovery import open_offline_log
 from fedpace.log.ledger_log import LedgerLog
-from fedpace.log.sqlite_log import SqliteLog
-from fedpace.server.directory import NodeDirectory, lock_directory
+from fedpace.log.sqlite_recovery import open_offline_database
+from fedpace.server.directory import NodeDirectory, lock_directory_for_reading
 from fedpace.transport.tls import TlsFiles
 
 
 @asynccontextmanager
 async def open_stopped_node(
-    path: Path, other_nodes: Sequence[Path] = ()
+    path: Path, other_nodes: Sequence[Path], report_loss: Callable[[str], None]
 ) -> AsyncIterator[HistorySource]:
     """A single voter may lack the last acknowledged updates. Its directory is left as it is.
 
     Extents that it lacks are read from the directories of `other_nodes`, and from the archives.
+    `report_loss` gets a message if the log is damaged, and the history ends before the damage.
     """
     directory = find_node_directory(path)
     config = load_node_config(directory)
     file_directories = [directory.files_directory, *map(_find_files_directory, other_nodes)]
     async with AsyncExitStack() as stack:
-        stack.enter_context(lock_directory(directory))
+        stack.enter_context(lock_directory_for_reading(directory))
+        committed_head = 0
         if config.get_voters():
             tls = TlsFiles(directory.credentials_directory)
             log: LedgerLog = await stack.enter_async_context(
                 open_offline_log(directory.etcd_directory, config.get_own_member(), tls)
             )
         else:
-            log = SqliteLog(directory.sqlite_path, is_read_only=True)
-            stack.push_async_callback(log.close)
-        yield await _read_log_history(log, file_directories)
+            log, committed_head = await stack.enter_async_context(
+                open_offline_database(directory.sqlite_path)
+            )
+        if (manifest := await log.read_manifest()) is None:
+            raise CorruptionError("the ledger log has no manifest")
+        root = decode_value(manifest.data, Root)
+        records = await _read_log_records(log, root.seal.sequence)
+        sequence, head = root.seal.sequence + len(records), await log.read_head()
+        if sequence < (head := max(head, committed_head)):
+            report_loss(
+                f"the log is damaged, so records {sequence + 1} to {head} are lost with any "
+                "updates that they acknowledged, and the import needs --next-version"
+            )
+        yield await _build_history(root, records, file_directories)
 
 
 def _find_files_directory(path: Path) -> Path:
@@ -55,17 +68,14 @@ def _find_files_directory(path: Path) -> Path:
     raise InputError(f"--files-from must name a node's directory with data/files/, got {path}")
 
 
-async def _read_log_history(log: LedgerLog, file_directories: Sequence[Path]) -> HistorySource:
-    """Return the history of a log to which nothing is being appended."""
-    if (manifest := await log.read_manifest()) is None:
-        raise CorruptionError("the ledger log has no manifest")
-    root = decode_value(manifest.data, Root)
+async def _build_history(
+    root: Root, logged: EncodedRecords, file_directories: Sequence[Path]
+) -> HistorySource:
     history = History([root.seal], [], root.seal.version, None, 0)
     disks = [open_files(history, directory) for directory in file_directories]
     archives = [SurvivingArchive(root.archive_url)] if root.archive_url else []
     source = HistorySource(history, partial(_read_extents, disks, archives))
-    logged, records = await _read_log_records(log, root.seal.sequence), []
-    state = await salvage_state(source, root.seal, logged)
+    state, records = await salvage_state(source, root.seal, logged), []
     start_seal = state.get_last_seal()
     for sequence, data in logged[start_seal.sequence - root.seal.sequence :]:
         record = decode_record(data)
@@ -84,12 +94,13 @@ async def _read_log_history(log: LedgerLog, file_directories: Sequence[Path]) ->
 
 
 async def _read_log_records(log: LedgerLog, start_sequence: int) -> EncodedRecords:
-    """Return every record after `start_sequence`, the invalid ones too."""
+    """Return every record after `start_sequence` and before any damage, the invalid ones too."""
     records: list[bytes] = []
     record_count = await log.read_head() - start_sequence
     async with aclosing(log.follow_records(start_sequence)) as batches:
-        while len(records) < record_count:
-            records += await anext(batches)
+        with suppress(CorruptionError):
+            while len(records) < record_count:
+                records += await anext(batches)
     return list(enumerate(records, start_sequence + 1))
 
 

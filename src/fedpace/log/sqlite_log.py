@@ -55,6 +55,15 @@ def _select_head(connection: sqlite3.Connection) -> int | None:
     return max(manifest.sequence, last or 0)
 
 
+def read_committed_head(path: Path) -> int:
+    """Return a lower bound of the head that the database at `path` had, from its second file."""
+    try:
+        value = Path(f"{path}-head").read_bytes()
+        return int.from_bytes(verify_checksum(value, f"{path}-head"), "little")
+    except (CorruptionError, FileNotFoundError):
+        return 0  # Never written, or torn by a power loss.
+
+
 class _Database:
     """The blocking half of the log. `head` is None until the log is initialized.
 
@@ -86,7 +95,7 @@ class _Database:
             raise InvariantError(f"{self._path} was opened with is_read_only=True")
         if self._connection is not None and self._head_descriptor >= 0:
             return self._connection
-        if self._read_committed_head():
+        if read_committed_head(self._path):
             self.get_connection()  # Verifies the head.
         else:
             self._rewrite_wal()
@@ -117,19 +126,12 @@ class _Database:
         self._connection = connection
         try:
             head = _select_head(connection)
-            self._verify_head(head, self._read_committed_head())
+            self._verify_head(head, read_committed_head(self._path))
         except BaseException:
             self.close()
             raise
         self.head = head
         return connection
-
-    def _read_committed_head(self) -> int:
-        try:
-            value = self._head_path.read_bytes()
-            return int.from_bytes(verify_checksum(value, str(self._head_path)), "little")
-        except (CorruptionError, FileNotFoundError):
-            return 0  # Never written, or torn by a power loss.
 
     def _verify_head(self, head: int | None, committed_head: int) -> None:
         if (head or 0) < committed_head:
@@ -189,7 +191,12 @@ class _Database:
         with closing(cursor):
             for sequence, (value,) in enumerate(cursor, first_sequence):
                 description = f"record {sequence} of {self._path}"
-                records.append(verify_checksum(value, description, seed=sequence))
+                try:
+                    records.append(verify_checksum(value, description, seed=sequence))
+                except CorruptionError:
+                    if records:
+                        break  # A recovery needs these. The next read raises.
+                    raise
                 byte_count += len(value)
                 if byte_count >= _MAX_READ_BYTES:
                     break

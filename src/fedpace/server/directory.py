@@ -1,6 +1,8 @@
 """The layout of a node's directory, and the lock that gives one process its data."""
 
-from contextlib import AbstractContextManager
+import fcntl
+from collections.abc import Iterator
+from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -8,6 +10,8 @@ import filelock
 
 from fedpace.errors import InputError
 from fedpace.runtime.durability import create_directory
+
+_LOCK_NAME = "lock"
 
 
 @dataclass(frozen=True)
@@ -64,6 +68,23 @@ def lock_directory(directory: NodeDirectory) -> AbstractContextManager[object]:
     """Lock the data directory until the returned context exits."""
     create_directory(directory.data_directory)
     try:
-        return filelock.FileLock(directory.data_directory / "lock").acquire(blocking=False)
+        return filelock.FileLock(directory.data_directory / _LOCK_NAME).acquire(blocking=False)
     except filelock.Timeout:
-        raise InputError(f"{directory.data_directory} is locked by a running node") from None
+        raise _create_lock_error(directory) from None
+
+
+@contextmanager
+def lock_directory_for_reading(directory: NodeDirectory) -> Iterator[None]:
+    """Like `lock_directory`, but it writes nothing, so the disk may be read-only."""
+    with ExitStack() as stack:
+        with suppress(FileNotFoundError):  # A running node has created the file.
+            file = stack.enter_context((directory.data_directory / _LOCK_NAME).open("rb"))
+            try:
+                fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
+            except BlockingIOError:
+                raise _create_lock_error(directory) from None
+        yield
+
+
+def _create_lock_error(directory: NodeDirectory) -> InputError:
+    return InputError(f"{directory.data_directory} is locked by a running node")
