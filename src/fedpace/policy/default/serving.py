@@ -12,8 +12,8 @@ The reference is the reports on the served weights:
 - Unless the loss is falling, every `_PROBE_PERIOD`th version is a probe: its training weights are
   the served weights. Drift raises the probes' losses too, and worse training does not.
 
-While each window's losses are clearly below the previous one's, the served weights also follow the
-training weights between decisions.
+If every device reports within one version, and each window's losses are clearly below the previous
+one's, the served weights also follow the training weights between decisions.
 
 Windows are measured in versions, which no outage, pause or clock jump lengthens.
 """
@@ -193,7 +193,7 @@ def advance_windows(
         and sum_values(table.counts[OPEN, NORM]) >= _MIN_WINDOW_REPORT_COUNT
     )
     if not (is_complete and has_waited):
-        is_improving = state.is_inherited and not state.is_probing
+        is_improving = state.is_inherited and not state.is_probing and round_trip <= 1
         if is_improving and verdict.is_open_window_better(table, than_group=CLOSED):
             served = _blend_weights(state.served, current, 1 / averaging_window)
             state = state._replace(served=served, held_seconds=0.0)
