@@ -27,16 +27,8 @@ def test_final_loss_matches_fedbuff_at_any_distance(seed):
     assert simulate_fleet(task, seed, 12).get_losses()[-1] <= 1.02 * expected[-1]
 
 
-_SMALL_GAIN = pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="without validation, a gain below the training weights' noise is not served",
-)
-
-
 @pytest.mark.parametrize(
-    ("seed", "reporting"),
-    [(0, "validation"), pytest.param(1, "loss", marks=_SMALL_GAIN), (2, "nothing")],
+    ("seed", "reporting"), [*enumerate(REPORTINGS), (0, "loss"), (2, "loss"), (3, "loss")]
 )
 def test_rare_slow_devices_are_not_ignored(seed, reporting):
     """They send about 1% of the uploads, and only their loss depends on the tensor `rare`."""

@@ -10,7 +10,13 @@ from fedpace.server.monitoring.problems import find_ledger_problems
 from fedpace.simulation.scenario import Distribution, Drift, Interruption
 from fedpace.simulation.tasks.interface import MINORITY, DataClass, Evaluation, TrainingJob
 from tests.policy.driver import PolicyDriver
-from tests.policy.properties.fleets import HOUR, ControlledFleet, create_cohort, simulate_fleet
+from tests.policy.properties.fleets import (
+    HOUR,
+    UNGUARDED,
+    ControlledFleet,
+    create_cohort,
+    simulate_fleet,
+)
 from tests.policy.properties.quadratic_task import QuadraticTask
 
 without_validation = pytest.mark.parametrize("reporting", ["loss", "nothing"])
@@ -106,6 +112,28 @@ def test_gradual_drift_does_not_restore_an_old_model():
     losses = result.get_losses()
     assert (losses[1:] <= 1.1 * losses[:-1]).all()
     assert losses[-1] <= 1.15 * task.evaluate(task.optimum).loss
+
+
+def test_check_adds_no_lag_under_continuous_drift():
+    drifts = tuple(Drift((2 + index / 6) * HOUR, 1 / 2) for index in range(24))
+    task = DriftingTask(0, "loss", distance=0.3)
+    expected, actual = (
+        simulate_fleet(task, 0, 6, device_count=100, drifts=drifts, **fields).get_losses()[-12:]
+        for fields in ({"coordinator": UNGUARDED}, {})
+    )
+    assert actual.mean() <= 1.02 * expected.mean()
+
+
+def test_devices_that_have_left_do_not_hold_the_served_model():
+    outage = Interruption(3 * HOUR, 99 * HOUR, cohorts=("slow",))
+    cohorts = (
+        create_cohort("fast", share=0.5, training_seconds=60),
+        create_cohort("slow", share=0.5, training_seconds=900),
+    )
+    task = DriftingTask(0, "loss", distance=0.1)
+    fields = {"cohorts": cohorts, "outages": (outage,), "drifts": (Drift(2.9 * HOUR, 10),)}
+    losses = simulate_fleet(task, 0, 9, device_count=100, **fields).get_losses()
+    assert losses[-1] <= 1.1 * task.evaluate(task.optimum).loss
 
 
 @without_validation

@@ -28,6 +28,9 @@ _MIN_REFINEMENT_PERIOD, _MAX_REFINEMENT_PERIOD = 4, 32
 _VARIANCE_FLOOR = 1e-3
 _MAX_CORRECTION_RATIO = 5.0  # Of the correction's norm to an update's.
 _MIN_REGRESSION_COUNT = 5
+# Of the fit to the gain's bound. A block's first tiny movement can fit a million times that bound,
+# which would keep the gain there for hundreds of versions.
+_MAX_FIT_RATIO = 2.0
 # The fit of a wide block is too low, so its correction is larger by this share.
 _WIDE_CORRECTION_SHARE = 0.5
 _WIDE_LENGTH = 64  # Of the shorter side of a wide block.
@@ -89,7 +92,13 @@ def compute_width_share(shape: tuple[int, ...]) -> float:
 
 
 def advance_block(
-    state: BlockState, rows: Vector, *, typical_norm: float, regression_window: float, phase: int
+    state: BlockState,
+    rows: Vector,
+    *,
+    typical_norm: float,
+    regression_window: float,
+    phase: int,
+    limits_fit: bool,
 ) -> tuple[BlockState, BlockStep | None]:
     """Return the next state and the step, which is None while no update has reached the block.
 
@@ -136,6 +145,8 @@ def advance_block(
         # block. Without this bound, a small step inflates the fit, which shrinks the step further.
         activity = min(1.0, mean_deviation * mean_deviation / mean_variance)
         gain = min(agreement / energy, activity * size / (total * unit))
+        if limits_fit:
+            agreement = min(agreement, _MAX_FIT_RATIO * gain * energy)
     multiplier = gain * (1 + _WIDE_CORRECTION_SHARE * compute_width_share(update.shape))
     ratio = multiplier * math.sqrt(correction_energy / size) / deviation
     multiplier /= max(1.0, ratio / _MAX_CORRECTION_RATIO)

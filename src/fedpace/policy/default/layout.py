@@ -17,7 +17,7 @@ from fedpace.policy.blocks import Block, create_blocks
 from fedpace.policy.default import curvature
 from fedpace.policy.default.eigenbasis import select_basis_sizes
 
-# Of the median magnitude. That is four standard deviations of normally distributed weights.
+# Of the median non-zero magnitude. That is four standard deviations of normally distributed weights.
 _MAX_MAGNITUDE_RATIO = 6.0
 
 
@@ -63,8 +63,9 @@ def _list_block_keys(layout: Layout) -> list[tuple[int, ...]]:
 
 def compute_weight_size(values: Vector) -> float:
     """Return the root mean square of `values`, which a minority in other units cannot dominate."""
-    if not len(values):
+    if not values.any():
         return 0.0
-    magnitudes, middle = np.abs(values, dtype=np.float64), len(values) // 2
+    magnitudes = np.abs(values[values != 0], dtype=np.float64)
+    middle = len(magnitudes) // 2
     limit = _MAX_MAGNITUDE_RATIO * np.partition(magnitudes, middle)[middle]
     return compute_norm(np.minimum(magnitudes, limit)) / math.sqrt(len(values))

@@ -120,6 +120,7 @@ def compute_step(
     *,
     weight_size: float,
     learning_rate: float,
+    limits_fit: bool = True,
 ) -> tuple[OptimizerState, Vector, bool]:
     """Return the next state, the step, and whether the data has drifted."""
     factors, weights, sums, offsets = updates
@@ -144,6 +145,7 @@ def compute_step(
             typical_norm=factors.typical_norm,
             regression_window=_MIN_REGRESSION_WINDOW + _REGRESSION_AGE_SHARE * rate_state.age,
             phase=index,
+            limits_fit=limits_fit,
         )
         block_states.append(block_state)
         if block_step:

@@ -90,6 +90,7 @@ class DefaultPolicy2(PolicyOptions, frozen=True):
                 _create_full_layout(context),
                 weight_size=compute_norm(saved.model.average) / math.sqrt(len(parameters)),
                 learning_rate=self.learning_rate,
+                limits_fit=False,
             )
             if has_drifted:
                 saved, guard = _restart_after_drift(saved, guard)

@@ -13,8 +13,12 @@ from fedpace.policy.default.recent import compute_quantiles
 from fedpace.policy.interface import UpdateBatch
 
 # The groups. The open window's probes are separate: after a drift they would favor the closed one.
-REFERENCE, CLOSED, OPEN, OPEN_PROBES, GROUP_COUNT = range(5)
+# ACCEPTED gets no reports of its own, only those of the windows that the served weights average.
+REFERENCE, CLOSED, OPEN, OPEN_PROBES, ACCEPTED, GROUP_COUNT = range(6)
 LOSS, NORM = 0, 1
+# Each sum has the size of the model, so those of OPEN_PROBES go straight to REFERENCE.
+_SUM_ROWS = {REFERENCE: 0, CLOSED: 1, OPEN: 2, ACCEPTED: 3}
+_REPORT_ROWS = {group: group for group in range(GROUP_COUNT)}
 
 _MAX_DEVICE_COUNT = 16_384
 _STANDARD_ERROR_COUNT = 2.0
@@ -27,7 +31,7 @@ class ReportTable(NamedTuple):
     staleness: Vector  # Of each device's latest update.
     totals: Vector  # By group, metric and device.
     counts: Vector
-    # By group, of the updates without a loss. There are no columns until one has arrived.
+    # By `_SUM_ROWS`, of the updates without a loss. There are no columns until one has arrived.
     update_sums: Vector
     update_weights: Float64Array
     device_stride: float = 1.0  # A device is sampled if this divides its index.
@@ -40,9 +44,8 @@ class Comparison(NamedTuple):
 
 def initialize_reports() -> ReportTable:
     cells = np.zeros((GROUP_COUNT, 2, 0), np.float32)
-    return ReportTable(
-        np.zeros(0, np.int64), cells[0, 0], cells, cells, cells[:, 0], np.zeros(GROUP_COUNT)
-    )
+    sums = np.zeros((len(_SUM_ROWS), 0), np.float32)
+    return ReportTable(np.zeros(0, np.int64), cells[0, 0], cells, cells, sums, np.zeros(len(sums)))
 
 
 def record_headers(table: ReportTable, batch: UpdateBatch, masks: NDArray[np.bool_]) -> ReportTable:
@@ -64,7 +67,11 @@ def record_headers(table: ReportTable, batch: UpdateBatch, masks: NDArray[np.boo
 
 
 def record_sums(table: ReportTable, weights: Float64Array, sums: Vector) -> ReportTable:
-    """Add each group's weighted sum of the updates without a loss."""
+    """Add the weighted sums of the updates without a loss, for the groups up to OPEN_PROBES."""
+    weights, sums = weights.copy(), sums.copy()
+    for rows in (weights, sums):
+        rows[REFERENCE] += rows[OPEN_PROBES]
+        rows[OPEN_PROBES] = 0
     return table._replace(
         update_sums=table.update_sums + sums if table.update_sums.size else sums,
         update_weights=table.update_weights + np.array(list(map(sum_values, weights))),
@@ -76,9 +83,10 @@ def regroup_reports(table: ReportTable, shares: dict[int, dict[int, float]]) -> 
     arrays: dict[str, Any] = {}
     for name in ("totals", "counts", "update_sums", "update_weights"):
         arrays[name] = np.zeros_like(previous := getattr(table, name))
+        rows = _SUM_ROWS if name.startswith("update") else _REPORT_ROWS
         for group, sources in shares.items():
-            for source, share in sources.items():
-                arrays[name][group] += share * previous[source]
+            for source in filter(rows.__contains__, sources):
+                arrays[name][rows[group]] += sources[source] * previous[rows[source]]
     # A device is forgotten one window after its last report has expired.
     devices = table.devices[table.counts[:, NORM].max(axis=0) > 0.1]
     stride = table.device_stride / (2 if 2 * len(devices) < _MAX_DEVICE_COUNT else 1)
@@ -94,6 +102,16 @@ def _select_devices(table: ReportTable, devices: NDArray[np.int64]) -> ReportTab
         arrays[name] = np.zeros((*previous.shape[:-1], len(devices)), np.float32)
         arrays[name][..., targets] = previous[..., sources]
     return table._replace(**arrays, devices=devices)
+
+
+def project_mean_update(table: ReportTable, group: int, move: Vector) -> float:
+    """Return the dot product of `move` and the mean update without a loss; NaN without any."""
+    weight = float(table.update_weights[row := _SUM_ROWS[group]])
+    return compute_dot(table.update_sums[row], move) / weight if weight else math.nan
+
+
+def count_reports(table: ReportTable, group: int) -> float:
+    return sum_values(table.counts[group, NORM])
 
 
 def list_device_means(table: ReportTable, group: int, metric: int) -> Float64Array:

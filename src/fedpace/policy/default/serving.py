@@ -5,12 +5,13 @@ the average of its training weights; where the loss is convex, the window's mean
 an upper bound on the candidate's. One window later, when the slow devices have reported, the
 candidate is served if that bound is no worse than the reference.
 
-The reference is the reports on the served weights:
+A candidate is compared with two groups of reports, and either can accept it:
 
-- After a start or a rollback, training stays within one update of them for a baseline period.
-- An accepted candidate inherits the reports of its window.
-- Unless the loss is falling, every `_PROBE_PERIOD`th version is a probe: its training weights are
-  the served weights. Drift raises the probes' losses too, and worse training does not.
+- Those of the accepted windows, which the served weights average.
+- Those on the served weights themselves. After a start or a rollback, training stays within one
+  update of them for a baseline period. Later, unless the loss is falling, some versions are probes:
+  their training weights are the served weights. Drift raises the probes' losses too, and worse
+  training does not.
 
 If every device reports within one version, and each window's losses are clearly below the previous
 one's, the served weights also follow the training weights between decisions.
@@ -24,23 +25,27 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fedpace.model.arithmetic import sum_values
+from fedpace.model.arithmetic import compute_norm
 from fedpace.model.schema import Vector
 from fedpace.policy.default import verdict
 from fedpace.policy.default.recent import compute_quantiles
 from fedpace.policy.default.reports import (
+    ACCEPTED,
     CLOSED,
-    NORM,
     OPEN,
     OPEN_PROBES,
     REFERENCE,
     ReportTable,
+    count_reports,
     regroup_reports,
 )
 from fedpace.policy.interface import HoldReason, StepContext, UpdateBatch
 
 BASELINE_REPORT_COUNT, _BASELINE_REPORTS_PER_DEVICE = 128, 2
-_PROBE_PERIOD = 7
+# In versions. The short period applies under drift, and while a decision lacks probes.
+_PROBE_PERIOD, _SHORT_PROBE_PERIOD = 7, 3
+# Of the reports, per window without a comparison. Devices that have left are forgotten in the end.
+_RETAINED_SHARE = 0.8
 _ROUND_TRIP_PROBABILITY = 0.95
 # A window holds a probe. Before the first decision, which has none, a count of reports suffices.
 _MIN_WINDOW_LENGTH, _MIN_WINDOW_REPORT_COUNT = 8, 32
@@ -48,6 +53,7 @@ _MIN_ROUND_TRIP_COUNT = 3  # Of an open window that is judged without waiting fo
 # Once the known devices have reported this often, no slower ones are expected.
 _DISCOVERY_REPORTS_PER_DEVICE = 12
 _MAX_ELAPSED_SHARE = 1 / 8  # Of `admitted_delay_seconds`. A longer interval is an idle period.
+_ALL_PROBES = {REFERENCE: 1.0, OPEN_PROBES: 1.0}
 _NO_WEIGHTS = np.zeros(0, np.float32)
 
 
@@ -67,8 +73,7 @@ class ServingState(NamedTuple):
     held_seconds: float = 0.0
     age_seconds: float = 0.0
     report_count: float = 0.0
-    is_probing: float = 0.0
-    is_inherited: float = 0.0  # 1 if the reference includes a window's reports.
+    probe_period: float = 0.0  # 0: no probes.
     loss_ratio: float = 1.0  # Of the reference to the lowest one, so tolerances cannot add up.
     descent_count: float = 0.0  # Of the consecutive positive slope tests.
     accepted_version: float = 0.0  # The latest candidate that the validation gate has accepted.
@@ -112,7 +117,7 @@ def bypass_serving(state: ServingState, context: StepContext, average: Vector) -
         baseline_stop_version=0,
         hold_reason=HoldReason.NONE,
         age_seconds=state.age_seconds,
-        is_probing=1.0,
+        probe_period=_PROBE_PERIOD,
         accepted_version=accepted_version,
     )
 
@@ -171,7 +176,7 @@ def advance_windows(
     version, device_count = context.version + 1, len(table.devices)
     if is_baseline_period(state, context):
         required_count = min(BASELINE_REPORT_COUNT, _BASELINE_REPORTS_PER_DEVICE * device_count)
-        stop = version + (sum_values(table.counts[REFERENCE, NORM]) < required_count)
+        stop = version + (count_reports(table, REFERENCE) < required_count)
         state = state._replace(baseline_stop_version=stop, closed_version=stop, open_version=stop)
         return state, table, None
     length = version - state.open_version
@@ -187,31 +192,26 @@ def advance_windows(
         or state.report_count
         >= share * _DISCOVERY_REPORTS_PER_DEVICE * device_count * table.device_stride
     )
+    is_first = state.hold_reason == HoldReason.AWAITING_REPORTS
     is_complete = length >= max(round_trip, _MIN_WINDOW_LENGTH) or (
-        state.hold_reason == HoldReason.AWAITING_REPORTS
-        and length > round_trip
-        and sum_values(table.counts[OPEN, NORM]) >= _MIN_WINDOW_REPORT_COUNT
+        is_first and length > round_trip and count_reports(table, OPEN) >= _MIN_WINDOW_REPORT_COUNT
     )
+    is_accepting = state.hold_reason == HoldReason.NONE
     if not (is_complete and has_waited):
-        is_improving = state.is_inherited and not state.is_probing and round_trip <= 1
-        if is_improving and verdict.is_open_window_better(table, than_group=CLOSED):
+        is_following = is_accepting and not state.probe_period and round_trip <= 1
+        if is_following and verdict.is_open_window_better(table, than_group=CLOSED):
             served = _blend_weights(state.served, current, 1 / averaging_window)
             state = state._replace(served=served, held_seconds=0.0)
         return state, table, None
     if not len(state.closed_average):
-        return *_shift_windows(state, table, version, {REFERENCE: 1.0, OPEN_PROBES: 1.0}), None
+        return *_shift_windows(state, table, version, {REFERENCE: _ALL_PROBES}), None
     is_long = length >= _MIN_ROUND_TRIP_COUNT * (1 + round_trip)
-    if is_long and verdict.is_open_window_better(table, than_group=REFERENCE):
-        # Every speed class has reported on most of it. It becomes the reference one window later.
-        state = state._replace(
-            served=state.open_average,
-            hold_reason=HoldReason.NONE,
-            held_seconds=0.0,
-            is_probing=0.0,
-            is_inherited=1.0,
-        )
-        result = verdict.Verdict(HoldReason.NONE, is_better=True)
-        return *_shift_windows(state, table, version, {REFERENCE: 1.0}), result
+    if is_first and is_long and verdict.is_open_window_better(table, than_group=REFERENCE):
+        # Every speed class has reported on most of the open window.
+        return _serve_open_window(state, table, version, {REFERENCE: 1.0}, probe_period=0)
+    if is_accepting and verdict.is_open_window_better(table, than_group=OPEN_PROBES):
+        # The served weights, which passed one window ago, are behind the data already.
+        return _serve_open_window(state, table, version, {OPEN: 1.0}, _SHORT_PROBE_PERIOD)
     return _decide_window(state, table, context, averaging_window)
 
 
@@ -220,7 +220,7 @@ def select_training_weights(
 ) -> tuple[ServingState, Vector]:
     """Return the state, and the next version's parameters: `training`, or those of a probe."""
     version = context.version + 1
-    if not state.is_probing or version % _PROBE_PERIOD:
+    if not state.probe_period or version % state.probe_period:
         return state._replace(training=_NO_WEIGHTS), training
     versions = state.probe_versions[state.probe_versions >= version - context.max_staleness]
     probed, versions = state.served[: len(training)], np.append(versions, version)
@@ -229,63 +229,99 @@ def select_training_weights(
 
 def _decide_window(
     state: ServingState, table: ReportTable, context: StepContext, averaging_window: float
-) -> tuple[ServingState, ReportTable, verdict.Verdict | None]:
+) -> tuple[ServingState, ReportTable, verdict.Verdict]:
     version = context.version + 1
     move = (state.closed_average - state.served)[: len(context.parameters)]
     result = verdict.judge_closed_window(table, move, state.loss_ratio, state.descent_count)
     if state.hold_reason == HoldReason.WORSE and verdict.is_damage_recurring(table, result):
         result = result._replace(reason=HoldReason.WORSE)
-    loss_ratio, is_accepted = state.loss_ratio * result.ratio, result.reason is HoldReason.NONE
+    if result.reason is HoldReason.NONE:
+        return *_accept_window(state, table, context, result, averaging_window), result
     state = state._replace(
         hold_reason=result.reason,
-        is_probing=float(not (is_accepted and result.is_better)),
+        probe_period=_PROBE_PERIOD if result.group == REFERENCE else _SHORT_PROBE_PERIOD,
         descent_count=result.descent_count,
     )
-    if is_accepted:
-        # Without a clear gain, a longer average has less noise.
-        share = (
-            1.0
-            if result.is_better
-            else (state.open_version - state.closed_version) / averaging_window
-        )
-        is_open_served = verdict.is_open_window_acceptable(table, result)
-        candidate = state.open_average if is_open_served else state.closed_average
-        state = state._replace(
-            served=_blend_weights(state.served, candidate, share),
-            reference_version=version,
-            held_seconds=0.0,
-            is_inherited=1.0,
-            loss_ratio=max(1.0, loss_ratio),
-        )
-        return *_shift_windows(state, table, version, {CLOSED: 1.0}), result
-    if result.reason is HoldReason.INCONCLUSIVE:
-        # The reference and a plausible candidate keep their reports.
-        is_merged = loss_ratio <= verdict.MAX_LOSS_RATIO
-        sources = {REFERENCE: 1.0, OPEN_PROBES: 1.0}
-        return *_shift_windows(state, table, version, sources, is_merged=is_merged), result
-    # The reference may precede a drift, so the probes must replace it.
-    sources = {REFERENCE: 0.0 if state.is_inherited else 0.5, OPEN_PROBES: 1.0}
-    return *_shift_windows(state._replace(is_inherited=0.0), table, version, sources), result
+    retained = _RETAINED_SHARE if result.group is None else 1.0
+    # Earlier probes may precede a drift, so later ones must replace them.
+    is_worse = result.reason is HoldReason.WORSE
+    shares = {
+        REFERENCE: {REFERENCE: 0.5 if is_worse else retained, OPEN_PROBES: 1.0},
+        ACCEPTED: {ACCEPTED: retained},
+    }
+    # A plausible candidate keeps its reports.
+    is_merged = not is_worse and state.loss_ratio * result.ratio <= verdict.MAX_LOSS_RATIO
+    return *_shift_windows(state, table, version, shares, retained * is_merged), result
+
+
+def _accept_window(
+    state: ServingState,
+    table: ReportTable,
+    context: StepContext,
+    result: verdict.Verdict,
+    averaging_window: float,
+) -> tuple[ServingState, ReportTable]:
+    version, size = context.version + 1, len(context.parameters)
+    is_open_served = verdict.is_open_window_acceptable(table, result)
+    candidate = state.open_average if is_open_served else state.closed_average
+    # Without a clear gain, a longer average has less noise.
+    length = state.open_version - state.closed_version
+    share = 1.0 if result.is_better else min(1.0, length / averaging_window)
+    retained = 1 - share if result.group == ACCEPTED else 0.0
+    deviation = compute_norm(context.parameters - state.open_average[:size])
+    if result.group == ACCEPTED and compute_norm((candidate - state.served)[:size]) < deviation:
+        # Training oscillates around the served weights. Its losses show only the amplitude.
+        share = min(share, 0.5)
+    count = count_reports(table, CLOSED)
+    report_share = count / (count + retained * count_reports(table, ACCEPTED))
+    probe_period = 0 if result.is_better else _PROBE_PERIOD
+    if result.is_better and result.group == REFERENCE and state.probe_period:
+        probe_period = _SHORT_PROBE_PERIOD
+    state = _serve_weights(state, _blend_weights(state.served, candidate, share), version)._replace(
+        probe_period=probe_period,
+        descent_count=result.descent_count,
+        loss_ratio=max(1.0, state.loss_ratio * (1 + report_share * (result.ratio - 1))),
+    )
+    return _shift_windows(state, table, version, {ACCEPTED: {ACCEPTED: retained, CLOSED: 1.0}})
+
+
+def _serve_open_window(
+    state: ServingState,
+    table: ReportTable,
+    version: int,
+    accepted_shares: dict[int, float],
+    probe_period: int,
+) -> tuple[ServingState, ReportTable, verdict.Verdict]:
+    state = _serve_weights(state, state.open_average, version)._replace(probe_period=probe_period)
+    result = verdict.Verdict(HoldReason.NONE, is_better=True)
+    return *_shift_windows(state, table, version, {ACCEPTED: accepted_shares}), result
+
+
+def _serve_weights(state: ServingState, weights: Vector, version: int) -> ServingState:
+    return state._replace(
+        served=weights, reference_version=version, hold_reason=HoldReason.NONE, held_seconds=0.0
+    )
 
 
 def _shift_windows(
     state: ServingState,
     table: ReportTable,
     version: int,
-    reference_sources: dict[int, float],
-    *,
-    is_merged: bool = False,
+    shares: dict[int, dict[int, float]],
+    closed_share: float = 0.0,
 ) -> tuple[ServingState, ReportTable]:
-    """Close the open window before `version`. It replaces the closed one, or is merged with it."""
-    closed_version = state.closed_version if is_merged else state.open_version
+    """Close the open window before `version`, and regroup the other reports by `shares`.
+
+    It replaces the closed window if `closed_share` is 0, and is merged with it otherwise.
+    """
+    closed_version = state.closed_version if closed_share else state.open_version
     share = (version - state.open_version) / (version - closed_version)
     state = state._replace(
         closed_average=_blend_weights(state.closed_average, state.open_average, share),
         closed_version=closed_version,
         open_version=version,
     )
-    shares = {REFERENCE: reference_sources, CLOSED: {CLOSED: float(is_merged), OPEN: 1.0}}
-    return state, regroup_reports(table, shares)
+    return state, regroup_reports(table, shares | {CLOSED: {CLOSED: closed_share, OPEN: 1.0}})
 
 
 def _blend_weights(average: Vector, weights: Vector, share: float) -> Vector:

@@ -6,10 +6,10 @@ so the mean updates' slopes can accept a candidate too. Neither is a bound on th
 
 from typing import NamedTuple
 
-from fedpace.model.arithmetic import compute_dot
 from fedpace.model.schema import Vector
 from fedpace.policy.default.recent import compute_quantiles
 from fedpace.policy.default.reports import (
+    ACCEPTED,
     CLOSED,
     LOSS,
     NORM,
@@ -19,9 +19,11 @@ from fedpace.policy.default.reports import (
     ReportTable,
     compare_groups,
     list_device_means,
+    project_mean_update,
 )
 from fedpace.policy.interface import HoldReason
 
+_REFERENCES = (REFERENCE, ACCEPTED)
 MAX_LOSS_RATIO, _DAMAGED_LOSS_RATIO = 1.05, 1.15
 # Without losses, a candidate with larger norms needs this many consecutive positive slope tests.
 _MIN_DESCENT_COUNT, _SLOPE_POSITION = 2, 0.75
@@ -35,29 +37,43 @@ class Verdict(NamedTuple):
     has_losses: bool = False
     descent_count: float = 0.0
     is_training_damaged: bool = False
+    group: int | None = None  # The reference of `ratio`. None: too few reports for any.
 
 
 def judge_closed_window(
     table: ReportTable, move: Vector, loss_ratio: float, descent_count: float
 ) -> Verdict:
     """`move` is the candidate minus the served weights; the others are from `ServingState`."""
-    losses = compare_groups(table, REFERENCE, CLOSED, LOSS)
-    if not (comparison := losses or compare_groups(table, REFERENCE, CLOSED, NORM)):
+    measured, inherited = (_compare_window(table, group, loss_ratio) for group in _REFERENCES)
+    verdict = inherited if measured.group is None else measured
+    # A window's losses include the noise of training, which an average lacks. So probes can show
+    # it as worse, while the windows from which the served weights came show it as equal.
+    is_tolerated = measured.reason is not HoldReason.WORSE or measured.ratio <= _DAMAGED_LOSS_RATIO
+    if inherited.reason is HoldReason.NONE and is_tolerated and not measured.is_better:
+        verdict = inherited
+    if verdict.reason is HoldReason.WORSE and _is_training_damaged(table):
+        return verdict._replace(is_training_damaged=True)
+    if verdict.has_losses or verdict.group is None:
+        return verdict
+    groups = [verdict.group, CLOSED]
+    if not _compute_slope(table, groups, move) > 0:
+        return verdict
+    verdict = verdict._replace(descent_count=descent_count + 1)
+    is_descending = verdict.descent_count >= _MIN_DESCENT_COUNT
+    if verdict.reason is HoldReason.NONE or not is_descending or _has_long_tail(table, groups):
+        return verdict
+    return verdict._replace(reason=HoldReason.NONE, ratio=1 / loss_ratio, is_better=True)
+
+
+def _compare_window(table: ReportTable, group: int, loss_ratio: float) -> Verdict:
+    losses = compare_groups(table, group, CLOSED, LOSS)
+    if not (comparison := losses or compare_groups(table, group, CLOSED, NORM)):
         return Verdict(HoldReason.INCONCLUSIVE)
     ratio, margin = comparison
     reason = HoldReason.WORSE if ratio - margin > 1 else HoldReason.INCONCLUSIVE
     if loss_ratio * ratio + margin <= MAX_LOSS_RATIO:
         reason = HoldReason.NONE
-    verdict = Verdict(reason, ratio, is_better=ratio + margin < 1, has_losses=bool(losses))
-    if reason is HoldReason.WORSE and _is_training_damaged(table):
-        return verdict._replace(is_training_damaged=True)
-    if losses or not table.update_weights[:OPEN].all() or _compute_slope(table, move) <= 0:
-        return verdict
-    descent_count += 1
-    is_descending = descent_count >= _MIN_DESCENT_COUNT and not _has_long_tail(table)
-    if reason is not HoldReason.NONE and is_descending:
-        return Verdict(HoldReason.NONE, 1 / loss_ratio, True, descent_count=descent_count)
-    return verdict._replace(descent_count=descent_count)
+    return Verdict(reason, ratio, ratio + margin < 1, bool(losses), group=group)
 
 
 def is_open_window_acceptable(table: ReportTable, verdict: Verdict) -> bool:
@@ -83,20 +99,17 @@ def _is_training_damaged(table: ReportTable) -> bool:
     return losses is not None and losses.ratio - losses.margin > _DAMAGED_LOSS_RATIO
 
 
-def _compute_slope(table: ReportTable, move: Vector) -> float:
+def _compute_slope(table: ReportTable, groups: list[int], move: Vector) -> float:
     """Return a blend of the mean updates at both ends of `move`, projected on it.
 
     For a quadratic loss, it is positive if the loss still falls at `_SLOPE_POSITION`.
     """
-    served_slope, candidate_slope = (
-        compute_dot(table.update_sums[group], move) / float(table.update_weights[group])
-        for group in (REFERENCE, CLOSED)
-    )
+    served_slope, candidate_slope = (project_mean_update(table, group, move) for group in groups)
     return served_slope + _SLOPE_POSITION * (candidate_slope - served_slope)
 
 
-def _has_long_tail(table: ReportTable) -> bool:
+def _has_long_tail(table: ReportTable, groups: list[int]) -> bool:
     """Diverging or faulty jobs give the norms a long tail, and their mean is no gradient."""
-    norms = (list_device_means(table, group, NORM) for group in (REFERENCE, CLOSED))
+    norms = (list_device_means(table, group, NORM) for group in groups)
     quantiles = (compute_quantiles(values, 0.5, _TAIL_PROBABILITY) for values in norms)
     return any(upper > _TAIL_RATIO * median for median, upper in quantiles)
