@@ -8,6 +8,6 @@
 
 **Fix.** `fedpace-3` never returns to older served weights. Probes measure the served weights on current data.
 
-**Cost.** The served model lags a continuous drift. In the tester's case it was above 1.25 times the optimal loss for 234 of 360 minutes, the first hold included, and reached 1.74 times late in the run.
+**Regression.** At first, the probes were too few, and a candidate was served only every fifth window: 1.24 to 1.31 times FedBuff's loss on three seeds, against 1.15 without the check. Under drift, every third version is now a probe, and a window that clearly beats its own probes is served at once. That gives 1.09 to 1.19.
 
-**Test.** `test_gradual_drift_does_not_restore_an_old_model` in `tests/policy/properties/test_serving.py`.
+**Tests.** `test_gradual_drift_does_not_restore_an_old_model` and `test_check_adds_no_lag_under_continuous_drift` in `tests/policy/properties/test_serving.py`.

@@ -1,10 +1,12 @@
 """M2: the policy learns what plain FedBuff learns. M4: also from rare, slow devices."""
 
+import numpy as np
 import pytest
 
 from fedpace.model.schema import TensorSpec
 from fedpace.simulation.scenario import Distribution
-from fedpace.simulation.tasks.interface import MINORITY, DataClass
+from fedpace.simulation.tasks.interface import MINORITY, DataClass, TrainingJob
+from tests.policy.driver import PolicyDriver
 from tests.policy.properties.fleets import PLAIN_FEDBUFF, create_cohort, simulate_fleet
 from tests.policy.properties.quadratic_task import (
     REPORTINGS,
@@ -50,3 +52,22 @@ def test_rare_slow_devices_are_not_ignored(seed, reporting):
     assert upload_share > 0.005
     assert actual.compute_weight_shares()["slow"] >= 0.5 * upload_share
     assert actual.inference.class_losses[1] <= 1.02 * expected.inference.class_losses[1]
+
+
+@pytest.mark.parametrize("work_fraction", [1e-6, 1e-4, 1 / 32])
+def test_jobs_with_little_work_do_not_slow_the_others(work_fraction):
+    def train_model(reported_fraction):
+        task = QuadraticTask(0, "loss", distance=0.3)
+        shapes = [tensor.shape for tensor in task.schema.tensors]
+        driver = PolicyDriver("fedpace-3", task.start, shapes=shapes, divergence_guard=False)
+        models, is_partial = [driver.parameters] * 21, np.arange(20) == 19
+        for version in range(100):
+            jobs = [TrainingJob(models[-1 - age], age, 0, 20 * version + age) for age in range(20)]
+            deltas = np.array([update.delta for update in task.train(jobs)])
+            deltas[is_partial] *= work_fraction
+            fractions = np.where(is_partial, reported_fraction, 1.0)
+            result = driver.apply_updates(deltas, np.arange(20), work_fraction=fractions)
+            models.append(result.parameters)
+        return task.evaluate(result.inference_parameters).loss
+
+    assert train_model(work_fraction) <= 1.02 * train_model(1.0)

@@ -110,3 +110,10 @@ def test_batch_counter_does_not_silence_devices_with_more_data():
     )
     sample = simulate_fleet(task, 0, 2, cohorts=cohorts).samples[-1]
     assert sample.compute_weight_shares()["large"] >= 0.15
+
+
+def test_first_updates_of_a_sparse_model_are_not_abnormal():
+    parameters = np.where(np.arange(100) % 4, 0.0, 1.0)
+    driver = PolicyDriver("fedpace-3", parameters)
+    driver.apply_updates(np.full((2, 100), 0.01))
+    assert (driver.weights[0] > 0).all()

@@ -30,6 +30,7 @@ from fedpace.policy.interface import PolicyState, StepContext, StepResult, Updat
 
 # The baseline period moves the training weights by about this share of its mean update.
 _BASELINE_RATE = 0.1
+_MIN_WORK_FRACTION = 1 / 32  # The weight of a smaller job falls with its work.
 
 
 @dataclass(frozen=True)
@@ -250,7 +251,10 @@ def _compute_weighting(
     state, is_updated = saved.optimizer, saved.optimizer.model.is_updated
     values = context.parameters[is_updated] if is_updated.any() else context.parameters
     weight_norm = layout.compute_weight_size(values) * math.sqrt(len(values))
-    return weighting.compute_weighting(state.weighting, batch, state.rate.age, weight_norm)
+    factors = weighting.compute_weighting(state.weighting, batch, state.rate.age, weight_norm)
+    # The scaling of a job with almost no work would dwarf the other weights of its version.
+    shares = np.minimum(1.0, batch.work_fraction / _MIN_WORK_FRACTION)
+    return factors._replace(weights=factors.weights * shares, clipping=factors.clipping * shares)
 
 
 def _sum_offsets(
@@ -261,6 +265,8 @@ def _sum_offsets(
     weights: Float64Array,
 ) -> Vector:
     """Return `sum_base_offsets`, given that the snapshots do not hold the probes' parameters."""
+    # A partial job's update depends less on its base model, so its weight's scaling is undone.
+    weights = weights * np.sqrt(batch.work_fraction)
     is_probe = serving.find_probe_updates(gate, context, batch)
     offsets = sum_base_offsets(state, context, batch.staleness, weights * ~is_probe)
     if not is_probe.any():

@@ -45,7 +45,7 @@ BASELINE_REPORT_COUNT, _BASELINE_REPORTS_PER_DEVICE = 128, 2
 # In versions. The short period applies under drift, and while a decision lacks probes.
 _PROBE_PERIOD, _SHORT_PROBE_PERIOD = 7, 3
 # Of the reports, per window without a comparison. Devices that have left are forgotten in the end.
-_RETAINED_SHARE = 0.8
+_RETAINED_SHARE = 0.6
 _ROUND_TRIP_PROBABILITY = 0.95
 # A window holds a probe. Before the first decision, which has none, a count of reports suffices.
 _MIN_WINDOW_LENGTH, _MIN_WINDOW_REPORT_COUNT = 8, 32
@@ -269,7 +269,8 @@ def _accept_window(
     share = 1.0 if result.is_better else min(1.0, length / averaging_window)
     retained = 1 - share if result.group == ACCEPTED else 0.0
     deviation = compute_norm(context.parameters - state.open_average[:size])
-    if result.group == ACCEPTED and compute_norm((candidate - state.served)[:size]) < deviation:
+    distance = compute_norm((candidate - state.served)[:size])
+    if result.has_losses and result.group == ACCEPTED and distance < deviation:
         # Training oscillates around the served weights. Its losses show only the amplitude.
         share = min(share, 0.5)
     count = count_reports(table, CLOSED)
