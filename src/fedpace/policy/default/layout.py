@@ -17,7 +17,7 @@ from fedpace.policy.blocks import Block, create_blocks
 from fedpace.policy.default import curvature
 from fedpace.policy.default.eigenbasis import select_basis_sizes
 
-# Of the median non-zero magnitude. That is four standard deviations of normally distributed weights.
+# Of the median non-zero magnitude. That is four standard deviations of a normal distribution.
 _MAX_MAGNITUDE_RATIO = 6.0
 
 
