@@ -7,10 +7,12 @@ Found by independent testers (models), storage and leads. The storage developer 
 | An object whose upload took 8 s | Each pass repeated only the previous one | A sweep compares the archive with all erased seals, after each start and then at intervals |
 | Objects in an archive that failed before its first share was complete | Its URL was logged only with that share | It is logged before the first upload |
 | Everything after a damaged seal | The pass failed at that seal | It goes on. The damaged seal expires with the next one |
-| Nothing, but a retired archive failed erasure for ever | No command removes a URL | A missing archive counts as retired if the current one has its marker |
+| Nothing, but a retired archive failed erasure for ever | No command removes a URL | A missing archive counts as retired if another has its marker. Looking only in the current one failed again after the next change |
 | Objects archived between an export and the disaster after it | No seal of the imported history names them | See below |
 | Objects in earlier archives, after `import --keep-archive` | The import forgot their URLs | It keeps them, for erasure only |
 | A former publisher's last model file, on every voter | Only a later model or a new incarnation closes it | With erasure on, that node starts a new incarnation. So does one that wrote a rollback |
+| The last payloads that a node received before it went down, on the other nodes | Only their writer could close their files | A holder fences the writer once such a file has expired |
+| Erased weights in the file or object of weights that are still in use | Only whole files and objects were deleted | A node overwrites the rest of an expired file with zeros. In the archive, the live weights get their own object first |
 | Partial uploads of a killed worker | The spool expired only the files that were reported to it | It lists its directory, and deletes what is unreported twice in a row |
 
 ## Objects that no seal names
@@ -21,7 +23,7 @@ The first test of this demanded that an object with an unknown token and a curre
 
 ## Cost
 
-A sweep lists the whole archive and reads the spans of all seals. It runs at most hourly with the default intervals, and takes at most a tenth of the time. A new incarnation fails the node's uploads in progress, which devices retry. Neither was measured.
+A sweep lists the whole archive and reads the spans of all seals. It runs at most hourly with the default intervals, and takes at most a tenth of the time. A new incarnation fails the node's uploads in progress, which devices retry. Neither was measured. One file for each version was rejected as the fix for shared files: it does not help existing history, and makes 125,000 files in 29 days at one version in 20 s.
 
 ## What remains
 

@@ -308,3 +308,54 @@ async def test_import_erases_earlier_archives_only_if_it_keeps_the_archive(
     await erase_through(cluster, seal, 30, str(directories[1]))
     await Eraser(cluster.stores["node1"], cluster.get_replica()).erase_archives()
     assert (directories[0] / payloads[0].file_name).exists() != keeps_archive
+
+
+async def test_archive_stays_retired_after_the_next_change(start_maintained, tmp_path):
+    (directory := tmp_path / "first").mkdir()
+    cluster = await start_maintained(1)
+    _, seal = await publish_at_age(cluster, 50)
+    await cluster.wait_for_archive(seal, str(directory))
+    _, seal = await publish_at_age(cluster, 40)
+    await cluster.wait_for_archive(seal, str(directory))
+    await cluster.set_retention(RetentionSettings(str(directory.rename(tmp_path / "second"))))
+    _, seal = await publish_at_age(cluster, 35)
+    await cluster.wait_for_archive(seal, str(tmp_path / "second"))
+    (tmp_path / "third").mkdir()
+    await erase_through(cluster, seal, 30, str(tmp_path / "third"))
+    await Eraser(cluster.stores["node1"], cluster.get_replica()).erase_archives()
+
+
+def set_file_age(cluster, extent, age_days):
+    for path in cluster.stores.root.glob(f"node*/{extent.file_name}"):
+        os.utime(path, (time.time() - age_days * DAY_SECONDS,) * 2)
+
+
+async def test_open_file_of_a_node_that_is_down_is_erased(start_maintained):
+    cluster = await start_maintained(max_file_bytes=1 << 20)
+    payload = await cluster.upload_update("node3")
+    await cluster.wait_for_copies([payload], VOTERS)
+    await cluster.stop_node("node3")
+    await publish_at_age(cluster, 40)
+    await cluster.set_retention(RetentionSettings(erase_after_days=30))
+    set_file_age(cluster, payload, 40)
+    await cluster.wait_for_copies([payload], ["node3"])
+
+
+async def test_erased_model_leaves_the_file_and_object_of_live_ones(start_maintained, tmp_path):
+    (directory := tmp_path / "archive").mkdir()
+    cluster, url = await start_maintained(1, max_file_bytes=1 << 20), str(directory)
+    erased = (await cluster.publish_version()).training.extent
+    _, seal = await publish_at_age(cluster, 40)
+    current = cluster.get_replica().state.get_current_entry().training.extent
+    uncommitted = (await cluster.write_publication()).entry.training.extent
+    assert erased.file_name == current.file_name == uncommitted.file_name
+    await cluster.wait_for_archive(seal, url)
+    await erase_through(cluster, seal, 30, url)
+    assert await Archive(url).read_extent(erased) is None
+    assert cluster.stores.list_copies(erased) == ["node1"]
+    set_file_age(cluster, erased, 40)
+    await cluster.wait_for_copies([erased], [])
+    live = [current, cluster.metadata.inference.extent]
+    assert all(cluster.stores.list_copies(item) == ["node1"] for item in [*live, uncommitted])
+    assert await Archive(url).read_extent(current) is not None
+    assert cluster.stores["node1"].status.repaired_count == 0

@@ -140,6 +140,15 @@ class Archive:
             objects = await _list_objects(store, span.file_name)
         return any((start, length) == (span.offset, span.length) for _, start, length in objects)
 
+    async def has_larger_object(self, extent: Extent) -> bool:
+        """Return whether an object holds this extent and other bytes."""
+        async with self._open_store() as store:
+            objects = await _list_objects(store, extent.file_name)
+        return any(
+            start <= extent.offset <= start + length - extent.length and length > extent.length
+            for _, start, length in objects
+        )
+
     def has_served_file(self, file_name: str) -> bool:
         """Return whether a recent read found objects of this file."""
         return file_name in self._listings

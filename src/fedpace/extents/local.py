@@ -193,6 +193,34 @@ class LocalFiles:
             return 0
         return freed_bytes
 
+    def read_write_time(self, file_name: str) -> float | None:
+        with contextlib.suppress(FileNotFoundError):
+            return (self.directory / file_name).stat().st_mtime
+        return None
+
+    def clear_other_ranges(self, kept_extents: Iterable[Extent], clears_end: bool) -> None:
+        """Overwrite with zeros what lies before and between these extents of one file.
+
+        The file keeps its modification time, which says when its newest data was written.
+        """
+        extents = sorted(kept_extents, key=_get_position)
+        file_name, start = extents[0].file_name, 0
+        with contextlib.suppress(FileNotFoundError):
+            status = (self.directory / file_name).stat()
+            for extent in extents:
+                self._clear_range(file_name, start, min(extent.offset, status.st_size))
+                start = max(start, extent.offset + extent.length)
+            if clears_end:
+                self._clear_range(file_name, start, status.st_size)
+            os.utime(self.directory / file_name, ns=(status.st_atime_ns, status.st_mtime_ns))
+
+    def _clear_range(self, file_name: str, start: int, end: int) -> None:
+        for offset in range(start, end, MAX_CHECK_BYTES):
+            zeros = bytes(min(MAX_CHECK_BYTES, end - offset))
+            data = self.read_range(file_name, offset, len(zeros))
+            if data is None or bytes(data) != zeros:
+                self._write_ranges(file_name, [(offset, zeros)], os.O_RDWR)
+
     def sync_all_files(self) -> None:
         """Make durable the files that were copied into the directory by other means."""
         for file_name in self.iterate_file_names():

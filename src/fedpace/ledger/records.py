@@ -222,6 +222,7 @@ class StartRecord(TimedRecord, frozen=True, tag="start"):
     """Fences the node's earlier incarnations. The new one is this record's sequence number."""
 
     node: str
+    is_fence: bool = False  # From format 3 on: erasure wrote it, so the node may still be down.
 
 
 class SegmentRecord(WriterRecord, frozen=True, tag="segment"):

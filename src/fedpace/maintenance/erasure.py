@@ -14,11 +14,12 @@ import math
 import time
 from collections import defaultdict
 from collections.abc import AsyncIterator, Iterable
+from contextlib import suppress
 from functools import partial
 
-from fedpace.errors import CorruptionError, FedpaceError
+from fedpace.errors import CorruptionError, FedpaceError, UnavailableError
 from fedpace.extents.archive import Archive, MissingArchiveError, build_marker, build_owner_name
-from fedpace.extents.names import parse_file_name
+from fedpace.extents.names import has_kind, parse_file_name
 from fedpace.extents.runs import ByteRange, Span
 from fedpace.extents.store import ExtentStore
 from fedpace.history.reader import LedgerView, capture_history, decode_records, read_sealed_records
@@ -33,6 +34,7 @@ from fedpace.ledger.records import (
     ArchiveErasureRecord,
     EraseRecord,
     ErasureClockRecord,
+    Extent,
     Seal,
 )
 from fedpace.ledger.settings import RetentionSettings
@@ -124,7 +126,7 @@ class Eraser:
             yield seal
 
     async def _erase_unless_retired(self, archive: Archive) -> None:
-        """An archive is retired if it is missing and its marker was copied to the current one."""
+        """An archive is retired if it is missing and its marker was copied to another one."""
         metadata = self._ledger.state.metadata
         previous = metadata.get_archive_erasure(archive.url)
         try:
@@ -133,12 +135,18 @@ class Eraser:
             if previous.sequence and time.monotonic() >= self._sweep_times.get(archive.url, 0.0):
                 await self._sweep_archive(archive, previous.sequence)
         except MissingArchiveError:
-            if (url := metadata.settings.retention.archive_url) in ("", archive.url):
+            if not await self._has_copied_marker(archive):
                 raise
-            current = self._store.locations.add_archive(url)
-            markers = [build_marker(archive, name) for name in metadata.members]
-            if not any([await current.read_extent(marker) for marker in markers]):
-                raise
+
+    async def _has_copied_marker(self, archive: Archive) -> bool:
+        markers = [build_marker(archive, name) for name in self._ledger.state.members]
+        for other in reversed(self._archives.values()):
+            with suppress(UnavailableError):
+                if other is not archive and any(
+                    [await other.read_extent(item) for item in markers]
+                ):
+                    return True
+        return False
 
     async def _erase_archive(self, archive: Archive, previous: ArchiveErasureRecord) -> None:
         sequence = self._ledger.state.metadata.erased_sequence
@@ -189,7 +197,13 @@ class Eraser:
                 if item.file_name in erased_ranges
             ]
         )
-        needed_ranges = _group_by_file(await self._list_needed_ranges())
+        needed_extents = await self._list_needed_extents()
+        needed_ranges = _group_by_file(needed_extents)
+        separate_objects = {
+            (extent.file_name, extent.offset, extent.offset + extent.length)
+            for extent in needed_extents
+            if extent.file_name in erased_ranges and await self._separate_model(archive, extent)
+        }
         deferred_objects: set[tuple[str, int]] = set()
 
         def is_erased(file_name: str, start: int, end: int) -> bool:
@@ -197,7 +211,13 @@ class Eraser:
             # seals' ranges. After a repeated append, its first extent is also in an earlier seal.
             if not _overlaps_any(erased_ranges[file_name], start, start + 1):
                 return False
-            if _overlaps_any(needed_ranges[file_name], start, end) or _overlaps_any(
+            needed = [
+                item
+                for item in needed_ranges[file_name]
+                if (item.offset, item.offset + item.length) == (start, end)
+                or (file_name, item.offset, item.offset + item.length) not in separate_objects
+            ]
+            if _overlaps_any(needed, start, end) or _overlaps_any(
                 retained_ranges[file_name], end - 1, end
             ):
                 deferred_objects.add((file_name, start))
@@ -207,6 +227,15 @@ class Eraser:
         for file_name in erased_ranges:
             await archive.delete_objects(file_name, partial(is_erased, file_name))
         return deferred_objects
+
+    async def _separate_model(self, archive: Archive, extent: Extent) -> bool:
+        """Give needed weights their own object, since they may outlive the rest of theirs."""
+        if not (has_kind(extent.file_name, "model") and await archive.has_larger_object(extent)):
+            return False
+        if (data := await archive.read_extent(extent)) is None:
+            return False
+        await archive.write_range(extent.file_name, extent.offset, data)
+        return True
 
     async def _iterate_retained_ranges(self) -> AsyncIterator[ByteRange]:
         # First, since these records may be sealed and archived meanwhile.
@@ -230,11 +259,11 @@ class Eraser:
             return ranges
         return ranges + [item async for batch in iterate_history_extents(records) for item in batch]
 
-    async def _list_needed_ranges(self) -> list[ByteRange]:
+    async def _list_needed_extents(self) -> list[Extent]:
         """Return what replay needs from before its first seal. Only an archive may have it."""
         seal = await capture_history(self._ledger.state, []).find_start_seal(self._store.read)
         metadata = decode_snapshot_metadata(await self._store.read(seal.snapshot_metadata))
-        ranges: list[ByteRange] = [*seal.get_extents(), *list_live_extents(metadata)]
+        ranges = [*seal.get_extents(), *list_live_extents(metadata)]
         if metadata.settings.evaluation.hook:  # A later record may accept any of these.
             versions = metadata.versions.values()
             ranges += [

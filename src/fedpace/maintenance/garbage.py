@@ -12,7 +12,9 @@ No future record can refer to a file once one of these is applied:
   A rollback has no parent, so its weights have their own kind, which only a fence closes.
 """
 
+from collections import defaultdict
 from collections.abc import Iterable
+from typing import NamedTuple
 
 from fedpace.errors import CorruptionError
 from fedpace.extents.names import FileName, has_kind, parse_file_name
@@ -20,7 +22,7 @@ from fedpace.extents.store import ExtentStore
 from fedpace.history.reader import LedgerView, read_sealed_records
 from fedpace.history.retention import RetainedSet, Retention, iterate_extents
 from fedpace.history.seal_spans import read_spans
-from fedpace.ledger.records import Record, Seal, SealEntry
+from fedpace.ledger.records import Extent, Record, Seal, SealEntry
 from fedpace.ledger.seal_pages import list_kept_extents
 from fedpace.maintenance.references import FileReferences
 
@@ -71,6 +73,14 @@ def needs_fence(store: ExtentStore, ledger: LedgerView) -> bool:
     )
 
 
+class PinnedFile(NamedTuple):
+    """No retained record refers to it, but it is open or holds live extents."""
+
+    name: str
+    live_extents: frozenset[Extent]
+    is_closed: bool
+
+
 class GarbageCollector:
     """It reads each seal and unsealed record once, and keeps their references in bounded memory."""
 
@@ -85,24 +95,31 @@ class GarbageCollector:
         self._indexed_seal_sequence = -1
         self._has_lost_page = False
         # As of the last pass, which had indexed every record through `RetainedSet.sequence`.
-        self._last_pass: tuple[RetainedSet, set[str]] | None = None
+        self._last_pass: tuple[RetainedSet, dict[str, set[Extent]]] | None = None
+        self.pinned_files: list[PinnedFile] = []  # Of the last pass that finished.
 
     def is_garbage(self, file_name: str) -> bool:
         """Return False while a pass is in progress or has failed."""
+        file = self._find_unreferenced_file(file_name)
+        return file is not None and file.is_closed and not file.live_extents
+
+    def _find_unreferenced_file(self, file_name: str) -> PinnedFile | None:
         if self._last_pass is None:
-            return False
-        retained, retained_names = self._last_pass
+            return None
+        retained, live_extents = self._last_pass
         name = parse_file_name(file_name)
-        return (
-            name is not None
-            and name.kind != "state"
-            and not (name.kind == "ledger" and self._has_lost_page)
-            and file_name not in retained_names
-            and not self._record_references.has_reference(name)
-            and not self._snapshot_references.has_reference(name)
-            and not self._ledger_references.has_reference(name)
-            and self._is_closed(name, retained)
-        )
+        if (
+            name is None
+            or name.kind == "state"
+            or (name.kind == "ledger" and self._has_lost_page)
+            or file_name in retained.unarchived_file_names
+            or self._record_references.has_reference(name)
+            or self._snapshot_references.has_reference(name)
+            or self._ledger_references.has_reference(name)
+        ):
+            return None
+        extents = frozenset(live_extents.get(file_name, ()))
+        return PinnedFile(file_name, extents, self._is_closed(name, retained))
 
     async def collect_garbage(self) -> float:
         """Run one pass, and return the seconds until the next. Any failure deletes nothing."""
@@ -116,13 +133,18 @@ class GarbageCollector:
         await self._index_references(retained)
         for extent in retained.live_extents:
             self._highest_numbers.add_file(extent.file_name)
-        retained_names = {extent.file_name for extent in [*retained.live_extents, *replay_extents]}
-        retained_names |= retained.unarchived_file_names
-        self._last_pass, file_count = (retained, retained_names), 0
+        live_extents: defaultdict[str, set[Extent]] = defaultdict(set)
+        for extent in [*retained.live_extents, *replay_extents]:
+            live_extents[extent.file_name].add(extent)
+        self._last_pass, file_count, pinned_files = (retained, live_extents), 0, []
         async for file_names in disk.iterate_file_names():
             file_count += len(file_names)
-            for file_name in filter(self.is_garbage, file_names):
-                await disk.delete_file(file_name)
+            for file in filter(None, map(self._find_unreferenced_file, file_names)):
+                if self.is_garbage(file.name):
+                    await disk.delete_file(file.name)
+                elif not has_kind(file.name, "ledger"):
+                    pinned_files.append(file)
+        self.pinned_files = pinned_files
         return _compute_interval_seconds(file_count)
 
     async def _index_seals(self, retained: RetainedSet) -> None:

@@ -15,6 +15,7 @@ from fedpace.ledger.records import CloseRecord, PruneRecord
 from fedpace.maintenance.archive_scrubber import ArchiveScrubber
 from fedpace.maintenance.archiver import Archiver
 from fedpace.maintenance.erasure import Eraser
+from fedpace.maintenance.expired_files import ExpiredFileEraser
 from fedpace.maintenance.garbage import GarbageCollector, PolicyStateCollector
 from fedpace.maintenance.replica_checker import ReplicaChecker
 
@@ -53,6 +54,7 @@ async def run_maintenance(store: ExtentStore, ledger: LedgerView) -> None:
         "archive_scrub": archive_scrubber.scrub_archive,
         "archive_recheck": archive_scrubber.recheck_lost_extents,
         "erasure": eraser.erase_expired_seals,
+        "file_erasure": ExpiredFileEraser(store, ledger, collector).erase_expired_files,
         "archive_erasure": eraser.erase_archives,
         "retention": update_retention,
     }

@@ -32,6 +32,8 @@ def describe_record(
         case records.ClaimRecord(node, previous_publisher):
             suffix = f", after {previous_publisher}" if previous_publisher else ""
             return EventKind.PUBLISHER, f"{node} became the publisher{suffix}"
+        case records.StartRecord(node, is_fence=True):
+            return EventKind.RETENTION, f"The open files of {node} were closed for erasure"
         case records.StartRecord(node):
             return EventKind.START, f"{node} started"
         case records.MemberRecord(name=name, member=member):
