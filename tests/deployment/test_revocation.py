@@ -10,7 +10,7 @@ from fedpace.deployment.launcher import LocalCluster
 from fedpace.deployment.revocation import revoke_tokens
 from fedpace.ledger.records import CredentialsRecord
 from fedpace.protocol.tokens import Role
-from tests.support.installations import run_fedpace, send_request
+from tests.support.installations import copy_admin_directory, run_fedpace, send_request
 from tests.support.raw_device import (
     IMMEDIATE_PUBLICATION,
     RawDevice,
@@ -104,7 +104,7 @@ def test_command_that_finishes_last_keeps_an_overlapping_revocation(start_cluste
 def test_import_with_an_older_admin_directory_writes_valid_tokens(start_cluster, tmp_path):
     cluster = start_cluster()
     old_token = issue_token(cluster, "a")
-    shutil.copytree(cluster.directory / "admin", tmp_path / "backup")
+    copy_admin_directory(cluster, tmp_path / "backup")
     run_fedpace("revoke", cluster.directory, "a", "--yes")
     run_fedpace("revoke", cluster.directory, "default", "--role=administrator", "--yes")
     run_fedpace("export", cluster.directory, tmp_path / "export")

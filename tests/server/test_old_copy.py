@@ -12,7 +12,7 @@ from fedpace.deployment.connection import load_connection
 from fedpace.deployment.launcher import LocalCluster
 from fedpace.server.old_copy.suspicion import SUSPICION_SECONDS, Suspicion
 from tests.support.core import MemoryCoordinator
-from tests.support.installations import run_fedpace
+from tests.support.installations import copy_admin_directory, run_fedpace
 from tests.support.raw_device import RawDevice, assert_refusal, create_payload, get_admin_json
 from tests.support.waiting import wait_until
 
@@ -120,7 +120,10 @@ def test_one_device_reports_an_old_copy_and_three_stop_it(
     assert report_version(cluster, 1, "other").status == 200
     send_evidence("meter-6")
     send_evidence("meter-7")
-    if is_snapshot and is_version_reused and evidence == "check_in":
+    if is_version_reused and is_snapshot:  # A healthy node can see the same requests.
+        assert list_problem_codes(cluster) == ["old_copy_suspected"]
+        return
+    if is_version_reused and evidence == "check_in":
         assert report_version(cluster, 1, "other").status == 200
         for number in (5, 6, 7):
             send_evidence(f"meter-{number}", "upload")
@@ -135,6 +138,21 @@ def test_wrong_digests_for_offered_versions_are_no_evidence(cluster):
         assert_refusal(device.upload_payload(base, create_payload()), "unknown_base")
         assert report_version(cluster, 2, device_id).status == 200
     assert list_problem_codes(cluster) == []
+
+
+def test_wrong_digests_for_a_relayed_version_stop_no_healthy_node(cluster):
+    (gateway := RawDevice(cluster.connection)).publish_update(create_payload())
+    base = gateway.check_in() | {"digest": "0" * 64}
+    for device_id in "abcd":
+        response = RawDevice(cluster.connection, device_id).upload_payload(base, create_payload())
+        assert_refusal(response, "unknown_base")
+    gateway.publish_update(create_payload())
+
+
+def test_relayed_version_stops_no_moved_node(cluster, tmp_path):
+    start_copy_without_admin_state(cluster, tmp_path)
+    RawDevice(cluster.connection).publish_update(create_payload())
+    assert [report_version(cluster, 2, name).status for name in "abcd"] == [200] * 4
 
 
 def lose_pending_update(start_cluster, tmp_path, names):
@@ -175,7 +193,7 @@ def test_lost_pending_update_is_reported_if_admin_was_restored_too(start_cluster
 
 
 def test_command_from_another_host_stops_an_old_copy(cluster, tmp_path):
-    remote_directory = shutil.copytree(cluster.directory / "admin", tmp_path / "remote")
+    remote_directory = copy_admin_directory(cluster, tmp_path / "remote")
     RawDevice(load_connection(remote_directory)).publish_update(create_payload())
     run_fedpace("status", remote_directory)
     start_copy_without_admin_state(cluster, tmp_path)
@@ -184,7 +202,7 @@ def test_command_from_another_host_stops_an_old_copy(cluster, tmp_path):
 
 
 def test_command_from_another_host_finds_a_lost_revocation_after_later_records(cluster, tmp_path):
-    remote_directory = shutil.copytree(cluster.directory / "admin", tmp_path / "remote")
+    remote_directory = copy_admin_directory(cluster, tmp_path / "remote")
     run_fedpace("revoke", remote_directory, "stolen", "--yes")
     cluster.stop_nodes()
     start_node(cluster)
@@ -215,7 +233,7 @@ def test_faulty_devices_cannot_keep_a_healthy_node_down(cluster):
         (True, 160, 1, False, True),
         (True, 161, 1, False, False),
         (True, 1, SUSPICION_SECONDS, False, False),
-        (True, 1, 1, True, True),
+        (True, 1, 1, True, False),
         (True, 0, 1, True, False),
         (False, 1, 1, True, False),
     ],

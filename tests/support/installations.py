@@ -1,6 +1,7 @@
 """Creates and runs installations on free ports, and calls their command line and HTTP API."""
 
 import json
+import shutil
 import subprocess
 import sys
 import urllib.error
@@ -47,6 +48,11 @@ def restart_node(cluster: LocalCluster, name: str) -> None:
     cluster.stop_nodes([name])
     cluster.start_node(name)
     cluster.wait_until_ready()
+
+
+def copy_admin_directory(cluster: LocalCluster, target: Path) -> Path:
+    """Skip the temporary file through which a running node replaces `highest_version`."""
+    return shutil.copytree(cluster.directory / "admin", target, ignore=shutil.ignore_patterns(".*"))
 
 
 def run_fedpace(

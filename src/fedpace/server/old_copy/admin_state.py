@@ -1,5 +1,7 @@
 """What `admin/` records about the ledger. It is never ahead of a node whose data is current."""
 
+import os
+import zlib
 from contextlib import suppress
 from pathlib import Path
 
@@ -17,6 +19,7 @@ ADMIN_DIRECTORY_NAME = "admin"
 TOKEN_STATE_NAME = "token_state.json"
 HIGHEST_VERSION_NAME = "highest_version"
 POSITION_NAME = "ledger_position.json"
+_POSITION_BYTES = 512
 # Under this name, commands check in with an administrator token and the recorded version.
 CHECK_DEVICE_ID = "fedpace-version-check"
 
@@ -77,14 +80,22 @@ def build_position(metadata: Metadata, run_id: str, incarnation: int) -> Positio
 
 def read_position(admin_directory: Path) -> Position | None:
     with suppress(OSError, ValueError, msgspec.DecodeError):
-        return msgspec.json.decode((admin_directory / POSITION_NAME).read_bytes(), type=Position)
+        content = (admin_directory / POSITION_NAME).read_bytes()
+        position, checksum = msgspec.json.decode(content, type=tuple[Position, int])
+        if checksum == zlib.crc32(msgspec.json.encode(position)):
+            return position
     return None
 
 
 def save_position(admin_directory: Path, position: Position) -> None:
-    if position != read_position(admin_directory):
-        with suppress(OSError):
-            replace_file(admin_directory / POSITION_NAME, msgspec.json.encode(position))
+    """It is overwritten in place, since a temporary file per second would fail copies of admin/."""
+    if position == read_position(admin_directory):
+        return
+    content = msgspec.json.encode((position, zlib.crc32(msgspec.json.encode(position))))
+    with suppress(OSError):
+        descriptor = os.open(admin_directory / POSITION_NAME, os.O_WRONLY | os.O_CREAT, 0o600)
+        with open(descriptor, "wb") as file:
+            file.write(content.ljust(_POSITION_BYTES))
 
 
 def describe_later_state(admin_directory: Path, metadata: Metadata) -> str | None:

@@ -9,7 +9,6 @@ import secrets
 import shlex
 import time
 from contextlib import suppress
-from functools import partial
 
 import msgspec
 
@@ -69,20 +68,17 @@ class OldCopyGuard:
     def check_claim(self, device_id: str, version: int, digest: bytes | None = None) -> None:
         """Take an authenticated device's statement that it has received `version`."""
         state, suspicion = self._replica.state, self._suspicion
-        is_foreign = not self._offers.may_have_offered(device_id, version)
         entry = state.versions.get(version)
-        add_claim = partial(suspicion.add_claim, device_id, version, time.time())
+        has_other_digest = entry is not None and digest not in (None, entry.training.digest)
         is_withheld = False
-        if version > state.version:
-            is_withheld = add_claim(is_confirmed=True) and suspicion.is_copy
-        elif digest is None:
-            if is_foreign:  # A gateway may have passed on the version from another check-in.
-                add_claim(is_confirmed=False)
-        elif entry is not None and digest != entry.training.digest:
-            # Faulty firmware sends wrong digests, but for versions that it was offered.
-            is_foreign |= suspicion.unconfirmed_claims.get(device_id) == version
-            if is_foreign or suspicion.is_copy:
-                add_claim(is_confirmed=True)
+        if version > state.version or (has_other_digest and suspicion.is_copy):
+            is_counted = suspicion.add_claim(device_id, version, time.time(), is_confirmed=True)
+            is_withheld = is_counted and suspicion.is_copy and version > state.version
+        elif (has_other_digest or digest is None) and not self._offers.may_have_offered(
+            device_id, version
+        ):
+            # A gateway may have passed on the version, and faulty firmware sends wrong digests.
+            suspicion.add_claim(device_id, version, time.time(), is_confirmed=False)
         if suspicion.stop_cause:
             self._stop_requested.set()
             raise UnavailableError("this node runs from an old copy of its data, and is stopping")

@@ -48,14 +48,14 @@ class Suspicion(msgspec.Struct, kw_only=True):
     ) -> bool:
         """Count a version that the device may have from a lost history. Return whether it counts.
 
-        Without `is_confirmed`, the claim has an ordinary explanation too, unless this is a copy.
+        Without `is_confirmed`, the claim has an ordinary explanation too, and is only reported.
         """
         if (
             now_seconds >= self.end_time_seconds
             or not self.known_version < version <= self.last_version
         ):
             return False
-        if not (is_confirmed or self.is_copy):
+        if not is_confirmed:
             if len(self.unconfirmed_claims) < _MAX_UNCONFIRMED_COUNT:
                 self.unconfirmed_claims[device_id] = version
             return False
