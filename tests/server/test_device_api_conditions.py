@@ -64,7 +64,7 @@ def test_limits_refuse_one_device_without_affecting_others(start_cluster):
 
 
 def test_full_disk_refuses_uploads_but_serves_downloads(start_cluster):
-    assignments = [f"storage.reserved_disk_bytes={2**60}"]
+    assignments = [f"storage.reserved_disk_bytes={2**53}"]
     device = RawDevice(start_cluster(node_assignments=assignments).connection)
     assert_refusal(device.upload_payload(device.check_in(), PAYLOAD), "disk_full")
     assert len(device.download_weights()) == 64
