@@ -19,4 +19,6 @@
 
 `python -m experiments.monitoring_alarms '[a-z]-1$' healthy healthy-validated` raised the problem in 1 of 3,042 samples of 18 healthy runs. `normalized-1`, which was `flat`, is `converged`.
 
+**Second finding.** Another independent tester (a model), clients and reports, still got "improving" at three times the starting loss: jobs had become slower too, and only delay buckets that both windows had were compared. Five validators gave the same for one trial, since their assumed error exceeded any rise. Buckets that emptied are now compared with those that filled. Where comparable reports fell but the mean is far above its start, the trend is `unknown` and gives both means. A fleet whose slow devices have much higher losses therefore shows `unknown` until its mean has fallen.
+
 **Test.** `tests/server/test_trend.py` has the figures above and 180 generated curves. All 13 tests failed before the fix.

@@ -61,6 +61,35 @@ def test_training_loss_that_rises_after_a_fall_is_a_problem(final_loss, has_new_
     assert problems == {"training_stalled": f"the loss rose from 0.1 to {final_loss}"}
 
 
+@pytest.mark.parametrize(("fast_count", "expected"), [(0, "rising"), (10, "unknown")])
+def test_rise_is_not_hidden_by_jobs_that_became_slower(fast_count, expected):
+    def create_totals(loss, count):
+        return SpeedTotals(count, 0, 0, 1.0, LossSum(count, count, count * loss, count * loss**2))
+
+    speeds = [{0: create_totals(0.1 + 0.9 * 0.85**index, 100)} for index in range(45)]
+    speeds += [{0: create_totals(0.1, fast_count), 2: create_totals(3.0, 100 - fast_count)}] * 10
+    periods = [Period(index, index, index, index, 0, item) for index, item in enumerate(speeds, 1)]
+    progress = assess_progress(periods, "training", 100)
+    assert progress.trend == expected
+    assert "rose" in progress.explanation
+
+
+def test_rise_that_five_validators_report_is_not_improving():
+    losses = [1.0, 0.107]
+    driver = GateDriver(
+        create_validators(5),
+        lambda _, version: losses[min(version, 1)],
+        maximum_interval_seconds=600,
+    )
+    driver.run_trial(900)
+    driver.run_trial(900)
+    losses[1] = 5.0
+    driver.run_trial(900)
+    quality, _ = assess_quality(driver.coordinator.state)
+    assert quality.trend in ("rising", "unknown")
+    assert "rose" in quality.explanation
+
+
 def test_small_rise_below_the_start_is_reported_without_a_problem():
     driver = TimelineDriver()
     for loss in [1.0] * 30 + [0.1] * 30 + [0.15] * 30:

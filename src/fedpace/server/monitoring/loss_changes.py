@@ -7,11 +7,12 @@ from typing import NamedTuple
 import numpy as np
 
 from fedpace.ledger.timeline.periods import merge_periods
-from fedpace.ledger.timeline.state import LossSum, Period
+from fedpace.ledger.timeline.state import LossSum, Period, sum_losses
 from fedpace.protocol.quality_status import LossSource
 
 # The fewest observations in a window. A trial is one or two, and so is an evaluation.
 _MINIMUM_COUNTS = {"training": 20, "validation": 1, "hook": 1}
+_MINIMUM_STRATUM_COUNT = 5  # Fewer training losses do not show their own variance.
 _PART_COUNTS = (4, 16)
 _WINDOW_GROWTH_RATIO = 4
 
@@ -52,6 +53,16 @@ class LossHistory:
             for latest in reversed(self._latest_windows)
             for first in self._first_windows
         ]
+
+    def compare_means(self) -> LossChange:
+        """Compare the first mean with the latest, whichever devices reported them."""
+        if not self._first_windows or not self._latest_windows:
+            return LossChange()
+        first, latest = (
+            sum(_list_strata(self._source, windows[0]).values(), LossSum())
+            for windows in (self._first_windows, self._latest_windows)
+        )
+        return _compare_pairs(self._source, [(first, latest)])
 
     def list_rises(self, ratio: float) -> Iterator[LossChange]:
         """Yield the significant rises by `ratio`, from any part of the history, that still last."""
@@ -102,9 +113,21 @@ def compare_losses(
     if not earlier or not later:
         return LossChange()
     first, second = (_list_strata(source, merge_periods(item)) for item in (earlier, later))
+    minimum_count = _MINIMUM_STRATUM_COUNT if source == "training" else 1
+    first, second = (
+        {key: loss for key, loss in strata.items() if loss.count >= minimum_count}
+        for strata in (first, second)
+    )
     pairs = [(first[key], second[key]) for key in first if key in second]
-    if source == "training":  # A few reports do not show their own variance.
-        pairs = [pair for pair in pairs if min(pair[0].count, pair[1].count) >= 5]
+    # Buckets that have emptied while others have filled hold the same devices, at a new speed.
+    emptied = sum_losses(loss for key, loss in first.items() if key not in second)
+    filled = sum_losses(loss for key, loss in second.items() if key not in first)
+    if emptied and filled:
+        pairs.append((emptied, filled))
+    return _compare_pairs(source, pairs)
+
+
+def _compare_pairs(source: LossSource, pairs: Sequence[tuple[LossSum, LossSum]]) -> LossChange:
     if not pairs:
         return LossChange()
     shares = np.array([old.count for old, _ in pairs], np.float64)

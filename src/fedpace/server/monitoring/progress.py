@@ -96,6 +96,13 @@ def assess_progress(
         recent = compare_losses(source, quarters[1], quarters[3])
     extent = f"{version_count:,} versions and {update_count:,} updates"
     if total.has_fallen(_LEARNED_GAIN):
+        means = history.compare_means()
+        if means.has_risen(_RISE_RATIO) or means._replace(error=0.0).has_risen(_RELAPSE_RATIO):
+            return Progress(
+                "unknown",
+                f"the mean loss rose from {means.before:.3g} to {means.after:.3g}, but the "
+                "reports are too few or from other devices, and comparable ones fell",
+            )
         text = f"the loss fell by {min(total.gain, 0.99):.0%} over {extent}"
         if recent.has_fallen(_RECENT_GAIN) or not is_mature:
             return Progress("improving", text)
