@@ -2,11 +2,15 @@
 
 import msgspec
 
+from fedpace.ledger.check_in import compute_wait_seconds
 from fedpace.ledger.data_usage import REQUEST_RECEIVED_BYTES, REQUEST_SENT_BYTES
 from fedpace.ledger.scheduling_settings import SchedulingSettings
 from fedpace.ledger.settings import Settings, ValidationSettings
 from fedpace.ledger.validation.requests import should_ask_device
-from tests.support.core import MEAN_POLICY
+from fedpace.model.schema import ModelSchema, TensorSpec
+from fedpace.policy.admission import JobAdmission
+from fedpace.protocol.messages import Feature
+from tests.support.core import MEAN_POLICY, SCHEMA, MemoryCoordinator
 from tests.support.validation import GateDriver, Validator
 
 CAP_BYTES, DAY_SECONDS = 1_000_000, 86400
@@ -15,11 +19,12 @@ VALIDATOR = Validator("meter")
 
 
 class CappedDriver(GateDriver):
-    def __init__(self):
+    def __init__(self, schema=SCHEMA):
         scheduling = SchedulingSettings(monthly_data_cap_bytes=CAP_BYTES)
         validation = ValidationSettings(mode="required")
         settings = Settings(MEAN_POLICY, scheduling=scheduling, validation=validation)
         super().__init__([VALIDATOR], lambda _, version: 0.9**version, settings=settings)
+        self.coordinator = MemoryCoordinator(settings, schema)
 
     def is_device_asked(self):
         state = self.coordinator.state
@@ -59,3 +64,22 @@ def test_reported_validations_are_not_counted_twice():
     count = driver.request_count
     driver.run_fleet(DAY_SECONDS, check_in_seconds=1800, version_seconds=7200)
     assert driver.request_count >= count + 4
+
+
+def test_device_that_trains_whenever_it_may_can_also_validate():
+    driver = CappedDriver(ModelSchema((TensorSpec("weights", (5000,)),)))
+    state, features, asked_count = (
+        driver.coordinator.state,
+        {Feature.VALIDATION, Feature.COMPACT},
+        0,
+    )
+    for _ in range(10):
+        driver.publish_version()
+        device = state.find_device("meter")
+        arguments = state, JobAdmission(), device, features
+        while wait_seconds := compute_wait_seconds(*arguments, driver.now_seconds):
+            driver.now_seconds += wait_seconds
+        asked_count += should_ask_device(state, "meter", "", features, driver.now_seconds)
+        driver.upload_update(downloaded_bytes=1)
+    assert driver.now_seconds > 5 * DAY_SECONDS  # The cap has limited the device.
+    assert asked_count == 10

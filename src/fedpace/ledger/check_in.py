@@ -4,6 +4,7 @@ The node and the virtual-clock simulator both use it. At format 1 every answer i
 """
 
 from collections.abc import Set
+from functools import partial
 from typing import Any, NamedTuple
 
 from fedpace.ledger import data_usage
@@ -93,6 +94,35 @@ def compute_cap_wait(
     return data_usage.compute_cap_wait(cap_bytes, total, month, now_seconds)
 
 
+def get_validation_bytes(metadata: Metadata, features: Set[Feature]) -> int:
+    """Return the most that a device with `features` downloads for one validation."""
+    weights = [
+        metadata.inference,
+        *(item.weights for item in metadata.validation.list_candidates()),
+    ]
+    encodings = (get_offered_encoding(metadata, item, features) for item in weights)
+    return 2 * max(get_payload_length(metadata.schema, item) for item in encodings)
+
+
+def _compute_job_wait(
+    state: LedgerState, device: Device | None, features: Set[Feature], now_seconds: float
+) -> float:
+    """Return the seconds until the data cap allows a job, or instead a validation if it may come.
+
+    Jobs would otherwise spend each allowance before it suffices for a larger validation.
+    """
+    metadata, terms = state.metadata, get_job_terms(state, features)
+    upload_bytes = get_payload_length(metadata.schema, terms.upload_encoding)
+    download_bytes = get_payload_length(metadata.schema, terms.download_encoding)
+    compute_wait = partial(compute_cap_wait, metadata, device, now_seconds)
+    wait_seconds = compute_wait(upload_bytes=upload_bytes, download_bytes=download_bytes)
+    if Feature.VALIDATION in features and metadata.settings.validation.mode != "off":
+        length = get_validation_bytes(metadata, features)
+        if data_usage.is_affordable(metadata.settings.scheduling.monthly_data_cap_bytes, length):
+            return max(wait_seconds, compute_wait(upload_bytes=0, download_bytes=length))
+    return wait_seconds
+
+
 def compute_wait_seconds(
     state: LedgerState,
     admission: JobAdmission,
@@ -106,14 +136,7 @@ def compute_wait_seconds(
         return wait_seconds
     cap_bytes = metadata.settings.scheduling.monthly_data_cap_bytes
     if cap_bytes and not wait_seconds:
-        terms = get_job_terms(state, features)
-        wait_seconds = compute_cap_wait(
-            metadata,
-            device,
-            now_seconds,
-            upload_bytes=get_payload_length(metadata.schema, terms.upload_encoding),
-            download_bytes=get_payload_length(metadata.schema, terms.download_encoding),
-        )
+        wait_seconds = _compute_job_wait(state, device, features, now_seconds)
         # The device must notice a higher cap, and new inference weights.
         wait_seconds = min(wait_seconds, _MAX_CAP_WAIT_SECONDS)
     wait_seconds = wait_seconds or admission.compute_wait_seconds(

@@ -107,6 +107,11 @@ def compute_cap_wait(
     return max(0.0, ready_seconds - now_seconds)
 
 
+def is_affordable(cap_bytes: int, download_bytes: int) -> bool:
+    """Return whether a device that reserves these bytes keeps half of the counted share."""
+    return 1024 * sum(_get_job_kibibytes(0, download_bytes)) <= _COUNTED_SHARE * cap_bytes / 2
+
+
 def compute_minimum_cap(upload_bytes: int, download_bytes: int) -> int:
     """Return the lowest cap under which a device can train on every day of the month."""
     job_bytes = 1024 * sum(compute_job_kibibytes(upload_bytes, download_bytes))

@@ -3,9 +3,8 @@
 from collections.abc import Set
 
 from fedpace.ledger import data_usage
-from fedpace.ledger.check_in import compute_cap_wait, get_offered_encoding
+from fedpace.ledger.check_in import compute_cap_wait, get_validation_bytes
 from fedpace.ledger.state import LedgerState
-from fedpace.model.encoding import get_payload_length
 from fedpace.protocol.messages import Feature
 
 # A device leaves the table only after this many others were asked, so it validates rarely.
@@ -29,9 +28,7 @@ def is_within_cap(
 ) -> bool:
     """Return whether the data cap allows the device another validation."""
     metadata = state.metadata
-    weights = [metadata.inference, *(item.weights for item in state.validation.list_candidates())]
-    encodings = (get_offered_encoding(metadata, item, features) for item in weights)
-    body_bytes = 2 * max(get_payload_length(metadata.schema, item) for item in encodings)
+    body_bytes = get_validation_bytes(metadata, features)
     request_bytes = data_usage.REQUEST_SENT_BYTES + data_usage.REQUEST_RECEIVED_BYTES
     count = _get_unreported_count(state, device_id, now_seconds)
     return not compute_cap_wait(
