@@ -116,6 +116,28 @@ def test_import_with_an_older_admin_directory_writes_valid_tokens(start_cluster,
         assert get_status(imported, old_token) == 401
 
 
+def test_import_applies_only_the_revocations_of_its_own_root_secret(start_cluster, tmp_path):
+    first = start_cluster()
+    run_fedpace("rotate-key", first.directory)
+    run_fedpace("rotate-key", first.directory, "--retire", "--yes")
+    run_fedpace("revoke", first.directory, "a", "--yes")
+    run_fedpace("pause", first.directory, "--yes")
+    run_fedpace("export", first.directory, tmp_path / "earlier")
+    run_fedpace("import", tmp_path / "earlier", tmp_path / "new", "--base-port=0", "--keep-version")
+    with LocalCluster(tmp_path / "new") as second:
+        tokens = [issue_token(second, name) for name in "ab"]
+        admin_directory = copy_admin_directory(second, tmp_path / "admin")
+        run_fedpace("revoke", second.directory, "b", "--yes")
+        run_fedpace("export", second.directory, tmp_path / "later")
+    options = "--base-port=0", "--next-version=9", "--credentials-from", admin_directory
+    for name, expected in (("earlier", [200, 200]), ("later", [200, 401])):
+        result = run_fedpace("import", tmp_path / name, tmp_path / f"from_{name}", *options)
+        assert ("has revocations or key rotations" in result.stdout) == (name == "later")
+        with LocalCluster(tmp_path / f"from_{name}") as imported:
+            assert [get_status(imported, token, "schema") for token in tokens] == expected
+            run_fedpace("verify", imported.directory)
+
+
 def test_second_operator_needs_only_an_administrator_token(start_cluster, tmp_path):
     cluster = start_cluster()
     token = issue_token(cluster, "a")

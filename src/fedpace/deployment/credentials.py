@@ -28,6 +28,8 @@ from fedpace.server.old_copy.admin_state import TOKEN_STATE_NAME
 # The name in the tokens that initialization generates.
 DEFAULT_NAME = "default"
 _LOCK_FILE_NAME = "token_state.lock"
+# When an import replaced its export's root secret with this one.
+_REPLACEMENT_TIME_NAME = "root_key_time"
 TOKEN_FILE_NAMES = {
     Role.ADMINISTRATOR: "admin.token",
     Role.MONITOR: "monitor.token",
@@ -53,6 +55,15 @@ class TokenIssuer:
             generation = self.get_generation(role, name)
         key_id = self.state.current_key_id if role.is_rotated else 0
         return create_token(self.root_secret, Claims(role, name, key_id, generation))
+
+    def read_replacement_time(self) -> float:
+        """Return 0 if no import created this root secret."""
+        with suppress(FileNotFoundError, ValueError):
+            return float((self._directory / _REPLACEMENT_TIME_NAME).read_text())
+        return 0.0
+
+    def save_replacement_time(self, time_seconds: float) -> None:
+        write_private_file(self._directory / _REPLACEMENT_TIME_NAME, f"{time_seconds!r}\n")
 
     def save_state(self, state: CredentialsRecord) -> None:
         """Merge `state` with what any other command has stored, and reissue the token files."""
@@ -109,7 +120,10 @@ def create_credentials(admin_directory: Path, source: TokenIssuer | None = None)
     """Write a root secret and the default tokens: new ones, or those of `source`."""
     secret = source.root_secret if source else secrets.token_bytes(ROOT_SECRET_BYTES)
     write_root_secret(admin_directory, secret)
-    TokenIssuer(admin_directory).save_state(source.state if source else CredentialsRecord())
+    issuer = TokenIssuer(admin_directory)
+    issuer.save_state(source.state if source else CredentialsRecord())
+    if source and (time_seconds := source.read_replacement_time()):
+        issuer.save_replacement_time(time_seconds)
 
 
 def write_root_secret(directory: Path, secret: bytes) -> None:

@@ -122,13 +122,24 @@ def import_installation(
         layout=layout,
         credentials_from=credentials_from,
     ) as created:
-        # Revocations and key rotations that came after the export.
-        append_record(created.connection.issuer.state)
-        if credentials_from is not None:  # The export can also be the later of the two.
-            created.connection.issuer.save_state(merge_token_states([state.metadata]))
+        issuer, import_time = created.connection.issuer, time.time()
+        if _get_last_time(state.metadata) < (replacement_time := issuer.read_replacement_time()):
+            # The export's revocations and retired keys are those of an earlier root secret.
+            append_record(
+                RestoreRecord(replacement_time, created.members, None, has_new_credentials=True)
+            )
+        append_record(issuer.state)  # Revocations and key rotations that came after the export.
+        if credentials_from is None:
+            issuer.save_replacement_time(import_time)
+        elif (merged := merge_token_states([state.metadata])) != issuer.state:
+            issuer.save_state(merged)
+            notices.append(
+                f"The export has revocations or key rotations that {credentials_from} lacks. "
+                "They apply to its tokens too."
+            )
         append_record(
             RestoreRecord(
-                time.time(),
+                import_time,
                 created.members,
                 next_version,
                 has_new_credentials=credentials_from is None,
@@ -164,6 +175,12 @@ async def _check_models(
             return fallback
         raise
     return None
+
+
+def _get_last_time(metadata: Metadata) -> float:
+    """An import that keeps the version has an event, but does not advance the ledger's time."""
+    events = metadata.timeline.events if metadata.timeline else []
+    return max([metadata.time_seconds, *(event.time_seconds for event in events)])
 
 
 def _build_archive_removal(metadata: Metadata) -> SettingsRecord:
