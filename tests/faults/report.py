@@ -9,7 +9,7 @@ import msgspec
 
 from tests.faults.checks import check_guarantees
 from tests.faults.checks.availability import summarize_samples
-from tests.faults.checks.evidence import Evidence, measure_remainder
+from tests.faults.checks.evidence import Evidence
 from tests.faults.history import Event
 
 _EXAMPLE_COUNT = 3
@@ -33,8 +33,6 @@ class Report(msgspec.Struct, kw_only=True):
     violation_count: int
     version_count: int
     acknowledgements_per_second: float
-    # The longest time with a quorum in which no device was asked for a new validation trial.
-    trial_gap_seconds: float
     # The first few violations of each guarantee, and the errors of the run.
     violations: list[str]
     evidence_counts: dict[int, int]
@@ -80,17 +78,6 @@ def measure_stalls(evidence: Evidence) -> dict[str, Stalls]:
     return dict(stalls)
 
 
-def measure_trial_gap(evidence: Evidence) -> float:
-    run, first_times = evidence.run, dict[int, float]()
-    for request in evidence.requests:
-        if (trial := request.response.validation_trial) is not None:
-            first_times.setdefault(trial, request.end)
-    times = [time for time in first_times.values() if run.load_start < time < run.load_end]
-    excluded = evidence.list_outages_and_pauses()
-    intervals = itertools.pairwise([run.load_start, *times, run.load_end])
-    return round(max(measure_remainder(interval, excluded) for interval in intervals), 1)
-
-
 def create_report(name: str, evidence: Evidence) -> Report:
     run, verdicts = evidence.run, check_guarantees(evidence)
     violations = [
@@ -113,7 +100,6 @@ def create_report(name: str, evidence: Evidence) -> Report:
         acknowledgements_per_second=round(
             acknowledged_count / (run.load_end - run.load_start or 1)
         ),
-        trial_gap_seconds=measure_trial_gap(evidence),
         violations=run.errors[: 3 * _EXAMPLE_COUNT] + violations,
         evidence_counts={number: verdict.evidence_count for number, verdict in verdicts.items()},
         event_counts=Counter(event.kind for event in run.events),
