@@ -11,7 +11,9 @@ The first three cases were found by independent testers (models), history and st
 | It did not return while a node kept repairing new uploads | It required `missing_count=0`, which includes later records | The requested scan covers the position, so later repairs do not matter |
 | With four nodes, `--allow-lost` did not return | Lost sealed records counted as a pending repair on a node that does not hold them. So did every loss beyond the first 10,000 | Both count as lost |
 
-The last test also exposed a loop. A scan omitted the verified seal whose records the previous scan could not read, took that for their return, and read the whole disk again. Such records are now tried in every scan.
+Counting the losses beyond 10,000 was not enough. In a tester's case of 13,600 lost extents on three nodes, the command still timed out: each node's requests queued repairs on its peers, whose failures requested further scans. A failed read now queues no repair in a file with a known loss, and a retry of lost extents does not count as repairing.
+
+The test with four nodes also exposed a loop. A scan omitted the verified seal whose records the previous scan could not read, took that for their return, and read the whole disk again. Such records are now tried in every scan.
 
 ## Cost
 
@@ -19,4 +21,4 @@ Each `node wait` and `node remove` makes every node read the seals' spans and ch
 
 ## Test
 
-`tests/deployment/test_readiness.py`, and the last three tests and `test_sequence_is_verified_only_after_its_missed_copies_are_fetched` in `tests/extents/test_replica_scan.py`.
+`tests/deployment/test_readiness.py`, and the last four tests and `test_sequence_is_verified_only_after_its_missed_copies_are_fetched` in `tests/extents/test_replica_scan.py`.

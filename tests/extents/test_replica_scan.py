@@ -283,3 +283,24 @@ async def test_losses_beyond_the_tracked_number_are_no_pending_repair(
         (cluster.stores.root / name / extents[0].file_name).unlink()
     await _start_and_wait_for_walk(cluster)
     assert cluster.stores["node3"].get_status().lost_count == len(extents)
+
+
+async def test_nodes_with_many_losses_do_not_keep_each_other_repairing(
+    start_maintained: StartMaintained, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(replica_checker, "_MAX_TRACKED_FAILURE_COUNT", 2)
+    cluster = await start_maintained(max_file_bytes=8 << 20)
+    extents, stores = await _upload_updates(cluster, 5), [cluster.stores[name] for name in VOTERS]
+    for name, store in zip(VOTERS, stores, strict=True):
+        (cluster.stores.root / name / extents[0].file_name).unlink()
+        store.repair_queue.needs_scan = True
+
+    def is_settled() -> bool:
+        return all(
+            (status.lost_count, status.missing_count, status.is_repairing) == (5, 0, False)
+            for status in (store.get_status() for store in stores)
+        )
+
+    await wait_until_async(lambda: is_settled() and not any(item.repair_queue for item in stores))
+    assert await stores[0].read_extents(extents) == [None] * len(extents)
+    assert is_settled() and not any(store.repair_queue for store in stores)

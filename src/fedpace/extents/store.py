@@ -51,6 +51,8 @@ class ExtentStore:
         # A lower bound on the missing extents, until a walk has finished and counted them.
         self.uncounted_missing_count = int(not any(disk.files.iterate_file_names()))
         self.lost_archived_extents: dict[Extent, int] = {}  # With the sequence of their seal.
+        # Files in which a walk found a loss. Walks retry them, so a failed read queues no repair.
+        self.lost_file_names: set[str] = set()
         self.peer_available_bytes: dict[str, float] = {}  # By node, from its last heartbeat.
         quorum_count = 1 if peer_client is None else 2
         self.locations = CopyLocations(
@@ -207,6 +209,7 @@ class ExtentStore:
     def _read_copy(self, extent: Extent) -> memoryview | None:
         """Raise OSError where a lack of descriptors or memory leaves the copy's state unknown."""
         data = self.locations.disk.files.read_extent(extent)
-        if data is None and self.locations.is_holder(extent):
+        is_known_loss = extent.file_name in self.lost_file_names
+        if data is None and not is_known_loss and self.locations.is_holder(extent):
             self.repair_queue.add_extent(extent)
         return data

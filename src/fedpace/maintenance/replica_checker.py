@@ -54,7 +54,7 @@ class ReplicaChecker:
         self._queued_prefix: tuple[float, VerifiedPrefix] | None = None
         self._is_walk_complete = False
         self._skipped_parts: dict[Extent | None, bool] = {}  # Of the last walk.
-        self._untracked_loss_count = 0  # Of the last walk, beyond the size of `_failures`.
+        self._has_untracked = False  # Whether the last walk had more failures than `_failures`.
         # Of the last walk: whether every source answered that it has no good copy.
         self._failures: dict[Extent, bool] = {}
         # When a repair last found no good copy. A pruned extent is in no walk's failures.
@@ -98,7 +98,8 @@ class ReplicaChecker:
             return _POLL_SECONDS
         if not self._retention.is_manifest_known:
             await self._retention.refresh_manifest()
-        queue.needs_scan, status.is_repairing, self._retry_time = False, True, start_time
+        status.is_repairing |= queue.needs_scan  # A retry of lost extents repairs nothing.
+        queue.needs_scan, self._retry_time = False, start_time
         failure_count = await self._walk_history()
         duration_seconds = time.monotonic() - start_time
         status.missing_count = failure_count - status.lost_count
@@ -156,28 +157,35 @@ class ReplicaChecker:
         walk = ReplicaScan(
             self._store, self._ledger, self._retention, self._verified, suspect_files
         )
-        self._suspect_files, untracked_count, untracked_loss_count = set(), 0, 0
+        self._suspect_files, untracked_count, lost_count = set(), 0, 0
         failures: dict[Extent, bool] = {}
+        lost_file_names, previous_file_names = set[str](), set(self._store.lost_file_names)
         async for extents in walk.iterate_unconfirmed_extents():
             damaged = await self._store.repairer.find_damaged(extents)
             for extent, error in (await self._restore_extents(damaged)).items():
+                if extent in failures:
+                    continue
+                if is_lost := isinstance(error, CorruptionError):
+                    # Pruning may overtake one walk, but the next then leaves those extents out.
+                    lost_count += self._failures.get(
+                        extent, self._has_untracked and extent.file_name in previous_file_names
+                    )
+                    lost_file_names.add(extent.file_name)
+                    self._store.lost_file_names.add(extent.file_name)
                 if len(failures) < _MAX_TRACKED_FAILURE_COUNT:
-                    failures[extent] = isinstance(error, CorruptionError)
+                    failures[extent] = is_lost
                 else:
                     untracked_count += 1
-                    untracked_loss_count += isinstance(error, CorruptionError)
         if self._verified is not None and self._skipped_parts.keys() - {None, *walk.skipped_parts}:
             # The prefix has a gap whose records may be readable now, so the next walk reads all.
             self._store.repair_queue.needs_scan = True
         else:
             self._set_verified_prefix(prefix)
             self._is_walk_complete = True
-        # Pruning may overtake one walk, but the next walk then leaves those extents out.
-        lost_extents = [key for key in failures if failures[key] and self._failures.get(key)]
-        lost_count = len(lost_extents) + min(untracked_loss_count, self._untracked_loss_count)
-        if lost_extents and lost_count > self._store.status.lost_count:
-            example = describe_extent(lost_extents[0])
-            _logger.error("extents have no good copy", count=lost_count, example=example)
+        example = next((key for key, is_lost in failures.items() if is_lost), None)
+        if example is not None and lost_count > self._store.status.lost_count:
+            description = describe_extent(example)
+            _logger.error("extents have no good copy", count=lost_count, example=description)
         # What could not be read is usually among the failures, unless this node is not its holder.
         skipped = {
             key: is_lost for key, is_lost in walk.skipped_parts.items() if key not in failures
@@ -185,23 +193,33 @@ class ReplicaChecker:
         if skipped.get(None) and failures:
             del skipped[None]
         lost_count += sum(skipped[key] and self._skipped_parts.get(key, False) for key in skipped)
+        self._store.lost_file_names = lost_file_names
         # The next walk tries these again. If it omitted them, they would count as readable.
         self._suspect_files.update(key.file_name for key in walk.skipped_parts if key is not None)
         self._failures, self._skipped_parts = failures, walk.skipped_parts
-        self._store.status.lost_count, self._untracked_loss_count = lost_count, untracked_loss_count
+        self._store.status.lost_count, self._has_untracked = lost_count, untracked_count > 0
         return untracked_count + len(failures) + len(skipped)
 
     async def _repair_or_request_walk(self, extents: list[Extent]) -> None:
         # Known failures are retried with a backoff. Otherwise two nodes that lack the same extent
         # would trigger each other's walks forever, each by asking the other for it.
-        if failures := set(await self._repair_extents(extents)).difference(self._failures):
+        if failures := [
+            extent
+            for extent, error in (await self._repair_extents(extents)).items()
+            if extent not in self._failures
+            and not (isinstance(error, CorruptionError) and self._may_be_untracked(extent))
+        ]:
             self._store.repair_queue.needs_scan = True
             self._store.uncounted_missing_count = len(failures)
+
+    def _may_be_untracked(self, extent: Extent) -> bool:
+        return self._has_untracked and extent.file_name in self._store.lost_file_names
 
     async def _restore_extents(self, extents: list[Extent]) -> dict[Extent, FedpaceError]:
         """Repair what a walk found. More may be missing until that walk has ended."""
         needed = [extent for extent in extents if not self._is_obsolete(extent)]
-        if new_extents := set(needed).difference(self._failures):
+        new_extents = set(needed).difference(self._failures)
+        if new_extents := {extent for extent in new_extents if not self._may_be_untracked(extent)}:
             self._store.uncounted_missing_count = len(new_extents)
         # Added before the writes, so that the forecast sees no peak.
         space = self._store.locations.disk.space
