@@ -16,10 +16,12 @@ A check-in names the last rollback in `minimum_inference_version`. `run_device` 
 
 For firmware of release 0.2.0, the rollback now also overrides the cap's interval, and the interval is 0 if `Fedpace-Highest-Version` is below the rollback. That covers its first check-in after the rollback. If that download fails and the earlier one spanned the rollback, such firmware still waits for its interval.
 
+Another independent tester (a model), clients, read that the C client counted a download for a validation as installed. If the installing download then failed, the next check-in restored the interval. The client now keeps the interval at 0 for one more download after such an offer.
+
 ## Cost
 
-Under a cap, each rollback costs each device one extra download, from the cap's reserve of 10%. Many rollbacks in one month can exceed the cap.
+C firmware that validates and installs from one download replaces its model early once more. Under a cap, each rollback costs each device one extra download, from the cap's reserve of 10%. Many rollbacks in one month can exceed the cap.
 
 ## Test
 
-`tests/server/test_rollback_check_in.py`, `test_runner_replaces_a_withdrawn_model_within_the_interval`, and `test_rollback_ends_the_inference_interval` for C.
+`tests/server/test_rollback_check_in.py`, `test_runner_replaces_a_withdrawn_model_within_the_interval`, and `test_rollback_ends_the_inference_interval` and `test_download_for_a_validation_does_not_complete_a_rollback` for C.

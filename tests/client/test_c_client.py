@@ -223,6 +223,25 @@ def test_rollback_ends_the_inference_interval(run_call, minimum_version, expecte
     assert run_call("check-in", script)["inference_interval"] == expected_interval
 
 
+@pytest.mark.parametrize(
+    ("should_validate", "download_count", "expected_interval"),
+    [(False, 1, 60_000), (True, 1, 0), (True, 2, 60_000)],
+)
+def test_download_for_a_validation_does_not_complete_a_rollback(
+    run_call, should_validate, download_count, expected_interval
+):
+    fields = {"inference_interval_seconds": 60, "minimum_inference_version": 1}
+    fields |= {"inference_digest": DIGEST, "length": len(PAYLOAD)}
+    trial = {"validation_trial": 4, "candidate_version": 6, "candidate_digest": DIGEST}
+    responses = [
+        format_vector("train", **fields, **(trial if should_validate else {})),
+        *[format_response(200, PAYLOAD)] * download_count,
+        format_vector("train", **fields),
+    ]
+    result = run_call("inference", DISCONNECT.join(responses), stored=bytes(download_count))
+    assert (result["result"], result["inference_interval"]) == ("ok", expected_interval)
+
+
 def format_refusal(reason):
     status, next_action = DOCUMENTED_REFUSALS[reason]
     return format_response(status, json.dumps({"reason": reason, "next_action": next_action}))

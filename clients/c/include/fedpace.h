@@ -193,6 +193,8 @@ typedef struct {
     uint32_t failure_count;
     size_t buffer_start;
     size_t buffer_end;
+    /* The inference downloads after which a rollback has reached the firmware. */
+    uint8_t rollback_download_count;
     bool is_connected;
     bool has_failed;
     uint8_t buffer[FEDPACE_BUFFER_BYTES];

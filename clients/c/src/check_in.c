@@ -98,8 +98,10 @@ static fedpace_status attempt_check_in(fedpace_client *client, fedpace_offer *of
         }
     }
     convert_offer(&message, offer);
-    if (client->installed_versions[FEDPACE_INFERENCE] <
-        message.integers[FIELD_MINIMUM_INFERENCE_VERSION]) {
+    if (client->rollback_download_count || client->installed_versions[FEDPACE_INFERENCE] <
+                                               message.integers[FIELD_MINIMUM_INFERENCE_VERSION]) {
+        /* A download for a validation may pass through spare flash without being installed. */
+        client->rollback_download_count = offer->should_validate ? 2 : 1;
         offer->inference_interval_milliseconds = 0;
     }
     client->offered_versions[FEDPACE_TRAINING] = offer->training.version;

@@ -90,6 +90,8 @@ fedpace_status fedpace_download(fedpace_client *client, const fedpace_model *mod
         return FEDPACE_OUTDATED;
     do status = attempt_download(client, model, storage, offset, &highest_offset);
     while (fedpace_continue_call(client, status));
+    if (status == FEDPACE_OK && model->kind == FEDPACE_INFERENCE && client->rollback_download_count)
+        client->rollback_download_count--;
     if (status == FEDPACE_OK && is_installed)
         client->installed_versions[model->kind] = model->version;
     return status;

@@ -8,7 +8,7 @@
  * Responses come from stdin, PIECE_BYTES at a time; the n-th connection stops at the n-th 0x1E
  * separator. An upload resumes if OFFSET is not 0. Requests go to requests.bin, and storage.bin is
  * the flash. The result is JSON. The call "cycle" announces every feature, and then downloads,
- * validates and uploads as the offer says.
+ * validates and uploads as the offer says. The call "inference" downloads OFFSET times.
  */
 #include <inttypes.h>
 #include <math.h>
@@ -139,6 +139,18 @@ static fedpace_status run_cycle(fedpace_client *client, const fedpace_storage *s
     return fedpace_upload(client, &update, storage, false, receipt);
 }
 
+/* Checks in, downloads the inference weights `count` times, and checks in again. */
+static fedpace_status download_between_check_ins(fedpace_client *client,
+                                                 const fedpace_storage *storage,
+                                                 fedpace_offer *offer, uint32_t count) {
+    fedpace_status status = fedpace_check_in(client, offer);
+    while (!status && count--) {
+        uint32_t offset = 0;
+        status = fedpace_download(client, &offer->inference, storage, &offset);
+    }
+    return status ? status : fedpace_check_in(client, offer);
+}
+
 int main(int argument_count, char **arguments) {
     static const char *const hosts[] = {"node1:80", "node2:80"};
     static const char *const statuses[] = {"ok",       "refused",       "unavailable",
@@ -187,6 +199,8 @@ int main(int argument_count, char **arguments) {
         const char *call = arguments[1];
         status = is_cycle                    ? run_cycle(&client, &storage, &offer, &receipt)
                  : !strcmp(call, "check-in") ? fedpace_check_in(&client, &offer)
+                 : !strcmp(call, "inference")
+                     ? download_between_check_ins(&client, &storage, &offer, offset)
                  : !strcmp(call, "download")
                      ? fedpace_download(&client, &update.base, &storage, &offset)
                  : !strcmp(call, "upload")
