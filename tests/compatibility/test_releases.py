@@ -13,7 +13,7 @@ from fedpace.deployment.launcher import LocalCluster
 from fedpace.protocol.messages import Receipt
 from tests.compatibility.create_fixture import RELEASES_DIRECTORY
 from tests.support.installations import create_test_installation, run_fedpace
-from tests.support.traffic import open_device, run_json, upload_and_resolve
+from tests.support.traffic import call_admin, open_device, run_json, upload_and_resolve
 
 RELEASES = ["0.1.0", "0.2.0"]
 
@@ -42,3 +42,21 @@ def test_release_opens_with_its_receipts_and_replays(tmp_path, release, source):
         report = run_json("verify", installation)
     assert report["verified_version_count"] == last_version + 2
     assert report["update_count"] == 1 + sum(item.status == "applied" for _, item in receipts)
+
+
+def test_restored_version_of_an_earlier_release_is_served_without_rounding(tmp_path):
+    with tarfile.open(RELEASES_DIRECTORY / "0.2.0.tar.xz") as archive:
+        archive.extractall(tmp_path, filter="data")
+    run_fedpace(
+        "import", tmp_path / "export", tmp_path / "new", "--base-port=0", "--next-version=999"
+    )
+    with LocalCluster(tmp_path / "new") as cluster:
+        connection = cluster.connection
+        assert (
+            call_admin(connection, lambda client: client.get_metadata()).inference.compact is None
+        )
+        run_fedpace("rollback", cluster.directory, 100, "--yes")
+        assert (
+            call_admin(connection, lambda client: client.get_metadata()).inference.compact is None
+        )
+        run_fedpace("verify", cluster.directory)

@@ -11,7 +11,14 @@ from tests.server.test_history import (
     start_with_history,
 )
 from tests.support.installations import run_fedpace
-from tests.support.traffic import call_admin, get_status, open_device, run_json, upload_and_resolve
+from tests.support.traffic import (
+    FAST_SETTINGS,
+    call_admin,
+    get_status,
+    open_device,
+    run_json,
+    upload_and_resolve,
+)
 from tests.support.waiting import wait_until
 
 OPTIONS = "--base-port", 0, "--next-version", 1000
@@ -130,3 +137,23 @@ def test_import_copied_over_an_old_directory_refuses_the_start(start_cluster, tm
     cluster.start_node("node1")
     assert cluster.processes["node1"].wait(60) == 1
     assert "holds both an earlier ledger" in cluster.get_log_path("node1").read_text()
+
+
+def test_import_reuses_no_version_that_the_old_admin_directory_has_seen(start_cluster, tmp_path):
+    cluster = start_cluster(settings=FAST_SETTINGS)
+    run_fedpace("pause", cluster.directory, "--yes")
+    run_fedpace("export", cluster.directory, tmp_path / "export")
+    run_fedpace("resume", cluster.directory)
+    version = upload_and_resolve(cluster.connection, "a").version
+    cluster.stop_nodes()
+    command = (
+        "import",
+        tmp_path / "export",
+        tmp_path / "new",
+        "--credentials-from",
+        cluster.directory,
+    )
+    for option in ("--keep-version", f"--next-version={version}"):
+        result = run_fedpace(*command, option, expected_status=1)
+        assert f"records that version={version} was published" in result.stderr
+    run_fedpace(*command, f"--next-version={version + 1}")

@@ -37,3 +37,13 @@ def test_lost_policy_state_is_reset_and_the_history_still_replays(start_cluster)
     cluster.wait_until_ready()
     assert upload_and_resolve(cluster.connection, "a", 5.0).status == "applied"
     assert run_json("verify", cluster.directory)["verified_version_count"] == 3
+
+
+def test_import_names_a_lost_policy_state(start_cluster, tmp_path):
+    cluster = start_cluster(settings=[*FAST_SETTINGS, "policy.options.momentum=0.5"])
+    upload_and_resolve(cluster.connection, "a", 1.0)
+    cluster.kill_node("node1")
+    damage_files(cluster, "state-*")
+    run_fedpace("export", "--offline", cluster.directory, tmp_path / "export")
+    result = run_fedpace("import", tmp_path / "export", tmp_path / "new", "--next-version=9")
+    assert "lacks the policy's state" in result.stdout

@@ -35,6 +35,15 @@ def is_rounding_exact(schema: ModelSchema, weights: Vector, is_checked: ArrayLik
     return not np.logical_and(rounded != weights, is_checked).any()
 
 
+def remove_inexact_form(
+    schema: ModelSchema, weights: Vector, stored: StoredWeights
+) -> StoredWeights:
+    """Validators, the hook, every device and an export must have the same served model."""
+    if stored.compact and not is_rounding_exact(schema, weights):
+        return StoredWeights(stored.digest, stored.extent)
+    return stored
+
+
 def compare_compact_form(
     schema: ModelSchema, weights: Vector, stored: StoredWeights
 ) -> tuple[bytes, bytes]:

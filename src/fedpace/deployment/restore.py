@@ -7,7 +7,8 @@ from pathlib import Path
 
 import msgspec
 
-from fedpace.deployment.connection import load_connection
+from fedpace.aggregation.rounding import remove_inexact_form
+from fedpace.deployment.connection import Connection, load_connection
 from fedpace.deployment.credentials import merge_token_states
 from fedpace.deployment.installation import create_installation
 from fedpace.deployment.layout import Layout
@@ -32,9 +33,11 @@ from fedpace.ledger.records import (
     encode_value,
 )
 from fedpace.ledger.state import LedgerState, Metadata
+from fedpace.model.encoding import decode_vector
 from fedpace.policy.registry import check_policy_is_allowed
 from fedpace.runtime.private_copy import copy_private_tree
 from fedpace.server.bootstrap import open_offline_store, write_bootstrap
+from fedpace.server.old_copy.admin_state import HIGHEST_VERSION_NAME, read_highest_version
 from fedpace.server.old_copy.next_version import MAX_VERSION, compute_unreachable_version
 from fedpace.server.publication.upgrader import build_upgrade_record
 
@@ -60,6 +63,8 @@ def import_installation(
     state = asyncio.run(read_importable_state(source))
     check_policy_is_allowed(state.settings.policy, allowed_policies)  # The new nodes will run it.
     _check_next_version(state, next_version, keep_version)
+    if credentials_from is not None:
+        _check_recorded_version(state, next_version, load_connection(credentials_from))
     if len(state.members) > 1 and layout.node_count is None and not layout.hosts:
         raise InputError(
             f"the export is from a cluster of {len(state.members)} nodes; pass --hosts, "
@@ -79,6 +84,12 @@ def import_installation(
             f"The export lacks the served version {state.inference_version}, so version "
             f"{next_version} has the weights of version {fallback[0]}."
         )
+    if next_version is not None:  # Release 0.2.0 served rounded weights.
+        version, weights = fallback or (state.inference_version, state.inference)
+        vector = decode_vector(state.schema, asyncio.run(source.read_extent(weights.extent)))
+        fallback = version, remove_inexact_form(state.schema, vector, weights)
+    if state.get_current_entry().policy_state and not has_policy_state:
+        notices.append("The export lacks the policy's state, so the policy starts afresh.")
     if start_seal is None:
         cause = "has a damaged ledger" if source.history.has_payloads else "has no payloads"
         notices.append(f"The export {cause}, so earlier versions count as pruned.")
@@ -216,6 +227,17 @@ def _check_next_version(state: LedgerState, next_version: int | None, keep_versi
         raise InputError(
             f"next_version must be above the export's version={version} and at most "
             f"{MAX_VERSION}, got {next_version}"
+        )
+
+
+def _check_recorded_version(state: LedgerState, next_version: int | None, old: Connection) -> None:
+    """Raise if the `admin/` of an embedded node has seen a version that the import would reuse."""
+    version = read_highest_version(old.admin_directory)
+    max_version = state.version if next_version is None else next_version - 1
+    if old.model_name == state.model_name and version > max_version:
+        raise InputError(
+            f"{old.admin_directory / HIGHEST_VERSION_NAME} records that version={version} was "
+            f"published, so --next-version must be above it{_suggest_next_version(state)}"
         )
 
 
