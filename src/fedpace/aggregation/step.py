@@ -26,6 +26,8 @@ from fedpace.aggregation.statistics import (
     StatisticsPlan,
     advance_statistics,
     plan_statistics,
+    store_statistics,
+    update_context,
 )
 from fedpace.aggregation.sums import (
     FixedPointWeights,
@@ -149,12 +151,15 @@ def plan_step(selection: Selection, parent: Checkpoint) -> StepPlan:
         has_hook=bool(settings.evaluation.hook),
         statistics=parent.training[schema.get_mask("statistic", "variance")],
     )
+    entries = parent.policy.state if parent.policy and not parent.policy.is_rolled_back else {}
+    context = update_context(entries, context)
     parameter_norms, statistic_norms = get_role_norms(rows)
     batch = UpdateBatch(
         device_index=rows["device_index"].astype(np.int64),
         staleness=context.version - rows["base_version"],
         sample_count=rows["sample_count"].astype(np.int64),
-        norm=parameter_norms.copy(),
+        # Where devices only adapt the statistics, those norms are the policy's only evidence.
+        norm=(parameter_norms if parameter_norms.any() else statistic_norms).copy(),
         training_loss=rows["training_loss"].copy(),
         delay_seconds=rows["delay_seconds"].copy(),
         gap_seconds=rows["gap_seconds"].copy(),
@@ -167,12 +172,11 @@ def plan_step(selection: Selection, parent: Checkpoint) -> StepPlan:
         all_weights, statistics = weights, None
         if _has_statistics(schema):
             if isinstance(policy, ClippingPolicy):
-                clipping = policy.compute_clipping(state, context, batch)
+                parameter_batch = replace(batch, norm=parameter_norms)
+                clipping = policy.compute_clipping(state, context, parameter_batch)
             else:
-                clipping = _compute_clipping(batch.norm)
+                clipping = _compute_clipping(parameter_norms)
             if selection.format_version >= 3:
-                saved = parent.policy
-                entries = saved.state if saved and not saved.is_rolled_back else {}
                 statistics = plan_statistics(entries, context, batch, clipping, statistic_norms)
             else:
                 # Dividing by 1 + staleness keeps the updates in flight from overshooting together.
@@ -193,7 +197,7 @@ def finish_step(plan: StepPlan, totals: IntegerArray) -> Publication:
     schema, sums = plan.selection.schema, plan.fixed_point.scale_totals(totals)
     training = plan.parent.training.copy()
     with _report_policy_failure():
-        is_statistic, statistics_state = schema.get_mask("statistic", "variance"), PolicyState()
+        is_statistic = schema.get_mask("statistic", "variance")
         if plan.statistics:
             is_variance = schema.get_mask("variance")[is_statistic]
             training[is_statistic], statistics_state = advance_statistics(
@@ -208,6 +212,12 @@ def finish_step(plan: StepPlan, totals: IntegerArray) -> Publication:
         result = plan.policy.apply_step(
             plan.policy_state, plan.context, plan.batch, plan.weights, parameter_sums
         )
+        entries = PolicyState()
+        if plan.statistics:
+            values = training[is_statistic]
+            entries = store_statistics(plan.statistics, statistics_state, values, result)
+            if result.statistics is not None:
+                training[is_statistic] = result.statistics
         inference = training = _insert_parameters(schema, training, result.parameters)
         if result.inference_parameters is not None:
             if _has_statistics(schema):
@@ -220,7 +230,7 @@ def finish_step(plan: StepPlan, totals: IntegerArray) -> Publication:
                     inference[is_statistic] = result.inference_statistics
             inference = _insert_parameters(schema, inference, result.inference_parameters)
         state = {name: np.asarray(array) for name, array in result.state.items()}
-        state |= statistics_state
+        state |= entries
         encode_value(list(state))  # The checkpoint must be able to store the keys.
         for name, array in state.items():
             if plan.selection.format_version >= 3 and not isinstance(name, str):

@@ -99,6 +99,9 @@ class StepContext:
     # The running statistics of the training weights, flat.
     statistics: Vector = field(default_factory=lambda: np.zeros(0, np.float32))
     stale_count: int = 0  # All uploads that `max_staleness` has refused so far.
+    # The running statistics lagged the parameters before this version. A loss that was computed
+    # with batch statistics does not show that. It is above `version` while they may still lag.
+    statistics_version: int = 0
 
 
 @dataclass(frozen=True)
@@ -110,6 +113,9 @@ class StepResult:
     # How far `inference_parameters` moved toward `parameters`. Running statistics follow it.
     inference_share: float = 1.0
     inference_statistics: Vector | None = None  # If given, `inference_share` is ignored.
+    # From format 3 on, they replace the running statistics of the training weights.
+    statistics: Vector | None = None
+    is_probe: bool = False  # `statistics` hold for this version only.
 
 
 @runtime_checkable

@@ -113,7 +113,9 @@ class DefaultPolicy(PolicyOptions, frozen=True):
     ) -> Float64Array:
         saved = _State.load(state)
         discount = weighting.compute_discount(batch, saved.optimizer.rate.age)
-        return _compute_weighting(saved, context, batch).clipping * discount
+        # An update from a probe measures the statistics of the served parameters.
+        is_probe = serving.find_probe_updates(saved.serving, context, batch)
+        return _compute_weighting(saved, context, batch).clipping * discount * ~is_probe
 
     def apply_step(
         self,
@@ -148,7 +150,7 @@ class DefaultPolicy(PolicyOptions, frozen=True):
             if len(group_weights):
                 table = reports.record_sums(table, group_weights, group_sums)
             saved = replace(saved, serving=gate, reports=table)
-            saved, parameters = self._select_weights(saved, context, parameters)
+            saved, parameters, is_restored = self._select_weights(saved, context, parameters)
         else:
             gate = serving.bypass_serving(gate, context, saved.optimizer.model.average)
             saved = replace(saved, serving=gate, reports=reports.initialize_reports())
@@ -167,7 +169,16 @@ class DefaultPolicy(PolicyOptions, frozen=True):
             held_seconds=saved.serving.held_seconds,
         )
         served, statistics = np.split(saved.serving.served, [len(parameters)])
-        return StepResult(entries, parameters, pace, served, inference_statistics=statistics)
+        is_probe = bool(len(saved.serving.training))
+        return StepResult(
+            entries,
+            parameters,
+            pace,
+            served,
+            inference_statistics=statistics,
+            statistics=statistics if is_restored or is_probe else None,
+            is_probe=is_probe and not is_restored,
+        )
 
     def _is_guarded(self, saved: _State, context: StepContext) -> bool:
         """Return whether the policy itself must protect the served model."""
@@ -219,8 +230,8 @@ class DefaultPolicy(PolicyOptions, frozen=True):
 
     def _select_weights(
         self, saved: _State, context: StepContext, parameters: Vector
-    ) -> tuple[_State, Vector]:
-        """Return the state with the served weights, and the training parameters to publish."""
+    ) -> tuple[_State, Vector, bool]:
+        """Return the state, the parameters to publish, and whether training was restored."""
         state = saved.optimizer
         gate, table, verdict = serving.advance_windows(
             saved.serving,
@@ -231,9 +242,10 @@ class DefaultPolicy(PolicyOptions, frozen=True):
                 state.rate, state.weighting.mean_staleness
             ),
         )
+        is_restored = verdict is not None and verdict.is_training_damaged
         if verdict and verdict.is_better:
             state = replace(state, progress=state.progress._replace(has_improved=1.0))
-        elif verdict and verdict.is_training_damaged:
+        elif is_restored:
             # Training returns to the served weights, with the small steps of a trained model.
             parameters = gate.served[: len(parameters)]
             state = optimizer.restore_model(state, parameters)
@@ -241,7 +253,7 @@ class DefaultPolicy(PolicyOptions, frozen=True):
                 state, rate=rate.halve_rate(state.rate), progress=progress.initialize_progress()
             )
         gate, parameters = serving.select_training_weights(gate, context, parameters)
-        return replace(saved, optimizer=state, serving=gate, reports=table), parameters
+        return replace(saved, optimizer=state, serving=gate, reports=table), parameters, is_restored
 
 
 def _compute_weighting(

@@ -179,6 +179,13 @@ def advance_windows(
         stop = version + (count_reports(table, REFERENCE) < required_count)
         state = state._replace(baseline_stop_version=stop, closed_version=stop, open_version=stop)
         return state, table, None
+    may_lag = context.statistics_version > context.version
+    if state.closed_version < context.statistics_version and not may_lag:
+        # The windows hold lagging statistics, whose harm the reports need not show.
+        state = state._replace(
+            closed_average=_NO_WEIGHTS, closed_version=context.version, open_version=context.version
+        )
+        table = regroup_reports(table, {REFERENCE: _ALL_PROBES, ACCEPTED: {ACCEPTED: 1.0}})
     length = version - state.open_version
     current = np.concatenate([context.parameters, context.statistics])
     state = state._replace(open_average=_blend_weights(state.open_average, current, 1 / length))
@@ -197,6 +204,8 @@ def advance_windows(
         is_first and length > round_trip and count_reports(table, OPEN) >= _MIN_WINDOW_REPORT_COUNT
     )
     is_accepting = state.hold_reason == HoldReason.NONE
+    if may_lag and len(state.closed_average):
+        return state, table, None
     if not (is_complete and has_waited):
         is_following = is_accepting and not state.probe_period and round_trip <= 1
         if is_following and verdict.is_open_window_better(table, than_group=CLOSED):
