@@ -79,14 +79,18 @@ def test_rollback_freezes_values_whose_only_update_it_undoes():
 
 
 @pytest.mark.parametrize("reporting", ["loss", "nothing"])
-def test_unequal_dataset_sizes_are_not_divergence(reporting):
+@pytest.mark.parametrize("is_work_equal", [False, True])
+def test_unequal_dataset_sizes_are_not_divergence(reporting, is_work_equal):
     task = QuadraticTask(0, reporting, distance=0.035, noise=0.1)
     train = task.train
 
     def train_one_epoch(jobs):
         step_counts = [2 ** (job.device_index % 7) for job in jobs]
         return [
-            update._replace(delta=update.delta * np.float32(count / 64), sample_count=16 * count)
+            update._replace(
+                delta=update.delta * np.float32(1 / 4 if is_work_equal else count / 64),
+                sample_count=16 * count,
+            )
             for update, count in zip(train(jobs), step_counts, strict=True)
         ]
 
