@@ -19,7 +19,11 @@ from numpy.typing import NDArray
 
 from fedpace.aggregation.checkpoint import Checkpoint, SavedPolicy
 from fedpace.aggregation.continuation import load_policy_state, mark_rollback, select_start
-from fedpace.aggregation.rounding import compute_rounding_tolerance, is_rounding_exact
+from fedpace.aggregation.rounding import (
+    compute_rounding_tolerance,
+    is_rounding_exact,
+    remove_inexact_form,
+)
 from fedpace.aggregation.selection import Selection
 from fedpace.aggregation.statistics import (
     CLIP_RATIO,
@@ -104,9 +108,7 @@ class Publication:
     ) -> PublicationRecord:
         """Return the record to append once the checkpoint is durable at the given extents."""
         selection, applied_count = self.selection, len(self.applied_weights)
-        if inference.compact and not is_rounding_exact(selection.schema, self.checkpoint.inference):
-            # Validators, the hook, every device and an export must have the same served model.
-            inference = StoredWeights(inference.digest, inference.extent)
+        inference = remove_inexact_form(selection.schema, self.checkpoint.inference, inference)
         entry = VersionEntry(
             version=selection.parent.version + 1,
             time_seconds=selection.time_seconds,
