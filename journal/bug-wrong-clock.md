@@ -14,7 +14,17 @@ A starting node trusted the wall clock, and ledger time never decreases. The era
 
 A node saves its ledger time every 30 s, with the boot's identifier and the time since the boot. Within one boot, that gives the exact downtime. After a reboot the node accepts 15 minutes. Beyond that it resumes at its last known time, reports `clock_mismatch`, and follows the wall clock once that has kept its lead for an hour. A cluster does the same with the median clock.
 
-That jump is a record of format 3, and is no age for erasure until the operator confirms it. What is written during the hour has a time before the jump, although it is new. So a confirmation never applies to it.
+That jump is a record of format 3, and is no age for erasure until the operator confirms it. What is written during the hour has a time before the jump, although it is new. So the lag is logged before the node serves, and erasure adds it to such times.
+
+An independent checker (a model) broke the first version in five ways:
+
+| Case | Cause | Fix |
+|---|---|---|
+| At format 2, downtime erased what arrived after it | The lag could not be logged | Earlier formats follow the wall clock, as before |
+| After a second outage within the hour, erasure was late and status silent | One node-local number marked all backdated data | Each change of the lag is a record |
+| A new disk within the hour made the confirmation erase new data | The same number was lost with the disk | The same |
+| A start with the clock behind erased new versions | Ledger time fell behind the erasure clock | It resumes at the last known time |
+| An import with the clock ahead had the original bug | Its time moved without a jump | It counts as a jump |
 
 | Option | Assessment |
 |---|---|
@@ -24,11 +34,11 @@ That jump is a record of format 3, and is no age for erasure until the operator 
 
 ## Cost
 
-For an hour after a machine was off for over 15 minutes, records carry earlier times, and traffic counts towards the month in which the node stopped. All of that downtime delays erasure, where its first day used to count; status reports the delay. One small file is replaced every 30 s.
+For an hour after a machine was off for over 15 minutes, records carry earlier times, and traffic counts towards the month in which the node stopped. All of that downtime delays erasure, where its first day used to count; status reports the delay. Every 30 s, a node replaces one small file and asks the voters for their clocks.
 
 ## What remains
 
-A clock that stays ahead for the whole hour cannot be told from downtime, and nor can one at a node's first start with this release. It moves ledger time permanently and can reset the caps. It erases nothing early, unless it is the start that upgrades an installation to format 3.
+A clock that stays ahead for the whole hour cannot be told from downtime, and nor can one at a node's first start with this release or at an import. It moves ledger time permanently and can reset the caps. It erases nothing early, unless the ledger is still at an earlier format.
 
 ## Test
 

@@ -7,6 +7,7 @@ import msgspec
 import pytest
 
 from fedpace.ledger import clock_jumps, records
+from fedpace.ledger.erasure_clock import sum_periods
 from fedpace.ledger.machine import is_erasable
 from fedpace.ledger.settings import RetentionSettings
 from fedpace.server.monitoring.problems import find_clock_problems
@@ -152,13 +153,90 @@ async def test_start_without_a_saved_time_adds_no_age(machine):
     assert not await machine.check_expiry(upload_time)
 
 
-def test_merging_old_jumps_never_adds_age():
-    jumps = []
-    for start in range(0, 1000, 10):
-        clock_jumps.add_jump(jumps, clock_jumps.ClockJump(start, start + 5, 4))
-    assert len(jumps) == 64
-    for start in range(0, 1000, 10):
-        assert clock_jumps.compute_jumped_seconds(jumps, start) >= (1000 - start) * 0.4
+async def test_second_outage_before_the_jump_is_age_once_confirmed(machine, monkeypatch):
+    await machine.set_erasure_days(2)
+    await machine.restart_node(0.02, boot_id="second")
+    between_time = await machine.upload_update()
+    await machine.restart_node(10, boot_id="third")
+    late_time = await machine.upload_update()
+    monkeypatch.setattr(timekeeper, "_PROBATION_SECONDS", 0.0)
+    await wait_until_async(lambda: machine.get_lead_days() == 10)
+    await machine.set_erasure_days(0, 2)
+    assert [await machine.check_expiry(item) for item in (between_time, late_time)] == [True, False]
+
+
+async def test_new_disk_before_the_jump_does_not_age_new_data(machine, monkeypatch):
+    await machine.set_erasure_days(7)
+    await machine.restart_node(10, boot_id="second")
+    late_time = await machine.upload_update()
+    await machine.upload_update()
+    machine.path = machine.path.with_name("missing.json")
+    await machine.restart_node(10)
+    monkeypatch.setattr(timekeeper, "_PROBATION_SECONDS", 0.0)
+    await wait_until_async(lambda: machine.get_lead_days() == 10)
+    await machine.set_erasure_days(0, 7)
+    assert not await machine.check_expiry(late_time)
+
+
+async def test_corrected_clock_does_not_delay_erasure(machine):
+    await machine.restart_node(40, boot_id="second")
+    upload_time = await machine.upload_update()
+    machine.offset_days = 0
+    await wait_until_async(
+        lambda: not clock_jumps.has_open_lag(machine.cluster.metadata.clock_lags)
+    )
+    machine.uptime_days = 30
+    await machine.restart_node(30)
+    await machine.set_erasure_days(29)
+    assert await machine.check_expiry(upload_time)
+
+
+async def test_start_with_the_clock_behind_does_not_backdate_new_data(machine):
+    await machine.upload_update()
+    machine.uptime_days = 10
+    await machine.restart_node(10)
+    await machine.restart_node(-40, boot_id="second")
+    assert (machine.get_lead_days(), machine.list_problem_codes()) == (10, ["clock_mismatch"])
+
+
+async def test_clock_that_is_set_after_the_start_does_not_age_new_data(machine, monkeypatch):
+    """The machine has no battery, and boots with the time of its last shutdown."""
+    machine.offset_days = 10
+    late_time = await machine.upload_update()
+    await wait_until_async(lambda: machine.cluster.metadata.clock_lags)
+    monkeypatch.setattr(timekeeper, "_PROBATION_SECONDS", 0.0)
+    await machine.restart_node(10)
+    await wait_until_async(lambda: machine.get_lead_days() == 10)
+    await machine.set_erasure_days(7, 0, 7)
+    assert not await machine.check_expiry(late_time)
+
+
+async def test_format_that_cannot_log_a_lag_follows_the_wall_clock(machine):
+    await machine.stop_timekeeper()
+    replica, machine.offset_days, machine.boot_id = machine.cluster.get_replica(), 10, "second"
+    replica.state.metadata.format_version = 2
+    await timekeeper.Timekeeper(replica, machine.path, machine.measure_wall_time).start_clock()
+    assert machine.get_lead_days() == 10
+
+
+async def test_import_with_the_clock_ahead_adds_no_age(machine):
+    upload_time, cluster = await machine.upload_update(), machine.cluster
+    members = list(cluster.metadata.members.values())
+    record = records.RestoreRecord(time.time() + 40 * DAY_SECONDS, members, 1000)
+    assert await cluster.commit_record(record)
+    await machine.set_erasure_days(29)
+    assert not await machine.check_expiry(upload_time)
+
+
+def test_merging_old_entries_never_adds_age():
+    jumps, lags, starts = [], [], range(0, 1000, 10)
+    for start in starts:
+        clock_jumps.add_jump(jumps, (start, start + 4))
+        clock_jumps.add_lag(lags, clock_jumps.ClockLag(start, 5 + start % 3, start + 9))
+    assert len(jumps) == len(lags) == 64
+    for start in starts:
+        assert sum_periods(jumps, start) >= (1000 - start) * 0.4
+        assert clock_jumps.compute_write_time(lags, start + 1) >= start + 6 + start % 3
 
 
 @pytest.mark.xfail(

@@ -7,6 +7,7 @@ import pytest
 
 from fedpace.errors import UnavailableError
 from fedpace.ledger.records import Member
+from fedpace.ledger.settings import Settings
 from fedpace.server.replica import wall_clocks
 from fedpace.server.replica.clock import LedgerClock
 from fedpace.server.replica.timekeeper import Timekeeper
@@ -37,10 +38,13 @@ async def test_one_wrong_clock_does_not_move_ledger_time_ahead(
         return time.time() + years * YEAR_SECONDS
 
     monkeypatch.setattr(wall_clocks, "send_call", send_call)
+    record_seconds = time.time() + record_years * YEAR_SECONDS
     state = SimpleNamespace(
         members={name: Member(name, "localhost", 1, 2, 3, 4) for name in "012"},
         format_version=format_version,
-        time_seconds=time.time() + record_years * YEAR_SECONDS,
+        metadata=SimpleNamespace(get_latest_time=lambda: record_seconds, clock_lags=[]),
+        settings=Settings(),
+        updates=SimpleNamespace(next_number=1),
     )
     replica = SimpleNamespace(node_name="0", state=state, clock=LedgerClock())
     measure_wall_time = partial(wall_clocks.measure_wall_time, replica, object())

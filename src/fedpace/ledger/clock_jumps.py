@@ -1,53 +1,59 @@
-"""Forward jumps of ledger time, which do not count as age for erasure until they are confirmed.
+"""Where ledger time has differed from the wall clock, so that erasure is never early.
 
-A jump is downtime or a wrong clock. It is also kept while erasure is off, since erasure can be
-turned on later.
+A jump is downtime or a wrong clock, and is no age until it is confirmed. Before a jump, ledger time
+lags, so new data carries a time that is too early. Both are also kept while erasure is off, since
+it can be turned on later.
 """
 
 import math
 
 import msgspec
 
-_MAX_JUMP_COUNT = 64
+# A shorter downtime needs no evidence.
+TOLERANCE_SECONDS = 900.0
+_MAX_ENTRY_COUNT = 64
+
+ClockJump = tuple[float, float]  # The start and the end.
 
 
-class ClockJump(msgspec.Struct, forbid_unknown_fields=True):
-    # From then until the jump, ledger time trailed the wall clock. Data with such a time was
-    # written after the downtime, so the jump is never part of its age.
-    lag_start_seconds: float
-    end_seconds: float
-    duration_seconds: float
-    is_confirmed: bool = False
+class ClockLag(msgspec.Struct, forbid_unknown_fields=True):
+    """Data with a ledger time after `start_seconds` was written up to `lag_seconds` later."""
+
+    start_seconds: float
+    lag_seconds: float
+    end_seconds: float | None = None  # A wall time by which the lag had ended or changed.
 
 
 def add_jump(jumps: list[ClockJump], jump: ClockJump) -> None:
     jumps.append(jump)
-    if len(jumps) > _MAX_JUMP_COUNT:  # Merging can only delay erasure.
-        first, second = jumps[:2]
-        merged = ClockJump(
-            min(first.lag_start_seconds, second.lag_start_seconds),
-            second.end_seconds,
-            first.duration_seconds + second.duration_seconds,
-            first.is_confirmed and second.is_confirmed,
-        )
-        jumps[:2] = [merged]
+    if len(jumps) > _MAX_ENTRY_COUNT:  # Merging can only delay erasure.
+        jumps[:2] = [(jumps[0][0], jumps[1][1])]
 
 
-def confirm_jumps(jumps: list[ClockJump]) -> None:
-    for jump in jumps:
-        jump.is_confirmed = True
+def end_lags(lags: list[ClockLag], wall_seconds: float) -> None:
+    """An earlier end replaces one that came from a clock that was ahead."""
+    for lag in lags:
+        lag.end_seconds = min(lag.end_seconds or math.inf, wall_seconds)
 
 
-def compute_jumped_seconds(
-    jumps: list[ClockJump], since_seconds: float, *, assumes_confirmation: bool = False
-) -> float:
-    """Return the part of the ledger time after `since_seconds` that does not count as age."""
-    return math.fsum(
-        jump.duration_seconds
-        for jump in jumps
-        if since_seconds < jump.end_seconds
-        and (
-            since_seconds > jump.lag_start_seconds
-            or not (jump.is_confirmed or assumes_confirmation)
-        )
+def add_lag(lags: list[ClockLag], lag: ClockLag) -> None:
+    lags.append(lag)
+    if len(lags) > _MAX_ENTRY_COUNT:
+        first, second = lags[:2]
+        start_seconds = min(first.start_seconds, second.start_seconds)
+        lag_seconds = max(first.lag_seconds, second.lag_seconds)
+        lags[:2] = [ClockLag(start_seconds, lag_seconds, second.end_seconds)]
+
+
+def has_open_lag(lags: list[ClockLag]) -> bool:
+    return bool(lags) and lags[-1].end_seconds is None
+
+
+def compute_write_time(lags: list[ClockLag], time_seconds: float) -> float:
+    """Return the latest time at which data with this ledger time can have been written."""
+    candidates = (
+        min(time_seconds + lag.lag_seconds, lag.end_seconds or math.inf)
+        for lag in lags
+        if time_seconds > lag.start_seconds
     )
+    return max([time_seconds, *candidates])

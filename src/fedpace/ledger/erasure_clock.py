@@ -26,15 +26,18 @@ class ErasureClock(msgspec.Struct, forbid_unknown_fields=True):
         self.time_seconds = max(self.time_seconds, time_seconds)
 
     def compute_skipped_seconds(self, since_seconds: float) -> float:
-        periods = self.skipped_periods
-        # Python 3.12 changed the rounding of `sum`, and every node must get the same result.
-        return math.fsum(max(0.0, end - max(start, since_seconds)) for start, end in periods)
+        return sum_periods(self.skipped_periods, since_seconds)
 
     def compute_age_seconds(self, since_seconds: float) -> float:
         return self.time_seconds - since_seconds - self.compute_skipped_seconds(since_seconds)
 
     def discard_periods_before(self, time_seconds: float) -> None:
         self.skipped_periods = [item for item in self.skipped_periods if item[1] > time_seconds]
+
+
+def sum_periods(periods: list[tuple[float, float]], since_seconds: float) -> float:
+    # Python 3.12 changed the rounding of `sum`, and every node must get the same result.
+    return math.fsum(max(0.0, end - max(start, since_seconds)) for start, end in periods)
 
 
 def get_erasure_interval(retention: RetentionSettings) -> float:

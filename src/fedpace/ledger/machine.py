@@ -12,7 +12,7 @@ import numpy as np
 from fedpace.errors import InvariantError
 from fedpace.ledger import clock_jumps, records
 from fedpace.ledger.arrivals import add_updates
-from fedpace.ledger.erasure_clock import ErasureClock
+from fedpace.ledger.erasure_clock import ErasureClock, sum_periods
 from fedpace.ledger.records import Record, Seal, VersionEntry
 from fedpace.ledger.rows import Rows
 from fedpace.ledger.seal_pages import replace_with_page
@@ -125,7 +125,8 @@ def is_restorable(metadata: Metadata, version: int) -> bool:
 def is_expired(metadata: Metadata, since_seconds: float) -> bool:
     """Return whether data of this ledger time has reached `retention.erase_after_days`."""
     clock, age_seconds = metadata.erasure_clock, metadata.settings.retention.erase_after_seconds
-    age_seconds += clock_jumps.compute_jumped_seconds(metadata.clock_jumps, since_seconds)
+    since_seconds = clock_jumps.compute_write_time(metadata.clock_lags, since_seconds)
+    age_seconds += sum_periods(metadata.clock_jumps, since_seconds)
     return clock is not None and clock.compute_age_seconds(since_seconds) >= age_seconds
 
 
@@ -199,7 +200,7 @@ def _apply_control_record(
             if not record.settings.retention.erase_after_days:
                 metadata.erasure_clock = None
                 if metadata.settings.retention.erase_after_days:
-                    clock_jumps.confirm_jumps(metadata.clock_jumps)
+                    metadata.clock_jumps = []  # The operator confirms them as age.
             previous_settings, metadata.settings = metadata.settings, record.settings
             if isinstance(record, records.UpgradeRecord):
                 metadata.format_version = max(metadata.format_version, record.format_version)
@@ -231,6 +232,9 @@ def _apply_restore(state: LedgerState, record: records.RestoreRecord) -> None:
     if record.has_new_credentials:
         metadata.current_key_id, metadata.minimum_key_id, metadata.minimum_generations = 0, 0, {}
     if record.version is not None and record.version > metadata.version:
+        gap_seconds = record.time_seconds - metadata.get_latest_time()
+        if metadata.format_version >= 3 and gap_seconds > clock_jumps.TOLERANCE_SECONDS:
+            _apply_clock_jump(metadata, 0.0, record.time_seconds)
         entry = msgspec.structs.replace(
             state.get_current_entry(),
             version=record.version,
@@ -282,7 +286,12 @@ def _apply_metadata_record(metadata: Metadata, record: Record) -> bool:
             metadata.erasure_clock = metadata.erasure_clock or ErasureClock(record.time_seconds)
             metadata.erasure_clock.advance_to(record.time_seconds, metadata.settings.retention)
         case records.ClockJumpRecord() if metadata.format_version >= 3:
-            return _apply_clock_jump(metadata, record)
+            return _apply_clock_jump(metadata, record.start_seconds, record.end_seconds)
+        case records.ClockLagRecord(start, lag, wall) if metadata.format_version >= 3:
+            metadata.time_seconds = max(metadata.time_seconds, start)
+            clock_jumps.end_lags(metadata.clock_lags, wall)
+            if lag > 0:
+                clock_jumps.add_lag(metadata.clock_lags, clock_jumps.ClockLag(start, lag))
         case records.EraseRecord() if metadata.erasure_clock and is_erasable(metadata, record):
             metadata.erasure_clock.discard_periods_before(record.version_time_seconds)
             metadata.erased_sequence = record.sequence
@@ -309,12 +318,11 @@ def _apply_archive_gap(metadata: Metadata, record: records.ArchiveGapRecord) -> 
     return True
 
 
-def _apply_clock_jump(metadata: Metadata, record: records.ClockJumpRecord) -> bool:
-    start, end = max(record.start_seconds, metadata.time_seconds), record.end_seconds
-    if end <= start:
+def _apply_clock_jump(metadata: Metadata, start: float, end: float) -> bool:
+    if end <= (start := max(start, metadata.get_latest_time())):
         return False
-    jump = clock_jumps.ClockJump(record.lag_start_seconds, end, end - start)
-    clock_jumps.add_jump(metadata.clock_jumps, jump)
+    clock_jumps.add_jump(metadata.clock_jumps, (start, end))
+    clock_jumps.end_lags(metadata.clock_lags, end)
     metadata.time_seconds = end
     if (clock := metadata.erasure_clock) is not None:  # It must not skip the jump a second time.
         clock.advance_to(start, metadata.settings.retention)

@@ -450,9 +450,19 @@ class ErasureClockRecord(_Record, frozen=True, tag="erasure_clock"):
 class ClockJumpRecord(_Record, frozen=True, tag="clock_jump"):
     """Moves ledger time forward, from format 3 on; see `fedpace.ledger.clock_jumps`."""
 
-    lag_start_seconds: float
     start_seconds: float
     end_seconds: float
+
+
+class ClockLagRecord(_Record, frozen=True, tag="clock_lag"):
+    """The wall clock shows `wall_seconds`, which is `lag_seconds` after ledger time, or agrees.
+
+    That may have been so since the ledger time `start_seconds`. From format 3 on.
+    """
+
+    start_seconds: float
+    lag_seconds: float
+    wall_seconds: float
 
 
 class EraseRecord(_Record, frozen=True, tag="erase"):
@@ -516,6 +526,7 @@ Record = (
     | PruneRecord
     | ErasureClockRecord
     | ClockJumpRecord
+    | ClockLagRecord
     | EraseRecord
     | ArchiveErasureRecord
     | RestoreRecord

@@ -14,7 +14,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from fedpace.ledger.clock_jumps import ClockJump
+from fedpace.ledger.clock_jumps import ClockJump, ClockLag
 from fedpace.ledger.devices import DEVICE_DTYPE, Device, DeviceTable, compute_device_key
 from fedpace.ledger.erasure_clock import ErasureClock
 from fedpace.ledger.key_index import IntegerColumn
@@ -86,7 +86,9 @@ class Metadata(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     erased_sequence: int = 0  # At most `pruned_sequence`.
     archive_erasures: dict[str, ArchiveErasureRecord] = {}  # The latest one of each archive.
     timeline: Timeline | None = None  # None at format 1, and in the virtual simulator.
-    clock_jumps: list[ClockJump] = []  # From format 3 on; oldest first.
+    # From format 3 on, and oldest first: the jumps that are not confirmed, and the lags.
+    clock_jumps: list[ClockJump] = []
+    clock_lags: list[ClockLag] = []
     # From format 3 on: the seal's sequence and the file name of each unfilled ArchiveGapRecord.
     archive_gaps: list[tuple[int, str]] = []
     # From format 3 on: the archives from before an import that kept the archive. Only for erasure.
@@ -95,6 +97,11 @@ class Metadata(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     def list_used_archive_urls(self) -> list[str]:
         urls = *self.former_archive_urls, *self.archive_urls, self.settings.retention.archive_url
         return [url for url in dict.fromkeys(urls) if url]
+
+    def get_latest_time(self) -> float:
+        """The erasure clock also advances while the ledger is idle."""
+        clock = self.erasure_clock
+        return max(self.time_seconds, clock.time_seconds) if clock else self.time_seconds
 
     def list_archive_gaps(self) -> list[tuple[int, str]]:
         """Pruning ends a gap, as it does any other loss."""

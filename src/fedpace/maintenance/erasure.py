@@ -27,7 +27,7 @@ from fedpace.history.retention import iterate_history_extents, list_live_extents
 from fedpace.history.seal_index import open_intact_seal_index
 from fedpace.history.seal_reader import SealReader
 from fedpace.history.seal_spans import read_spans
-from fedpace.ledger.clock_jumps import compute_jumped_seconds
+from fedpace.ledger.clock_jumps import compute_write_time
 from fedpace.ledger.erasure_clock import get_erasure_interval
 from fedpace.ledger.machine import is_erasable, is_expired
 from fedpace.ledger.records import (
@@ -78,10 +78,8 @@ class Eraser:
                 continue  # It expires with the next seal whose time is known.
             record = EraseRecord(seal.sequence, seal.version, entry.time_seconds)
             if not is_erasable(metadata, record):
-                lag_seconds = compute_jumped_seconds(
-                    metadata.clock_jumps, entry.time_seconds, assumes_confirmation=True
-                )
-                age_seconds = clock.time_seconds - entry.time_seconds - lag_seconds
+                write_seconds = compute_write_time(metadata.clock_lags, entry.time_seconds)
+                age_seconds = clock.time_seconds - write_seconds
                 delay_seconds = age_seconds - retention.erase_after_seconds
                 break
             expired_record = record

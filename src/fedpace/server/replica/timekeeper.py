@@ -3,7 +3,7 @@
 Ledger time never decreases, so a start with the clock ahead would move it for good, reset the data
 caps and age every payload. Within one boot, the kernel measures the time since the node last ran.
 After a reboot nothing does, so the node resumes at its last known time. If the wall clock then
-keeps its lead for an hour, ledger time jumps to it, by a record that erasure takes into account.
+keeps its lead for an hour, ledger time jumps to it. The lag and the jump are logged for erasure.
 """
 
 import asyncio
@@ -17,14 +17,15 @@ import msgspec
 import structlog
 
 from fedpace.errors import UnavailableError
-from fedpace.ledger.records import ClockJumpRecord
+from fedpace.ledger.clock_jumps import TOLERANCE_SECONDS, has_open_lag
+from fedpace.ledger.erasure_clock import get_erasure_interval
+from fedpace.ledger.records import ClockJumpRecord, ClockLagRecord
 from fedpace.runtime.durability import replace_file
 from fedpace.runtime.retries import retry_until_available
 from fedpace.server.replica.replica import RETRY_SECONDS, Replica
 
 _BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
 _SKEW_SECONDS = 5.0  # A wall clock that leads by less is followed at once.
-_REBOOT_SECONDS = 900.0  # The same after a reboot, and for a wall clock that trails.
 _PROBATION_SECONDS = 3600.0
 _POLL_SECONDS = 30.0
 
@@ -37,7 +38,7 @@ class _Reading(msgspec.Struct):
     time_seconds: float
     boot_id: str
     uptime_seconds: float
-    lag_start_seconds: float | None  # The ledger time since which the wall clock has disagreed.
+    unchecked_since_seconds: float | None = None  # Ledger time, if the wall clock is behind.
 
 
 class Timekeeper:
@@ -47,7 +48,10 @@ class Timekeeper:
         self, replica: Replica, path: Path, measure_wall_time: Callable[[], Awaitable[float]]
     ) -> None:
         self._replica, self._path, self._measure_wall_time = replica, path, measure_wall_time
-        self._lag_start_seconds: float | None = None
+        self._checked_seconds = 0.0
+        self._logged_lag_seconds = 0.0
+        # Once the clocks have agreed, no jump of the wall clock moves a running node.
+        self._has_agreed = False
         self._probation_start_time = time.monotonic()
 
     async def start_clock(self) -> None:
@@ -57,25 +61,31 @@ class Timekeeper:
             lambda error: _logger.warning("waiting for a clock", cause=str(error)),
         )
         state, clock, reading = self._replica.state, self._replica.clock, self._load_reading()
-        known_seconds, tolerance_seconds = state.time_seconds, _REBOOT_SECONDS
-        if reading is not None:
+        known_seconds, tolerance_seconds = state.metadata.get_latest_time(), TOLERANCE_SECONDS
+        latest_seconds = known_seconds
+        if reading is None:  # The erasure clock trails by up to one interval.
+            tolerance_seconds += get_erasure_interval(state.settings.retention)
+        else:
             boot_id, uptime_seconds = _read_boot_clock()
             if boot_id and boot_id == reading.boot_id:
                 reading.time_seconds += uptime_seconds - reading.uptime_seconds
                 tolerance_seconds = _SKEW_SECONDS
             known_seconds = max(known_seconds, reading.time_seconds)
-            self._lag_start_seconds = reading.lag_start_seconds
-        if wall_seconds > known_seconds + tolerance_seconds:
+        if wall_seconds < known_seconds - TOLERANCE_SECONDS and state.updates.next_number:
             clock.set_time(known_seconds)
-            if reading is None:  # A first start: nothing tells for how long the ledger was idle.
-                await retry_until_available(
-                    lambda: self._jump_to(wall_seconds, known_seconds), RETRY_SECONDS
-                )
-                wall_seconds = clock.get_time()
+        # An earlier format cannot log a lag, so erasure would take new data for old.
+        elif wall_seconds <= known_seconds + tolerance_seconds or state.format_version < 3:
+            clock.set_time(max(wall_seconds, latest_seconds))
         else:
-            clock.set_time(max(wall_seconds, state.time_seconds))
-        self._observe_wall_time(wall_seconds)
-        if self._lag_start_seconds is not None:
+            clock.set_time(known_seconds)
+            if reading is None and not has_open_lag(state.metadata.clock_lags):
+                # Nothing tells for how long the ledger was idle.
+                await retry_until_available(lambda: self._jump_to(wall_seconds), RETRY_SECONDS)
+        self._checked_seconds = clock.get_time()
+        if reading is not None and reading.unchecked_since_seconds is not None:
+            self._checked_seconds = min(self._checked_seconds, reading.unchecked_since_seconds)
+        await retry_until_available(self._check_wall_clock, RETRY_SECONDS)
+        if not self._has_agreed:
             _logger.warning("the wall clock is not used", lag_seconds=round(clock.lag_seconds))
         await self._save_reading()
 
@@ -83,35 +93,44 @@ class Timekeeper:
         while True:
             await asyncio.sleep(_POLL_SECONDS)
             with suppress(UnavailableError):
-                await self._follow_wall_clock()
+                wall_seconds = await self._check_wall_clock()
+                is_stable = time.monotonic() >= self._probation_start_time + _PROBATION_SECONDS
+                if is_stable and self._replica.clock.lag_seconds > 0:
+                    await self._jump_to(wall_seconds)
+                    await self._check_wall_clock()
             await self._save_reading()
 
-    async def _follow_wall_clock(self) -> None:
-        """Once the clocks agree, no later jump of the wall clock matters to a running node."""
-        if (lag_start_seconds := self._lag_start_seconds) is None:
-            return
-        self._observe_wall_time(wall_seconds := await self._measure_wall_time())
-        is_stable = time.monotonic() >= self._probation_start_time + _PROBATION_SECONDS
-        if is_stable and self._replica.clock.lag_seconds > 0:
-            await self._jump_to(wall_seconds, lag_start_seconds)
-            self._observe_wall_time(await self._measure_wall_time())
-
-    def _observe_wall_time(self, wall_seconds: float) -> None:
-        clock = self._replica.clock
+    async def _check_wall_clock(self) -> float:
+        """Log any change of the lag, and return the wall time."""
+        wall_seconds, clock = await self._measure_wall_time(), self._replica.clock
         lag_seconds = wall_seconds - (now_seconds := clock.get_time())
-        if -_REBOOT_SECONDS <= lag_seconds <= _SKEW_SECONDS:
-            clock.lag_seconds, self._lag_start_seconds = 0.0, None
-            return
-        if self._lag_start_seconds is None:
-            self._lag_start_seconds = now_seconds
-        if abs(lag_seconds - clock.lag_seconds) > _SKEW_SECONDS:
+        if -TOLERANCE_SECONDS <= lag_seconds <= _SKEW_SECONDS:
+            lag_seconds = clock.lag_seconds = 0.0
+            self._has_agreed = True
+        elif not self._has_agreed and abs(lag_seconds - clock.lag_seconds) > _SKEW_SECONDS:
             clock.lag_seconds, self._probation_start_time = lag_seconds, time.monotonic()
+        if lag_seconds >= 0:  # A wall clock that is behind says nothing about the true lag.
+            await self._log_lag(lag_seconds, wall_seconds)
+            self._checked_seconds = now_seconds
+        return wall_seconds
 
-    async def _jump_to(self, end_seconds: float, lag_start_seconds: float) -> None:
+    async def _log_lag(self, lag_seconds: float, wall_seconds: float) -> None:
+        """Any node ends a lag, since the one that logged it may be down."""
+        state = self._replica.state
+        has_ended = not lag_seconds and has_open_lag(state.metadata.clock_lags)
+        has_changed = lag_seconds and abs(lag_seconds - self._logged_lag_seconds) > _SKEW_SECONDS
+        if state.format_version < 3:
+            return
+        if has_ended or has_changed:
+            record = ClockLagRecord(self._checked_seconds, lag_seconds, wall_seconds)
+            await self._replica.commit_record(record)
+        if has_changed or not lag_seconds:
+            self._logged_lag_seconds = lag_seconds
+
+    async def _jump_to(self, end_seconds: float) -> None:
         state, clock = self._replica.state, self._replica.clock
         if state.format_version >= 3 and state.updates.next_number:
-            record = ClockJumpRecord(lag_start_seconds, clock.get_time(), end_seconds)
-            await self._replica.commit_record(record)
+            await self._replica.commit_record(ClockJumpRecord(clock.get_time(), end_seconds))
         clock.advance_to(end_seconds)
 
     def _load_reading(self) -> _Reading | None:
@@ -121,7 +140,9 @@ class Timekeeper:
 
     async def _save_reading(self) -> None:
         time_seconds = self._replica.clock.get_time()
-        reading = _Reading(time_seconds, *_read_boot_clock(), self._lag_start_seconds)
+        reading = _Reading(time_seconds, *_read_boot_clock())
+        if self._replica.clock.lag_seconds < 0:
+            reading.unchecked_since_seconds = self._checked_seconds
         with suppress(OSError):  # A node with a full disk must still run.
             await asyncio.to_thread(replace_file, self._path, msgspec.json.encode(reading))
 
