@@ -126,6 +126,8 @@ def test_import_applies_only_the_revocations_of_its_own_root_secret(start_cluste
     run_fedpace("import", tmp_path / "earlier", tmp_path / "new", "--base-port=0", "--keep-version")
     with LocalCluster(tmp_path / "new") as second:
         tokens = [issue_token(second, name) for name in "ab"]
+        assert get_status(second, second.connection.gateway_token, "check-in/a") == 403
+        assert get_status(second, second.connection.gateway_token, "check-in/b") == 200
         admin_directory = copy_admin_directory(second, tmp_path / "admin")
         run_fedpace("revoke", second.directory, "b", "--yes")
         run_fedpace("export", second.directory, tmp_path / "later")
@@ -147,6 +149,10 @@ def test_second_operator_needs_only_an_administrator_token(start_cluster, tmp_pa
     run_fedpace("model", "export", tmp_path, tmp_path / "model.npz")
     run_fedpace("revoke", tmp_path, "a", "--yes")
     assert get_status(cluster, token) == 401
+    run_fedpace("revoke", tmp_path, "default", "--role=administrator", "--yes")
+    run_fedpace("token", cluster.directory, "b", "--refresh")
+    run_fedpace("pause", cluster.directory, "--yes")
+    assert "revoked" in run_fedpace("resume", tmp_path, expected_status=1).stderr
 
 
 def test_gateway_cannot_upload_for_a_revoked_device_until_it_is_readmitted(start_cluster):

@@ -26,6 +26,7 @@ from fedpace.history.salvage import find_served_weights
 from fedpace.ledger.machine import apply_record
 from fedpace.ledger.records import (
     FORMAT_VERSION,
+    CredentialsRecord,
     Record,
     RestoreRecord,
     SettingsRecord,
@@ -35,6 +36,7 @@ from fedpace.ledger.records import (
 from fedpace.ledger.state import LedgerState, Metadata
 from fedpace.model.encoding import decode_vector
 from fedpace.policy.registry import check_policy_is_allowed
+from fedpace.protocol.tokens import Role, format_readmission_subject, format_subject
 from fedpace.runtime.private_copy import copy_private_tree
 from fedpace.server.bootstrap import open_offline_store, write_bootstrap
 from fedpace.server.old_copy.admin_state import HIGHEST_VERSION_NAME, read_highest_version
@@ -134,15 +136,18 @@ def import_installation(
         credentials_from=credentials_from,
     ) as created:
         issuer, import_time = created.connection.issuer, time.time()
-        if _get_last_time(state.metadata) < (replacement_time := issuer.read_replacement_time()):
+        revocations = _select_device_revocations(state.metadata) if credentials_from is None else {}
+        if credentials_from is None:
+            issuer.save_replacement_time(import_time)
+            issuer.save_state(CredentialsRecord(minimum_generations=revocations))
+        replacement_time = issuer.read_replacement_time()
+        if revocations or (credentials_from and _get_last_time(state.metadata) < replacement_time):
             # The export's revocations and retired keys are those of an earlier root secret.
             append_record(
                 RestoreRecord(replacement_time, created.members, None, has_new_credentials=True)
             )
         append_record(issuer.state)  # Revocations and key rotations that came after the export.
-        if credentials_from is None:
-            issuer.save_replacement_time(import_time)
-        elif (merged := merge_token_states([state.metadata])) != issuer.state:
+        if credentials_from and (merged := merge_token_states([state.metadata])) != issuer.state:
             issuer.save_state(merged)
             notices.append(
                 f"The export has revocations or key rotations that {credentials_from} lacks. "
@@ -153,7 +158,7 @@ def import_installation(
                 import_time,
                 created.members,
                 next_version,
-                has_new_credentials=credentials_from is None,
+                has_new_credentials=credentials_from is None and not revocations,
                 keeps_policy_state=has_policy_state,
                 prunes_history=start_seal is None,
                 replay_start=replay_start,
@@ -186,6 +191,13 @@ async def _check_models(
             return fallback
         raise
     return None
+
+
+def _select_device_revocations(metadata: Metadata) -> dict[str, int]:
+    """These outlive a root secret, since a gateway's new token must not act for those devices."""
+    prefixes = format_subject(Role.DEVICE, ""), format_readmission_subject("")
+    generations = metadata.minimum_generations
+    return {key: value for key, value in generations.items() if key.startswith(prefixes)}
 
 
 def _get_last_time(metadata: Metadata) -> float:

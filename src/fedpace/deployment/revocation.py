@@ -1,6 +1,7 @@
 """Revokes tokens and rotates the fleet key through the ledger, and mirrors both in `admin/`."""
 
 import asyncio
+import secrets
 import shlex
 from collections.abc import Callable, Sequence
 from pathlib import Path
@@ -12,6 +13,7 @@ from fedpace.deployment.sources import create_admin_client
 from fedpace.deployment.version_check import check_node_position
 from fedpace.errors import FedpaceError, InputError, UnavailableError
 from fedpace.ledger.records import CredentialsRecord
+from fedpace.protocol.reasons import Reason, RefusedError
 from fedpace.protocol.tokens import Role, format_readmission_subject, format_subject
 
 # Keeps a record of the longest names under the ledger's size limit.
@@ -64,15 +66,28 @@ async def _synchronize_group(
         for path, member in group.items():
             if path not in failures:
                 try:
-                    state = await _synchronize_installation(member, state)
+                    state = await _synchronize_with_valid_token(member, state)
                 except (FedpaceError, OSError) as error:
                     failures[path] = error
         if state == previous_state:
             return state
 
 
-async def _synchronize_installation(
+async def _synchronize_with_valid_token(
     connection: Connection, change: CredentialsRecord
+) -> CredentialsRecord:
+    """If another operator has revoked `admin.token`, the root secret issues one for this call."""
+    try:
+        return await _synchronize_installation(connection, change, None)
+    except RefusedError as error:
+        if error.reason != Reason.UNAUTHENTICATED or (issuer := connection.find_issuer()) is None:
+            raise
+    token = issuer.issue_token(Role.ADMINISTRATOR, f"refresh-{secrets.token_hex(8)}")
+    return await _synchronize_installation(connection, change, token)
+
+
+async def _synchronize_installation(
+    connection: Connection, change: CredentialsRecord, token: str | None
 ) -> CredentialsRecord:
     """Raise the ledger and then `admin/` to the maximum of both and of `change`, and return it.
 
@@ -86,7 +101,7 @@ async def _synchronize_installation(
         # A later generation is valid before the revocation too, so replacing this directory's own
         # token first leaves no step at which a crash locks the operator out.
         issuer.save_token_file(Role.ADMINISTRATOR, generation)
-    async with create_admin_client(connection) as client:
+    async with create_admin_client(connection, token=token) as client:
         logged = merge_token_states([await client.get_metadata()])
         state = merge_token_states([logged, change])
         raised = [

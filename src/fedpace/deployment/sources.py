@@ -19,8 +19,11 @@ from fedpace.protocol.tokens import Role
 _Result = TypeVar("_Result")
 
 
-def create_admin_client(connection: Connection, *, read_only: bool = False) -> AdminClient:
-    token = connection.select_token(Role.MONITOR) if read_only else connection.admin_token
+def create_admin_client(
+    connection: Connection, *, read_only: bool = False, token: str | None = None
+) -> AdminClient:
+    if token is None:
+        token = connection.select_token(Role.MONITOR) if read_only else connection.admin_token
     return AdminClient(
         connection.urls, connection.model_name, token, ssl_context=connection.operator_ssl_context
     )
