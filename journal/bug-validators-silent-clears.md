@@ -8,4 +8,6 @@
 
 **Fix** (format 3). Only a gate that really ends forgets its silence. It has no cost.
 
+**Mistake on the way.** The [shorter timeout](bug-gate-freezes-served-model.md) at first restarted the silence at the first request, which cleared the problem once more. It now has its own time.
+
 **Test.** `test_silence_stays_a_problem_in_mode_required` in `tests/ledger/test_validation_recovery.py`.

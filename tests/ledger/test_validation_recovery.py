@@ -48,6 +48,7 @@ def test_version_that_was_found_worse_is_not_served_after_a_silent_week():
 def test_silence_stays_a_problem_in_mode_required():
     driver = create_driver(mode="required")
     publish_without_reports(driver, 7 * 24 + 6)
+    assert driver.check_in(Validator("prototype"))  # A request is no report.
     problems = find_gate_problems(driver.coordinator.state, [], driver.now_seconds)
     assert [problem.code for problem in problems] == ["validators_silent"]
 

@@ -15,7 +15,11 @@ def has_gate_expired(metadata: Metadata, silence_seconds: float) -> bool:
     timeout_seconds = settings.validator_timeout_seconds
     if not gate.has_reports:
         # The doubling lets validators that check in rarely be asked in the end.
-        ratio = 1 if gate.has_requests else 1 << gate.idle_expiry_count
+        ratio = 1 << gate.idle_expiry_count
+        if gate.first_request_seconds is not None:
+            ratio = 1
+            request_age_seconds = metadata.time_seconds - gate.first_request_seconds
+            silence_seconds = min(silence_seconds, request_age_seconds)
         timeout_seconds = min(timeout_seconds, ratio * settings.maximum_interval_seconds)
     return (
         settings.mode == "auto"
@@ -29,7 +33,7 @@ def record_expiry(metadata: Metadata) -> None:
     gate, settings = metadata.validation, metadata.settings.validation
     if gate.has_reports:
         gate.idle_expiry_count = 0
-    elif gate.has_requests:
+    elif gate.first_request_seconds is not None:
         inactive_seconds = _INACTIVE_RATIO * settings.maximum_interval_seconds
         gate.next_activation_seconds = metadata.time_seconds + inactive_seconds
     else:

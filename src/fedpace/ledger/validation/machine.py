@@ -140,7 +140,7 @@ def _reschedule_trials(metadata: Metadata, previous: ValidationSettings) -> None
 
 def _deactivate_gate(gate: Gate) -> None:
     gate.is_active, gate.has_reports, gate.silence_start_seconds = False, False, None
-    gate.has_requests = False
+    gate.first_request_seconds = None
 
 
 def _release_candidates(metadata: Metadata) -> None:
@@ -283,8 +283,8 @@ def _add_request(metadata: Metadata, trial: Trial, record: ValidationRequestReco
     if group is not None:
         gate.trends.setdefault(group, Trend(time_seconds=now_seconds))
     trial.requests[record.device_id] = Request(record.time_seconds, group)
-    if metadata.format_version >= 3 and not (gate.has_requests or gate.has_reports):
-        gate.has_requests, gate.silence_start_seconds = True, None
+    if metadata.format_version >= 3 and gate.first_request_seconds is None:
+        gate.first_request_seconds = now_seconds
     gate.recent_validators.pop(record.device_id, None)
     gate.recent_validators[record.device_id] = now_seconds
     if len(gate.recent_validators) > _RECENT_VALIDATOR_COUNT:

@@ -126,9 +126,9 @@ class Gate(_State):
     hook_candidate: Candidate | None = None  # The version that the evaluation hook is scoring.
     # Unanswered requests of trials that have left `trials`, by `get_request_key`.
     late_requests: dict[str, Request] = {}
-    # While `has_reports` is false: whether a device has been asked since the gate became active,
+    # While `has_reports` is false: when a device was first asked since the gate became active,
     # how often the gate has expired without that, and when a device may activate it again.
-    has_requests: bool = False
+    first_request_seconds: float | None = None
     idle_expiry_count: int = 0
     next_activation_seconds: float = 0.0
     # Under a data cap, by device_id: the last request's time, and the count since its last update.
