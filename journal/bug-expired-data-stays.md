@@ -7,7 +7,7 @@ Found by independent testers (models), storage and leads. The storage developer 
 | An object whose upload took 8 s | Each pass repeated only the previous one | A sweep compares the archive with all erased seals, after each start and then at intervals |
 | Objects in an archive that failed before its first share was complete | Its URL was logged only with that share | It is logged before the first upload |
 | Everything after a damaged seal | The pass failed at that seal | It goes on. The damaged seal expires with the next one |
-| Nothing, but a retired archive failed erasure for ever | No command removes a URL | A missing archive counts as retired if another has its marker. Looking only in the current one failed again after the next change |
+| Nothing, but a retired archive failed erasure for ever | No command removes a URL | A missing archive counts as retired if another has its marker. Looking only in the current one failed again after the next change. Reads use the same rule, since a retired archive made every loss look like an outage |
 | Objects archived between an export and the disaster after it | No seal of the imported history names them | See below |
 | Objects in earlier archives, after `import --keep-archive` | The import forgot their URLs | It keeps them, for erasure only |
 | A former publisher's last model file, on every voter | Only a later model or a new incarnation closes it | With erasure on, that node starts a new incarnation. So does one that wrote a rollback |

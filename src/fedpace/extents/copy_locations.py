@@ -1,9 +1,11 @@
 """Everywhere that this node can find a copy: its disk, its peers and the archives."""
 
+from collections.abc import Iterable
+from contextlib import suppress
 from dataclasses import dataclass, field
 
 from fedpace.errors import UnavailableError
-from fedpace.extents.archive import Archive
+from fedpace.extents.archive import Archive, build_marker
 from fedpace.extents.disk import LocalDisk
 from fedpace.extents.names import has_kind
 from fedpace.extents.placement import Placement
@@ -32,6 +34,15 @@ class CopyLocations:
     def list_archive_urls(self, extent: ByteRange) -> list[str]:
         """Policy states are never archived, so an outage must not leave their loss in doubt."""
         return [] if has_kind(extent.file_name, "state") else list(self.archives)
+
+    async def has_copied_marker(self, archive: Archive, others: Iterable[Archive]) -> bool:
+        """A missing archive is retired, not unreachable, if its marker is in one of `others`."""
+        markers = [build_marker(archive, name) for name in self.placement.members]
+        for other in [item for item in others if item.url != archive.url][::-1]:
+            with suppress(UnavailableError):
+                if any([await other.read_extent(marker) for marker in markers]):
+                    return True
+        return False
 
     def add_archive(self, url: str) -> Archive:
         if url not in self.archives:

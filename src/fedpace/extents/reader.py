@@ -14,6 +14,7 @@ from dataclasses import dataclass, field
 from functools import partial
 
 from fedpace.errors import CorruptionError, FedpaceError, UnavailableError
+from fedpace.extents.archive import MissingArchiveError
 from fedpace.extents.checksum import create_hasher
 from fedpace.extents.copy_locations import CopyLocations
 from fedpace.extents.local import describe_extent
@@ -173,7 +174,14 @@ class ExtentReader:
     ) -> memoryview | None:
         async with attempt.source.semaphore:
             attempt.is_queued, attempt.progress_time = False, time.monotonic()
-            data = await read_copy(name, attempt)
+            try:
+                data = await read_copy(name, attempt)
+            except MissingArchiveError:
+                archives, data = self._locations.archives, None
+                if name not in archives or not await self._locations.has_copied_marker(
+                    archives[name], archives.values()
+                ):
+                    raise
         attempt.source.answer_time = time.monotonic()
         return data
 

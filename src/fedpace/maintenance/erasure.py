@@ -14,11 +14,10 @@ import math
 import time
 from collections import defaultdict
 from collections.abc import AsyncIterator, Iterable
-from contextlib import suppress
 from functools import partial
 
-from fedpace.errors import CorruptionError, FedpaceError, UnavailableError
-from fedpace.extents.archive import Archive, MissingArchiveError, build_marker, build_owner_name
+from fedpace.errors import CorruptionError, FedpaceError
+from fedpace.extents.archive import Archive, MissingArchiveError, build_owner_name
 from fedpace.extents.names import has_kind, parse_file_name
 from fedpace.extents.runs import ByteRange, Span
 from fedpace.extents.store import ExtentStore
@@ -124,7 +123,6 @@ class Eraser:
             yield seal
 
     async def _erase_unless_retired(self, archive: Archive) -> None:
-        """An archive is retired if it is missing and its marker was copied to another one."""
         metadata = self._ledger.state.metadata
         previous = metadata.get_archive_erasure(archive.url)
         try:
@@ -133,18 +131,8 @@ class Eraser:
             if previous.sequence and time.monotonic() >= self._sweep_times.get(archive.url, 0.0):
                 await self._sweep_archive(archive, previous.sequence)
         except MissingArchiveError:
-            if not await self._has_copied_marker(archive):
+            if not await self._store.locations.has_copied_marker(archive, self._archives.values()):
                 raise
-
-    async def _has_copied_marker(self, archive: Archive) -> bool:
-        markers = [build_marker(archive, name) for name in self._ledger.state.members]
-        for other in reversed(self._archives.values()):
-            with suppress(UnavailableError):
-                if other is not archive and any(
-                    [await other.read_extent(item) for item in markers]
-                ):
-                    return True
-        return False
 
     async def _erase_archive(self, archive: Archive, previous: ArchiveErasureRecord) -> None:
         sequence = self._ledger.state.metadata.erased_sequence
