@@ -7,6 +7,8 @@ import time
 import msgspec
 import pytest
 
+from fedpace.errors import UnavailableError
+from fedpace.extents import archive
 from fedpace.extents.archive import Archive
 from fedpace.extents.names import parse_file_name
 from fedpace.ledger import records
@@ -359,3 +361,42 @@ async def test_erased_model_leaves_the_file_and_object_of_live_ones(start_mainta
     assert all(cluster.stores.list_copies(item) == ["node1"] for item in [*live, uncommitted])
     assert await Archive(url).read_extent(current) is not None
     assert cluster.stores["node1"].status.repaired_count == 0
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=FileExistsError,
+    reason="release 0.2.0 wrote no owner marker, so the object may be another installation's",
+)
+async def test_unnamed_object_of_an_unknown_old_process_is_erased(start_maintained, tmp_path):
+    (directory := tmp_path / "archive").mkdir()
+    cluster, file_name = await start_maintained(1), "payload-node1-0-0123abcd-00000007"
+    await write_object(directory, file_name, 31)
+    _, seal = await publish_at_age(cluster, 40)
+    await erase_through(cluster, seal, 30, str(directory))
+    await Eraser(cluster.stores["node1"], cluster.get_replica()).erase_archives()
+    if (directory / file_name).exists():
+        raise FileExistsError(file_name)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=UnavailableError, reason="nothing tells a retired server from an outage"
+)
+async def test_retired_archive_whose_server_is_gone_does_not_fail_erasure(
+    start_maintained, tmp_path, monkeypatch
+):
+    (directory := tmp_path / "old").mkdir()
+    cluster = await start_maintained(1)
+    _, seal = await publish_at_age(cluster, 40)
+    await cluster.wait_for_archive(seal, str(directory))
+    await erase_through(cluster, seal, 30, str(directory.rename(tmp_path / "new")))
+    create_store = archive._create_store
+
+    def refuse_old_archive(url):
+        if url == str(directory):
+            raise ConnectionRefusedError(url)
+        return create_store(url)
+
+    monkeypatch.setattr(archive, "_create_store", refuse_old_archive)
+    cluster.stores["node1"].locations.archives[str(directory)] = Archive(str(directory))
+    await Eraser(cluster.stores["node1"], cluster.get_replica()).erase_archives()

@@ -304,3 +304,18 @@ async def test_nodes_with_many_losses_do_not_keep_each_other_repairing(
     await wait_until_async(lambda: is_settled() and not any(item.repair_queue for item in stores))
     assert await stores[0].read_extents(extents) == [None] * len(extents)
     assert is_settled() and not any(store.repair_queue for store in stores)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only the scrubber reads a verified copy again"
+)
+async def test_later_walk_repairs_a_copy_that_changed_after_its_verification(
+    start_maintained: StartMaintained,
+) -> None:
+    cluster = await start_maintained(max_file_bytes=8 << 20)
+    (extent,), store = await _upload_updates(cluster, 1), cluster.stores["node3"]
+    await wait_until_async(lambda: store.status.verified_sequence == cluster.metadata.sequence)
+    cluster.stores.corrupt_copy("node3", extent)
+    store.repair_queue.needs_scan = True
+    await wait_until_async(lambda: not store.get_status().is_repairing)
+    assert cluster.stores.list_copies(extent) == VOTERS
