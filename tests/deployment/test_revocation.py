@@ -186,3 +186,13 @@ def test_body_that_follows_a_revocation_is_refused(start_cluster):
     with closing(http.client.HTTPConnection(address, timeout=60)) as client:
         client.request("PUT", "/v1/models/default/updates/0/a", generate_body(), headers)
         assert client.getresponse().status == 401
+
+
+def test_events_name_a_readmission_and_omit_an_unchanged_pause(start_cluster):
+    directory = start_cluster().directory
+    run_fedpace("config", "set", directory, "max_staleness=5000")
+    run_fedpace("revoke", directory, "a", "--yes")
+    run_fedpace("readmit", directory, "a")
+    output = run_fedpace("events", directory, "--json").stdout
+    assert (output.count("were revoked: 1"), output.count("were readmitted: 1")) == (1, 1)
+    assert "resumed" not in output

@@ -30,8 +30,8 @@ def node(original, tmp_path):
 
 @pytest.mark.parametrize(
     "offset",
-    [17, 25, 35, 41, 50, 200],
-    ids=["salt", "sum", "page", "frame_salt", "frame_sum", "data"],
+    [9, 17, 25, 35, 41, 50, 200],
+    ids=["page_size", "salt", "sum", "page", "frame_salt", "frame_sum", "data"],
 )
 def test_damaged_frame_loses_no_later_commit(node, tmp_path, offset):
     content = bytearray((path := node / "data/ledger.sqlite-wal").read_bytes())

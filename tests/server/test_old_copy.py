@@ -114,6 +114,9 @@ def test_one_device_reports_an_old_copy_and_three_stop_it(
             return device.upload_payload(lost_base, create_payload())
 
     response = send_evidence("meter-5")
+    if is_snapshot and is_version_reused and evidence == "check_in":
+        assert list_problem_codes(cluster) == []  # A gateway may have relayed the version.
+        send_evidence("meter-5", "upload")
     if not (is_snapshot or is_version_reused):
         assert response.status == 503
     assert list_problem_codes(cluster) == ["old_copy_suspected"]
@@ -130,7 +133,10 @@ def test_one_device_reports_an_old_copy_and_three_stop_it(
     assert "device 'meter-7' holds a version=2" in read_stop_message(cluster)
 
 
-def test_wrong_digests_for_offered_versions_are_no_evidence(cluster):
+@pytest.mark.parametrize("is_moved", [False, True])
+def test_wrong_digests_for_offered_versions_are_no_evidence(cluster, tmp_path, is_moved):
+    if is_moved:
+        start_copy_without_admin_state(cluster, tmp_path)
     RawDevice(cluster.connection).publish_update(create_payload())
     for device_id in "abcd":
         device = RawDevice(cluster.connection, device_id)

@@ -49,8 +49,14 @@ def apply_record(state: LedgerState, sequence: int, record: Record) -> bool:
         add_updates(state, record)
         return True
     previous_settings = metadata.settings
+    # A command that changes nothing logs such a record, to void the delayed ones before it.
+    is_eventless = (
+        metadata.format_version >= 3
+        and isinstance(record, records.PauseRecord)
+        and record.is_paused == metadata.is_paused
+    )
     is_valid = _apply_other_record(state, record)
-    if is_valid and metadata.timeline is not None:
+    if is_valid and not is_eventless and metadata.timeline is not None:
         timeline.observe_record(metadata, metadata.timeline, record, previous_settings)
     return is_valid
 

@@ -15,6 +15,7 @@ _WAL_HEADER = struct.Struct(">I4xI4x8sII")
 # The page number, the database's page count if the frame ends a commit, the salts and the checksum.
 _FRAME_HEADER = struct.Struct(">II8sII")
 _PAGE_SIZES = [1 << exponent for exponent in range(9, 17)]
+_DEFAULT_PAGE_SIZE = 4096
 
 
 @asynccontextmanager
@@ -51,7 +52,7 @@ def _apply_frames(wal: bytes, database_path: Path) -> None:
         return
     magic, page_size, salts, *_ = _WAL_HEADER.unpack_from(wal)
     if page_size not in _PAGE_SIZES:
-        return
+        page_size = _DEFAULT_PAGE_SIZE
     # Frames of an earlier use of the file have other salts. Either copy may be the damaged one.
     current_salts = salts, _FRAME_HEADER.unpack_from(wal, _WAL_HEADER.size)[2]
     frame_size, word_format = _FRAME_HEADER.size + page_size, ">II" if magic & 1 else "<II"

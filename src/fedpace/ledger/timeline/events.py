@@ -8,6 +8,7 @@ import msgspec
 from fedpace.ledger import records
 from fedpace.ledger.settings import Settings
 from fedpace.ledger.timeline.state import Event, EventKind, Timeline
+from fedpace.protocol.tokens import format_readmission_subject
 
 # For each kind, so that a node that keeps restarting cannot displace the rollbacks.
 MAX_EVENT_COUNT = 50
@@ -15,7 +16,7 @@ _MAX_DESCRIPTION_LENGTH = 300
 
 
 def describe_record(
-    record: records.TimedRecord, previous_settings: Settings
+    record: records.TimedRecord, previous_settings: Settings, format_version: int
 ) -> tuple[EventKind, str]:
     match record:
         case records.UpgradeRecord():
@@ -40,6 +41,10 @@ def describe_record(
             change = f"is a member at {member.host}" if member else "was removed"
             return EventKind.MEMBER, f"{name} {change}"
         case records.CredentialsRecord(minimum_generations=generations) if generations:
+            prefix = format_readmission_subject("")
+            count = sum(subject.startswith(prefix) for subject in generations)
+            if format_version >= 3 and count == len(generations):
+                return EventKind.CREDENTIALS, f"Devices were readmitted: {count}"
             return EventKind.CREDENTIALS, f"Tokens were revoked: {len(generations)}"
         case _:
             return EventKind.CREDENTIALS, "The keys of the tokens changed"

@@ -54,7 +54,7 @@ def observe_record(
     match record:
         case records.TimedRecord():
             time_seconds = max(metadata.time_seconds, record.event_time_seconds)
-            kind, description = describe_record(record, previous_settings)
+            kind, description = describe_record(record, previous_settings, metadata.format_version)
             append_event(timeline.events, Event(time_seconds, entry.version, kind, description))
         case records.RollbackRecord():
             _add_restart(timeline, entry, EventKind.ROLLBACK)

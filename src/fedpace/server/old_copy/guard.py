@@ -9,6 +9,7 @@ import secrets
 import shlex
 import time
 from contextlib import suppress
+from functools import partial
 
 import msgspec
 
@@ -71,14 +72,16 @@ class OldCopyGuard:
         entry = state.versions.get(version)
         has_other_digest = entry is not None and digest not in (None, entry.training.digest)
         is_withheld = False
-        if version > state.version or (has_other_digest and suspicion.is_copy):
-            is_counted = suspicion.add_claim(device_id, version, time.time(), is_confirmed=True)
-            is_withheld = is_counted and suspicion.is_copy and version > state.version
-        elif (has_other_digest or digest is None) and not self._offers.may_have_offered(
-            device_id, version
-        ):
-            # A gateway may have passed on the version, and faulty firmware sends wrong digests.
-            suspicion.add_claim(device_id, version, time.time(), is_confirmed=False)
+        # A gateway may have relayed a version, and faulty firmware sends wrong digests. So a
+        # reused version number is reported on two signs, and stops the node only on all three.
+        is_foreign = not self._offers.may_have_offered(device_id, version)
+        add_claim = partial(suspicion.add_claim, device_id, version, time.time())
+        if version > state.version:
+            is_withheld = add_claim(is_confirmed=True) and suspicion.is_copy
+        elif has_other_digest and suspicion.is_copy and not self._offers.has_device(device_id):
+            add_claim(is_confirmed=True)
+        elif is_foreign and (has_other_digest or (suspicion.is_copy and digest is None)):
+            add_claim(is_confirmed=False)
         if suspicion.stop_cause:
             self._stop_requested.set()
             raise UnavailableError("this node runs from an old copy of its data, and is stopping")
@@ -93,6 +96,8 @@ class OldCopyGuard:
             version, is_command = int(header), device_id == admin_state.CHECK_DEVICE_ID
             if not (is_command and subject.startswith(Role.ADMINISTRATOR)):
                 self.check_claim(device_id, version)
+                if not self._offers.may_have_offered(device_id, version):
+                    return  # Its upload on that version is still evidence.
             elif version > self._replica.state.version:
                 self._suspicion.stop_cause = f"an administrator's admin/ records version={version}"
                 self._stop_requested.set()

@@ -17,8 +17,11 @@ class OfferFilter:
 
     def may_have_offered(self, device_id: str, version: int) -> bool:
         """False means that the device did not learn of `version` from this ledger's check-ins."""
+        return version <= self._start_version or self.has_device(device_id)
+
+    def has_device(self, device_id: str) -> bool:
         index, bit = _compute_position(device_id)
-        return version <= self._start_version or bool(self._bits[index] >> bit & 1)
+        return bool(self._bits[index] >> bit & 1)
 
 
 def _compute_position(device_id: str) -> tuple[int, int]:
