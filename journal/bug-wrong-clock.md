@@ -16,7 +16,7 @@ A node saves its ledger time every 30 s, with the boot's identifier and the time
 
 That jump is a record of format 3, and is no age for erasure until the operator confirms it. What is written during the hour has a time before the jump, although it is new. So the lag is logged before the node serves, and erasure adds it to such times.
 
-An independent checker (a model) broke the first version in five ways:
+An independent checker (a model) broke the first version in seven ways:
 
 | Case | Cause | Fix |
 |---|---|---|
@@ -25,6 +25,8 @@ An independent checker (a model) broke the first version in five ways:
 | A new disk within the hour made the confirmation erase new data | The same number was lost with the disk | The same |
 | A start with the clock behind erased new versions | Ledger time fell behind the erasure clock | It resumes at the last known time |
 | An import with the clock ahead had the original bug | Its time moved without a jump | It counts as a jump |
+| One voter's reboot took an idle cluster's idle period off every age | Only uploads and versions counted as evidence of time | So does the erasure clock, and a running node ends the lag with its own time |
+| An embedded node did not report that ledger time was ahead | It compared the clock with its last seal, before the replay | It replays first |
 
 | Option | Assessment |
 |---|---|

@@ -3,21 +3,40 @@
 import os
 import time
 
+from tests.support.installations import restart_node
 from tests.support.raw_device import RawDevice, create_payload
 from tests.support.traffic import call_admin
 
 _CLOCK_AHEAD = "import time; get_time = time.time; time.time = lambda: get_time() + 40 * 86400"
+_SETTINGS = ["policy.name=fedbuff", "policy.options.buffer_size=1"]
 
 
-def test_start_with_the_clock_ahead_is_reported_and_moves_no_time(start_cluster, tmp_path):
-    cluster = start_cluster(settings=["policy.name=fedbuff", "policy.options.buffer_size=1"])
-    cluster.stop_nodes()
+def start_with_clock_ahead(cluster, tmp_path):
     (tmp_path / "sitecustomize.py").write_text(_CLOCK_AHEAD)
     python_path = os.pathsep.join(filter(None, [str(tmp_path), os.environ.get("PYTHONPATH")]))
     cluster.start_node("node1", {"PYTHONPATH": python_path})
     cluster.wait_until_ready()
+
+
+def test_start_with_the_clock_ahead_is_reported_and_moves_no_time(start_cluster, tmp_path):
+    cluster = start_cluster(settings=_SETTINGS)
+    cluster.stop_nodes()
+    start_with_clock_ahead(cluster, tmp_path)
     RawDevice(cluster.connection).publish_update(create_payload())
     metadata = call_admin(cluster.connection, lambda client: client.get_metadata())
     assert metadata.time_seconds < time.time() + 86400
+    status = call_admin(cluster.connection, lambda client: client.get_status())
+    assert [problem.code for problem in status.problems] == ["clock_mismatch"]
+
+
+def test_start_compares_the_clock_with_records_after_the_last_seal(start_cluster, tmp_path):
+    cluster = start_cluster(settings=_SETTINGS)
+    RawDevice(cluster.connection).publish_update(create_payload())
+    cluster.stop_nodes()
+    (cluster.directory / "node1/data/clock.json").unlink()
+    start_with_clock_ahead(cluster, tmp_path)
+    metadata = call_admin(cluster.connection, lambda client: client.get_metadata())
+    assert [round((end - start) / 86400) for start, end in metadata.clock_jumps] == [40]
+    restart_node(cluster, "node1")
     status = call_admin(cluster.connection, lambda client: client.get_status())
     assert [problem.code for problem in status.problems] == ["clock_mismatch"]

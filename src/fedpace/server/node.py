@@ -151,7 +151,7 @@ async def _serve_node(
         group.create_task(release_memory_periodically())
         front_end.start_listening(replica, storage.store, storage.peer_server, stack, group)
         await retry_until_available(
-            replica.run_read_barrier,
+            replica.catch_up,
             _MEMBERSHIP_CHECK_SECONDS,
             lambda error: _logger.warning("catching up with the ledger", cause=str(error)),
         )

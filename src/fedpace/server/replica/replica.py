@@ -190,6 +190,10 @@ class Replica:
         except TimeoutError:
             raise UnavailableError("the ledger has no quorum that this node can reach") from None
 
+    async def catch_up(self) -> None:
+        """As `run_read_barrier`, but a starting embedded node also replays its log."""
+        await (self._run_barrier() if self.is_embedded else self.run_read_barrier())
+
     async def read_manifest_sequence(self) -> int:
         return (await self._read_manifest()).sequence
 
