@@ -10,6 +10,8 @@
 
 **Rejected, by reasoning only.** A query among the members needs a new call, and does nothing for an embedded node's restart.
 
+**Result.** Three real nodes, 150 check-ins and a job rate of 50 per second, admitted 56 per second while the counts still rose, 50 with one node killed, 48 with all check-ins on one node, and 49 after all had restarted.
+
 **Cost.** One small record per node every 10 s in a fleet that exceeds the job rate. For the first 20 s of such a period, the estimate may lack some nodes.
 
 **Test.** `tests/server/test_admission_counts.py`.

@@ -10,6 +10,6 @@
 
 **Not fixed.** Four of the eight acceptances were on a task whose loss is dominated by rare rows that the sample lacked. No test on a sample can see those; the bound of 2% does not either. I did not repeat the replays. `test_regression_on_a_few_devices_without_a_cohort_is_withheld` is expected to fail.
 
-**Cost.** Small gains after large ones need more reports. A fleet whose validators vanish after a `worse` decision keeps its served model, and reports `validators_silent`, until the operator acts.
+**Cost.** Small gains after large ones need more reports. On a synthetic falling loss with 300 validators and six seeds, the served loss was 3.2% above the newest version's instead of 2.9% at a noise of 30%, and unchanged at 5%. A fleet whose validators vanish after a `worse` decision keeps its served model, and reports `validators_silent`, until the operator acts.
 
 **Test.** `tests/ledger/test_validation_recovery.py`, and the cases for format 3 in `test_insignificant_gain_is_accepted_only_at_the_risk_of_earlier_gains`.

@@ -1,6 +1,6 @@
 # The first fix of the running statistics still served lagging ones, and could oscillate
 
-**Found by** developers (models), who varied the scripts of the [first fix](bug-running-statistics.md). The third symptom began as a lead of an independent tester (a model).
+**Found by** developers (models), who varied the scripts of the [first fix](bug-running-statistics.md). The third symptom began as a lead of an independent tester (a model). Another found the last two on a real node, where mismatched probes let a model be served at 37% above its starting loss.
 
 **Symptoms and causes.**
 
@@ -15,7 +15,7 @@
 
 **Failed attempts.** Counting a gain at its limit as rising never served a model at 1% per job, in eight hours. Counting every large, persistent mean update as a lag held a harmless case for over four hours.
 
-**Result.** In 15 runs of 400 simulated devices, with 1 to 68% per job, no sample of the served loss exceeded the start. These runs also guided the design.
+**Result.** In 15 runs of 400 simulated devices, with 1 to 68% per job, no sample of the served loss exceeded the start. These runs also guided the design. The second tester's case, which did not, stayed at its starting loss.
 
 **Cost.** Such a model first changes after 2.3 to 3.3 hours instead of 2 with those jobs, and after 9 to 11 hours with jobs of 30 to 60 minutes.
 

@@ -12,6 +12,8 @@
 
 **Result.** The scripts: a peak of 1.00 times the starting loss at momentum 0.1 and 0.01; 43% of the weight for the slow half; served statistics of 2.00 and 3.99 for 2 and 4.
 
+[A second fix](bug-lagging-statistics-are-served.md) was needed for slower fleets.
+
 **Cost.** The policy state holds O(log `max_staleness`) copies of the statistics.
 
 **Test.** `tests/aggregation/test_statistics.py`.
