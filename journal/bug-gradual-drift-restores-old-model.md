@@ -8,6 +8,8 @@
 
 **Fix.** `fedpace-3` never returns to older served weights. Probes measure the served weights on current data.
 
-**Regression.** At first, the probes were too few, and a candidate was served only every fifth window: 1.24 to 1.31 times FedBuff's loss on three seeds, against 1.15 without the check. Under drift, every third version is now a probe, and a window that clearly beats its own probes is served at once. That gives 1.09 to 1.19.
+**Regression.** At first, the probes were too few, and a candidate was served only every fifth window: 1.24 to 1.31 times FedBuff's loss on three seeds, against 1.15 without the check. Under drift, every third version is now a probe, and a window that clearly beats its own probes is served at once. That gives 1.10 to 1.18 on six seeds. With jobs of up to an hour, probes also stay on unless a window halves the loss. The tester's case is then above 1.25 times the optimal loss for 64 of 360 minutes, the first hold included, instead of 234.
 
-**Tests.** `test_gradual_drift_does_not_restore_an_old_model` and `test_check_adds_no_lag_under_continuous_drift` in `tests/policy/properties/test_serving.py`.
+**Still open.** The average alone is 15% above FedBuff's loss in that test. With jobs of up to an hour, a drift can take three windows to show: one of two seeds was 20% above the unchecked average. `test_served_model_follows_continuous_drift_as_fedbuff_does` is expected to fail.
+
+**Tests.** `test_gradual_drift_does_not_restore_an_old_model`, `test_fleet_of_slow_devices_follows_continuous_drift` and `test_check_adds_no_lag_under_continuous_drift` in `tests/policy/properties/test_serving.py`.

@@ -8,7 +8,7 @@
 - The first tiny movement of a rarely updated block fitted a curvature of a million times its bound. The gain then stayed at the bound for hundreds of versions, which limited the block's steps. It also pulled the block toward each probe.
 - The reports of devices that had left were kept while no comparison was possible, so their speed class blocked every decision.
 
-**Fix.** The accepted windows' reports are pooled in a group of their own, and either group can accept a candidate. `fedpace-3` limits the fit to twice the bound. Reports decay by 40% in each window without a comparison. On seeds 0 to 2, the rare class ends at 0.24 to 0.68 times FedBuff's loss.
+**Fix.** The accepted windows' reports are pooled in a group of their own, and either group can accept a candidate. `fedpace-3` limits the fit to twice the bound. Reports decay by 40% in each window without a comparison. A probe's offset counts only for the values that its version updates. On ten seeds, the rare class ends at 0.38 to 0.97 times FedBuff's loss.
 
 **What failed.** With the second group alone, 6 of 10 seeds stayed above 1.02.
 

@@ -124,6 +124,18 @@ def test_check_adds_no_lag_under_continuous_drift():
     assert actual.mean() <= 1.02 * expected.mean()
 
 
+def test_fleet_of_slow_devices_follows_continuous_drift():
+    drifts = tuple(Drift((1 + index / 6) * HOUR, 1 / 4) for index in range(48))
+    cohort = create_cohort(interval_seconds=1200, training_seconds=Distribution(120, 3600))
+    task = DriftingTask(1, "loss", distance=0.3)
+    fields = {"device_count": 400, "cohorts": (cohort,), "drifts": drifts}
+    expected, actual = (
+        simulate_fleet(task, 1, 9, **fields, **settings).get_losses()[-60:].mean()
+        for settings in ({"coordinator": UNGUARDED}, {})
+    )
+    assert actual <= 1.05 * expected
+
+
 def test_devices_that_have_left_do_not_hold_the_served_model():
     outage = Interruption(3 * HOUR, 99 * HOUR, cohorts=("slow",))
     cohorts = (

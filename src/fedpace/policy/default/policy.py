@@ -132,7 +132,7 @@ class DefaultPolicy(PolicyOptions, frozen=True):
             context = replace(context, parameters=saved.serving.training)
         weights, group_weights = np.split(weights, [signals.ROW_COUNT])
         sums, group_sums = np.split(sums, [signals.ROW_COUNT])
-        offsets = _sum_offsets(state, saved.serving, context, batch, weights[:2])
+        offsets = _sum_offsets(state, saved.serving, context, batch, weights[:2], sums[0])
         updates = WeightedUpdates(factors, weights, sums, offsets)
         multiplier = backlog.compute_multiplier(
             saved.backlog, context, batch, factors, self.admitted_delay_seconds
@@ -275,6 +275,7 @@ def _sum_offsets(
     context: StepContext,
     batch: UpdateBatch,
     weights: Float64Array,
+    mean_update: Vector,
 ) -> Vector:
     """Return `sum_base_offsets`, given that the snapshots do not hold the probes' parameters."""
     # A partial job's update depends less on its base model, so its weight's scaling is undone.
@@ -284,4 +285,6 @@ def _sum_offsets(
     if not is_probe.any():
         return offsets
     totals = np.array(list(map(sum_values, weights * is_probe)), np.float32)
-    return offsets + totals[:, None] * (gate.probed - context.parameters)
+    # Otherwise the probes would keep pulling rarely updated values back to the served ones.
+    probe_offset = np.where(mean_update == 0, np.float32(0), gate.probed - context.parameters)
+    return offsets + totals[:, None] * probe_offset

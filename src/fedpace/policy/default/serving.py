@@ -44,6 +44,9 @@ from fedpace.policy.interface import HoldReason, StepContext, UpdateBatch
 BASELINE_REPORT_COUNT, _BASELINE_REPORTS_PER_DEVICE = 128, 2
 # In versions. The short period applies under drift, and while a decision lacks probes.
 _PROBE_PERIOD, _SHORT_PROBE_PERIOD = 7, 3
+# With fewer reports on the probes of a long window, its slowest class may have none in time.
+_MIN_PROBE_REPORT_COUNT, _LONG_WINDOW_LENGTH = 192, 64
+_FAST_FALL_RATIO = 0.5  # Of a window's loss to the previous one's. Below it, there are no probes.
 # Of the reports, per window without a comparison. Devices that have left are forgotten in the end.
 _RETAINED_SHARE = 0.6
 _ROUND_TRIP_PROBABILITY = 0.95
@@ -284,15 +287,24 @@ def _accept_window(
         share = min(share, 0.5)
     count = count_reports(table, CLOSED)
     report_share = count / (count + retained * count_reports(table, ACCEPTED))
-    probe_period = 0 if result.is_better else _PROBE_PERIOD
-    if result.is_better and result.group == REFERENCE and state.probe_period:
-        probe_period = _SHORT_PROBE_PERIOD
+    probe_period = _select_probe_period(state, table, result)
     state = _serve_weights(state, _blend_weights(state.served, candidate, share), version)._replace(
         probe_period=probe_period,
         descent_count=result.descent_count,
         loss_ratio=max(1.0, state.loss_ratio * (1 + report_share * (result.ratio - 1))),
     )
     return _shift_windows(state, table, version, {ACCEPTED: {ACCEPTED: retained, CLOSED: 1.0}})
+
+
+def _select_probe_period(state: ServingState, table: ReportTable, result: verdict.Verdict) -> int:
+    """Return the period after an accepted window."""
+    if result.is_better and result.group == REFERENCE and state.probe_period:
+        return _SHORT_PROBE_PERIOD  # The data drifts.
+    if result.is_better and (result.ratio < _FAST_FALL_RATIO or not result.has_losses):
+        return 0
+    is_long = state.open_version - state.closed_version >= _LONG_WINDOW_LENGTH
+    is_sparse = count_reports(table, CLOSED) < _PROBE_PERIOD * _MIN_PROBE_REPORT_COUNT
+    return _SHORT_PROBE_PERIOD if result.has_losses and is_long and is_sparse else _PROBE_PERIOD
 
 
 def _serve_open_window(

@@ -77,9 +77,12 @@ def _compare_window(table: ReportTable, group: int, loss_ratio: float) -> Verdic
 
 
 def is_open_window_acceptable(table: ReportTable, verdict: Verdict) -> bool:
-    """Return whether the reports so far show the open window no worse than the closed one."""
-    comparison = compare_groups(table, CLOSED, OPEN, LOSS if verdict.has_losses else NORM)
-    return comparison is not None and comparison.ratio <= min(1, MAX_LOSS_RATIO - comparison.margin)
+    """Return whether the open window is so far no worse than the closed one, or than its probes."""
+    comparisons = (
+        compare_groups(table, CLOSED, OPEN, LOSS if verdict.has_losses else NORM),
+        compare_groups(table, OPEN_PROBES, OPEN, LOSS),
+    )
+    return any(item.ratio <= min(1, MAX_LOSS_RATIO - item.margin) for item in comparisons if item)
 
 
 def is_open_window_better(table: ReportTable, *, than_group: int) -> bool:
