@@ -8,7 +8,7 @@
 
 **Fix** (format 3). Without any report, the gate ends after `maximum_interval_seconds` (`ledger/validation/expiry.py`). A summarized trial's outstanding requests move to `Gate.late_requests`, where their reports still update the groups' trends. A small fleet accepts a mean gain of 10% in three consecutive trials.
 
-**Failed attempts.** A fixed six hours never lets a validator that checks in daily be asked, so the timeout doubles while nobody was asked. Ignoring a tenth of the outstanding requests would drop exactly the reports of a slow tenth. Requiring reports from all five devices never applied: the test's trials ended with three to five.
+**Failed attempts.** At first one outage before the first report could use up the six hours, so a gap between versions now counts for at most three. A fixed six hours never lets a validator that checks in daily be asked, so the timeout doubles while nobody was asked. Ignoring a tenth of the outstanding requests would drop exactly the reports of a slow tenth. Requiring reports from all five devices never applied: the test's trials ended with three to five.
 
 **Unchanged.** A cohort that gets worse still vetoes a large overall gain. That protects the cohort, and the status names it as `group_regressed`.
 

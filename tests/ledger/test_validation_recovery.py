@@ -70,6 +70,15 @@ def test_one_check_in_without_a_report_holds_the_served_model_for_six_hours():
     assert driver.served_versions == [0, 9]
 
 
+def test_outage_before_the_first_report_does_not_end_the_gate():
+    driver = create_driver()
+    driver.check_in(FLEET[0])
+    publish_without_reports(driver, 1)
+    driver.now_seconds += DAY_SECONDS
+    publish_without_reports(driver, 2)
+    assert driver.served_versions == [0]
+
+
 def test_validator_that_checks_in_once_a_day_is_asked():
     driver, trials = create_driver(), []
     for _ in range(5):

@@ -1,4 +1,4 @@
-"""When mode "auto" stops gating because no reports arrive, from format 3 on."""
+"""When mode "auto" stops gating because no reports arrive."""
 
 from fedpace.ledger.records import DecisionReason
 from fedpace.ledger.state import Metadata
@@ -8,9 +8,21 @@ from fedpace.ledger.validation.state import Gate
 # Of `maximum_interval_seconds`: for how long validators that never report are ignored.
 _INACTIVE_RATIO = 4
 _MAX_IDLE_EXPIRY_COUNT = 32
+# Of `validator_timeout_seconds`, and of the shorter timeout before the first report.
+_MAX_GAP_RATIO, _MAX_FIRST_GAP_RATIO = 0.05, 0.5
+
+
+def get_max_gap_seconds(metadata: Metadata) -> float:
+    """Return the most silence that counts between two versions."""
+    settings = metadata.settings.validation
+    seconds = _MAX_GAP_RATIO * settings.validator_timeout_seconds
+    if metadata.format_version < 3 or settings.mode != "auto" or metadata.validation.has_reports:
+        return seconds
+    return min(seconds, _MAX_FIRST_GAP_RATIO * settings.maximum_interval_seconds)
 
 
 def has_gate_expired(metadata: Metadata, silence_seconds: float) -> bool:
+    """The rule from format 3 on."""
     gate, settings = metadata.validation, metadata.settings.validation
     timeout_seconds = settings.validator_timeout_seconds
     if not gate.has_reports:

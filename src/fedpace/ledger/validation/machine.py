@@ -44,7 +44,6 @@ _RECENT_VALIDATOR_COUNT = 20
 _REQUESTS_PER_AGE = 1000
 _RESTART_GAIN_RATIO = 0.2  # A gain of this size resets the age; a smaller one, proportionally.
 _LOST_SHARE_WINDOW = 128  # Requests.
-_MAX_GAP_RATIO = 0.05  # Of `validator_timeout_seconds`: the most silence between two versions.
 _MAX_GAIN_CREDIT = 0.5
 _HOUR_SECONDS = 3600.0
 
@@ -93,7 +92,9 @@ def offer_candidate(metadata: Metadata, candidate: Candidate) -> None:
         else:
             # Devices cannot report during downtime, a pause or a jump of the clock.
             gap_seconds = now_seconds - gate.offer_time_seconds
-            gate.silence_start_seconds += max(0.0, gap_seconds - _MAX_GAP_RATIO * timeout_seconds)
+            gate.silence_start_seconds += max(
+                0.0, gap_seconds - expiry.get_max_gap_seconds(metadata)
+            )
         gate.offer_time_seconds = now_seconds
         silence_seconds = now_seconds - gate.silence_start_seconds
         if metadata.format_version < 3:
