@@ -28,6 +28,8 @@ An independent checker (a model) broke the first version in seven ways:
 | One voter's reboot took an idle cluster's idle period off every age | Only uploads and versions counted as evidence of time | So does the erasure clock, and a running node ends the lag with its own time |
 | An embedded node did not report that ledger time was ahead | It compared the clock with its last seal, before the replay | It replays first |
 
+A second checker (a model) showed that the logged lag delayed erasure on a running node whose clock was set forward, since no jump followed. A lag now applies only once ledger time has caught up with it.
+
 | Option | Assessment |
 |---|---|
 | Only record the gap between two starts for erasure | Written first. It left ledger time ahead and the caps reset, and took an idle ledger for downtime |

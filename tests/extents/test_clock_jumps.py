@@ -211,6 +211,15 @@ async def test_clock_that_is_set_after_the_start_does_not_age_new_data(machine, 
     assert not await machine.check_expiry(late_time)
 
 
+async def test_lag_that_ledger_time_never_follows_does_not_delay_erasure(machine):
+    machine.offset_days = 10
+    await wait_until_async(lambda: machine.cluster.metadata.clock_lags)
+    upload_time = await machine.upload_update()
+    machine.cluster.get_replica().clock.advance_to(upload_time + 2 * DAY_SECONDS)
+    await machine.set_erasure_days(1)
+    assert await machine.check_expiry(upload_time)
+
+
 async def test_format_that_cannot_log_a_lag_follows_the_wall_clock(machine):
     await machine.stop_timekeeper()
     replica, machine.offset_days, machine.boot_id = machine.cluster.get_replica(), 10, "second"
@@ -236,7 +245,7 @@ def test_merging_old_entries_never_adds_age():
     assert len(jumps) == len(lags) == 64
     for start in starts:
         assert sum_periods(jumps, start) >= (1000 - start) * 0.4
-        assert clock_jumps.compute_write_time(lags, start + 1) >= start + 6 + start % 3
+        assert clock_jumps.compute_write_time(lags, start + 1, 1000) >= start + 6 + start % 3
 
 
 @pytest.mark.xfail(

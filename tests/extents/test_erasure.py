@@ -400,3 +400,24 @@ async def test_retired_archive_whose_server_is_gone_does_not_fail_erasure(
     monkeypatch.setattr(archive, "_create_store", refuse_old_archive)
     cluster.stores["node1"].locations.archives[str(directory)] = Archive(str(directory))
     await Eraser(cluster.stores["node1"], cluster.get_replica()).erase_archives()
+
+
+async def test_erased_rollback_leaves_the_file_and_object_of_a_live_one(start_maintained, tmp_path):
+    (directory := tmp_path / "archive").mkdir()
+    cluster, url, extents = await start_maintained(1, max_file_bytes=1 << 20), str(directory), []
+    validation = msgspec.structs.replace(cluster.metadata.settings.validation, mode="required")
+    await cluster.change_settings(validation=validation)  # The last rollback stays served.
+    for _ in range(2):
+        extents.append(await cluster.stores["node1"].append("rollback", [os.urandom(16)]))
+        weights = records.StoredWeights(bytes(32), extents[-1])
+        record = cluster.build_rollback(cluster.get_replica().state.get_current_entry())
+        record = msgspec.structs.replace(record, training=weights, inference=weights)
+        assert await cluster.commit_record(record)
+    _, seal = await publish_at_age(cluster, 40)
+    await cluster.get_replica().start_incarnation()
+    await cluster.wait_for_archive(seal, url)
+    await erase_through(cluster, seal, 30, url)
+    assert [await Archive(url).read_extent(item) is None for item in extents] == [True, False]
+    set_file_age(cluster, extents[0], 40)
+    await cluster.wait_for_copies(extents[:1], [])
+    assert cluster.stores.list_copies(extents[1]) == ["node1"]

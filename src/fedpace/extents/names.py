@@ -36,3 +36,7 @@ def parse_file_name(name: str) -> FileName | None:
 
 def has_kind(name: str, kind: FileKind) -> bool:
     return name.partition("-")[0] == kind
+
+
+def has_weights(name: str) -> bool:
+    return has_kind(name, "model") or has_kind(name, "rollback")

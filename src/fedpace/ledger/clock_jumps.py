@@ -49,11 +49,16 @@ def has_open_lag(lags: list[ClockLag]) -> bool:
     return bool(lags) and lags[-1].end_seconds is None
 
 
-def compute_write_time(lags: list[ClockLag], time_seconds: float) -> float:
-    """Return the latest time at which data with this ledger time can have been written."""
+def compute_write_time(lags: list[ClockLag], time_seconds: float, now_seconds: float) -> float:
+    """Return the time from which the age of data with this ledger time counts.
+
+    A lag adds no false age until ledger time, which is `now_seconds`, has caught up with it.
+    """
     candidates = (
-        min(time_seconds + lag.lag_seconds, lag.end_seconds or math.inf)
+        min(time_seconds + lag.lag_seconds, lag.end_seconds)
         for lag in lags
         if time_seconds > lag.start_seconds
+        and lag.end_seconds is not None
+        and lag.end_seconds <= now_seconds + TOLERANCE_SECONDS
     )
     return max([time_seconds, *candidates])

@@ -131,7 +131,9 @@ def is_restorable(metadata: Metadata, version: int) -> bool:
 def is_expired(metadata: Metadata, since_seconds: float) -> bool:
     """Return whether data of this ledger time has reached `retention.erase_after_days`."""
     clock, age_seconds = metadata.erasure_clock, metadata.settings.retention.erase_after_seconds
-    since_seconds = clock_jumps.compute_write_time(metadata.clock_lags, since_seconds)
+    since_seconds = clock_jumps.compute_write_time(
+        metadata.clock_lags, since_seconds, metadata.get_latest_time()
+    )
     age_seconds += sum_periods(metadata.clock_jumps, since_seconds)
     return clock is not None and clock.compute_age_seconds(since_seconds) >= age_seconds
 

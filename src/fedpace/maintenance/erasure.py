@@ -18,7 +18,7 @@ from functools import partial
 
 from fedpace.errors import CorruptionError, FedpaceError
 from fedpace.extents.archive import Archive, MissingArchiveError, build_owner_name
-from fedpace.extents.names import has_kind, parse_file_name
+from fedpace.extents.names import has_weights, parse_file_name
 from fedpace.extents.runs import ByteRange, Span
 from fedpace.extents.store import ExtentStore
 from fedpace.history.reader import LedgerView, capture_history, decode_records, read_sealed_records
@@ -77,7 +77,9 @@ class Eraser:
                 continue  # It expires with the next seal whose time is known.
             record = EraseRecord(seal.sequence, seal.version, entry.time_seconds)
             if not is_erasable(metadata, record):
-                write_seconds = compute_write_time(metadata.clock_lags, entry.time_seconds)
+                write_seconds = compute_write_time(
+                    metadata.clock_lags, entry.time_seconds, metadata.get_latest_time()
+                )
                 age_seconds = clock.time_seconds - write_seconds
                 delay_seconds = age_seconds - retention.erase_after_seconds
                 break
@@ -216,7 +218,7 @@ class Eraser:
 
     async def _separate_model(self, archive: Archive, extent: Extent) -> bool:
         """Give needed weights their own object, since they may outlive the rest of theirs."""
-        if not (has_kind(extent.file_name, "model") and await archive.has_larger_object(extent)):
+        if not (has_weights(extent.file_name) and await archive.has_larger_object(extent)):
             return False
         if (data := await archive.read_extent(extent)) is None:
             return False

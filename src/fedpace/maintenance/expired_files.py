@@ -4,7 +4,7 @@ Such a file has left the retained history, but its writer is down and has not cl
 holds weights that are still in use.
 """
 
-from fedpace.extents.names import has_kind, parse_file_name
+from fedpace.extents.names import has_kind, has_weights, parse_file_name
 from fedpace.extents.store import ExtentStore
 from fedpace.history.reader import LedgerView
 from fedpace.ledger.erasure_clock import get_erasure_interval
@@ -26,7 +26,9 @@ class ExpiredFileEraser:
             return _INTERVAL_SECONDS
         files = [item for item in self._collector.pinned_files if await self._is_expired(item)]
         for file in set(files) - self._cleared_files:
-            if has_kind(file.name, "model") and file.live_extents:
+            # In an open model file, no extent before a committed one can still be committed.
+            is_settled = file.is_closed or has_kind(file.name, "model")
+            if has_weights(file.name) and file.live_extents and is_settled:
                 await self._disk.run_read(
                     self._disk.files.clear_other_ranges, file.live_extents, file.is_closed
                 )
