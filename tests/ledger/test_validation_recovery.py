@@ -99,6 +99,21 @@ def test_lost_request_does_not_stop_later_trials():
     assert driver.gate.trends["speed:medium"].changes == [1.0]
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="an open trial waits for lost requests as for slow devices",
+)
+def test_lost_requests_do_not_delay_the_open_trial():
+    driver = GateDriver(create_validators(3000, latency_seconds=0), lambda _, version: 0.5**version)
+    driver.publish_version()
+    for index in range(4):  # As when a crash loses the responses to these check-ins.
+        driver.apply_record(records.ValidationRequestRecord(driver.now_seconds, f"lost-{index}"))
+        driver.publish_version()
+    driver.run_fleet(120, check_in_seconds=0.5, version_seconds=10)
+    assert driver.gate.decision_count > 0
+
+
 def test_raised_report_rate_ends_the_wait():
     driver = create_driver(0.5, max_reports_per_hour=1)
     driver.run_trial()

@@ -42,6 +42,8 @@ def run_voter(
         member.LocalMember.defragment_database = lambda _: asyncio.sleep(5)
     if "TEST_PAUSE_BEFORE_TRANSFER" in environment:
         member.reach_failpoint = pause_before_first_transfer
+    if "TEST_STALL_PATH" in environment:
+        fail_own_commits(voter, Path(environment["TEST_STALL_PATH"]))
     if "TEST_FIREWALL" in environment:
         refuse_other_members(voter, voters)
     asyncio.run(run_supervisor(directory, voter, voters, tls))
@@ -63,6 +65,18 @@ def refuse_other_members(voter: Member, voters: list[Member]) -> None:
         for port in (other.etcd_client_port, other.etcd_peer_port)
     }
     Gateway.send_request = send_local_request
+
+
+def fail_own_commits(voter: Member, path: Path) -> None:
+    """While the file has this voter's name, its supervisor finds that nothing commits."""
+    call = Gateway.call
+
+    async def call_unless_stalled(gateway, member, method, *arguments, **options):
+        if method != "maintenance/status" and path.read_text() == voter.name:
+            raise UnavailableError(f"the test fails method={method}")
+        return await call(gateway, member, method, *arguments, **options)
+
+    Gateway.call = call_unless_stalled
 
 
 def pause_before_first_transfer(failpoint: str) -> None:

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import signal
+from types import SimpleNamespace
 
 import msgspec
 import psutil
@@ -13,10 +14,11 @@ from fedpace.log.etcd.cold_start import ColdStartCoordinator
 from fedpace.log.etcd.gate_client import GateClient
 from fedpace.log.etcd.gate_messages import STATUS_CALL, SupervisorStatus
 from fedpace.log.etcd.gateway import Gateway, get_peer_url
+from fedpace.log.etcd.health import HealthMonitor
 from fedpace.log.etcd.membership import is_peer_url_responsive
 from fedpace.log.etcd.process import has_terminated
 from fedpace.transport.peers import PeerClient
-from tests.support.etcd_cluster import EtcdCluster
+from tests.support.etcd_cluster import EtcdCluster, create_voter
 from tests.support.waiting import poll_until, wait_until_async
 
 
@@ -76,6 +78,36 @@ async def test_firewalled_coordinator_completes_a_cold_start(cluster: EtcdCluste
     await cluster.append_records(1)
     cluster.start_nodes("node1")
     await cluster.verify_recovery()
+
+
+async def test_leader_that_cannot_commit_loses_its_role(new_cluster: EtcdCluster, tmp_path):
+    cluster, path = new_cluster, tmp_path / "stalled"
+    path.touch()
+    await cluster.initialize_log(TEST_STALL_PATH=str(path))
+    name = await cluster.find_leader()
+    path.write_text(name)
+
+    async def has_other_leader():
+        return await cluster.find_leader() != name
+
+    await poll_until(has_other_leader)
+    path.write_text("")
+    await cluster.verify_recovery()
+    assert not cluster.has_replaced_data(name)
+
+
+@pytest.mark.parametrize("is_cut_off", [False, True])
+async def test_member_that_is_cut_off_from_one_other_is_not_hung(cluster: EtcdCluster, is_cut_off):
+    """The member's own check has failed, while node2 commits."""
+    own, second, third = cluster.voters.values()
+    if is_cut_off:
+        third = msgspec.structs.replace(third, etcd_peer_port=create_voter("").etcd_peer_port)
+    client = SimpleNamespace(get_other_voters=lambda: [second, third])
+    monitor = HealthMonitor(SimpleNamespace(voter=own), cluster.gateway, client)
+    if is_cut_off:
+        assert not await monitor._is_hung()
+    else:
+        await poll_until(monitor._is_hung)
 
 
 async def test_member_that_stopped_accepting_is_restarted(cluster: EtcdCluster):

@@ -19,6 +19,8 @@ CHECK_INTERVAL_SECONDS = 2.0
 CHECKS_PER_VERIFICATION = 30
 _MAX_FAILED_CHECK_COUNT = 5
 _MAX_FAILED_CONNECTION_COUNT, _CONNECTION_TIMEOUT_SECONDS = 3, 4.0
+# Above the longest election timeout, which is twice the configured one.
+_LEADER_PAUSE_SECONDS = 1.5
 
 
 class HealthMonitor:
@@ -41,6 +43,7 @@ class HealthMonitor:
                 # Listing the alarms goes through Raft, so it checks the member too.
                 alarms = await membership.list_alarms(self._gateway, self._voter)
             except UnavailableError:
+                await self._end_stalled_leadership()
                 failed_count = failed_count + 1 if await self._is_hung() else 0
             else:
                 failed_count = 0
@@ -56,6 +59,23 @@ class HealthMonitor:
                     await anchors.commit_anchor(self._gateway, self._voter)
             await asyncio.sleep(CHECK_INTERVAL_SECONDS)
         raise UnavailableError(f"etcd failed {failed_count} health checks in a row")
+
+    async def _end_stalled_leadership(self) -> None:
+        """Pause a member that stays the leader but commits nothing, so that the others elect one.
+
+        etcd sends heartbeats and entries on separate connections, and a firewall can block only the
+        latter. A transfer of the leadership would need entries too.
+        """
+        gateway, voter, process = self._gateway, self._voter, self._member.process
+        with contextlib.suppress(UnavailableError):
+            before = await membership.read_member_status(gateway, voter)
+            is_leader = before.leader == before.header.member_id
+            if not is_leader or await keyspace.select_committing_voters(gateway, [voter]):
+                return
+            after = await membership.read_member_status(gateway, voter)
+            if process and (after.leader, after.raft_term) == (before.leader, before.raft_term):
+                _logger.warning("pausing an etcd leader that cannot commit", term=after.raft_term)
+                await process.pause_process(_LEADER_PAUSE_SECONDS)
 
     async def _check_listeners(self) -> None:
         """Raise if the member answers only on its open connections, as after one EMFILE.
@@ -100,8 +120,18 @@ class HealthMonitor:
         return bool(urls) and await membership.is_peer_url_responsive(self._gateway, urls[0])
 
     async def _is_hung(self) -> bool:
-        """Return whether a failed check is this member's fault, and not a lost quorum."""
+        """Return whether a failed check is this member's fault, and not the network's.
+
+        A member that is cut off from one other must keep its vote: it could not rejoin.
+        """
         own_url = str(get_peer_url(self._voter))
         if not await membership.is_peer_url_responsive(self._gateway, own_url):
             return True
-        return bool(await keyspace.select_committing_voters(self._gateway, self._get_others()[:1]))
+        others = self._get_others()
+        probes = (
+            membership.is_peer_url_responsive(self._gateway, str(get_peer_url(other)))
+            for other in others
+        )
+        if not all(await asyncio.gather(*probes)):
+            return False
+        return bool(await keyspace.select_committing_voters(self._gateway, others[:1]))

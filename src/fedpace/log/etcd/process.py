@@ -10,6 +10,7 @@ import os
 import platform
 import re
 import shutil
+import signal
 import socket
 import subprocess
 import sys
@@ -245,6 +246,13 @@ class EtcdProcess:
 
     def kill(self) -> None:
         self._process.kill()
+
+    async def pause_process(self, duration_seconds: float) -> None:
+        self._process.send_signal(signal.SIGSTOP)
+        try:
+            await asyncio.sleep(duration_seconds)
+        finally:
+            self._process.send_signal(signal.SIGCONT)
 
     def find_metrics_url(self, known_ports: Container[int | None]) -> URL | None:
         """Return the URL on the port that the kernel chose, once etcd listens there."""

@@ -1,0 +1,39 @@
+# Review of the fault tests that were changed after they failed
+
+By a developer (a model) who wrote none of those changes.
+
+| Change | Verdict | Now |
+|---|---|---|
+| `c5b126f`, `b81f2d1`: `erasure` lowered the age of files and of the spool | Weakened: the defaults broke guarantee 32 at a short age | Restored, and [the system fixed](bug-erasure-waits-for-files.md) |
+| `f07589c`: `erasure` recomputes no steps | Not weakened. That scenario never checked guarantee 8, the only user of the result. Check 32 still judges every refused download | Kept |
+| `0907d0a`: a second search for payloads | Not weakened. Both searches must find nothing expired | Kept |
+| `dea2592`: check 12 ignores timeouts after the load | Weakened: 64 clients are no overload, and 1.9% starved | Restored, and [the system fixed](bug-receipt-lookups-starve.md) |
+| `overload` is exempt from the failure rate | Not weakened. Guarantee 12 excludes overload, and the scenario requires a minimum rate | Kept |
+| `b1d5e4a`: check 24's best loss became a range once devices validate | The exact value was wrong there, but a wrong decision inside the range passed | The logged `best_loss` must lie in the range and determine the decision |
+| `7d62b85`: its test asserts only the decision | Weakened: the example history failed for another reason | The example is complete, and the test asserts no violation again |
+| A run on separate machines lowered `report_timeout_seconds` after the gate stalled | Weakened: it hid a bug, which is fixed only in part | `lost_validations` crashes nodes under the default; see [below](#lost-validation-requests) |
+| `3a9510b`: `overload` waits 10 s for status instead of 2 s | Judged from reading. No guarantee bounds the status under overload, and 10 s is what `fedpace status` waits. `/ready` still has 2 s, and the restore limit is unchanged | Kept. It was not rerun with 2 s, for lack of eight idle cores |
+| `7fdf56e`, `2b05801`: a cheaper curve in the recorder, and six processes in `failover` | Not weakened. The offered load rose from 460 to 462 sessions/s, and `failover` keeps the default curve. A saturated recorder offers less load, and times out by itself | Kept |
+| `9d7f4a2`: check 8's tolerance | Weakened: beside an outlier it hid 12 missing updates among 200. The original tolerance ignored a rounding that the format prescribes | Each weight may err by 1%, and the errors add as independent terms. Beside that outlier the tolerance is 2 updates, against 1 originally |
+| `af71652`: larger updates before the load | Not weakened. It gives check 30 evidence, without which it fails | Kept |
+| `322d6ac`, `101c4f5`, `6e30faf` | Faults of the tests: a payload that no version needed, a filler file that a power loss restored, and a set-up that hit the quota before the step under test. No assertion changed | Kept |
+| Faults on other machines are logged 0.5 s early | Not weakened. It allows for the injector's clock, and no local scenario does it | Kept |
+
+## Lost validation requests
+
+`lost_validations` first also required a new trial within 60 s of time with a quorum. Its one run passed with 43.9 s, but only because the load ended. The ledger shows why: a crash of all nodes lost the responses to some requests of trial 91, which then stayed open for the last 62 s. Such a request looks like a slow device's, so the trial waits up to `report_timeout_seconds`, 900 s. A longer run or another seed would have failed.
+
+That bound was removed from the scenario, which keeps check 28. The delay is an open bug, and `test_lost_requests_do_not_delay_the_open_trial` is expected to fail. No fix was tried.
+
+## Failpoints
+
+A scenario's time could end before its shuffled faults did. `every_failpoint` and `unusable_voters.full_disk` now inject each crash once, and report a violation if no node crashed there. `test_every_failpoint_is_required_by_a_default_scenario` compares their lists with the source.
+
+## Skipped tests
+
+Six of the eight checked the arithmetic of the household models, and need no real data. They now run on generated readings, the two with torch under `make test-external`. The other two measure learning on real readings, which the repository may not contain, and stay skipped without them.
+
+## Two tests that changed after release 0.2.0
+
+- `test_damaged_key_is_found_before_joining_member_inherits_it` now polls again after `MinorityError`. It still passes only on a `CorruptionError` that names the damaged key, so a check that missed the key would time out. As strict.
+- `test_failing_seal_writes_one_set_of_files` now compares the sealed state with the seal's own sequence number, which must be at least that before the test. It gives up only that no maintenance record comes between, which was never promised. The bound on the written ranges is unchanged. As strict.
