@@ -36,6 +36,8 @@ class Selection:
     is_validated: bool
     is_gated: bool
     stale_count: int
+    served_version: int
+    evaluated_version: int
 
     def get_applied_rows(self) -> Rows:
         return self.rows.compress(self.outcomes == Outcome.APPLIED)
@@ -75,6 +77,8 @@ def select_updates(
         is_validated=gate.is_validated,
         is_gated=gate.is_gated or metadata.settings.validation.mode == "required",
         stale_count=gate.stale_count,
+        served_version=gate.served_version,
+        evaluated_version=gate.evaluated_version,
     )
 
 

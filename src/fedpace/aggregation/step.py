@@ -150,6 +150,8 @@ def plan_step(selection: Selection, parent: Checkpoint) -> StepPlan:
         is_validated=selection.is_validated,
         is_gated=selection.is_gated,
         stale_count=selection.stale_count,
+        served_version=selection.served_version,
+        evaluated_version=selection.evaluated_version,
         has_hook=bool(settings.evaluation.hook),
         statistics=parent.training[schema.get_mask("statistic", "variance")],
     )

@@ -99,6 +99,9 @@ class StepContext:
     # The running statistics of the training weights, flat.
     statistics: Vector = field(default_factory=lambda: np.zeros(0, np.float32))
     stale_count: int = 0  # All uploads that `max_staleness` has refused so far.
+    # The served version, and the hook's latest, when the current one was published. From format 3.
+    served_version: int = 0
+    evaluated_version: int = 0
     # The running statistics lagged the parameters before this version. A loss that was computed
     # with batch statistics does not show that. It is above `version` while they may still lag.
     statistics_version: int = 0

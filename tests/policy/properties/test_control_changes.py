@@ -15,6 +15,11 @@ from tests.policy.properties.fleets import (
 from tests.policy.properties.quadratic_task import QuadraticTask
 
 for_each_seed = pytest.mark.parametrize(("seed", "reporting"), [(0, "loss"), (1, "nothing")])
+_ROLLBACK_HOLD = pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="without validation, the served model waits for reports after a rollback",
+)
 
 
 def nudge_option(policy):
@@ -66,8 +71,11 @@ def test_option_change_keeps_the_progress(seed, reporting):
 
 
 @for_each_seed
-@pytest.mark.parametrize("is_guarded", [False, True])
-def test_rollback_continues_from_the_served_weights(seed, reporting, is_guarded):
+@pytest.mark.parametrize(
+    ("is_guarded", "slack_tick_count"),
+    [(False, 30), (True, 30 + 60 + 2 * 32), pytest.param(True, 30, marks=_ROLLBACK_HOLD)],
+)
+def test_rollback_continues_from_the_served_weights(seed, reporting, is_guarded, slack_tick_count):
     _, fleet, expected = start_interrupted_run(seed, reporting, is_guarded)
     entry, served = fleet.state.get_current_entry(), fleet.read_checkpoint().inference
     fleet.run_ticks(10)
@@ -75,7 +83,7 @@ def test_rollback_continues_from_the_served_weights(seed, reporting, is_guarded)
     np.testing.assert_array_equal(fleet.read_checkpoint().training, served)
     # The running jobs are refused, and the served weights lag behind the training weights.
     # The guard also waits for a baseline of 60 reports, and for two windows of 32.
-    assert_progress_is_kept(fleet, expected, slack_tick_count=30 + 124 * is_guarded)
+    assert_progress_is_kept(fleet, expected, slack_tick_count)
 
 
 @for_each_seed

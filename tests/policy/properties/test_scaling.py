@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from fedpace.ledger.settings import Settings
 from fedpace.model.schema import TensorSpec
 from tests.policy.properties.fleets import (
     UNGUARDED,
@@ -44,17 +45,20 @@ def test_more_updates_do_not_delay_the_served_model(seed, reporting, smaller, la
 
 
 @for_each_pair
-def test_more_updates_are_not_slower(seed, reporting, smaller, larger):
+@pytest.mark.parametrize(
+    ("settings", "hours"), [(UNGUARDED, 1.5), (Settings(), 3)], ids=["unguarded", "default"]
+)
+def test_more_updates_are_not_slower(seed, reporting, smaller, larger, settings, hours):
     task = QuadraticTask(seed, reporting, noise=0.3)
     expected, actual = (
         simulate_fleet(
             task,
             seed,
-            1.5,
+            hours,
             device_count=device_count,
             cohorts=(create_cohort(interval_seconds=interval_seconds),),
             evaluation_interval_seconds=60,
-            coordinator=UNGUARDED,
+            coordinator=settings,
         ).get_losses()
         for device_count, interval_seconds in (smaller, larger)
     )

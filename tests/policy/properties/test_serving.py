@@ -2,8 +2,10 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
-from fedpace.ledger.settings import Settings
+from fedpace.ledger import records
+from fedpace.ledger.settings import EvaluationSettings, Settings
 from fedpace.policy.interface import PolicySpec
 from fedpace.server.monitoring.gate import explain_gate
 from fedpace.server.monitoring.problems import find_ledger_problems
@@ -171,6 +173,33 @@ def test_upgrade_keeps_the_served_model_and_improves_it(reporting):
     losses = fleet.run_ticks(600)
     assert losses[10] == losses.max() == previous_loss
     assert losses[-1] < 0.5 * previous_loss
+
+
+def test_removal_of_the_hook_serves_no_weights_that_it_withheld():
+    signs = [1]
+    task = QuadraticTask(0, "loss", distance=0.2, change_delta=lambda _, delta: signs[-1] * delta)
+    fleet = ControlledFleet(task, Settings(evaluation=EvaluationSettings(hook="hooks:score")))
+
+    def accept_version(entry):
+        record = records.EvaluationRecord(entry.version, entry.inference, {}, is_accepted=True)
+        assert fleet.apply_record(record)
+
+    for _ in range(25):
+        accepted_loss, entry = fleet.run_ticks(12)[-1], fleet.state.get_current_entry()
+        accept_version(entry)
+    # The last result arrives after training has turned harmful.
+    fleet.run_ticks(12)
+    entry = fleet.state.get_current_entry()
+    signs.append(-1)
+    assert fleet.run_ticks(100)[-1] > 2 * accepted_loss
+    accept_version(entry)
+    fleet.run_ticks(12)
+    settings = replace(fleet.state.settings, evaluation=EvaluationSettings())
+    assert fleet.apply_record(records.SettingsRecord(fleet.state.metadata.control_epoch, settings))
+    for _ in range(100):
+        fleet.run_ticks(1)
+        served = fleet.read_checkpoint(fleet.state.metadata.versions[fleet.state.inference_version])
+        assert task.evaluate(served.inference).loss <= 1.05 * accepted_loss
 
 
 def test_status_names_the_cause_of_a_long_hold():

@@ -66,6 +66,7 @@ class ServingState(NamedTuple):
     open_average: Vector
     training: Vector  # The training parameters if the current version is a probe; else empty.
     probed: Vector  # The parameters of the latest probe; empty before the first.
+    pending: Vector  # Under a hook, the inference weights of `pending_version`; else empty.
     probe_versions: NDArray[np.int64]
     first_version: float  # Of the start, or of the last rollback.
     reference_version: float  # Probes from this version on measure `served`.
@@ -80,6 +81,7 @@ class ServingState(NamedTuple):
     loss_ratio: float = 1.0  # Of the reference to the lowest one, so tolerances cannot add up.
     descent_count: float = 0.0  # Of the consecutive positive slope tests.
     accepted_version: float = 0.0  # The latest candidate that the validation gate has accepted.
+    pending_version: float = 0.0
 
 
 def initialize_serving(context: StepContext) -> ServingState:
@@ -90,6 +92,7 @@ def initialize_serving(context: StepContext) -> ServingState:
         open_average=_NO_WEIGHTS,
         training=_NO_WEIGHTS,
         probed=_NO_WEIGHTS,
+        pending=_NO_WEIGHTS,
         probe_versions=np.zeros(0, np.int64),
         first_version=context.version,
         reference_version=context.version,
@@ -109,13 +112,25 @@ def resume_serving(state: ServingState, context: StepContext) -> ServingState:
 def bypass_serving(state: ServingState, context: StepContext, average: Vector) -> ServingState:
     """Return a state without windows, from which probes resume when the bypass ends.
 
-    Under the validation gate, `served` follows `average` only when a trial has accepted one.
+    Under the validation gate, `served` follows `average` only when a trial has accepted one. Under
+    a hook, it takes an earlier average, if the hook accepts the next version that it evaluates.
     """
     accepted_versions = [trial.candidate_version for trial in context.trials if trial.is_accepted]
     accepted_version = max([state.accepted_version, *accepted_versions])
-    is_kept = context.is_gated and accepted_version == state.accepted_version
+    served = current = np.concatenate([average, context.statistics])
+    pending, pending_version = _NO_WEIGHTS, 0.0
+    if context.is_gated:
+        served = state.served if accepted_version == state.accepted_version else current
+    elif context.has_hook:
+        pending, pending_version = state.pending, state.pending_version
+        is_accepted = len(pending) and context.served_version >= pending_version
+        served = pending if is_accepted else state.served
+        if context.evaluated_version >= pending_version:
+            pending, pending_version = current, context.version + 1
     return initialize_serving(context)._replace(
-        served=state.served if is_kept else np.concatenate([average, context.statistics]),
+        served=served,
+        pending=pending,
+        pending_version=pending_version,
         first_version=state.first_version,
         baseline_stop_version=0,
         hold_reason=HoldReason.NONE,
@@ -191,7 +206,8 @@ def advance_windows(
         table = regroup_reports(table, {REFERENCE: _ALL_PROBES, ACCEPTED: {ACCEPTED: 1.0}})
     length = version - state.open_version
     current = np.concatenate([context.parameters, context.statistics])
-    state = state._replace(open_average=_blend_weights(state.open_average, current, 1 / length))
+    open_average = _blend_weights(state.open_average, current, 1 / length)
+    state = state._replace(open_average=open_average, pending=_NO_WEIGHTS, pending_version=0.0)
     if not device_count:
         return state, table, None
     (round_trip,) = compute_quantiles(table.staleness.astype(np.float64), _ROUND_TRIP_PROBABILITY)
