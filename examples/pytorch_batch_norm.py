@@ -50,15 +50,16 @@ def generate_dataset(seed: int, sample_count: int, skew: float) -> Dataset:
 
 
 def train_network(network: nn.Module, dataset: Dataset) -> float:
-    """Run one epoch. Return the first minibatch's loss, which is that of the downloaded model."""
-    optimizer, losses = torch.optim.SGD(network.parameters(), lr=0.05), []
+    """Run one epoch. Return the downloaded model's loss in evaluation mode, as it is served."""
+    with torch.no_grad():
+        base_loss = nn.functional.cross_entropy(network.eval()(dataset[0]), dataset[1]).item()
+    optimizer = torch.optim.SGD(network.train().parameters(), lr=0.05)
     for inputs, labels in zip(*(tensor.split(BATCH_SIZE) for tensor in dataset), strict=True):
         optimizer.zero_grad()
         loss = nn.functional.cross_entropy(network(inputs), labels)
         loss.backward()
         optimizer.step()
-        losses.append(loss.item())
-    return losses[0]
+    return base_loss
 
 
 def train_device(client: DeviceClient, dataset: Dataset, update_count: int) -> None:

@@ -58,7 +58,7 @@ class Job:
 class TrainingResult:
     """`tensors` are the trained weights by name, such as a PyTorch `state_dict()` on the CPU.
 
-    `training_loss` is the loss of the base weights; the first minibatch's is enough.
+    `training_loss` is the loss of the base weights in evaluation mode; one minibatch is enough.
     `work_fraction` is the part of its usual job that the device did before the deadline.
     """
 

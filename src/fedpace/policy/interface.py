@@ -99,7 +99,7 @@ class StepContext:
     # The running statistics of the training weights, flat.
     statistics: Vector = field(default_factory=lambda: np.zeros(0, np.float32))
     stale_count: int = 0  # All uploads that `max_staleness` has refused so far.
-    # The served version, and the hook's latest, when the current one was published. From format 3.
+    # Under a hook, from format 3 on: these two versions when the current one was published.
     served_version: int = 0
     evaluated_version: int = 0
     # The running statistics lagged the parameters before this version. A loss that was computed

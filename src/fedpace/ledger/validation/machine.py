@@ -71,7 +71,7 @@ def _update_step_inputs(metadata: Metadata) -> None:
     gate = metadata.validation
     gate.is_validated = _is_validated(metadata)
     gate.is_gated = metadata.format_version >= 3 and is_gating(metadata)
-    if metadata.format_version >= 3:
+    if metadata.format_version >= 3 and metadata.settings.evaluation.hook:
         gate.served_version = metadata.inference_version
         gate.evaluated_version = metadata.evaluations[-1].version if metadata.evaluations else 0
     if metadata.timeline is not None:
