@@ -14,6 +14,12 @@ etcd stops accepting after that error. The health checks used connections that w
 
 Each health check also opens a new connection to both ports. After three failures, each followed by a prompt answer on an open connection, the member goes through the gate again. It waits until all three supervisors answer, since stopping it would otherwise end the quorum.
 
+## Two outages that this fix caused
+
+An independent checker (a model) found both. With a third voter firewalled, the deaf member stopped although the quorum needed it, which cost 26 and 28 s. And where a firewall refused a node's connections to its own peer port, every member took itself for deaf.
+
+Now every other running member must commit first. A member counts as deaf only if its process no longer listens, or if the kernel still completes a TCP connection. `test_refusing_member_is_stopped_only_if_it_is_deaf_and_dispensable` shows both.
+
 ## Cost
 
 Two TLS handshakes every 2 s. A voter that is restarted within the 14 s of detection causes a cold start.

@@ -14,7 +14,7 @@ By a developer (a model) who wrote none of those changes.
 | A run on separate machines lowered `report_timeout_seconds` after the gate stalled | Weakened: it hid a bug, which is fixed only in part | `lost_validations` crashes nodes under the default; see [below](#lost-validation-requests) |
 | `3a9510b`: `overload` waits 10 s for status instead of 2 s | Judged from reading. No guarantee bounds the status under overload, and 10 s is what `fedpace status` waits. `/ready` still has 2 s, and the restore limit is unchanged | Kept. It was not rerun with 2 s, for lack of eight idle cores |
 | `7fdf56e`, `2b05801`: a cheaper curve in the recorder, and six processes in `failover` | Not weakened. The offered load rose from 460 to 462 sessions/s, and `failover` keeps the default curve. A saturated recorder offers less load, and times out by itself | Kept |
-| `9d7f4a2`: check 8's tolerance | Weakened: beside an outlier it hid 12 missing updates among 200. The original tolerance ignored a rounding that the format prescribes | Each weight may err by 1%, and the errors add as independent terms. Beside that outlier the tolerance is 2 updates, against 1 originally |
+| `9d7f4a2`: check 8's tolerance | Weakened: beside an outlier it hid 12 missing updates among 200. The original tolerance ignored a rounding that the format prescribes | Each weight may err by 1%, and the errors add as independent terms. Beside that outlier the tolerance is 2 updates, against 1 originally. With 50 equal terms it stays 12% above the original, at 0.005% of one update |
 | `af71652`: larger updates before the load | Not weakened. It gives check 30 evidence, without which it fails | Kept |
 | `322d6ac`, `101c4f5`, `6e30faf` | Faults of the tests: a payload that no version needed, a filler file that a power loss restored, and a set-up that hit the quota before the step under test. No assertion changed | Kept |
 | Faults on other machines are logged 0.5 s early | Not weakened. It allows for the injector's clock, and no local scenario does it | Kept |
@@ -23,7 +23,7 @@ By a developer (a model) who wrote none of those changes.
 
 `lost_validations` first also required a new trial within 60 s of time with a quorum. Its one run passed with 43.9 s, but only because the load ended. The ledger shows why: a crash of all nodes lost the responses to some requests of trial 91, which then stayed open for the last 62 s. Such a request looks like a slow device's, so the trial waits up to `report_timeout_seconds`, 900 s. A longer run or another seed would have failed.
 
-That bound was removed from the scenario, which keeps check 28. The delay is an open bug, and `test_lost_requests_do_not_delay_the_open_trial` is expected to fail. No fix was tried.
+The bound now counts only the time from a decision until the next trial, which is the stall that the original change hid. The delay of an open trial is an open bug, and `test_lost_requests_do_not_delay_the_open_trial` is expected to fail. No fix was tried.
 
 ## Failpoints
 

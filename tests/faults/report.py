@@ -2,6 +2,7 @@
 
 import bisect
 import itertools
+import math
 import statistics
 from collections import Counter, defaultdict
 
@@ -9,7 +10,7 @@ import msgspec
 
 from tests.faults.checks import check_guarantees
 from tests.faults.checks.availability import summarize_samples
-from tests.faults.checks.evidence import Evidence
+from tests.faults.checks.evidence import Evidence, measure_remainder
 from tests.faults.history import Event
 
 _EXAMPLE_COUNT = 3
@@ -33,6 +34,8 @@ class Report(msgspec.Struct, kw_only=True):
     violation_count: int
     version_count: int
     acknowledgements_per_second: float
+    # The longest time with a quorum from a trial's decision until the next trial.
+    trial_gap_seconds: float
     # The first few violations of each guarantee, and the errors of the run.
     violations: list[str]
     evidence_counts: dict[int, int]
@@ -78,6 +81,28 @@ def measure_stalls(evidence: Evidence) -> dict[str, Stalls]:
     return dict(stalls)
 
 
+def measure_trial_gap(evidence: Evidence) -> float:
+    """An open trial does not count: it may wait for a lost request."""
+    start_times = {
+        trial: request.end
+        for request in reversed(evidence.requests)
+        if (trial := request.response.validation_trial) is not None
+    }
+    end_times = {
+        decision.trial: evidence.get_publication_time(record.entry.version)
+        for record in evidence.history.records
+        if record.entry
+        for decision in record.decisions
+    }
+    excluded, gaps = evidence.list_outages_and_pauses(), [0.0]
+    for trial, end_time in end_times.items():
+        next_time = min(
+            (time for number, time in start_times.items() if number > trial), default=math.inf
+        )
+        gaps.append(measure_remainder((end_time, min(next_time, evidence.run.load_end)), excluded))
+    return round(max(gaps), 1)
+
+
 def create_report(name: str, evidence: Evidence) -> Report:
     run, verdicts = evidence.run, check_guarantees(evidence)
     violations = [
@@ -100,6 +125,7 @@ def create_report(name: str, evidence: Evidence) -> Report:
         acknowledgements_per_second=round(
             acknowledged_count / (run.load_end - run.load_start or 1)
         ),
+        trial_gap_seconds=measure_trial_gap(evidence),
         violations=run.errors[: 3 * _EXAMPLE_COUNT] + violations,
         evidence_counts={number: verdict.evidence_count for number, verdict in verdicts.items()},
         event_counts=Counter(event.kind for event in run.events),

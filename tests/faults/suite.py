@@ -45,6 +45,7 @@ _FAILOVER_SECONDS, _PUBLICATION_MARGIN_SECONDS, _RESTART_SECONDS = 2.0, 5.0, 10.
 _FAILOVER_FAULT_SECONDS = 8.0
 _INTERVAL_SECONDS = 1.0
 _ERASURE_SECONDS = 40.0
+_MAX_TRIAL_GAP_SECONDS = 60.0
 _WITHOUT_ARCHIVE = (*COMMON_GUARANTEES, *OPERATOR_GUARANTEES, RESUMPTION_GUARANTEE)
 _WITH_ARCHIVE = (*_WITHOUT_ARCHIVE, ARCHIVE_GUARANTEE)
 # An export lacks pruned history, so only the checks that need none of it apply.
@@ -108,6 +109,12 @@ def check_restart_times(report: Report) -> list[str]:
         for kind, stalls in report.stalls.items()
         if max(stalls.recovery_seconds) > _RESTART_SECONDS
     ]
+
+
+def check_trial_gap(report: Report) -> list[str]:
+    if (seconds := report.trial_gap_seconds) > _MAX_TRIAL_GAP_SECONDS:
+        return [f"no trial was open for {seconds} s, limit {_MAX_TRIAL_GAP_SECONDS} s"]
+    return []
 
 
 def kill_overloaded_publisher(cluster: Cluster) -> None:
@@ -390,6 +397,7 @@ DEFAULT_SCENARIOS = {
         settings=tuple(item for item in FAST_SETTINGS if "report_timeout" not in item),
         faults=[faults.kill_node, faults.kill_all_nodes],
         seconds=180,
+        check_report=check_trial_gap,
     ),
     "data_cap": _CAPPED,
     # Nothing is 30 days old, no validator has been silent for a week, and no month has ended.

@@ -34,7 +34,7 @@ from tests.faults.injection.evaluation_hook import compute_loss
 from tests.faults.injection.faults import find_failpoints
 from tests.faults.node_logs import find_log_errors
 from tests.faults.recording.payloads import generate_signs
-from tests.faults.report import create_report, measure_stalls
+from tests.faults.report import create_report, measure_stalls, measure_trial_gap
 from tests.faults.suite import DEFAULT_SCENARIOS, ROTATING_SCENARIOS, SCENARIOS
 
 Change = Callable[[History], object]
@@ -449,6 +449,13 @@ def test_every_failpoint_is_required_by_a_default_scenario() -> None:
     assert sorted(required) == find_failpoints()
     # A name that is no literal would escape `find_failpoints`.
     assert not re.findall(r'(?<!def )reach_failpoint\((?!"[\w.]+"\))', sources)
+
+
+def test_trial_gap_lasts_from_the_last_decision_to_the_end_of_the_load() -> None:
+    history = HISTORY_VARIANTS[28]()
+    assert measure_trial_gap(Evidence(history)) < 45
+    history.run.load_end = 1000
+    assert measure_trial_gap(Evidence(history)) > 950
 
 
 def test_subtract_intervals_handles_nested_exclusions() -> None:

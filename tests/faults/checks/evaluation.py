@@ -69,6 +69,7 @@ def _check_decisions(
 
     accepted_losses = {version: compute_version_loss(version) for version in initial_versions}
     served_losses, last_ungated_version = dict(accepted_losses), find_last_ungated_version(evidence)
+    has_best_losses = any("best_loss" in record.scores for record in records)
     gate_acceptances = deque(list_acceptances(evidence))
     for record in records:
         version = record.version or 0
@@ -86,7 +87,8 @@ def _check_decisions(
             loss,
             best_loss,
         )
-        if (logged_loss := record.scores.get("best_loss")) is not None:
+        if record.scores and has_best_losses:
+            logged_loss = record.scores.get("best_loss", math.nan)
             verdict.require(
                 min(accepted_losses[key], loss) <= logged_loss <= min(served_losses[key], loss)
                 and record.is_accepted == (loss <= logged_loss * (1 + MAX_REGRESSION_RATIO)),

@@ -18,7 +18,7 @@ from fedpace.log.etcd.health import HealthMonitor
 from fedpace.log.etcd.membership import is_peer_url_responsive
 from fedpace.log.etcd.process import has_terminated
 from fedpace.transport.peers import PeerClient
-from tests.support.etcd_cluster import EtcdCluster, create_voter
+from tests.support.etcd_cluster import NAMES, EtcdCluster, create_voter
 from tests.support.waiting import poll_until, wait_until_async
 
 
@@ -108,6 +108,32 @@ async def test_member_that_is_cut_off_from_one_other_is_not_hung(cluster: EtcdCl
         assert not await monitor._is_hung()
     else:
         await poll_until(monitor._is_hung)
+
+
+@pytest.mark.parametrize(
+    ("is_listening", "is_third_committing", "is_stopped"),
+    [(False, True, True), (False, False, False), (True, True, False)],
+)
+async def test_refusing_member_is_stopped_only_if_it_is_deaf_and_dispensable(
+    is_listening, is_third_committing, is_stopped
+):
+    """Every new connection is refused. If the member listens, a firewall does that."""
+    voters = {name: create_voter(name) for name in NAMES}
+    statuses = dict.fromkeys(NAMES, SupervisorStatus("running", "", ""))
+    client = SimpleNamespace(
+        voters=voters,
+        get_other_voters=lambda: [voters["node2"], voters["node3"]],
+        read_statuses=lambda: asyncio.sleep(0, statuses),
+        request_barrier=lambda name: asyncio.sleep(0, name == "node2" or is_third_committing),
+    )
+    gateway = SimpleNamespace(
+        is_refusing_connections=lambda *_: asyncio.sleep(0, True),
+        call=lambda *_, **__: asyncio.sleep(0),
+    )
+    process = SimpleNamespace(is_listening=lambda _: is_listening)
+    member = SimpleNamespace(voter=voters["node1"], process=process)
+    with pytest.raises(UnavailableError) if is_stopped else contextlib.nullcontext():
+        await HealthMonitor(member, gateway, client)._check_listeners()
 
 
 async def test_member_that_stopped_accepting_is_restarted(cluster: EtcdCluster):

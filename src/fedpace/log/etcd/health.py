@@ -78,15 +78,20 @@ class HealthMonitor:
                 await process.pause_process(_LEADER_PAUSE_SECONDS)
 
     async def _check_listeners(self) -> None:
-        """Raise if the member answers only on its open connections, as after one EMFILE.
-
-        A restart may need a cold start, so it waits until every voter is up.
-        """
+        """Raise if the member answers only on its open connections, as after one EMFILE."""
         for url in (get_peer_url(self._voter), get_client_url(self._voter)):
-            if await self._has_listener_failed(url) and len(
-                await self._client.read_statuses()
-            ) == len(self._client.voters):
+            if await self._has_listener_failed(url) and await self._can_restart():
                 raise UnavailableError(f"etcd no longer accepts connections at {url}")
+
+    async def _can_restart(self) -> bool:
+        """Return whether each other voter commits, or is stopped and cannot rejoin without this."""
+        statuses = await self._client.read_statuses()
+        if len(statuses) < len(self._client.voters):  # A cold start would need all of them.
+            return False
+        names = [other.name for other in self._get_others() if statuses[other.name].is_running]
+        with contextlib.suppress(UnavailableError):
+            return all([await self._client.request_barrier(name) for name in names])
+        return False
 
     async def _has_listener_failed(self, url: URL) -> bool:
         for _ in range(_MAX_FAILED_CONNECTION_COUNT):
@@ -96,7 +101,11 @@ class HealthMonitor:
                 await membership.read_member_status(self._gateway, self._voter)
             except UnavailableError:  # The member is slow on every connection.
                 return False
-        return True
+        # A firewall also refuses or drops connections, but then the kernel completes none.
+        process = self._member.process
+        if process is not None and not await asyncio.to_thread(process.is_listening, url.port):
+            return True
+        return await _can_connect(url)
 
     async def _reclaim_space(self, alarms: list[membership.Alarm]) -> None:
         """Compact, defragment and disarm. A member that is still too large raises a new alarm."""
@@ -135,3 +144,11 @@ class HealthMonitor:
         if not all(await asyncio.gather(*probes)):
             return False
         return bool(await keyspace.select_committing_voters(self._gateway, others[:1]))
+
+
+async def _can_connect(url: URL) -> bool:
+    with contextlib.suppress(OSError):
+        async with asyncio.timeout(_CONNECTION_TIMEOUT_SECONDS):
+            (await asyncio.open_connection(url.host, url.port))[1].close()
+        return True
+    return False

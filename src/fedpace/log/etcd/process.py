@@ -254,6 +254,14 @@ class EtcdProcess:
         finally:
             self._process.send_signal(signal.SIGCONT)
 
+    def is_listening(self, port: int | None) -> bool:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            return any(
+                item.status == psutil.CONN_LISTEN and item.laddr.port == port
+                for item in psutil.Process(self.pid).net_connections("tcp")
+            )
+        return False
+
     def find_metrics_url(self, known_ports: Container[int | None]) -> URL | None:
         """Return the URL on the port that the kernel chose, once etcd listens there."""
         with contextlib.suppress(psutil.NoSuchProcess):
