@@ -5,6 +5,8 @@ import http.client
 import shutil
 from contextlib import closing
 
+import pytest
+
 from fedpace.deployment.connection import load_connection
 from fedpace.deployment.launcher import LocalCluster
 from fedpace.deployment.revocation import revoke_tokens
@@ -153,6 +155,20 @@ def test_second_operator_needs_only_an_administrator_token(start_cluster, tmp_pa
     run_fedpace("token", cluster.directory, "b", "--refresh")
     run_fedpace("pause", cluster.directory, "--yes")
     assert "revoked" in run_fedpace("resume", tmp_path, expected_status=1).stderr
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="a second restore record carries the revocations over to the new root key",
+)
+def test_import_with_a_revoked_device_is_one_event(start_cluster, tmp_path):
+    directory = start_cluster().directory
+    run_fedpace("revoke", directory, "a", "--yes")
+    run_fedpace("export", directory, tmp_path / "export")
+    run_fedpace("import", tmp_path / "export", tmp_path / "new", "--base-port=0", "--keep-version")
+    with LocalCluster(tmp_path / "new") as cluster:
+        assert run_fedpace("events", cluster.directory).stdout.count("was imported") == 1
 
 
 def test_gateway_cannot_upload_for_a_revoked_device_until_it_is_readmitted(start_cluster):

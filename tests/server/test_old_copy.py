@@ -161,6 +161,42 @@ def test_relayed_version_stops_no_moved_node(cluster, tmp_path):
     assert [report_version(cluster, 2, name).status for name in "abcd"] == [200] * 4
 
 
+@pytest.mark.parametrize(
+    "history",
+    [
+        "restart",
+        pytest.param(
+            "relay",
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=AssertionError,
+                reason="a device that once named a relayed version counts as never offered any",
+            ),
+        ),
+    ],
+)
+def test_wrong_digests_for_offered_versions_stop_no_moved_node(cluster, tmp_path, history):
+    start_copy_without_admin_state(cluster, tmp_path)
+    RawDevice(cluster.connection).publish_update(create_payload())
+    if history == "relay":
+        for device_id in "abc":
+            report_version(cluster, 2, device_id)
+        RawDevice(cluster.connection).publish_update(create_payload())
+    version = RawDevice(cluster.connection).check_in()["version"]
+    bases = {name: report_version(cluster, version, name).decode_json() for name in "abc"}
+    if history == "restart":
+        cluster.stop_nodes()
+        start_node(cluster)
+    statuses = []
+    for device_id, base in bases.items():
+        with suppress(OSError):  # A node that stops may close the connection.
+            device = RawDevice(cluster.connection, device_id)
+            statuses.append(
+                device.upload_payload(base | {"digest": "0" * 64}, create_payload()).status
+            )
+    assert statuses == [422] * 3
+
+
 def lose_pending_update(start_cluster, tmp_path, names):
     """Return a stopped node, after the directories in `names` were restored."""
     cluster = start_cluster(settings=["policy.name=fedbuff", "minimum_interval_seconds=3600"])

@@ -79,7 +79,7 @@ class OldCopyGuard:
         if version > state.version:
             is_withheld = add_claim(is_confirmed=True) and suspicion.is_copy
         elif has_other_digest and suspicion.is_copy and not self._offers.has_device(device_id):
-            add_claim(is_confirmed=True)
+            add_claim(is_confirmed=is_foreign)  # An earlier run may have offered it otherwise.
         elif is_foreign and (has_other_digest or (suspicion.is_copy and digest is None)):
             add_claim(is_confirmed=False)
         if suspicion.stop_cause:
