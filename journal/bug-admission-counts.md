@@ -8,10 +8,12 @@
 
 **Fix** (format 3). While check-ins may be limited, a node adds its count to the record of its refusals, every 10 s. The others read it from the ledger, and a stopped node's count decays while theirs rise. A node starts from its own last count and wait limit.
 
+**Mistake on the way.** At first a node with few check-ins logged nothing, so a busy one admitted the whole rate alone. An independent tester (a model) measured 74 jobs per second instead of 50. A node now also logs while the known counts reach half of the limit.
+
 **Rejected, by reasoning only.** A query among the members needs a new call, and does nothing for an embedded node's restart.
 
 **Result.** Three real nodes, 150 check-ins and a job rate of 50 per second, admitted 56 per second while the counts still rose, 50 with one node killed, 48 with all check-ins on one node, and 49 after all had restarted.
 
-**Cost.** One small record per node every 10 s in a fleet that exceeds the job rate. For the first 20 s of such a period, the estimate may lack some nodes.
+**Cost.** One small record per node every 10 s in a fleet whose check-ins approach the job rate. For the first 20 s of such a period, the estimate may lack some nodes.
 
 **Test.** `tests/server/test_admission_counts.py`.

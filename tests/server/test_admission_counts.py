@@ -62,6 +62,13 @@ async def test_job_rate_holds_after_the_check_ins_move_between_nodes(names):
         assert await cluster.measure_job_rate(names, 400) == pytest.approx(JOB_RATE, rel=0.1)
 
 
+async def test_check_ins_of_a_node_with_few_of_them_count_too():
+    cluster, names = AdmittingCluster(), ["first"] * 3 + ["second"]
+    await cluster.measure_job_rate(names, 1000, check_in_rate=16)
+    job_rate = await cluster.measure_job_rate(names, 400, check_in_rate=16)
+    assert job_rate == pytest.approx(JOB_RATE, rel=0.1)
+
+
 async def test_restarts_do_not_raise_the_job_rate():
     cluster = AdmittingCluster()
     await cluster.measure_job_rate(NODE_NAMES, 800)
