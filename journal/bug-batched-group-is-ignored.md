@@ -8,6 +8,6 @@
 
 **Fix.** In `fedpace-3`, a batch whose delay is admitted, or which recurs, keeps its weight. The excess enters the following steps. In the tester's case the group sent 9.8% of the updates and got 16% of the weight.
 
-**Cost.** Two more vectors of state while a batch is being applied. The loss of classes that only slow devices hold, against that at equal speeds, was not measured again.
+**Cost.** Two more vectors of state while a batch is being applied. Classes that only slow devices hold are [compared with FedBuff](bug-small-gains-are-not-served.md); their loss against that at equal speeds was not measured again.
 
 **Test.** `test_group_behind_a_periodic_gateway_is_learned` in `tests/policy/properties/test_serving.py`.

@@ -13,4 +13,11 @@
 | 2 | No | 2.26 | 1.1 |
 | 2 | Yes | 1.0 | 1.0 |
 
+Two designs were then built and measured on seed 2, where the check keeps the start if devices report losses, and peaks at 4.5 if they do not.
+
+| Design | Peak with losses | Why it is not the default |
+|---|---|---|
+| One device in five gets no weight, and only its reports count | 1.95 | It does not help, and ignores those devices |
+| Serving half of the change | 1.00 | Three of four pretrained development cases end at 1.022 to 1.32 times FedBuff's loss |
+
 **Test.** `test_five_devices_keep_the_loss_on_other_households` in `tests/policy/properties/test_known_issues.py` is expected to fail.
