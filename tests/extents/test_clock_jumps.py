@@ -260,3 +260,19 @@ async def test_ledger_time_returns_to_a_clock_that_is_corrected_late(machine, mo
     await wait_until_async(lambda: machine.get_lead_days() == 40)
     await machine.restart_node(0)
     assert machine.get_lead_days() == 0
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="one node's lag applies to the data of every node"
+)
+async def test_suspended_voter_does_not_delay_the_erasure_of_others_data(machine):
+    await machine.stop_timekeeper()  # Its wall clock takes no part.
+    start_time, upload_time = machine.get_time(), await machine.upload_update()
+    wall_time = upload_time + DAY_SECONDS
+    for lag_record in (
+        records.ClockLagRecord(start_time, DAY_SECONDS, wall_time),  # From the resumed voter.
+        records.ClockLagRecord(wall_time, 0.0, wall_time),  # From a voter that kept running.
+    ):
+        await machine.cluster.commit_record(lag_record)
+    await machine.set_erasure_days(0.5)
+    assert await machine.check_expiry(upload_time)

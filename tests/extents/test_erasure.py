@@ -421,3 +421,20 @@ async def test_erased_rollback_leaves_the_file_and_object_of_a_live_one(start_ma
     set_file_age(cluster, extents[0], 40)
     await cluster.wait_for_copies(extents[:1], [])
     assert cluster.stores.list_copies(extents[1]) == ["node1"]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a seal expires with its last version"
+)
+async def test_version_after_an_outage_does_not_delay_the_erasure_of_its_seal(start_maintained):
+    cluster = await start_maintained(1)
+    await cluster.upload_update()
+    record = await cluster.write_publication()
+    entry = msgspec.structs.replace(record.entry, time_seconds=time.time() - 40 * DAY_SECONDS)
+    await cluster.commit_record(msgspec.structs.replace(record, entry=entry))
+    await publish_at_age(cluster, 0)
+    await cluster.set_retention(RetentionSettings(erase_after_days=30))
+    eraser = Eraser(cluster.stores["node1"], cluster.get_replica())
+    for _ in range(3):
+        await eraser.erase_expired_seals()
+    assert cluster.metadata.pruned_version >= entry.version

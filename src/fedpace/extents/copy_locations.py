@@ -22,6 +22,7 @@ class CopyLocations:
     disk: LocalDisk
     peers: RemoteDisks
     archives: dict[str, Archive] = field(default_factory=dict)  # By URL.
+    current_archive_url: str = ""
 
     def get_member(self, name: str) -> Member:
         if name not in self.placement.members:
@@ -37,6 +38,8 @@ class CopyLocations:
 
     async def has_copied_marker(self, archive: Archive, others: Iterable[Archive]) -> bool:
         """A missing archive is retired, not unreachable, if its marker is in one of `others`."""
+        if archive.url == self.current_archive_url:
+            return False
         markers = [build_marker(archive, name) for name in self.placement.members]
         for other in [item for item in others if item.url != archive.url][::-1]:
             with suppress(UnavailableError):

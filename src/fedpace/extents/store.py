@@ -79,7 +79,8 @@ class ExtentStore:
             self.repair_queue.needs_scan = True
 
     def set_archive(self, url: str) -> None:
-        """Also read from this archive, besides the earlier ones. An empty `url` adds none."""
+        """Make this the current archive, and keep reading the earlier ones. `url` may be empty."""
+        self.locations.current_archive_url = url
         if url:
             self.locations.add_archive(url)
 
