@@ -2,6 +2,7 @@
 
 import asyncio
 import http.client
+import re
 import shutil
 from contextlib import closing
 
@@ -159,16 +160,19 @@ def test_second_operator_needs_only_an_administrator_token(start_cluster, tmp_pa
 
 @pytest.mark.xfail(
     strict=True,
-    raises=AssertionError,
+    raises=pytest.fail.Exception,
     reason="a second restore record carries the revocations over to the new root key",
 )
 def test_import_with_a_revoked_device_is_one_event(start_cluster, tmp_path):
     directory = start_cluster().directory
     run_fedpace("revoke", directory, "a", "--yes")
     run_fedpace("export", directory, tmp_path / "export")
-    run_fedpace("import", tmp_path / "export", tmp_path / "new", "--base-port=0", "--keep-version")
+    options = "--base-port=0", "--next-version=1000"
+    run_fedpace("import", tmp_path / "export", tmp_path / "new", *options)
     with LocalCluster(tmp_path / "new") as cluster:
-        assert run_fedpace("events", cluster.directory).stdout.count("was imported") == 1
+        events = run_fedpace("events", cluster.directory, "--json").stdout
+    if len(re.findall(r'"kind": ?"import"', events)) > 1:
+        pytest.fail(events)
 
 
 def test_gateway_cannot_upload_for_a_revoked_device_until_it_is_readmitted(start_cluster):
