@@ -451,6 +451,21 @@ def test_every_failpoint_is_required_by_a_default_scenario() -> None:
     assert not re.findall(r'(?<!def )reach_failpoint\((?!"[\w.]+"\))', sources)
 
 
+@pytest.mark.parametrize("is_paused", [False, True])
+def test_report_after_an_ignored_one_is_the_first_only_after_a_pause(is_paused: bool) -> None:
+    history = HISTORY_VARIANTS[28]()
+    request = next(item for item in history.requests if item.response.status == "recorded")
+    start, end = request.start - 0.2, request.start - 0.1
+    report = replace(request.report, candidate_loss=7.0)
+    response = Response(status="ignored")
+    history.requests.append(
+        replace(request, start=start, end=end, report=report, response=response)
+    )
+    if is_paused:
+        history.run.events.append(Event("pause_uploads", start, end))
+    assert (not CHECKS[28](Evidence(history)).violations) == is_paused
+
+
 def test_trial_gap_lasts_from_the_last_decision_to_the_end_of_the_load() -> None:
     history = HISTORY_VARIANTS[28]()
     assert measure_trial_gap(Evidence(history)) < 45

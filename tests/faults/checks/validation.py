@@ -93,6 +93,7 @@ def _check_reports(
         if record.type == "validation_report":
             logged.setdefault((record.trial, record.device_id), record)
     first_losses: dict[tuple[int, str], float | None] = {}
+    pauses, recorded_keys = evidence.get_events("pause_uploads"), set()
     for request in evidence.requests:
         if request.report:
             key = request.version, request.device_id
@@ -104,6 +105,13 @@ def _check_reports(
                     request,
                     logged.get(key),
                 )
+                recorded_keys.add(key)
+            elif (
+                request.response.status == "ignored"
+                and key not in recorded_keys
+                and any(item.start < request.end and request.start < item.end for item in pauses)
+            ):
+                del first_losses[key]  # A pause ignores reports, so a later one is the first.
     reporters = defaultdict(list)
     for trial, device_id in logged:
         if (trial, device_id) in invited:
