@@ -6,10 +6,12 @@
 
 **Cause.** Under a hook, the policy took each new average as its served weights. It resumed its own check from the last one.
 
-**Fix.** The step's context has the served and the last evaluated version. The policy keeps one average, and takes it as served if the hook accepts the next version that it evaluates. The two runs now peak at 1% and 4.5%, which the hook had accepted.
+**Fix.** The step's context has the served and the last evaluated version. Unless the hook's latest result is an acceptance, the policy falls back to an average that an accepted version followed. The two runs now peak at 1% and 4.5%, which the hook had accepted.
 
-**What failed.** Taking the current average at each acceptance served 83% above the start, because training had moved on while the hook ran.
+**What failed.** Taking the current average at each acceptance served 83% above the start, because training had moved on while the hook ran. Using the fallback after an acceptance too raised a random start's loss by 61% under a slow hook, which a second tester found.
 
-**Cost.** One more vector of state under a hook. After the removal, the served weights can be one evaluation older than before.
+**Cost.** Two more vectors of state under a hook.
 
-**Test.** `test_removal_of_the_hook_serves_no_weights_that_it_withheld` in `tests/policy/properties/test_serving.py`.
+**Still open.** The policy lacks the weights that are really served. After an acceptance it continues from an average that is newer than those, and after a rejection from one that is up to one evaluation older. Either can be worse.
+
+**Tests.** `test_removal_of_the_hook_serves_no_weights_that_it_withheld`, one case of which is expected to fail, and `test_removal_of_a_slow_hook_serves_no_older_weights` in `tests/policy/properties/test_serving.py`.

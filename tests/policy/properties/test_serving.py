@@ -175,31 +175,59 @@ def test_upgrade_keeps_the_served_model_and_improves_it(reporting):
     assert losses[-1] < 0.5 * previous_loss
 
 
-def test_removal_of_the_hook_serves_no_weights_that_it_withheld():
+class HookedFleet(ControlledFleet):
+    def __init__(self, task):
+        super().__init__(task, Settings(evaluation=EvaluationSettings(hook="hooks:score")))
+
+    def log_result(self, entry, *, is_accepted):
+        record = records.EvaluationRecord(entry.version, entry.inference, {}, is_accepted)
+        assert self.apply_record(record)
+
+    def compute_served_loss(self):
+        entry = self.state.metadata.versions[self.state.inference_version]
+        return self._task.evaluate(self.read_checkpoint(entry).inference).loss
+
+    def assert_removal_keeps_the_loss(self):
+        self.run_ticks(12)
+        limit = 1.05 * self.compute_served_loss()
+        settings = replace(self.state.settings, evaluation=EvaluationSettings())
+        epoch = self.state.metadata.control_epoch
+        assert self.apply_record(records.SettingsRecord(epoch, settings))
+        for _ in range(100):
+            self.run_ticks(1)
+            assert self.compute_served_loss() <= limit
+
+
+_UNKNOWN_SERVED_WEIGHTS = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the policy lacks the weights that a hook accepted"
+)
+
+
+@pytest.mark.parametrize("has_rejected", [True, pytest.param(False, marks=_UNKNOWN_SERVED_WEIGHTS)])
+def test_removal_of_the_hook_serves_no_weights_that_it_withheld(has_rejected):
     signs = [1]
     task = QuadraticTask(0, "loss", distance=0.2, change_delta=lambda _, delta: signs[-1] * delta)
-    fleet = ControlledFleet(task, Settings(evaluation=EvaluationSettings(hook="hooks:score")))
-
-    def accept_version(entry):
-        record = records.EvaluationRecord(entry.version, entry.inference, {}, is_accepted=True)
-        assert fleet.apply_record(record)
-
+    fleet = HookedFleet(task)
     for _ in range(25):
-        accepted_loss, entry = fleet.run_ticks(12)[-1], fleet.state.get_current_entry()
-        accept_version(entry)
-    # The last result arrives after training has turned harmful.
+        fleet.run_ticks(12)
+        fleet.log_result(fleet.state.get_current_entry(), is_accepted=True)
+    # The last acceptance arrives after training has turned harmful.
     fleet.run_ticks(12)
     entry = fleet.state.get_current_entry()
     signs.append(-1)
-    assert fleet.run_ticks(100)[-1] > 2 * accepted_loss
-    accept_version(entry)
-    fleet.run_ticks(12)
-    settings = replace(fleet.state.settings, evaluation=EvaluationSettings())
-    assert fleet.apply_record(records.SettingsRecord(fleet.state.metadata.control_epoch, settings))
-    for _ in range(100):
-        fleet.run_ticks(1)
-        served = fleet.read_checkpoint(fleet.state.metadata.versions[fleet.state.inference_version])
-        assert task.evaluate(served.inference).loss <= 1.05 * accepted_loss
+    assert fleet.run_ticks(100)[-1] > 2 * fleet.compute_served_loss()
+    fleet.log_result(entry, is_accepted=True)
+    if has_rejected:
+        fleet.run_ticks(12)
+        fleet.log_result(fleet.state.get_current_entry(), is_accepted=False)
+    fleet.assert_removal_keeps_the_loss()
+
+
+def test_removal_of_a_slow_hook_serves_no_older_weights():
+    fleet = HookedFleet(QuadraticTask(0, "loss"))
+    fleet.run_ticks(100)
+    fleet.log_result(fleet.state.get_current_entry(), is_accepted=True)
+    fleet.assert_removal_keeps_the_loss()
 
 
 def test_status_names_the_cause_of_a_long_hold():

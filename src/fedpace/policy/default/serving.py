@@ -67,6 +67,7 @@ class ServingState(NamedTuple):
     training: Vector  # The training parameters if the current version is a probe; else empty.
     probed: Vector  # The parameters of the latest probe; empty before the first.
     pending: Vector  # Under a hook, the inference weights of `pending_version`; else empty.
+    fallback: Vector  # Under a hook, the latest `pending` that an accepted version followed.
     probe_versions: NDArray[np.int64]
     first_version: float  # Of the start, or of the last rollback.
     reference_version: float  # Probes from this version on measure `served`.
@@ -93,6 +94,7 @@ def initialize_serving(context: StepContext) -> ServingState:
         training=_NO_WEIGHTS,
         probed=_NO_WEIGHTS,
         pending=_NO_WEIGHTS,
+        fallback=_NO_WEIGHTS,
         probe_versions=np.zeros(0, np.int64),
         first_version=context.version,
         reference_version=context.version,
@@ -113,23 +115,27 @@ def bypass_serving(state: ServingState, context: StepContext, average: Vector) -
     """Return a state without windows, from which probes resume when the bypass ends.
 
     Under the validation gate, `served` follows `average` only when a trial has accepted one. Under
-    a hook, it takes an earlier average, if the hook accepts the next version that it evaluates.
+    a hook, it follows while the latest result is an acceptance, and is `fallback` otherwise.
     """
     accepted_versions = [trial.candidate_version for trial in context.trials if trial.is_accepted]
     accepted_version = max([state.accepted_version, *accepted_versions])
     served = current = np.concatenate([average, context.statistics])
-    pending, pending_version = _NO_WEIGHTS, 0.0
+    pending, fallback, pending_version = _NO_WEIGHTS, _NO_WEIGHTS, 0.0
     if context.is_gated:
         served = state.served if accepted_version == state.accepted_version else current
     elif context.has_hook:
         pending, pending_version = state.pending, state.pending_version
-        is_accepted = len(pending) and context.served_version >= pending_version
-        served = pending if is_accepted else state.served
+        fallback = state.fallback if len(pending) else state.served
+        if len(pending) and context.served_version >= pending_version:
+            fallback = pending
+        if not 0 < context.evaluated_version <= context.served_version:
+            served = fallback
         if context.evaluated_version >= pending_version:
             pending, pending_version = current, context.version + 1
     return initialize_serving(context)._replace(
         served=served,
         pending=pending,
+        fallback=fallback,
         pending_version=pending_version,
         first_version=state.first_version,
         baseline_stop_version=0,
@@ -207,7 +213,9 @@ def advance_windows(
     length = version - state.open_version
     current = np.concatenate([context.parameters, context.statistics])
     open_average = _blend_weights(state.open_average, current, 1 / length)
-    state = state._replace(open_average=open_average, pending=_NO_WEIGHTS, pending_version=0.0)
+    state = state._replace(
+        open_average=open_average, pending=_NO_WEIGHTS, fallback=_NO_WEIGHTS, pending_version=0.0
+    )
     if not device_count:
         return state, table, None
     (round_trip,) = compute_quantiles(table.staleness.astype(np.float64), _ROUND_TRIP_PROBABILITY)
