@@ -126,13 +126,19 @@ def test_check_adds_no_lag_under_continuous_drift():
     assert actual.mean() <= 1.02 * expected.mean()
 
 
-def test_fleet_of_slow_devices_follows_continuous_drift():
+_DRIFT_LAG = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the check of new weights can lag a drift by 20%"
+)
+
+
+@pytest.mark.parametrize("seed", [1, pytest.param(2, marks=_DRIFT_LAG)])
+def test_fleet_of_slow_devices_follows_continuous_drift(seed):
     drifts = tuple(Drift((1 + index / 6) * HOUR, 1 / 4) for index in range(48))
     cohort = create_cohort(interval_seconds=1200, training_seconds=Distribution(120, 3600))
-    task = DriftingTask(1, "loss", distance=0.3)
+    task = DriftingTask(seed, "loss", distance=0.3)
     fields = {"device_count": 400, "cohorts": (cohort,), "drifts": drifts}
     expected, actual = (
-        simulate_fleet(task, 1, 9, **fields, **settings).get_losses()[-60:].mean()
+        simulate_fleet(task, seed, 9, **fields, **settings).get_losses()[-60:].mean()
         for settings in ({"coordinator": UNGUARDED}, {})
     )
     assert actual <= 1.05 * expected
