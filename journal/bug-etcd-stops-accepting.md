@@ -27,3 +27,7 @@ Two TLS handshakes every 2 s. A voter that is restarted within the 14 s of detec
 ## Test
 
 `test_member_that_stopped_accepting_is_restarted` in `tests/log/etcd/test_unreachable_members.py`
+
+## Still open
+
+An independent tester (a model), consensus, cut two voters off from each other, and held the third's etcd at its file limit for 1 s. That voter saw both others commit, although they did so only through it, and stopped its member. Nothing was acknowledged for the remaining 58 s of the cut. No fix was tried. It has no expected-failure test, since it needs a firewall between real etcd members.
