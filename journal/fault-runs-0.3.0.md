@@ -1,0 +1,96 @@
+# Fault runs before release 0.3.0
+
+Every run is listed. They used seven cores of a shared machine, two or three scenarios at a time, while the source changed. No check found a lost or changed acknowledged update. `overload` and `long_history` were not run.
+
+## CI's rotation and `workers.pruning`, seed 1, on `f84863c`
+
+16 scenarios had 109 faults and 270,912 acknowledged updates. `slow_disks` failed check 12: 67 of 4,519 uploads and 8 of 443 receipt queries timed out. Three scenarios and the etcd tests shared the cores, which were 96 to 99% busy, and the recorder's own timers were 0.5 s late. Its two later runs passed. The other 15 had no violation.
+
+The earlier failure of `workers.pruning`, in which no download was refused, did not recur: this run had 327 refusals. Its cause is unknown.
+
+## Later runs, in order
+
+| Scenario | Seed | Cores busy | Faults | Acknowledged | Violations |
+|---|---|---|---|---|---|
+| `failed_writes.embedded` | 1 | 86% | 4 | 12,582 | 0 |
+| `failed_writes.cluster` | 1 | 87% | 8 | 28,672 | **1** |
+| `erasure` | 1 | 80% | 13 | 28,215 | 0 |
+| `node_wait` | 1 | 87% | 4 | 11,452 | 0 |
+| `firewalls.coordinator` | 1 | 75% | 2 | 23,664 | 0 |
+| `full_log_disk` | 1 | 69% | 7 | 13,177 | 0 |
+| `embedded` | 1 | 75% | 19 | 10,188 | 0 |
+| `every_failpoint.writes` | 1 | 87% | 11 | 21,683 | 0 |
+| `every_failpoint.cleanup` | 1 | 89% | 8 | 10,686 | **1** |
+| `firewalls.ports` | 1 | 91% | 6 | 32,406 | 0 |
+| `every_failpoint.gate` | 1 | 91% | 25 | 36,021 | **2** |
+| `every_failpoint.cleanup` | 1 | 92% | 8 | 8,787 | 0 |
+| `failed_writes.cluster` | 1 | 95% | 8 | 25,734 | 0 |
+| `unusable_voters.applied_index` | 1 | 91% | 4 | 32,036 | 0 |
+| `evaluation` | 2 | 90% | 9 | 21,587 | 0 |
+| `lost_validations` | 1 | 90% | 18 | 33,835 | 0 |
+| `import` | 2 | 87% | 7 | 13,489 | 0 |
+| `data_cap` | 2 | 91% | 9 | 14,159 | 0 |
+| `failpoints` | 2 | 90% | 8 | 22,738 | 0 |
+| `slow_disks` | 2 | 77% | 4 | 23,900 | 0 |
+| `lost_disks` | 2 | 79% | 13 | 19,230 | 0 |
+| `pruning` | 2 | 67% | 15 | 19,689 | 0 |
+| `embedded` | 2 | 73% |  |  | **Stopped** |
+| `processes` | 2 | 82% | 10 | 17,344 | 0 |
+| `start_gate` | 2 | 86% | 11 | 14,916 | 0 |
+| `small_fleet` | 2 | 94% | 8 | 232 | 0 |
+| `membership` | 2 | 92% | 6 | 30,986 | 0 |
+| `archive` | 2 | 92% | 5 | 28,368 | 0 |
+| `moved_voters` | 2 | 91% | 7 | 19,598 | 0 |
+| `workers.cluster` | 2 | 93% | 9 | 21,763 | 0 |
+| `every_failpoint.gate` | 1 | 80% | 24 | 50,432 | 0 |
+| `unusable_voters.full_disk` | 1 | 92% | 22 | 53,812 | 0 |
+| `old_disk_hard_case` | 1 | 94% | 60 | 75,763 | 0 |
+| `unusable_voters.catch_up` | 1 | 94% | 4 | 59,476 | 0 |
+| `start_gate` | 3 | 91% | 10 | 16,961 | 0 |
+| `unusable_voters.damaged_snapshot` | 1 | 89% | 9 | 35,660 | 0 |
+| `embedded` | 2 | 79% | 18 | 11,780 | 0 |
+| `unusable_voters.applied_index` | 1 | 87% | 4 | 25,032 | 0 |
+| `full_disk_cold_start` | 1 | 86% | 12 | 57,788 | **2** |
+| `slow_disks` | 1 | 87% | 4 | 25,120 | 0 |
+| `lost_disks` | 3 | 90% | 8 | 19,287 | 0 |
+| `network_and_power` | 1 | 90% | 9 | 13,558 | 0 |
+| `failpoints` | 3 | 77% | 10 | 20,806 | 0 |
+| `future_clock.embedded` | 1 | 76% | 12 | 16,202 | 0 |
+| `embedded_disk` | 1 | 76% | 15 | 10,652 | 0 |
+| `memory` | 1 | 78% | 4 | 23,130 | 0 |
+| `full_size` | 1 | 78% | 17 | 1,311 | 0 |
+| `client_library` | 1 | 87% | 13 | 4,281 | 0 |
+| `five_nodes` | 1 | 82% | 10 | 20,061 | 0 |
+| `no_workers` | 1 | 69% | 15 | 16,601 | 0 |
+| `workers.embedded` | 1 | 73% | 15 | 20,937 | 0 |
+| `future_clock.cluster` | 1 | 70% | 10 | 14,393 | 0 |
+
+| Failed run | Cause |
+|---|---|
+| `failed_writes.cluster` | The new fault listed the damaged files only at its end, when one had been deleted |
+| `every_failpoint.cleanup` | [A crash was logged late](bug-failpoint-crash-time.md) |
+| `every_failpoint.gate` | The new scenario waited 6 s for a failpoint, and the rejoin took longer. It now waits 30 s |
+| `embedded`, seed 2 | [The detection of old copies](bug-old-copy-evidence.md) stopped a healthy node. The run was ended early, and the same seed passed after the fix |
+| `full_disk_cold_start` | [Check 28 was wrong after a pause](bug-check-of-ignored-reports.md) |
+
+`old_disk_hard_case`, `unusable_voters.full_disk` and `unusable_voters.catch_up` ran before the last two changes to the health check, and `start_gate`, `unusable_voters.damaged_snapshot` and `full_disk_cold_start` before the last one.
+
+## `failover`
+
+It needs eight idle cores. With that requirement lowered to the seven available, every run saturated them and failed check 12. The limit of 2 s without acknowledgements held each time.
+
+| Source | Seed | Check-ins that failed outside the faults | Longest stall | CPU time of nodes and recorders |
+|---|---|---|---|---|
+| `abc32d2` | 1 | 44% | 1.4 s | |
+| `abc32d2` | 2 | 8.0% | 1.1 s | |
+| `6be5a14` | 1 | 6.0% | 0.9 s | 614 s |
+| Release 0.2.0 | 1 | 2.3% | 0.6 s | |
+| Release 0.2.0 | 1 | 2.5% | 1.4 s | 662 s |
+
+The nodes logged refused connections: a client that times out after 1 s needs a new handshake. The newer source failed more requests in all three runs, at a similar CPU time. Whether that is a regression needs a run on enough cores. The earlier stall of 2.98 s did not recur.
+
+## Leads that did not reproduce
+
+- **etcd damage that passes every check.** The fuzzer passed seeds 1 to 20 twice, the second time after the last change to the health check, and seeds 101 to 120 once. A system without `F_NOTIFY` was not tried.
+- **A refused first check-in before an import.** The script passed 20 of 20 runs.
+- **The other unexplained failures** of release 0.2.0, in benchmarks and on separate machines, were not rerun.
