@@ -89,6 +89,8 @@ It needs eight idle cores. With that requirement lowered to the seven available,
 
 The nodes logged refused connections: a client that times out after 1 s needs a new handshake. The newer source failed more requests in all three runs, at a similar CPU time. Whether that is a regression needs a run on enough cores. The earlier stall of 2.98 s did not recur.
 
+One more run of each source, seed 1, had 16 cores to itself while other cores of the machine were in use. Both failed check 12: `610fdb6` with 359 of 7,566 check-ins (4.7%), and release 0.2.0 with 78 of 4,369 (1.8%). Their longest stalls were 0.8 s and 2.8 s. More cores thus did not help, and the newer source was worse again. The cause is unknown.
+
 ## Leads that did not reproduce
 
 - **etcd damage that passes every check.** The fuzzer passed seeds 1 to 20 twice, the second time after the last change to the health check, and seeds 101 to 120 once. A system without `F_NOTIFY` was not tried.
