@@ -8,6 +8,7 @@ The first three cases were found by independent testers (models), history and st
 | It succeeded while a voter's etcd was paused | It checked that the process ran | Each voter must apply a new Raft entry for the status |
 | It succeeded while the only copy was in `retired/` | A lost extent does not count as missing | Lost data fails the command, unless it has `--allow-lost` |
 | It succeeded after a file was deleted from a running node | A process never looked at a verified copy again, except in the scrubber | The command makes every node scan. The scan reads a verified range again if it has a hole or no file |
+| It succeeded after a copy's bytes changed in place on a running node | The requested scan did not read a verified copy again | The command makes every node read all of its copies. A brief outage during the command does not repeat that |
 | It did not return while a node kept repairing new uploads | It required `missing_count=0`, which includes later records | The requested scan covers the position, so later repairs do not matter |
 | With four nodes, `--allow-lost` did not return | Lost sealed records counted as a pending repair on a node that does not hold them. So did every loss beyond the first 10,000 | Both count as lost |
 
@@ -17,8 +18,10 @@ The test with four nodes also exposed a loop. A scan omitted the verified seal w
 
 ## Cost
 
-Each `node wait` and `node remove` makes every node read the seals' spans and check its files for holes; not measured. Reading all data again on every node was rejected, since it takes hours on a large disk. A copy whose bytes change in place after its verification is therefore left to the scrubber. Its extent still has an intact copy after the loss of one more node.
+Each `node wait` makes every node read all of its data, which takes hours on a large disk; not measured. For that reason the first fix only checked for holes. But a copy that the scrubber had not reached could then be the last one after the next loss.
+
+A node that has just started reads its data twice. A request for a scan needs an administrator token, so that a monitor cannot load the disks. `node remove` still only checks for holes, since it has a limit of 90 s and the removed disk is kept until `node wait` succeeds.
 
 ## Test
 
-`tests/deployment/test_readiness.py`, and the last four tests and `test_sequence_is_verified_only_after_its_missed_copies_are_fetched` in `tests/extents/test_replica_scan.py`.
+`tests/deployment/test_readiness.py`, and the last five tests and `test_sequence_is_verified_only_after_its_missed_copies_are_fetched` in `tests/extents/test_replica_scan.py`.

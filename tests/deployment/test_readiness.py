@@ -9,7 +9,8 @@ import pytest
 
 from fedpace.deployment import readiness
 from fedpace.deployment.connection import Connection
-from fedpace.errors import UnavailableError
+from fedpace.deployment.sources import call_admin_api
+from fedpace.errors import FedpaceError, UnavailableError
 from fedpace.protocol.admin_messages import NodeStatus
 from fedpace.protocol.storage_status import StorageStatus
 from tests.support.installations import run_fedpace
@@ -19,7 +20,12 @@ _CONNECTION = Connection(Path("admin"), "model", {})
 
 
 @pytest.fixture
-def node(monkeypatch: pytest.MonkeyPatch) -> NodeStatus:
+def scan_scopes() -> list[str]:
+    return []
+
+
+@pytest.fixture
+def node(monkeypatch: pytest.MonkeyPatch, scan_scopes: list[str]) -> NodeStatus:
     """Return the mutable status of a healthy node, which every status request reports."""
     status = NodeStatus(
         version=1,
@@ -34,7 +40,9 @@ def node(monkeypatch: pytest.MonkeyPatch) -> NodeStatus:
         is_voting=True,
     )
 
-    async def get_status(*, requests_scan: bool) -> SimpleNamespace:
+    async def get_status(*, scan_scope: str | None) -> SimpleNamespace:
+        if scan_scope:
+            scan_scopes.append(scan_scope)
         return SimpleNamespace(nodes={"node3": status})
 
     @asynccontextmanager
@@ -84,13 +92,36 @@ async def test_repairs_of_later_records_do_not_stall_the_wait(node: NodeStatus):
         await readiness.wait_for_redundancy(_CONNECTION, 0)
 
 
-def test_wait_lasts_until_a_file_that_a_running_node_lost_is_restored(start_cluster):
+async def test_brief_outage_does_not_repeat_the_full_scan(node: NodeStatus, scan_scopes):
+    def toggle_quorum(_: list[str]) -> None:
+        node.has_quorum, node.storage.is_repairing = not node.has_quorum, False
+
+    node.storage.is_repairing = True
+    await readiness.wait_for_redundancy(_CONNECTION, 60, toggle_quorum)
+    assert scan_scopes == ["all", "unverified"]
+
+
+@pytest.mark.parametrize("damage", ["deleted", "changed"])
+def test_wait_lasts_until_a_file_that_a_running_node_lost_is_restored(start_cluster, damage):
     settings = ["policy.name=fedbuff", "policy.options.buffer_size=1"]
-    cluster = start_cluster(node_count=3, settings=settings)
+    cluster = start_cluster(
+        node_count=3, settings=settings, node_assignments=["storage.scrub_bytes_per_second=1"]
+    )
     RawDevice(cluster.connection).publish_update(create_payload())
     run_fedpace("node", "wait", cluster.directory)
     (path,) = (cluster.directory / "node3/data/files").glob("payload-*")
     content = path.read_bytes()
-    path.unlink()
+    if damage == "deleted":
+        path.unlink()
+    else:
+        with path.open("r+b") as file:
+            file.write(bytes([content[0] ^ 1]))
     run_fedpace("node", "wait", cluster.directory)
     assert path.read_bytes().rstrip(b"\0") == content.rstrip(b"\0")
+
+
+def test_monitor_token_cannot_request_a_scan(start_cluster):
+    directory = start_cluster().directory
+    assert call_admin_api(directory, lambda client: client.get_status(), read_only=True).has_quorum
+    with pytest.raises(FedpaceError, match="token"):
+        call_admin_api(directory, lambda item: item.get_status(scan_scope="all"), read_only=True)

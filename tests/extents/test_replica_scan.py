@@ -306,16 +306,17 @@ async def test_nodes_with_many_losses_do_not_keep_each_other_repairing(
     assert is_settled() and not any(store.repair_queue for store in stores)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="only the scrubber reads a verified copy again"
-)
-async def test_later_walk_repairs_a_copy_that_changed_after_its_verification(
-    start_maintained: StartMaintained,
+@pytest.mark.parametrize("is_sealed", [False, True])
+async def test_full_walk_repairs_a_copy_that_changed_after_its_verification(
+    start_maintained: StartMaintained, is_sealed: bool
 ) -> None:
     cluster = await start_maintained(max_file_bytes=8 << 20)
     (extent,), store = await _upload_updates(cluster, 1), cluster.stores["node3"]
+    if is_sealed:
+        await cluster.seal_history()
     await wait_until_async(lambda: store.status.verified_sequence == cluster.metadata.sequence)
     cluster.stores.corrupt_copy("node3", extent)
-    store.repair_queue.needs_scan = True
+    store.repair_queue.request_scan(is_full=True)
+    store.repair_queue.request_scan(is_full=False)
     await wait_until_async(lambda: not store.get_status().is_repairing)
     assert cluster.stores.list_copies(extent) == VOTERS

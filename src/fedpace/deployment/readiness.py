@@ -8,6 +8,7 @@ from fedpace.deployment.connection import Connection
 from fedpace.deployment.sources import create_admin_client
 from fedpace.errors import UnavailableError
 from fedpace.protocol.admin_messages import NodeStatus
+from fedpace.protocol.storage_status import ScanScope
 
 _POLL_INTERVAL_SECONDS = 0.2
 # A node before release 0.3.0 counts a missing copy 1.2 s after it has applied the record.
@@ -19,23 +20,31 @@ class _RedundancyCheck:
     """Requires every node to scan its copies, through a ledger position after the check began."""
 
     def __init__(
-        self, connection: Connection, ignored_name: str | None, *, allows_lost_data: bool
+        self,
+        connection: Connection,
+        ignored_name: str | None,
+        *,
+        allows_lost_data: bool,
+        scan_scope: ScanScope,
     ) -> None:
         self._connection, self._ignored_name = connection, ignored_name
         self._allows_lost_data = allows_lost_data
+        self._scan_scope: ScanScope = scan_scope
         # By node, its position before the scan was requested. Empty unless all have served since.
         self.target_sequences: dict[str, int] = {}
         self._applied_times: dict[str, float] = {}  # When each node had applied its position.
 
     async def list_problems(self) -> list[str]:
         targets, self.target_sequences = self.target_sequences, {}
-        nodes, problems = await self._query_nodes(requests_scan=False)
+        nodes, problems = await self._query_nodes(None)
         if not problems and targets.keys() != nodes.keys():
             # Each node ran a read barrier for this status.
             targets, self._applied_times = {name: item.sequence for name, item in nodes.items()}, {}
-            nodes, problems = await self._query_nodes(requests_scan=True)
+            nodes, problems = await self._query_nodes(self._scan_scope)
         if problems:
             return problems
+        # A brief outage must not repeat a full scan. A node that starts runs one by itself.
+        self._scan_scope = "unverified"
         self.target_sequences = targets
         return [
             f"{name} is restoring its copies"
@@ -43,11 +52,13 @@ class _RedundancyCheck:
             if name not in targets or not self._has_verified(name, node, targets[name])
         ]
 
-    async def _query_nodes(self, *, requests_scan: bool) -> tuple[dict[str, NodeStatus], list[str]]:
+    async def _query_nodes(
+        self, scan_scope: ScanScope | None
+    ) -> tuple[dict[str, NodeStatus], list[str]]:
         """Return the nodes that answered, and the problems that no repair of copies resolves."""
         try:
             async with create_admin_client(self._connection) as client:
-                status = await client.get_status(requests_scan=requests_scan)
+                status = await client.get_status(scan_scope=scan_scope)
         except UnavailableError as error:
             return {}, [str(error)]
         members = {name: node for name, node in status.nodes.items() if name != self._ignored_name}
@@ -88,7 +99,9 @@ class _RedundancyCheck:
 
 async def find_problems(connection: Connection, ignored_name: str | None = None) -> list[str]:
     """Return why any member but `ignored_name` is not a full replica."""
-    check = _RedundancyCheck(connection, ignored_name, allows_lost_data=False)
+    check = _RedundancyCheck(
+        connection, ignored_name, allows_lost_data=False, scan_scope="unverified"
+    )
     deadline = time.monotonic() + _VERIFICATION_TIMEOUT_SECONDS
     while problems := await check.list_problems():
         if not check.target_sequences or time.monotonic() > deadline:
@@ -104,8 +117,8 @@ async def wait_for_redundancy(
     *,
     allows_lost_data: bool = False,
 ) -> None:
-    """Return once every node serves, votes if it is a voter, and holds all of its copies."""
-    check = _RedundancyCheck(connection, None, allows_lost_data=allows_lost_data)
+    """Return once every node serves, votes if it is a voter, and has verified all of its copies."""
+    check = _RedundancyCheck(connection, None, allows_lost_data=allows_lost_data, scan_scope="all")
     deadline, previous_problems = time.monotonic() + timeout_seconds, None
     while problems := await check.list_problems():
         if time.monotonic() > deadline:

@@ -40,6 +40,11 @@ class RepairQueue:
         self._taken_count = 0  # Of the last batch, which is in progress until the next is taken.
         # While this is set, some copies may be missing that the queue does not list.
         self.needs_scan = True
+        self.needs_full_scan = False  # The next scan also reads the copies that were verified.
+
+    def request_scan(self, *, is_full: bool) -> None:
+        self.needs_scan = True
+        self.needs_full_scan |= is_full
 
     def __len__(self) -> int:
         return len(self._due_times) + len(self._due_extents)

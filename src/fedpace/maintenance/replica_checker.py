@@ -3,7 +3,8 @@
 A walk reads back every retained extent that this node should hold, unless this process has already
 verified it. Only a checksum proves a copy: a range without a hole may never have been written. A
 walk runs at each start, since the disk may be old or empty, after falling behind a trim, after each
-change of members, and after any failed repair. The scrubber slowly reads everything again.
+change of members, and after any failed repair. `node wait` requests one that reads everything
+again, as the scrubber does slowly.
 """
 
 import math
@@ -150,8 +151,8 @@ class ReplicaChecker:
         """Return the number of extents that are still missing."""
         # A walk that raised has lost its suspect files.
         was_complete, self._is_walk_complete = self._is_walk_complete, False
-        if not was_complete:
-            self._verified = None
+        if not was_complete or self._store.repair_queue.needs_full_scan:
+            self._verified, self._store.repair_queue.needs_full_scan = None, False
         prefix = self._capture_prefix()
         suspect_files = self._suspect_files | self._store.repair_queue.list_file_names()
         walk = ReplicaScan(

@@ -1,6 +1,11 @@
 """What a node reports about its storage."""
 
+from typing import Literal
+
 import msgspec
+
+# Which copies a requested scan reads. "unverified" also checks that the others still exist.
+ScanScope = Literal["all", "unverified"]
 
 
 class StorageStatus(msgspec.Struct, kw_only=True):

@@ -1,12 +1,14 @@
 """The read-only endpoints. Health, status, metrics and the dashboard need no quorum."""
 
 import asyncio
+from typing import get_args
 from urllib.parse import parse_qsl
 
 from prometheus_client import CONTENT_TYPE_LATEST
 
 from fedpace.errors import UnavailableError
 from fedpace.ledger.validation.history import list_trial_summaries
+from fedpace.protocol.storage_status import ScanScope
 from fedpace.server.api.admin import authorize_administrator
 from fedpace.server.http.routing import Route, get_model_prefix
 from fedpace.server.monitoring.dashboard import (
@@ -69,9 +71,10 @@ class StatusApi:
         return build_json_response({"status": "ok"})
 
     async def _get_status(self, request: Request) -> Response:
-        self._authorize_request(request)
-        requests_scan = ("scan", "1") in parse_qsl(request.query_string)
-        status = await self._collector.collect_cluster_status(requests_scan=requests_scan)
+        query = parse_qsl(request.query_string)
+        scope = next((item for item in get_args(ScanScope) if ("scan", item) in query), None)
+        self._authorize_request(request, read_only=scope is None)
+        status = await self._collector.collect_cluster_status(scan_scope=scope)
         return build_json_response(status)
 
     async def _get_metrics(self, request: Request) -> Response:
@@ -121,9 +124,9 @@ class StatusApi:
         count = _parse_count(request)
         return build_json_response(await self._reports.collect_device_report(device_id, count))
 
-    def _authorize_request(self, request: Request) -> None:
+    def _authorize_request(self, request: Request, *, read_only: bool = True) -> None:
         self._services.authenticator.authorize_administrator(
-            self._replica.state.metadata, request.headers.get("authorization"), read_only=True
+            self._replica.state.metadata, request.headers.get("authorization"), read_only=read_only
         )
 
 

@@ -12,6 +12,7 @@ from fedpace.ledger.records import RefusalRecord
 from fedpace.ledger.timeline.machine import count_unlogged_refusals
 from fedpace.protocol.admin_messages import ClusterStatus, NodeStatus, Problem, StalenessSummary
 from fedpace.protocol.reasons import Reason
+from fedpace.protocol.storage_status import ScanScope
 from fedpace.server.monitoring.losses import get_timeline
 from fedpace.server.monitoring.problems import (
     find_clock_problems,
@@ -37,11 +38,11 @@ class StatusCollector:
             "status", self._answer_query, type(None), NodeStatus
         )
         self._request_scans = services.broadcast.register_query(
-            "scan_copies", self._request_scan, type(None), bool
+            "scan_copies", self._request_scan, bool, bool
         )
 
-    async def _request_scan(self, _: None) -> bool:
-        self._services.store.repair_queue.needs_scan = True
+    async def _request_scan(self, is_full: bool) -> bool:
+        self._services.store.repair_queue.request_scan(is_full=is_full)
         return True
 
     async def _check_quorum(self) -> bool:
@@ -106,9 +107,9 @@ class StatusCollector:
         nodes = await self._query_nodes(None)
         return [_describe_down_node(name) for name, node in nodes.items() if node is None]
 
-    async def collect_cluster_status(self, *, requests_scan: bool = False) -> ClusterStatus:
+    async def collect_cluster_status(self, *, scan_scope: ScanScope | None = None) -> ClusterStatus:
         """A node that missed the request for a scan counts as down, unless it predates 0.3.0."""
-        scans = await self._request_scans(None) if requests_scan else {}
+        scans = await self._request_scans(scan_scope == "all") if scan_scope else {}
         nodes, (quality, quality_problems) = await asyncio.gather(
             self._query_nodes(None), self.quality.collect_quality()
         )
