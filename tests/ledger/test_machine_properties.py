@@ -133,6 +133,7 @@ class LedgerMachine(RuleBasedStateMachine):
             is_valid = apply_record(checker, sequence, record)
             if is_valid and isinstance(record, records.PublicationRecord):
                 selection = select_logged_updates(state, record)
+                checkpoint = coordinator.add_served_weights(selection, checkpoint)
                 checkpoint = await replay_publication(selection, record, checkpoint, compute_totals)
             elif is_valid and isinstance(record, records.RollbackRecord):
                 restored = coordinator.read_checkpoint(checker.get_current_entry())

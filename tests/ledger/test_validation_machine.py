@@ -73,13 +73,15 @@ def test_downtime_does_not_count_as_silence():
     assert driver.metadata.inference_version == 1
 
 
-def test_turning_the_gate_off_cancels_the_trial_and_serves_the_latest_version():
+def test_turning_the_gate_off_cancels_the_trial_and_serves_the_next_version():
     driver = create_driver()
     open_trial(driver)
     driver.publish_version()
     driver.change_settings(mode="off")
-    assert (driver.metadata.inference_version, driver.gate.decisions[-1].reason) == (2, "cancelled")
+    assert (driver.metadata.inference_version, driver.gate.decisions[-1].reason) == (0, "cancelled")
     assert driver.check_in(FLEET[1]) is None
+    driver.publish_version()
+    assert driver.metadata.inference_version == 3
 
 
 def test_format_1_has_no_validation():
@@ -215,6 +217,7 @@ def replay_log(coordinator, log):
     for sequence, record in enumerate(log, 1):
         if isinstance(record, records.PublicationRecord):
             selections.append(selection := select_logged_updates(state, record))
+            checkpoint = coordinator.add_served_weights(selection, checkpoint)
             checkpoint = asyncio.run(
                 replay_publication(selection, record, checkpoint, compute_totals)
             )

@@ -27,13 +27,18 @@ class PolicyDriver:
         self.parameters = np.array(parameters, np.float32)
         self.shapes = tuple(shapes or [self.parameters.shape])
         self.max_staleness = max_staleness
-        self.version = 0
+        self.version, self.served = 0, self.parameters
         self.state = self.policy.initialize_state(self.build_context(0.0))
         self.weights = np.empty((0, 0))
 
     def build_context(self, elapsed_seconds: float) -> StepContext:
         return StepContext(
-            self.version, elapsed_seconds, self.max_staleness, self.shapes, self.parameters
+            self.version,
+            elapsed_seconds,
+            self.max_staleness,
+            self.shapes,
+            self.parameters,
+            served_weights=self.served,
         )
 
     def apply_updates(
@@ -71,5 +76,7 @@ class PolicyDriver:
         result = self.policy.apply_step(self.state, context, batch, self.weights, sums)
         self.state = {name: np.asarray(array) for name, array in result.state.items()}
         self.parameters = result.parameters
+        inference = result.inference_parameters
+        self.served = self.parameters if inference is None else inference
         self.version += 1
         return result

@@ -165,9 +165,46 @@ def test_trial_outlasts_pruning_and_a_restart_and_then_verifies(start_cluster):
     run_fedpace("verify", cluster.directory)
 
 
-def test_turning_the_gate_off_serves_the_latest_version(connection):
+def test_turning_the_gate_off_serves_the_next_version(connection):
     device = RawDevice(connection)
     device.publish_update(create_payload())
     assert device.check_in()["inference_version"] == 0
     change_settings(connection, "validation.mode=off")
-    assert device.check_in()["inference_version"] == 1
+    assert device.check_in()["inference_version"] == 0
+    device.publish_update(create_payload())
+    assert device.check_in()["inference_version"] == 2
+
+
+@pytest.mark.parametrize(
+    ("protection", "removal"),
+    [
+        ("evaluation.hook=tests.support.hooks:measure_distance", "evaluation.hook="),
+        ("validation.mode=required", "validation.mode=off"),
+    ],
+)
+def test_default_policy_continues_from_the_served_weights_and_verifies(
+    start_cluster, protection, removal
+):
+    cluster = start_cluster(settings=[*IMMEDIATE_PUBLICATION, "seal_bytes=1024"])
+    device = RawDevice(connection := cluster.connection)
+    device.publish_update(create_payload())
+    change_settings(connection, protection)
+    served = device.check_in()
+    device.publish_update(create_payload(10))
+    change_settings(connection, "policy.name=fedpace")
+
+    def publish_version():
+        """The default policy's buffer needs four updates."""
+        base = device.check_in()
+        for index in range(4):
+            RawDevice(connection, f"meter-{index}").submit_update(create_payload(0.1))
+        wait_until(lambda: device.check_in()["version"] > base["version"])
+
+    publish_version()
+    assert device.check_in()["inference_version"] == served["inference_version"]
+    change_settings(connection, removal)
+    publish_version()
+    current = device.check_in()
+    assert current["inference_version"] == current["version"]
+    assert current["inference_digest"] == served["inference_digest"]
+    run_fedpace("verify", cluster.directory)

@@ -103,6 +103,12 @@ class MemoryCoordinator:
         policy = entry.policy_state and decode_policy(self.contents[entry.policy_state])
         return Checkpoint(training, inference, policy)
 
+    def add_served_weights(self, selection, parent):
+        if selection.served is None:
+            return parent
+        served = decode_vector(self.schema, self.contents[selection.served.extent])
+        return Checkpoint(parent.training, parent.inference, parent.policy, served)
+
     def prepare_segment(self, uploads, node="first"):
         """`uploads` holds (device_id, base_version, values)."""
         headers, data = [], b""
@@ -127,7 +133,7 @@ class MemoryCoordinator:
         selection = exclude_segments(selection, unreadable_sequences, unreadable_sequences)
         if len(selection.numbers) == 0:
             return None
-        parent = self.read_checkpoint()
+        parent = self.add_served_weights(selection, self.read_checkpoint())
         publication = skip_step(selection, parent)
         if np.any(selection.outcomes == Outcome.APPLIED):
             with suppress(StepFailedError):

@@ -24,6 +24,8 @@ class Checkpoint:
     training: Vector
     inference: Vector  # The same object as `training` where the policy has no separate weights.
     policy: SavedPolicy | None = None
+    # The weights of `Selection.served`, if a hook or the gate withheld `inference`. Not stored.
+    served: Vector | None = None
 
 
 class StoredArray(msgspec.Struct, array_like=True, forbid_unknown_fields=True):

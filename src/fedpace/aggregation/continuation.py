@@ -10,6 +10,7 @@ from dataclasses import replace
 from fedpace.aggregation.checkpoint import Checkpoint, SavedPolicy
 from fedpace.aggregation.selection import Selection
 from fedpace.aggregation.statistics import exclude_statistics
+from fedpace.model.schema import Vector
 from fedpace.policy.interface import Policy, PolicyState, ResumablePolicy, StepContext
 
 
@@ -30,7 +31,13 @@ def select_start(selection: Selection, parent: Checkpoint, policy: Policy) -> Ch
         return replace(parent, policy=None)
     if saved is not None and saved.spec.name == spec.name and isinstance(policy, ResumablePolicy):
         return parent
-    return Checkpoint(parent.inference, parent.inference)
+    served = get_served_weights(parent)
+    return Checkpoint(served, served)
+
+
+def get_served_weights(parent: Checkpoint) -> Vector:
+    """Return the inference weights that the next version may repeat without any evidence."""
+    return parent.inference if parent.served is None else parent.served
 
 
 def load_policy_state(

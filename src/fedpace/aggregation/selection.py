@@ -9,7 +9,7 @@ from dataclasses import dataclass, replace
 import numpy as np
 from numpy.typing import NDArray
 
-from fedpace.ledger.records import Decision, Extent, VersionEntry
+from fedpace.ledger.records import Decision, Extent, StoredWeights, VersionEntry
 from fedpace.ledger.rows import Rows
 from fedpace.ledger.settings import MAX_UPDATES_PER_VERSION, Settings
 from fedpace.ledger.state import LedgerState
@@ -36,8 +36,8 @@ class Selection:
     is_validated: bool
     is_gated: bool
     stale_count: int
-    served_version: int
-    evaluated_version: int
+    # None before format 3, and while a hook or the gate can change them during the step.
+    served: StoredWeights | None
 
     def get_applied_rows(self) -> Rows:
         return self.rows.compress(self.outcomes == Outcome.APPLIED)
@@ -61,6 +61,8 @@ def select_updates(
         numbers = state.updates.get_pending_numbers()[:MAX_UPDATES_PER_VERSION]
     rows = state.updates.copy_rows(numbers)
     is_stale = metadata.version - rows["base_version"] > metadata.settings.max_staleness
+    is_gated = gate.is_gated or metadata.settings.validation.mode == "required"
+    is_protected = is_gated or bool(metadata.settings.evaluation.hook)
     return Selection(
         schema=metadata.schema,
         settings=metadata.settings,
@@ -75,10 +77,9 @@ def select_updates(
         decisions=tuple(list_decisions(gate, first_decision, stop_decision)),
         trials=list_trial_results(gate, stop_decision),
         is_validated=gate.is_validated,
-        is_gated=gate.is_gated or metadata.settings.validation.mode == "required",
+        is_gated=is_gated,
         stale_count=gate.stale_count,
-        served_version=gate.served_version,
-        evaluated_version=gate.evaluated_version,
+        served=None if is_protected or metadata.format_version < 3 else metadata.inference,
     )
 
 

@@ -18,7 +18,12 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedpace.aggregation.checkpoint import Checkpoint, SavedPolicy
-from fedpace.aggregation.continuation import load_policy_state, mark_rollback, select_start
+from fedpace.aggregation.continuation import (
+    get_served_weights,
+    load_policy_state,
+    mark_rollback,
+    select_start,
+)
 from fedpace.aggregation.rounding import (
     compute_rounding_tolerance,
     is_rounding_exact,
@@ -150,8 +155,7 @@ def plan_step(selection: Selection, parent: Checkpoint) -> StepPlan:
         is_validated=selection.is_validated,
         is_gated=selection.is_gated,
         stale_count=selection.stale_count,
-        served_version=selection.served_version,
-        evaluated_version=selection.evaluated_version,
+        served_weights=_flatten_served_weights(selection, parent),
         has_hook=bool(settings.evaluation.hook),
         statistics=parent.training[schema.get_mask("statistic", "variance")],
     )
@@ -260,12 +264,21 @@ def skip_step(selection: Selection, parent: Checkpoint) -> Publication:
     """
     is_failed = selection.outcomes == Outcome.APPLIED
     outcomes = np.where(is_failed, Outcome.STEP_FAILED, selection.outcomes).astype(np.uint8)
+    parent = replace(parent, inference=get_served_weights(parent), served=None)
     checkpoint = (
         replace(parent, policy=None) if is_failed.any() else mark_rollback(selection, parent)
     )
     return Publication(
         replace(selection, outcomes=outcomes), checkpoint, selection.parent.pace, np.empty(0)
     )
+
+
+def _flatten_served_weights(selection: Selection, parent: Checkpoint) -> Vector:
+    if selection.served is None:
+        return np.zeros(0, np.float32)
+    schema, served = selection.schema, get_served_weights(parent)
+    indexes = _get_parameter_index(schema), schema.get_mask("statistic", "variance")
+    return np.concatenate([served[index] for index in indexes])
 
 
 def _get_parameter_index(schema: ModelSchema) -> slice | NDArray[np.bool_]:

@@ -1,8 +1,10 @@
 """Writes and reads a version's checkpoint as extents."""
 
 import asyncio
+from dataclasses import replace
 
 from fedpace.aggregation.checkpoint import Checkpoint, decode_policy
+from fedpace.aggregation.selection import Selection
 from fedpace.errors import CorruptionError
 from fedpace.extents.retried_appends import ExtentAppender
 from fedpace.history.seal_index import ReadExtentFunction
@@ -61,3 +63,13 @@ async def read_checkpoint(
     }
     policy = None if policy_state is None else decode_policy(await read_extent(policy_state))
     return Checkpoint(vectors[training], vectors[inference], policy)
+
+
+async def add_served_weights(
+    read_extent: ReadExtentFunction, selection: Selection, parent: Checkpoint
+) -> Checkpoint:
+    """Return `parent` with `served`, if the step is the first after a hook or the gate ended."""
+    if selection.served is None or selection.served.digest == selection.parent.inference.digest:
+        return parent
+    data = await read_weights(read_extent, selection.served)
+    return replace(parent, served=decode_vector(selection.schema, data))

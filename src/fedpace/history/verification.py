@@ -21,7 +21,7 @@ from fedpace.aggregation.selection import Selection
 from fedpace.aggregation.step import StepPlan
 from fedpace.aggregation.sums import IntegerArray
 from fedpace.errors import CorruptionError, InputError
-from fedpace.history.checkpoints import read_checkpoint
+from fedpace.history.checkpoints import add_served_weights, read_checkpoint
 from fedpace.history.reader import (
     HistorySource,
     group_extents,
@@ -200,6 +200,9 @@ async def verify_range(
     report = VerificationReport(entry.version, entry.version)
     async with aclosing(_ReadAhead(source, state, last_seal, allowed_policies)) as items:
         while (version := await items.get_item()) is not None:
+            if version.publication is not None:
+                selection, _ = version.publication
+                checkpoint = await add_served_weights(source.read_extent, selection, checkpoint)
             checkpoint = await _replay_version(items, version, checkpoint)
             report.last_version = version.entry.version
             report.version_count += 1

@@ -99,9 +99,9 @@ class StepContext:
     # The running statistics of the training weights, flat.
     statistics: Vector = field(default_factory=lambda: np.zeros(0, np.float32))
     stale_count: int = 0  # All uploads that `max_staleness` has refused so far.
-    # Under a hook, from format 3 on: these two versions when the current one was published.
-    served_version: int = 0
-    evaluated_version: int = 0
+    # The served parameters, then their running statistics. Empty before format 3, and while a hook
+    # or the validation gate selects the served version.
+    served_weights: Vector = field(default_factory=lambda: np.zeros(0, np.float32))
     # The running statistics lagged the parameters before this version. A loss that was computed
     # with batch statistics does not show that. It is above `version` while they may still lag.
     statistics_version: int = 0

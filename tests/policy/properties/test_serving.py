@@ -193,23 +193,21 @@ class HookedFleet(ControlledFleet):
         entry = self.state.metadata.versions[self.state.inference_version]
         return self._task.evaluate(self.read_checkpoint(entry).inference).loss
 
-    def assert_removal_keeps_the_loss(self):
-        self.run_ticks(12)
-        limit = 1.05 * self.compute_served_loss()
+    def remove_hook(self):
         settings = replace(self.state.settings, evaluation=EvaluationSettings())
         epoch = self.state.metadata.control_epoch
         assert self.apply_record(records.SettingsRecord(epoch, settings))
+
+    def assert_removal_keeps_the_loss(self):
+        self.run_ticks(12)
+        limit = 1.05 * self.compute_served_loss()
+        self.remove_hook()
         for _ in range(100):
             self.run_ticks(1)
             assert self.compute_served_loss() <= limit
 
 
-_UNKNOWN_SERVED_WEIGHTS = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the policy lacks the weights that a hook accepted"
-)
-
-
-@pytest.mark.parametrize("has_rejected", [True, pytest.param(False, marks=_UNKNOWN_SERVED_WEIGHTS)])
+@pytest.mark.parametrize("has_rejected", [True, False])
 def test_removal_of_the_hook_serves_no_weights_that_it_withheld(has_rejected):
     signs = [1]
     task = QuadraticTask(0, "loss", distance=0.2, change_delta=lambda _, delta: signs[-1] * delta)
@@ -234,6 +232,26 @@ def test_removal_of_a_slow_hook_serves_no_older_weights():
     fleet.run_ticks(100)
     fleet.log_result(fleet.state.get_current_entry(), is_accepted=True)
     fleet.assert_removal_keeps_the_loss()
+
+
+@pytest.mark.parametrize("fault", ["lost_payloads", "lost_state"])
+def test_first_version_after_the_hook_keeps_the_served_weights_despite_a_fault(fault):
+    task = QuadraticTask(0, "loss", distance=0.2, change_delta=lambda _, delta: -delta)
+    fleet = HookedFleet(task)
+    assert fleet.run_ticks(100)[-1] > 2 * fleet.compute_served_loss()
+    fleet.remove_hook()
+    fleet.upload_updates(("another-device", fleet.state.version, 1e-3))
+    metadata = fleet.state.metadata
+    if fault == "lost_state":
+        entry = replace(fleet.state.get_current_entry(), policy_state=None)
+        metadata.versions[entry.version] = entry
+        fleet.publish_version()
+    else:
+        deadline_seconds = fleet.get_time() + metadata.settings.payload_deadline_seconds
+        fleet.get_time = lambda: deadline_seconds
+        fleet.publish_version(unreadable_sequences=metadata.segments)
+    assert metadata.inference_version == metadata.version
+    np.testing.assert_array_equal(fleet.read_checkpoint().inference, task.start)
 
 
 def test_status_names_the_cause_of_a_long_hold():

@@ -22,7 +22,8 @@ def apply_evaluation(metadata: Metadata, record: EvaluationStartRecord | Evaluat
         if hook:
             gate.hook_candidate = Candidate(version, record.inference)
         return bool(hook)
-    if record.hook not in ("", hook):
+    # Without a hook, a step in progress has read the served weights, so they must not change.
+    if record.hook not in ("", hook) or (metadata.format_version >= 3 and not hook):
         return False
     if is_retained:
         gate.hook_candidate = None

@@ -71,9 +71,6 @@ def _update_step_inputs(metadata: Metadata) -> None:
     gate = metadata.validation
     gate.is_validated = _is_validated(metadata)
     gate.is_gated = metadata.format_version >= 3 and is_gating(metadata)
-    if metadata.format_version >= 3 and metadata.settings.evaluation.hook:
-        gate.served_version = metadata.inference_version
-        gate.evaluated_version = metadata.evaluations[-1].version if metadata.evaluations else 0
     if metadata.timeline is not None:
         gate.stale_count = metadata.timeline.stale_count
 
@@ -148,10 +145,14 @@ def _deactivate_gate(gate: Gate) -> None:
 
 
 def _release_candidates(metadata: Metadata) -> None:
-    """If the gate no longer applies, serve the latest version that it was holding back."""
+    """If the gate no longer applies, serve the latest version that it was holding back.
+
+    From format 3 on, only a hook's acceptance allows that. The policy did not check the candidate.
+    """
     if not is_gating(metadata) and (candidates := metadata.validation.list_candidates()):
         cancel_trial(metadata)
-        _serve_candidate(metadata, candidates[-1])
+        if metadata.format_version < 3 or metadata.settings.evaluation.hook:
+            _serve_candidate(metadata, candidates[-1])
 
 
 def cancel_trial(metadata: Metadata) -> None:

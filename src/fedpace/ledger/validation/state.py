@@ -134,8 +134,6 @@ class Gate(_State):
     # Under a data cap, by device_id: the last request's time, and the count since its last update.
     unreported_validations: dict[str, tuple[float, int]] = {}
     stale_count: int = 0  # For StepContext; updated with `is_validated`.
-    served_version: int = 0  # Likewise.
-    evaluated_version: int = 0  # Likewise.
 
     def get_open_trial(self) -> Trial | None:
         return self.trials[-1] if self.trials and self.trials[-1].decision is None else None

@@ -145,6 +145,7 @@ class DefaultPolicy(PolicyOptions, frozen=True):
 
         gate = serving.advance_clock(saved.serving, context, batch, self.admitted_delay_seconds)
         if is_guarded:
+            gate = serving.end_bypass(gate, context)
             masks = serving.build_group_masks(gate, context, batch)
             table = reports.record_headers(saved.reports, batch, masks)
             if len(group_weights):
@@ -152,7 +153,7 @@ class DefaultPolicy(PolicyOptions, frozen=True):
             saved = replace(saved, serving=gate, reports=table)
             saved, parameters, is_restored = self._select_weights(saved, context, parameters)
         else:
-            gate = serving.bypass_serving(gate, context, saved.optimizer.model.average)
+            gate = serving.bypass_serving(gate, context)
             saved = replace(saved, serving=gate, reports=reports.initialize_reports())
 
         mean = scheduling.Signals(weights[signals.MEAN], sums[signals.MEAN])

@@ -66,8 +66,6 @@ class ServingState(NamedTuple):
     open_average: Vector
     training: Vector  # The training parameters if the current version is a probe; else empty.
     probed: Vector  # The parameters of the latest probe; empty before the first.
-    pending: Vector  # Under a hook, the inference weights of `pending_version`; else empty.
-    fallback: Vector  # Under a hook, the latest `pending` that an accepted version followed.
     probe_versions: NDArray[np.int64]
     first_version: float  # Of the start, or of the last rollback.
     reference_version: float  # Probes from this version on measure `served`.
@@ -81,8 +79,6 @@ class ServingState(NamedTuple):
     probe_period: float = 0.0  # 0: no probes.
     loss_ratio: float = 1.0  # Of the reference to the lowest one, so tolerances cannot add up.
     descent_count: float = 0.0  # Of the consecutive positive slope tests.
-    accepted_version: float = 0.0  # The latest candidate that the validation gate has accepted.
-    pending_version: float = 0.0
 
 
 def initialize_serving(context: StepContext) -> ServingState:
@@ -93,8 +89,6 @@ def initialize_serving(context: StepContext) -> ServingState:
         open_average=_NO_WEIGHTS,
         training=_NO_WEIGHTS,
         probed=_NO_WEIGHTS,
-        pending=_NO_WEIGHTS,
-        fallback=_NO_WEIGHTS,
         probe_versions=np.zeros(0, np.int64),
         first_version=context.version,
         reference_version=context.version,
@@ -111,39 +105,21 @@ def resume_serving(state: ServingState, context: StepContext) -> ServingState:
     )
 
 
-def bypass_serving(state: ServingState, context: StepContext, average: Vector) -> ServingState:
-    """Return a state without windows, from which probes resume when the bypass ends.
-
-    Under the validation gate, `served` follows `average` only when a trial has accepted one. Under
-    a hook, it follows while the latest result is an acceptance, and is `fallback` otherwise.
-    """
-    accepted_versions = [trial.candidate_version for trial in context.trials if trial.is_accepted]
-    accepted_version = max([state.accepted_version, *accepted_versions])
-    served = current = np.concatenate([average, context.statistics])
-    pending, fallback, pending_version = _NO_WEIGHTS, _NO_WEIGHTS, 0.0
-    if context.is_gated:
-        served = state.served if accepted_version == state.accepted_version else current
-    elif context.has_hook:
-        pending, pending_version = state.pending, state.pending_version
-        fallback = state.fallback if len(pending) else state.served
-        if len(pending) and context.served_version >= pending_version:
-            fallback = pending
-        if not 0 < context.evaluated_version <= context.served_version:
-            served = fallback
-        if context.evaluated_version >= pending_version:
-            pending, pending_version = current, context.version + 1
+def bypass_serving(state: ServingState, context: StepContext) -> ServingState:
+    """Return a state without windows or `served`, from which probes resume after `end_bypass`."""
     return initialize_serving(context)._replace(
-        served=served,
-        pending=pending,
-        fallback=fallback,
-        pending_version=pending_version,
+        served=_NO_WEIGHTS,
         first_version=state.first_version,
         baseline_stop_version=0,
         hold_reason=HoldReason.NONE,
         age_seconds=state.age_seconds,
         probe_period=_PROBE_PERIOD,
-        accepted_version=accepted_version,
     )
+
+
+def end_bypass(state: ServingState, context: StepContext) -> ServingState:
+    """Continue from the weights that the ledger serves, if the previous step was a bypass."""
+    return state if len(state.served) else state._replace(served=context.served_weights)
 
 
 def is_baseline_period(state: ServingState, context: StepContext) -> bool:
@@ -212,10 +188,7 @@ def advance_windows(
         table = regroup_reports(table, {REFERENCE: _ALL_PROBES, ACCEPTED: {ACCEPTED: 1.0}})
     length = version - state.open_version
     current = np.concatenate([context.parameters, context.statistics])
-    open_average = _blend_weights(state.open_average, current, 1 / length)
-    state = state._replace(
-        open_average=open_average, pending=_NO_WEIGHTS, fallback=_NO_WEIGHTS, pending_version=0.0
-    )
+    state = state._replace(open_average=_blend_weights(state.open_average, current, 1 / length))
     if not device_count:
         return state, table, None
     (round_trip,) = compute_quantiles(table.staleness.astype(np.float64), _ROUND_TRIP_PROBABILITY)

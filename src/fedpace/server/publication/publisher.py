@@ -19,7 +19,7 @@ from fedpace.aggregation.step import Publication, StepFailedError, finish_step, 
 from fedpace.errors import CorruptionError, UnavailableError
 from fedpace.extents.retried_appends import RetriedAppends
 from fedpace.extents.store import ExtentStore
-from fedpace.history.checkpoints import read_checkpoint, write_weights
+from fedpace.history.checkpoints import add_served_weights, read_checkpoint, write_weights
 from fedpace.ledger.records import Extent, VersionEntry
 from fedpace.ledger.updates import Outcome
 from fedpace.runtime.failpoints import reach_failpoint
@@ -132,6 +132,7 @@ class Publisher:
 
     async def _run_step(self, selection: Selection) -> tuple[Checkpoint, Publication]:
         parent = await self._load_checkpoint(selection)
+        parent = await add_served_weights(self._store.read, selection, parent)
         return parent, await self._compute_publication(selection, parent)
 
     async def _load_checkpoint(self, selection: Selection) -> Checkpoint:

@@ -194,15 +194,18 @@ class VirtualCoordinator:
         self, selection: Selection, upcoming_jobs: Iterable[TrainingJob]
     ) -> Publication:
         is_applied = selection.outcomes == Outcome.APPLIED.value
+        parent = self.checkpoint
+        if selection.served is not None:
+            parent = replace(parent, served=self.get_served_weights())
         if is_applied.any():
             try:
-                plan = plan_step(selection, self.checkpoint)
+                plan = plan_step(selection, parent)
                 totals = self._trainer.sum_updates(is_applied, plan.fixed_point, upcoming_jobs)
                 return finish_step(plan, totals)
             except StepFailedError as error:
                 self.failed_step_count += 1
                 self.first_step_error = self.first_step_error or str(error)
-        return skip_step(selection, self.checkpoint)
+        return skip_step(selection, parent)
 
     def _append_record(self, record: records.Record) -> None:
         if not apply_record(self.state, self.state.metadata.sequence + 1, record):
