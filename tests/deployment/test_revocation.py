@@ -158,21 +158,25 @@ def test_second_operator_needs_only_an_administrator_token(start_cluster, tmp_pa
     assert "revoked" in run_fedpace("resume", tmp_path, expected_status=1).stderr
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.fail.Exception,
-    reason="a second restore record carries the revocations over to the new root key",
-)
-def test_import_with_a_revoked_device_is_one_event(start_cluster, tmp_path):
+@pytest.mark.parametrize("root_secret", ["new", "kept", "replaced"])
+def test_import_with_a_revoked_device_is_one_event(start_cluster, tmp_path, root_secret):
     directory = start_cluster().directory
     run_fedpace("revoke", directory, "a", "--yes")
     run_fedpace("export", directory, tmp_path / "export")
-    options = "--base-port=0", "--next-version=1000"
+    run_fedpace("revoke", directory, "b", "c", "--yes")
+    options = ["--base-port=0", "--next-version=1000"]
+    if root_secret == "replaced":
+        run_fedpace("import", tmp_path / "export", directory := tmp_path / "first", *options)
+    if root_secret != "new":
+        options += ["--credentials-from", directory]
     run_fedpace("import", tmp_path / "export", tmp_path / "new", *options)
     with LocalCluster(tmp_path / "new") as cluster:
+        assert get_status(cluster, cluster.connection.gateway_token, "check-in/a") == 403
         events = run_fedpace("events", cluster.directory, "--json").stdout
-    if len(re.findall(r'"kind": ?"import"', events)) > 1:
-        pytest.fail(events)
+    assert len(re.findall(r'"kind": ?"import"', events)) == 1
+    expected = ["1", "2"] if root_secret == "kept" else ["1"]
+    assert sorted(re.findall(r"Tokens were revoked: (\d+)", events)) == expected
+    assert events.count("The keys of the tokens changed") == (root_secret != "kept")
 
 
 def test_gateway_cannot_upload_for_a_revoked_device_until_it_is_readmitted(start_cluster):

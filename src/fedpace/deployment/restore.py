@@ -136,29 +136,33 @@ def import_installation(
         credentials_from=credentials_from,
     ) as created:
         issuer, import_time = created.connection.issuer, time.time()
-        revocations = _select_device_revocations(state.metadata) if credentials_from is None else {}
         if credentials_from is None:
+            revocations = _select_device_revocations(state.metadata)
             issuer.save_replacement_time(import_time)
             issuer.save_state(CredentialsRecord(minimum_generations=revocations))
         replacement_time = issuer.read_replacement_time()
-        if revocations or (credentials_from and _get_last_time(state.metadata) < replacement_time):
-            # The export's revocations and retired keys are those of an earlier root secret.
-            append_record(
-                RestoreRecord(replacement_time, created.members, None, has_new_credentials=True)
-            )
-        append_record(issuer.state)  # Revocations and key rotations that came after the export.
-        if credentials_from and (merged := merge_token_states([state.metadata])) != issuer.state:
-            issuer.save_state(merged)
-            notices.append(
-                f"The export has revocations or key rotations that {credentials_from} lacks. "
-                "They apply to its tokens too."
-            )
+        # If so, the export's revocations and retired keys are those of an earlier root secret.
+        has_new_credentials = (
+            credentials_from is None or _get_last_time(state.metadata) < replacement_time
+        )
+        if has_new_credentials:
+            append_record(CredentialsRecord(event_time_seconds=replacement_time))
+        else:
+            if changes := _find_credential_changes(state.metadata, issuer.state, import_time):
+                append_record(changes)
+            if (merged := merge_token_states([state.metadata])) != issuer.state:
+                issuer.save_state(merged)
+                notices.append(
+                    f"The export has revocations or key rotations that {credentials_from} lacks. "
+                    "They apply to its tokens too."
+                )
         append_record(
             RestoreRecord(
                 import_time,
                 created.members,
                 next_version,
-                has_new_credentials=credentials_from is None and not revocations,
+                has_new_credentials=has_new_credentials,
+                credentials=issuer.state if has_new_credentials else None,
                 keeps_policy_state=has_policy_state,
                 prunes_history=start_seal is None,
                 replay_start=replay_start,
@@ -198,6 +202,22 @@ def _select_device_revocations(metadata: Metadata) -> dict[str, int]:
     prefixes = format_subject(Role.DEVICE, ""), format_readmission_subject("")
     generations = metadata.minimum_generations
     return {key: value for key, value in generations.items() if key.startswith(prefixes)}
+
+
+def _find_credential_changes(
+    metadata: Metadata, current: CredentialsRecord, time_seconds: float
+) -> CredentialsRecord | None:
+    """Return the revocations and key rotations in `current` that came after the export."""
+    if merge_token_states([metadata, current]) == merge_token_states([metadata]):
+        return None
+    generations = {
+        subject: generation
+        for subject, generation in current.minimum_generations.items()
+        if generation > metadata.minimum_generations.get(subject, -1)
+    }
+    return msgspec.structs.replace(
+        current, minimum_generations=generations, event_time_seconds=time_seconds
+    )
 
 
 def _get_last_time(metadata: Metadata) -> float:

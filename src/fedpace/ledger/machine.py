@@ -239,6 +239,8 @@ def _apply_restore(state: LedgerState, record: records.RestoreRecord) -> None:
     metadata.control_epoch += 1
     if record.has_new_credentials:
         metadata.current_key_id, metadata.minimum_key_id, metadata.minimum_generations = 0, 0, {}
+    if record.credentials is not None:
+        _apply_metadata_record(metadata, record.credentials)
     if record.version is not None and record.version > metadata.version:
         gap_seconds = record.time_seconds - metadata.get_latest_time()
         if metadata.format_version >= 3 and gap_seconds > clock_jumps.TOLERANCE_SECONDS:

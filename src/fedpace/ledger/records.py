@@ -500,6 +500,7 @@ class RestoreRecord(_Record, frozen=True, tag="restore"):
     replay_start: tuple[int, int] | None = None
     # An earlier version and its inference weights, which replace served weights that are lost.
     fallback: tuple[int, StoredWeights] | None = None
+    credentials: CredentialsRecord | None = None  # Applied after `has_new_credentials`.
 
 
 Record = (
