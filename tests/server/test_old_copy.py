@@ -1,5 +1,6 @@
 """An embedded node that starts from an old copy of its directory, and false reports of one."""
 
+import hashlib
 import json
 import re
 import shlex
@@ -17,6 +18,7 @@ from tests.support.raw_device import RawDevice, assert_refusal, create_payload, 
 from tests.support.waiting import wait_until
 
 _SETTINGS = ["policy.name=fedbuff", "policy.options.buffer_size=1", "minimum_interval_seconds=0.01"]
+_WRONG_DIGEST = hashlib.sha256().hexdigest()
 
 
 @pytest.fixture
@@ -161,20 +163,7 @@ def test_relayed_version_stops_no_moved_node(cluster, tmp_path):
     assert [report_version(cluster, 2, name).status for name in "abcd"] == [200] * 4
 
 
-@pytest.mark.parametrize(
-    "history",
-    [
-        "restart",
-        pytest.param(
-            "relay",
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=AssertionError,
-                reason="a device that once named a relayed version counts as never offered any",
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("history", ["restart", "relay"])
 def test_wrong_digests_for_offered_versions_stop_no_moved_node(cluster, tmp_path, history):
     start_copy_without_admin_state(cluster, tmp_path)
     RawDevice(cluster.connection).publish_update(create_payload())
@@ -192,9 +181,70 @@ def test_wrong_digests_for_offered_versions_stop_no_moved_node(cluster, tmp_path
         with suppress(OSError):  # A node that stops may close the connection.
             device = RawDevice(cluster.connection, device_id)
             statuses.append(
-                device.upload_payload(base | {"digest": "0" * 64}, create_payload()).status
+                device.upload_payload(base | {"digest": _WRONG_DIGEST}, create_payload()).status
             )
     assert statuses == [422] * 3
+
+
+def upload_base(cluster, device_id, base):
+    """Return the status, or None if the node has stopped."""
+    with suppress(OSError):
+        device = RawDevice(cluster.connection, device_id)
+        return device.upload_payload(base, create_payload()).status
+
+
+def test_snapshot_that_reused_a_version_stops_once_its_witnesses_send_correct_digests(
+    cluster, tmp_path
+):
+    lost_base = start_copy_without_admin_state(cluster, tmp_path, is_snapshot=True)
+    RawDevice(cluster.connection).publish_update(create_payload(2))
+    assert [upload_base(cluster, name, lost_base) for name in "abc"] == [422] * 3
+    cluster.stop_nodes()
+    start_node(cluster)
+    for name in "abc":
+        upload_base(cluster, name, report_version(cluster, 2, name).decode_json())
+    assert "device 'c' holds a version=2" in read_stop_message(cluster)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="without an upload on a lost version, the requests are those of a relayed version",
+)
+def test_snapshot_that_reused_a_version_is_reported_by_check_ins_alone(cluster, tmp_path):
+    start_copy_without_admin_state(cluster, tmp_path, is_snapshot=True)
+    RawDevice(cluster.connection).publish_update(create_payload(2))
+    for name in "abc":
+        report_version(cluster, 2, name)
+    if not list_problem_codes(cluster):
+        pytest.fail("the old copy has no problem")
+
+
+@pytest.mark.parametrize(
+    ("is_moved", "defect", "is_repaired"),
+    [
+        (True, "zeros", True),
+        (True, "earlier_version", True),
+        (True, "random", False),
+        (False, "random", True),
+        (False, "constant", False),
+    ],
+)
+def test_defective_digests_behind_a_gateway_stop_no_healthy_node(
+    cluster, tmp_path, is_moved, defect, is_repaired
+):
+    if is_moved:
+        start_copy_without_admin_state(cluster, tmp_path)
+    earlier_digest = (gateway := RawDevice(cluster.connection)).check_in()["digest"]
+    gateway.publish_update(create_payload())
+    base = gateway.check_in()
+    digests = {"zeros": "0" * 64, "earlier_version": earlier_digest, "constant": _WRONG_DIGEST}
+    for name in "abcd":
+        assert report_version(cluster, base["version"], name).status == 200
+        digest = digests.get(defect, hashlib.sha256(name.encode()).hexdigest())
+        assert upload_base(cluster, name, base | {"digest": digest}) == 422
+        if is_repaired:
+            assert upload_base(cluster, name, base) == 200
 
 
 def lose_pending_update(start_cluster, tmp_path, names):

@@ -27,6 +27,7 @@ from fedpace.server.replica.replica import Replica
 _STATE_NAME, _MARKER_NAME = "old_copy.json", "copy_marker"
 _POLL_SECONDS = 1.0
 _MINIMUM_CLOCK_JUMP_SECONDS = 5.0
+_MINIMUM_DISTINCT_BYTE_COUNT = 20  # A SHA-256 has 30 on average; zeroed or erased memory has one.
 
 
 class _StoredState(msgspec.Struct):
@@ -70,18 +71,27 @@ class OldCopyGuard:
         """Take an authenticated device's statement that it has received `version`."""
         state, suspicion = self._replica.state, self._suspicion
         entry = state.versions.get(version)
-        has_other_digest = entry is not None and digest not in (None, entry.training.digest)
         is_withheld = False
         # A gateway may have relayed a version, and faulty firmware sends wrong digests. So a
-        # reused version number is reported on two signs, and stops the node only on all three.
+        # reused version number is reported on two signs: a copy, `is_foreign`, another digest.
         is_foreign = not self._offers.may_have_offered(device_id, version)
-        add_claim = partial(suspicion.add_claim, device_id, version, time.time())
+        add_claim = partial(suspicion.add_claim, device_id, version, now := time.time())
         if version > state.version:
             is_withheld = add_claim(is_confirmed=True) and suspicion.is_copy
-        elif has_other_digest and suspicion.is_copy and not self._offers.has_device(device_id):
-            add_claim(is_confirmed=is_foreign)  # An earlier run may have offered it otherwise.
-        elif is_foreign and (has_other_digest or (suspicion.is_copy and digest is None)):
-            add_claim(is_confirmed=False)
+        elif digest is None:
+            if is_foreign and suspicion.is_copy:
+                add_claim(is_confirmed=False)
+        elif entry is not None and digest == entry.training.digest:
+            suspicion.add_correct_digest(device_id, now)
+        elif entry is not None:
+            if is_foreign or (suspicion.is_copy and not self._offers.has_device(device_id)):
+                add_claim(is_confirmed=False)
+            if (
+                is_foreign
+                and suspicion.needs_digest(device_id, version, now)
+                and self._is_unknown(digest)
+            ):
+                suspicion.add_foreign_digest(device_id, version, digest, now)
         if suspicion.stop_cause:
             self._stop_requested.set()
             raise UnavailableError("this node runs from an old copy of its data, and is stopping")
@@ -92,16 +102,17 @@ class OldCopyGuard:
 
     def check_highest_version(self, subject: str, device_id: str, header: str | None) -> None:
         """Take a check-in's Fedpace-Highest-Version. It is advisory, so a bad one is ignored."""
+        held_version = 0
         if header and header.isascii() and header.isdigit() and len(header) < 20:
             version, is_command = int(header), device_id == admin_state.CHECK_DEVICE_ID
             if not (is_command and subject.startswith(Role.ADMINISTRATOR)):
                 self.check_claim(device_id, version)
-                if not self._offers.may_have_offered(device_id, version):
-                    return  # Its upload on that version is still evidence.
+                # An upload on that version is still evidence. A later one is already a claim.
+                held_version = version if version <= self._replica.state.version else 0
             elif version > self._replica.state.version:
                 self._suspicion.stop_cause = f"an administrator's admin/ records version={version}"
                 self._stop_requested.set()
-        self._offers.add_device(device_id)
+        self._offers.add_device(device_id, held_version)
 
     def check_position(self, recorded: admin_state.Position | None) -> admin_state.Position:
         """Take the position that a copy of `admin/` has recorded, and return the current one."""
@@ -135,6 +146,14 @@ class OldCopyGuard:
             with suppress(OSError):
                 _save_state(self._directory, self._state)
         raise self._create_stop_error()
+
+    def _is_unknown(self, digest: bytes) -> bool:
+        """Return whether `digest` can be the SHA-256 of weights that this ledger lacks."""
+        return len(set(digest)) >= _MINIMUM_DISTINCT_BYTE_COUNT and not any(
+            digest == weights.digest or (weights.compact and digest == weights.compact.digest)
+            for entry in reversed(self._replica.state.metadata.versions.values())
+            for weights in (entry.training, entry.inference)
+        )
 
     def _record_version(self) -> None:
         if self._admin_directory is not None:

@@ -1,0 +1,17 @@
+# Wrong digests stopped a moved node, and real ones did not stop a restored snapshot
+
+**Found by:** independent testers (models), review of the [earlier fix](bug-old-copy-evidence.md).
+
+**How it showed.** Three devices that had once named a relayed version, and then sent wrong digests, stopped a healthy node that had been moved. A restored disk snapshot that had already reused the lost numbers kept serving, whatever its devices sent.
+
+**Cause.** A device that named a version from elsewhere was never recorded as having checked in, so each later version counted as foreign too. And every wrong digest counted alike, so the node could act on them only if it knew that its files were copied.
+
+**Fix.** Only versions up to the one that a device held at its first check-in are foreign. A digest is no evidence if it belongs to any recent weights of this ledger, or has too few distinct bytes to be a SHA-256. Any other counts on two of three signs: the files were copied, another device sent the same digest, the device has since sent a correct one. Devices of a lost history give the last two. A move, a deterministic firmware bug and random corruption each give one.
+
+**Rejected.** Always requiring the later correct digest would let a known copy serve for another job's duration.
+
+**Cost.** A copied directory whose witnesses all hold different versions stops one job later. A healthy node still stops if, in the day after a move, three devices behind a relaying gateway send one plausible wrong digest for a version that none of them was offered. An old copy gets exactly those requests, and stopping is the safe error: `node confirm-current` ends it.
+
+**Not fixable in this protocol.** If no device uploads on a lost version, a snapshot that has reused its number sees only check-ins that name a version that it has. Its files, inodes included, are those of a node that was merely stopped, and such a node gets the same check-ins when a gateway relays versions. Telling them apart needs a digest in the check-in, which no released firmware sends.
+
+**Test.** In `tests/server/test_old_copy.py`: `test_wrong_digests_for_offered_versions_stop_no_moved_node`, `test_defective_digests_behind_a_gateway_stop_no_healthy_node` and `test_snapshot_that_reused_a_version_stops_once_its_witnesses_send_correct_digests`. `test_snapshot_that_reused_a_version_is_reported_by_check_ins_alone` is expected to fail.
