@@ -99,19 +99,40 @@ def test_lost_request_does_not_stop_later_trials():
     assert driver.gate.trends["speed:medium"].changes == [1.0]
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="an open trial waits for lost requests as for slow devices",
-)
-def test_lost_requests_do_not_delay_the_open_trial():
+@pytest.mark.parametrize("lost_count", [4, 32])
+def test_lost_requests_do_not_delay_the_open_trial(lost_count):
     driver = GateDriver(create_validators(3000, latency_seconds=0), lambda _, version: 0.5**version)
     driver.publish_version()
-    for index in range(4):  # As when a crash loses the responses to these check-ins.
+    for index in range(lost_count):  # As when a crash loses the responses to these check-ins.
         driver.apply_record(records.ValidationRequestRecord(driver.now_seconds, f"lost-{index}"))
         driver.publish_version()
     driver.run_fleet(120, check_in_seconds=0.5, version_seconds=10)
     assert driver.gate.decision_count > 0
+
+
+def test_repeated_check_in_ends_the_wait_of_a_trial_that_has_stopped_sampling():
+    fleet = create_validators(3000, latency_seconds=200)
+    driver = GateDriver(fleet, lambda _, version: 1.0, noise=0, mode="required")
+    driver.publish_version()
+    device_ids = [f"lost-{index}" for index in range(16)]
+    for device_id in device_ids:
+        driver.apply_record(records.ValidationRequestRecord(driver.now_seconds, device_id))
+    driver.run_fleet(700)
+    assert not driver.gate.get_open_trial().is_sampling
+    for device_id in device_ids:
+        driver.check_in(Validator(device_id))
+    driver.run_fleet(100)
+    assert driver.gate.decision_count == 1
+
+
+def test_slow_devices_are_not_taken_for_lost_requests():
+    fleet = create_validators(2400) + create_validators(600, "slow", latency_seconds=400)
+
+    def get_loss(validator, version):
+        return (3 if validator.latency_seconds == 400 else 0.9) ** version
+
+    for seed in range(30):
+        assert GateDriver(fleet, get_loss, seed=seed).run_trial().reason != "accepted"
 
 
 def test_raised_report_rate_ends_the_wait():

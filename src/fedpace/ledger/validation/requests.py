@@ -9,6 +9,7 @@ from collections.abc import Set
 from fedpace.ledger.state import LedgerState, Metadata
 from fedpace.ledger.validation.review import (
     MAX_REQUEST_COUNT,
+    find_second_sample,
     is_outstanding,
     list_outstanding_requests,
 )
@@ -92,7 +93,11 @@ def can_start_trial(metadata: Metadata, now_seconds: float) -> bool:
 
 def is_counted_repeat(trial: Trial, device_id: str) -> bool:
     request = trial.requests.get(device_id)
-    return request is not None and request.repeat_count < MAX_REPEAT_COUNT and trial.is_sampling
+    if request is None:
+        return False
+    if trial.format_version >= 3 and request.report is None and not request.repeat_count:
+        return True  # The request or its report was lost, so the trial must stop waiting for it.
+    return request.repeat_count < MAX_REPEAT_COUNT and trial.is_sampling
 
 
 def needs_device(
@@ -106,7 +111,12 @@ def needs_device(
     limit = max(_OUTSTANDING_COUNT, trial.report_count)
     if len(trial.requests) - trial.report_count < limit:
         return True
-    return len(list_outstanding_requests(metadata.settings.validation, trial, now_seconds)) < limit
+    settings = metadata.settings.validation
+    outstanding = list_outstanding_requests(settings, trial, now_seconds)
+    sample = find_second_sample(metadata.validation, settings, trial, now_seconds)
+    if sample.is_sampling:
+        outstanding = [item for item in outstanding if item.time_seconds >= sample.start_seconds]
+    return len(outstanding) < limit
 
 
 def get_cohort_group(gate: Gate, cohort: str) -> str | None:

@@ -3,6 +3,7 @@
 Changing a rule or constant changes the replay of logged reports, and so needs a new format.
 """
 
+import math
 from typing import NamedTuple
 
 from fedpace.ledger.records import DecisionReason
@@ -23,11 +24,15 @@ _FREE_WAIT_RATIO = 0.03
 _DURATION_RATIO = 0.1
 # A decision need not wait for this share of its requests, beyond those that are usually lost.
 _UNHEARD_SHARE = 0.1
+# An acceptance subtracts this times sqrt(requests): 1.75 standard deviations of that count.
+_UNHEARD_MARGIN = 0.525
 # As multiples of `report_timeout_seconds`: the longest latency of each speed class, and how long
 # a trial waits for validators that are known but absent.
 _SPEED_CLASS_LIMITS = dict(zip(SPEED_CLASSES, (1 / 60, 1 / 6, 1.0), strict=True))
 _ABSENCE_RATIO = 4
 _USUAL_SAMPLE_COUNT = 16
+# If a tenth of the fleet is slow, more of this many requests stay unanswered with 96% certainty.
+_SECOND_SAMPLE_COUNT, _SECOND_SAMPLE_UNHEARD_COUNT = 64, 2
 
 
 class Review(NamedTuple):
@@ -64,6 +69,41 @@ def is_outstanding(settings: ValidationSettings, request: Request, now_seconds: 
     )
 
 
+class SecondSample(NamedTuple):
+    """Tells lost requests from slow devices, whose share is the same in every sample.
+
+    A request is overdue once it is older than the slowest speed class that has reported. The
+    second sample is the first requests after any became overdue.
+    """
+
+    is_sampling: bool = False
+    has_passed: bool = False
+    start_seconds: float = math.inf
+
+
+def find_second_sample(
+    gate: Gate, settings: ValidationSettings, trial: Trial, now_seconds: float
+) -> SecondSample:
+    outstanding = list_outstanding_requests(settings, trial, now_seconds)
+    if trial.format_version < 3 or not outstanding:
+        return SecondSample()
+    names = [name for name in SPEED_CLASSES if name == SPEED_CLASSES[0] or name in gate.trends]
+    limit_seconds = _SPEED_CLASS_LIMITS[names[-1]] * settings.report_timeout_seconds
+    start_seconds = min(item.time_seconds for item in outstanding) + limit_seconds
+    if now_seconds < start_seconds:
+        return SecondSample()
+    sample = [item for item in trial.requests.values() if item.time_seconds >= start_seconds]
+    ages = [
+        now_seconds - item.time_seconds
+        for item in sample[:_SECOND_SAMPLE_COUNT]
+        if item.report is None
+    ]
+    if len(sample) >= _SECOND_SAMPLE_COUNT:
+        return SecondSample(False, len(ages) <= _SECOND_SAMPLE_UNHEARD_COUNT, start_seconds)
+    overdue_count = sum(age >= limit_seconds for age in ages)
+    return SecondSample(overdue_count <= _SECOND_SAMPLE_UNHEARD_COUNT, False, start_seconds)
+
+
 def review_trial(
     gate: Gate, settings: ValidationSettings, trial: Trial, now_seconds: float
 ) -> Review:
@@ -79,6 +119,9 @@ class _Reviewer:
         self._now_seconds, self._age_seconds = now_seconds, gate.get_age_seconds(now_seconds)
         self._duration_seconds = now_seconds - trial.start_time_seconds
         self._outstanding = list_outstanding_requests(settings, trial, now_seconds)
+        sample = find_second_sample(gate, settings, trial, now_seconds)
+        self._lost_before_seconds = sample.start_seconds if sample.has_passed else -math.inf
+        self._needs_second_sample = sample.is_sampling
         self._unheard_count = (_UNHEARD_SHARE + gate.lost_share) * len(trial.requests)
         self._is_waiting_free = self._duration_seconds < _FREE_WAIT_RATIO * self._age_seconds
         self._is_complete = self._is_sample_complete()
@@ -86,10 +129,11 @@ class _Reviewer:
 
     def review_evidence(self) -> Review:
         overall, is_complete = self._overall, self._is_complete
-        has_stragglers = len(self._outstanding) > self._unheard_count
+        has_stragglers = self._has_stragglers(self._outstanding)
+        is_resampling = has_stragglers and self._needs_second_sample
         if overall is None or overall.report_count < MINIMUM_REPORT_COUNT:
             if not is_complete or has_stragglers:
-                return Review(overall, is_sampling=not is_complete)
+                return Review(overall, is_sampling=is_resampling or not is_complete)
             quorum = min(_QUORUM_COUNT, len(self._gate.recent_validators))
             if (
                 overall is None
@@ -115,14 +159,24 @@ class _Reviewer:
         if not (is_complete or hypotheses.is_futile(overall)):
             return Review(overall, is_sampling=True)
         # The gain may lie with the devices that report late.
-        return Review(overall, None if has_stragglers else DecisionReason.NOT_BETTER)
+        reason = None if has_stragglers else DecisionReason.NOT_BETTER
+        return Review(overall, reason, is_sampling=is_resampling)
+
+    def _has_stragglers(self, outstanding: list[Request], margin_count: float = 0.0) -> bool:
+        count = sum(item.time_seconds >= self._lost_before_seconds for item in outstanding)
+        return count > max(0.0, self._unheard_count - margin_count)
 
     def _review_groups(self, overall: Estimate) -> Review:
         """Decide on a candidate that is better overall, or say whose reports it still needs."""
+        has_gains, margin_count = hypotheses.is_improving(self._gate.overall_trend), 0.0
+        if self._trial.format_version >= 3:
+            # The trend alone may consist of this trial's fastest reports.
+            has_gains = has_gains and self._gate.gain_credit > 0
+            margin_count = _UNHEARD_MARGIN * math.sqrt(len(self._trial.requests))
         is_sampling = overall.report_count < _CAUTIOUS_REPORT_COUNT and (
-            self._is_waiting_free or not hypotheses.is_improving(self._gate.overall_trend)
+            self._is_waiting_free or not has_gains
         )
-        is_waiting, cohorts, withholding_group = False, [], None
+        is_waiting, is_resampling, cohorts, withholding_group = False, False, [], None
         for name, trend in self._list_trends().items():
             estimate = self._groups.get(name)
             is_regressing = hypotheses.is_regressing(trend, self._tolerance)
@@ -136,16 +190,16 @@ class _Reviewer:
                 continue
             is_improving = hypotheses.is_improving(trend)
             is_required = is_regressing or (is_doubtful and not is_improving)
-            member_count = self._count_possible_members(name)
+            members = self._list_possible_members(name)
             if is_required or self._is_waiting_free:
-                is_waiting = is_waiting or member_count > 0
+                is_waiting = is_waiting or bool(members)
                 if name in SPEED_CLASSES:  # A device's class is known only from its report.
                     is_sampling = is_sampling or is_required
                 elif self._can_ask_cohorts():
                     cohorts.append(name)
-            elif not is_improving:
-                is_waiting = is_waiting or member_count > self._unheard_count
-        is_sampling = is_sampling and not self._is_complete
+            elif not is_improving and self._has_stragglers(members, margin_count):
+                is_waiting, is_resampling = True, self._needs_second_sample
+        is_sampling = is_resampling or (is_sampling and not self._is_complete)
         if is_sampling or is_waiting or cohorts:
             return Review(overall, is_sampling=is_sampling, awaited_cohorts=tuple(cohorts))
         if withholding_group is not None:
@@ -190,10 +244,10 @@ class _Reviewer:
             return {name: Trend() for name in SPEED_CLASSES} | gate.trends
         return gate.trends
 
-    def _count_possible_members(self, name: str) -> int:
-        """Return how many outstanding requests could yield a report of the group."""
+    def _list_possible_members(self, name: str) -> list[Request]:
+        """Return the outstanding requests that could yield a report of the group."""
         if name not in SPEED_CLASSES:
-            return sum(request.cohort_group == name for request in self._outstanding)
+            return [request for request in self._outstanding if request.cohort_group == name]
         limit_seconds = _SPEED_CLASS_LIMITS[name] * self._settings.report_timeout_seconds
         oldest_seconds = self._now_seconds - limit_seconds
-        return sum(request.time_seconds > oldest_seconds for request in self._outstanding)
+        return [request for request in self._outstanding if request.time_seconds > oldest_seconds]
