@@ -379,15 +379,12 @@ async def test_unnamed_object_of_an_unknown_old_process_is_erased(start_maintain
         raise FileExistsError(file_name)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=UnavailableError, reason="nothing tells a retired server from an outage"
-)
 async def test_retired_archive_whose_server_is_gone_does_not_fail_erasure(
     start_maintained, tmp_path, monkeypatch
 ):
     (directory := tmp_path / "old").mkdir()
     cluster = await start_maintained(1)
-    _, seal = await publish_at_age(cluster, 40)
+    payload, seal = await publish_at_age(cluster, 40)
     await cluster.wait_for_archive(seal, str(directory))
     await erase_through(cluster, seal, 30, str(directory.rename(tmp_path / "new")))
     create_store = archive._create_store
@@ -398,8 +395,13 @@ async def test_retired_archive_whose_server_is_gone_does_not_fail_erasure(
         return create_store(url)
 
     monkeypatch.setattr(archive, "_create_store", refuse_old_archive)
-    cluster.stores["node1"].locations.archives[str(directory)] = Archive(str(directory))
-    await Eraser(cluster.stores["node1"], cluster.get_replica()).erase_archives()
+    store = cluster.stores["node1"]
+    store.locations.archives[str(directory)] = Archive(str(directory))
+    with pytest.raises(UnavailableError):
+        await Eraser(store, cluster.get_replica()).erase_archives()
+    await cluster.set_retention(RetentionSettings(str(tmp_path / "new"), 0, 30, (str(directory),)))
+    await Eraser(store, cluster.get_replica()).erase_archives()
+    assert await store.read_extents([msgspec.structs.replace(payload, checksum=0)]) == [None]
 
 
 async def test_erased_rollback_leaves_the_file_and_object_of_a_live_one(start_maintained, tmp_path):

@@ -1,7 +1,7 @@
 """Erasure on real nodes."""
 
 from tests.support.installations import run_fedpace
-from tests.support.raw_device import RawDevice, create_payload
+from tests.support.raw_device import RawDevice, create_payload, get_admin_json
 from tests.support.traffic import call_admin
 from tests.support.waiting import wait_until
 
@@ -19,3 +19,34 @@ def test_node_closes_its_rollback_file_by_a_new_incarnation(start_cluster):
     first_incarnation = get_incarnation()
     run_fedpace("rollback", cluster.directory, "0", "--yes")
     wait_until(lambda: get_incarnation() > first_incarnation)
+
+
+def get_problem_text(cluster):
+    status = call_admin(cluster.connection, lambda client: client.get_status())
+    return "\n".join(problem.message for problem in status.problems)
+
+
+def test_lost_archive_fails_erasure_only_while_it_is_not_retired(start_cluster, tmp_path):
+    (directory := tmp_path / "lost").mkdir()
+    cluster = start_cluster(settings=[*_SETTINGS, f"retention.archive_url={directory}"])
+
+    def set_retention(assignment, **options):
+        arguments = "config", "set", cluster.directory, f"retention.{assignment}", "--yes"
+        return run_fedpace(*arguments, **options)
+
+    RawDevice(cluster.connection).publish_update(create_payload())
+    wait_until(lambda: get_admin_json(cluster.connection, "metadata")["archive_urls"])
+    retirement = f"retired_archive_urls=['{directory}']"
+    assert "contains archive_url" in set_retention(retirement, expected_status=1).stderr
+    assert (
+        "must be among"
+        in set_retention("retired_archive_urls=['/other']", expected_status=1).stderr
+    )
+    set_retention("archive_url=")
+    directory.rename(tmp_path / "elsewhere")
+    set_retention("erase_after_days=0.00002")
+    wait_until(lambda: "archive_erasure" in get_problem_text(cluster))
+    set_retention(retirement)
+    wait_until(lambda: str(directory) not in get_problem_text(cluster))
+    set_retention("retired_archive_urls=[]")
+    wait_until(lambda: "archive_erasure" in get_problem_text(cluster))

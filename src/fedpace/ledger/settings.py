@@ -30,6 +30,12 @@ class RetentionSettings(_Section, frozen=True):
     prune_after_versions: Annotated[int, msgspec.Meta(ge=0)] = 0
     # Payloads and models this old are pruned, and deleted from every archive too. 0: never.
     erase_after_days: Annotated[float, msgspec.Meta(ge=0, le=1e6)] = 0.0
+    # Earlier archives that are gone for good, and are neither read nor erased. From format 3 on.
+    retired_archive_urls: tuple[str, ...] = ()
+
+    def __post_init__(self) -> None:
+        if self.archive_url in self.retired_archive_urls:
+            raise ValueError(f"retired_archive_urls contains archive_url={self.archive_url!r}")
 
     @property
     def erase_after_seconds(self) -> float:
@@ -107,6 +113,11 @@ class Settings(_Section, frozen=True):
                 f"Payloads and models more than {erase_days:g} days old will be deleted, from the "
                 "archive too; those versions can no longer be verified, downloaded or restored."
             )
+        effects += [
+            f"Nothing in {url} will be read or erased; history that was not copied from it is lost."
+            for url in changed.retention.retired_archive_urls
+            if url not in self.retention.retired_archive_urls
+        ]
         if changed.max_staleness < self.max_staleness:
             effects.append(
                 f"Updates more than {changed.max_staleness} versions stale will be rejected, "

@@ -95,8 +95,9 @@ class Metadata(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     former_archive_urls: list[str] = []
 
     def list_used_archive_urls(self) -> list[str]:
-        urls = *self.former_archive_urls, *self.archive_urls, self.settings.retention.archive_url
-        return [url for url in dict.fromkeys(urls) if url]
+        retention = self.settings.retention
+        urls = dict.fromkeys([*self.former_archive_urls, *self.archive_urls, retention.archive_url])
+        return [url for url in urls if url and url not in retention.retired_archive_urls]
 
     def get_latest_time(self) -> float:
         """The erasure clock also advances while the ledger is idle."""

@@ -11,6 +11,7 @@ from fedpace.files.number_bounds import check_number_bounds
 from fedpace.ledger.data_usage import compute_minimum_cap
 from fedpace.ledger.records import FORMAT_VERSION
 from fedpace.ledger.settings import Settings
+from fedpace.ledger.state import Metadata
 from fedpace.model.compact import get_upload_encoding
 from fedpace.model.encoding import Encoding, get_payload_length
 from fedpace.model.schema import ModelSchema
@@ -48,6 +49,14 @@ def validate_data_cap(settings: Settings, schema: ModelSchema) -> None:
             f"scheduling.monthly_data_cap_bytes must be 0 or at least {minimum_bytes} "
             f"for this model, got {cap_bytes}"
         )
+
+
+def validate_retired_archives(settings: Settings, metadata: Metadata) -> None:
+    """Raise InputError for a mistyped URL, which would have no effect."""
+    urls = [*metadata.list_used_archive_urls(), *metadata.settings.retention.retired_archive_urls]
+    for url in settings.retention.retired_archive_urls:
+        if url not in urls:
+            raise InputError(f"retention.retired_archive_urls must be among {urls}, got {url!r}")
 
 
 def validate_policy(spec: PolicySpec, format_version: int = FORMAT_VERSION) -> Pace:

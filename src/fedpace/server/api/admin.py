@@ -27,7 +27,11 @@ from fedpace.server.http.extent_messages import (
 from fedpace.server.http.routing import Route, get_model_prefix
 from fedpace.server.member_addresses import describe_address_conflict
 from fedpace.server.services import Services
-from fedpace.server.settings_check import validate_data_cap, validate_settings
+from fedpace.server.settings_check import (
+    validate_data_cap,
+    validate_retired_archives,
+    validate_settings,
+)
 from fedpace.transport.http.messages import Request, Response, build_json_response, build_response
 
 _CONTROL_RECORD_TYPE: Any = (
@@ -82,6 +86,7 @@ class AdminApi:
             metadata = self._replica.state.metadata
             pace: Pace | None = self._validate_settings(record.settings)
             validate_data_cap(record.settings, metadata.schema)
+            validate_retired_archives(record.settings, metadata)
             if is_resumable_change(
                 metadata.settings.policy, record.settings.policy, metadata.format_version
             ):

@@ -329,6 +329,8 @@ class Replica:
         self._store.set_members(dict(state.members))
         for url in [*state.archive_urls, state.settings.retention.archive_url]:
             self._store.set_archive(url)
+        for url in state.settings.retention.retired_archive_urls:
+            self._store.locations.archives.pop(url, None)
         self.on_configuration_change()
 
     def _notify_change(self) -> None:
