@@ -79,6 +79,16 @@ def test_outage_before_the_first_report_does_not_end_the_gate():
     assert driver.served_versions == [0]
 
 
+def test_outage_after_a_late_first_request_does_not_end_the_gate():
+    driver = create_driver()
+    driver.check_in(FLEET[0])
+    publish_without_reports(driver, 5)
+    assert driver.check_in(FLEET[0])
+    driver.now_seconds += DAY_SECONDS
+    publish_without_reports(driver, 2)
+    assert driver.served_versions == [0]
+
+
 def test_validator_that_checks_in_once_a_day_is_asked():
     driver, trials = create_driver(), []
     for _ in range(5):

@@ -92,9 +92,10 @@ def offer_candidate(metadata: Metadata, candidate: Candidate) -> None:
         else:
             # Devices cannot report during downtime, a pause or a jump of the clock.
             gap_seconds = now_seconds - gate.offer_time_seconds
-            gate.silence_start_seconds += max(
-                0.0, gap_seconds - expiry.get_max_gap_seconds(metadata)
-            )
+            idle_seconds = max(0.0, gap_seconds - expiry.get_max_gap_seconds(metadata))
+            gate.silence_start_seconds += idle_seconds
+            if (request_seconds := gate.first_request_seconds) is not None:
+                gate.first_request_seconds = min(request_seconds + idle_seconds, now_seconds)
         gate.offer_time_seconds = now_seconds
         silence_seconds = now_seconds - gate.silence_start_seconds
         if metadata.format_version < 3:
