@@ -8,6 +8,6 @@
 
 **Fix.** An import that creates a root key records its time in `admin/`. An export that ends before that time gets the same reset as the original import. Wherever the export adds revocations, the command says so.
 
-**Cost.** Such an import showed [two events](bug-import-listed-twice.md). If an earlier release created the root key, or the export's clock was ahead, the merge remains, with the notice: refusing tokens is the safer error.
+**Cost.** Such an import showed [two events](bug-import-listed-twice.md). The comparison of times was [replaced](bug-root-key-identified-by-time.md). If an earlier release created the root key, the merge remains, with the notice: refusing tokens is the safer error.
 
 **Test.** `test_import_applies_only_the_revocations_of_its_own_root_secret` in `tests/deployment/test_revocation.py`.

@@ -143,6 +143,35 @@ def test_import_applies_only_the_revocations_of_its_own_root_secret(start_cluste
             run_fedpace("verify", imported.directory)
 
 
+def test_import_identifies_the_root_secret_of_an_export_after_the_replacement(
+    start_cluster, tmp_path
+):
+    old, new, second = start_cluster().directory, tmp_path / "new", tmp_path / "second"
+    options = "--base-port=0", "--next-version=9"
+    run_fedpace("export", old, tmp_path / "export")
+    run_fedpace("import", tmp_path / "export", new, *options)
+    shutil.copytree(new / "admin", admin_directory := tmp_path / "admin")
+    token = run_fedpace("token", new, "a").stdout.strip()
+
+    def check_import(source, name, expected_status):
+        run_fedpace("rotate-key", source)
+        run_fedpace("rotate-key", source, "--retire", "--yes")
+        run_fedpace("revoke", source, "b", "--yes")
+        run_fedpace("export", source, export := tmp_path / f"{name}_export")
+        run_fedpace(
+            "import", export, tmp_path / name, *options, "--credentials-from", admin_directory
+        )
+        with LocalCluster(tmp_path / name) as cluster:
+            assert get_status(cluster, token) == expected_status
+            assert get_status(cluster, cluster.connection.gateway_token, "check-in/b") == 403
+
+    check_import(old, "other_secret", 200)
+    init_options = "--parameter-count=4", "--name=second", "--base-port=0"
+    run_fedpace("init", second, *init_options, "--credentials-from", new)
+    with LocalCluster(new), LocalCluster(second):
+        check_import(second, "same_secret", 401)
+
+
 def test_second_operator_needs_only_an_administrator_token(start_cluster, tmp_path):
     cluster = start_cluster()
     token = issue_token(cluster, "a")

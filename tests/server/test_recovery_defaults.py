@@ -1,5 +1,7 @@
 """Export, import and settings are safe without an option that the operator has to know about."""
 
+import re
+import shutil
 import stat
 
 import pytest
@@ -24,13 +26,26 @@ def test_paused_export_does_not_reuse_version_numbers_by_default(start_cluster, 
     assert "--keep-version" in result.stderr
 
 
-def test_move_does_not_lower_the_inference_version(start_cluster, tmp_path, monkeypatch):
+@pytest.mark.parametrize("is_hook_changed", [False, True])
+def test_move_does_not_lower_the_inference_version(
+    start_cluster, tmp_path, monkeypatch, is_hook_changed
+):
     """A paused installation still offers its last version once the hook has scored it."""
     monkeypatch.setenv("PYTHONPATH", str(REPOSITORY_DIRECTORY), prepend=":")
     monkeypatch.setenv("RELEASE_PATH", str(release_path := tmp_path / "release"))
     hook = "evaluation.hook=tests.support.hooks:wait_for_release"
-    source = start_cluster(settings=[*FAST_SETTINGS, hook])
+    failing_hook = "evaluation.hook=math:sqrt"
+    source = start_cluster(settings=[*FAST_SETTINGS, failing_hook if is_hook_changed else hook])
     upload_and_resolve(source.connection, "meter")
+    if is_hook_changed:
+        log_path = source.get_log_path("node1")
+        wait_until(
+            lambda: any(
+                "evaluation failed" in line and re.search(r"version\W+1\b", line)
+                for line in log_path.read_text().splitlines()
+            )
+        )
+        run_fedpace("config", "set", source.directory, hook, "--yes")
     run_fedpace("pause", source.directory, "--yes")
     run_fedpace("export", source.directory, tmp_path / "early")
     arguments = tmp_path / "moved", "--keep-version"
@@ -65,7 +80,8 @@ def test_export_is_private(start_cluster, tmp_path):
     assert {stat.S_IMODE(path.stat().st_mode) for path in paths} == {0o600}
 
 
-def test_offline_export_reads_the_archive(start_cluster, tmp_path):
+@pytest.mark.parametrize("is_moved", [False, True])
+def test_offline_export_reads_the_archive(start_cluster, tmp_path, is_moved):
     (archive := tmp_path / "archive").mkdir()
     source = start_cluster(
         settings=[*FAST_SETTINGS, "seal_bytes=1024", f"retention.archive_url={archive}"],
@@ -75,7 +91,15 @@ def test_offline_export_reads_the_archive(start_cluster, tmp_path):
         upload_and_resolve(source.connection, "meter")
     files_directory = source.directory / "node1/data/files"
     wait_until(lambda: len(list(files_directory.glob("payload-*"))) < 6)
+    if is_moved:
+        (moved := tmp_path / "moved").mkdir()
+        assignments = "seal_bytes=1000000", f"retention.archive_url={moved}"
+        run_fedpace("config", "set", source.directory, *assignments, "--yes")
     source.stop_nodes()
+    if is_moved:
+        shutil.copytree(archive, moved, dirs_exist_ok=True)
+        shutil.rmtree(archive)
+        archive = moved
     assert not any(path.stat().st_mode & 0o077 for path in archive.rglob("*"))
     run_fedpace("export", "--offline", source.directory, tmp_path / "export")
     assert run_json("verify", tmp_path / "export")["update_count"] == 6

@@ -66,6 +66,7 @@ def initialize_installation(
             settings=settings,
             members=created.members,
             credentials=created.connection.issuer.state,
+            root_key_time_seconds=created.connection.issuer.read_replacement_time(),
         )
     if group:
         link_installations(group[0], created.connection)

@@ -89,7 +89,8 @@ async def _build_history(
         if apply_record(state, sequence, record):
             records.append((sequence, data))
     records = [item for item in records if item[0] > state.seals[-1].sequence]
-    archives += [SurvivingArchive(url) for url in state.archive_urls if url != root.archive_url]
+    urls = dict.fromkeys([*state.archive_urls, state.settings.retention.archive_url])
+    archives += [SurvivingArchive(url) for url in urls if url not in ("", root.archive_url)]
     return source._replace(history=capture_history(state, records))
 
 

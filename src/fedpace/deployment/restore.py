@@ -34,6 +34,7 @@ from fedpace.ledger.records import (
     encode_value,
 )
 from fedpace.ledger.state import LedgerState, Metadata
+from fedpace.ledger.validation.evaluations import is_evaluation_due
 from fedpace.model.encoding import decode_vector
 from fedpace.policy.registry import check_policy_is_allowed
 from fedpace.protocol.tokens import Role, format_readmission_subject, format_subject
@@ -137,25 +138,23 @@ def import_installation(
     ) as created:
         issuer, import_time = created.connection.issuer, time.time()
         if credentials_from is None:
-            revocations = _select_device_revocations(state.metadata)
             issuer.save_replacement_time(import_time)
-            issuer.save_state(CredentialsRecord(minimum_generations=revocations))
-        replacement_time = issuer.read_replacement_time()
-        # If so, the export's revocations and retired keys are those of an earlier root secret.
-        has_new_credentials = (
-            credentials_from is None or _get_last_time(state.metadata) < replacement_time
-        )
+        root_key_time, previous_state = issuer.read_replacement_time(), issuer.state
+        # If so, the export's revocations and retired keys are those of another root secret.
+        has_new_credentials = root_key_time not in (0.0, state.metadata.root_key_time_seconds)
         if has_new_credentials:
-            append_record(CredentialsRecord(event_time_seconds=replacement_time))
+            revocations = _select_device_revocations(state.metadata)
+            issuer.save_state(CredentialsRecord(minimum_generations=revocations))
+            append_record(CredentialsRecord(event_time_seconds=import_time))
         else:
             if changes := _find_credential_changes(state.metadata, issuer.state, import_time):
                 append_record(changes)
-            if (merged := merge_token_states([state.metadata])) != issuer.state:
-                issuer.save_state(merged)
-                notices.append(
-                    f"The export has revocations or key rotations that {credentials_from} lacks. "
-                    "They apply to its tokens too."
-                )
+            issuer.save_state(merge_token_states([state.metadata]))
+        if credentials_from is not None and issuer.state != previous_state:
+            notices.append(
+                f"The export has revocations or key rotations that {credentials_from} lacks. "
+                "They apply to its tokens too."
+            )
         append_record(
             RestoreRecord(
                 import_time,
@@ -163,6 +162,7 @@ def import_installation(
                 next_version,
                 has_new_credentials=has_new_credentials,
                 credentials=issuer.state if has_new_credentials else None,
+                root_key_time_seconds=root_key_time,
                 keeps_policy_state=has_policy_state,
                 prunes_history=start_seal is None,
                 replay_start=replay_start,
@@ -220,12 +220,6 @@ def _find_credential_changes(
     )
 
 
-def _get_last_time(metadata: Metadata) -> float:
-    """An import that keeps the version has an event, but does not advance the ledger's time."""
-    events = metadata.timeline.events if metadata.timeline else []
-    return max([metadata.time_seconds, *(event.time_seconds for event in events)])
-
-
 def _build_archive_removal(metadata: Metadata) -> SettingsRecord:
     """Pruning waits for the archive; without one, it would delete the only copies."""
     settings = metadata.settings
@@ -253,7 +247,7 @@ def _check_next_version(state: LedgerState, next_version: int | None, keep_versi
         raise InputError(
             f"the export was taken before the hook had scored version={version}, so devices may "
             "hold later inference weights; export again once `fedpace versions` shows its "
-            f"evaluation, or set --next-version above {version}"
+            f"evaluation by the current hook, or set --next-version above {version}"
         )
     if next_version is not None and not version < next_version <= MAX_VERSION:
         raise InputError(
@@ -275,9 +269,7 @@ def _check_recorded_version(state: LedgerState, next_version: int | None, old: C
 
 def _is_evaluation_pending(metadata: Metadata) -> bool:
     """Return whether the hook can still raise the inference version, which a pause allows."""
-    scored_version = metadata.evaluations[-1].version if metadata.evaluations else -1
-    is_decided = metadata.version <= max(scored_version, metadata.inference_version)
-    return bool(metadata.settings.evaluation.hook) and not is_decided
+    return metadata.version > metadata.inference_version and is_evaluation_due(metadata)
 
 
 def _suggest_next_version(state: LedgerState) -> str:

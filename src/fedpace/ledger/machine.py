@@ -239,6 +239,7 @@ def _apply_restore(state: LedgerState, record: records.RestoreRecord) -> None:
     metadata.control_epoch += 1
     if record.has_new_credentials:
         metadata.current_key_id, metadata.minimum_key_id, metadata.minimum_generations = 0, 0, {}
+        metadata.root_key_time_seconds = record.root_key_time_seconds
     if record.credentials is not None:
         _apply_metadata_record(metadata, record.credentials)
     if record.version is not None and record.version > metadata.version:

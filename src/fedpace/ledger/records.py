@@ -501,6 +501,7 @@ class RestoreRecord(_Record, frozen=True, tag="restore"):
     # An earlier version and its inference weights, which replace served weights that are lost.
     fallback: tuple[int, StoredWeights] | None = None
     credentials: CredentialsRecord | None = None  # Applied after `has_new_credentials`.
+    root_key_time_seconds: float = 0.0  # With `has_new_credentials`: see `Metadata`.
 
 
 Record = (

@@ -93,6 +93,8 @@ class Metadata(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     archive_gaps: list[tuple[int, str]] = []
     # From format 3 on: the archives from before an import that kept the archive. Only for erasure.
     former_archive_urls: list[str] = []
+    # From format 3 on: when an import created the root secret, or 0. It identifies that secret.
+    root_key_time_seconds: float = 0.0
 
     def list_used_archive_urls(self) -> list[str]:
         retention = self.settings.retention

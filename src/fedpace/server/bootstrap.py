@@ -46,6 +46,7 @@ def write_initial_state(
     settings: Settings,
     members: list[Member],
     credentials: CredentialsRecord | None = None,
+    root_key_time_seconds: float = 0.0,
 ) -> None:
     """Give the voters, or the embedded node, a ledger whose version 0 is `weights`."""
     pace = validate_settings(settings)
@@ -62,6 +63,7 @@ def write_initial_state(
                 members=members,
                 entry=VersionEntry(0, time.time(), stored, stored, None, pace),
             )
+            state.metadata.root_key_time_seconds = root_key_time_seconds
             if credentials is not None:
                 state.metadata.current_key_id = credentials.current_key_id
                 state.metadata.minimum_key_id = credentials.minimum_key_id

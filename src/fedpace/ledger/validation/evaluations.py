@@ -10,6 +10,15 @@ from fedpace.ledger.validation.state import Candidate
 MAX_EVALUATION_COUNT = 2000
 
 
+def is_evaluation_due(metadata: Metadata) -> bool:
+    """Return whether a hook is set, and has not scored the current version."""
+    hook = metadata.settings.evaluation.hook
+    return bool(hook) and not any(
+        last.version >= metadata.version and last.hook in ("", hook)
+        for last in metadata.evaluations[-1:]
+    )
+
+
 def apply_evaluation(metadata: Metadata, record: EvaluationStartRecord | EvaluationRecord) -> bool:
     gate, version = metadata.validation, record.version
     is_retained = gate.hook_candidate is not None and gate.hook_candidate.version == version

@@ -13,6 +13,7 @@ from fedpace.ledger.records import (
     EvaluationStartRecord,
     VersionEntry,
 )
+from fedpace.ledger.validation.evaluations import is_evaluation_due
 from fedpace.server.publication.hook_baseline import BEST_LOSS_NAME, HookNoise, compute_best_loss
 from fedpace.server.publication.hook_process import HookError, HookProcess
 from fedpace.server.replica.replica import Replica
@@ -36,8 +37,7 @@ class Evaluator:
             self._control_epoch, self._noise = state.control_epoch, HookNoise()
             self._hook_process.stop_worker()
         entry, hook = state.get_current_entry(), state.settings.evaluation.hook
-        last = state.evaluations[-1] if state.evaluations else None
-        if not hook or (last and last.version >= entry.version and last.hook in ("", hook)):
+        if not is_evaluation_due(state.metadata):
             return
         retention, is_format_3 = state.settings.retention, state.format_version >= 3
         if is_format_3 and (retention.prune_after_versions or retention.erase_after_days):

@@ -1,0 +1,13 @@
+# A leaked root key's retired keys locked out the re-enrolled fleet
+
+**Found by:** independent tester (a model), operator's tools.
+
+**How it showed.** After a leak, one model was imported with a new root key, and a second model was then exported and imported with those credentials. Every new token got 401 `key_id=0 is retired`.
+
+**Cause.** The import took any export that ended after the new root key's creation for one of that key. The second model had run on with the old one.
+
+**Fix.** From format 3 on, the ledger holds the creation time of its root key, which `import` and `init --credentials-from` set. The import compares it for equality. From an export of another root key it takes only the revoked devices, which it used to drop.
+
+**Cost.** One field in the state. A device that was revoked under the old root key after the replacement needs a new token under the new one too. A root key that an earlier release created has no time, so the states are still merged, with a notice.
+
+**Test.** `test_import_identifies_the_root_secret_of_an_export_after_the_replacement` in `tests/deployment/test_revocation.py`.
