@@ -170,6 +170,23 @@ async def test_unread_body_is_not_served_and_does_not_destroy_the_response(serve
     assert await reader.read() == b""
 
 
+@pytest.mark.parametrize("repeat_count", [1, 300])
+async def test_unread_body_that_has_arrived_keeps_the_connection(server, repeat_count):
+    """The longer body exceeds the read of the head, but fits in one packet and TLS record."""
+    body = GET * repeat_count
+    head = b"PUT /refuse HTTP/1.1\r\nHost: a\r\nContent-Length: %d\r\n\r\n" % len(body)
+    reader, _ = await server.connect(head + body + b"GET /last HTTP/1.1\r\nHost: a\r\n\r\n")
+    assert await read_response(reader) == (410, {})
+    assert await read_response(reader) == (200, ["/last", "", ""])
+
+
+async def test_response_does_not_wait_for_the_rest_of_an_unread_body(server):
+    head = b"PUT /refuse HTTP/1.1\r\nHost: a\r\nContent-Length: %d\r\n\r\n" % (2 * len(GET))
+    reader, _ = await server.connect(head + GET)
+    assert await read_response(reader) == (410, {})
+    assert await reader.read() == b""
+
+
 async def test_large_response_waits_for_its_reader_and_head_has_no_body(server):
     reader, _ = await server.connect(
         b"HEAD /large HTTP/1.1\r\nHost: a\r\n\r\nGET /large HTTP/1.0\r\n\r\n"

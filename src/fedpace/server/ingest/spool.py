@@ -49,6 +49,7 @@ class Spool:
             tuple[str, int],
             bytes,
             timeout_seconds=_PEER_TIMEOUT_SECONDS + transfer_seconds,
+            skips_failing_members=True,
         )
         self._discard_on_members = broadcast.register_query(
             "discard_partial",

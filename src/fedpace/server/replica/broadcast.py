@@ -1,6 +1,7 @@
 """Sends one query to every member, and tolerates those that do not answer."""
 
 import asyncio
+from collections import Counter
 from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
@@ -29,17 +30,32 @@ class Broadcast:
         answer_type: type[_Answer],
         *,
         timeout_seconds: float = 2.0,
+        skips_failing_members: bool = False,
     ) -> Callable[[_Query], Awaitable[dict[str, _Answer | None]]]:
-        """Serve `answer_query` to peers, and return a function that calls it on all members."""
+        """Serve `answer_query` to peers, and return a function that calls it on all members.
+
+        With `skips_failing_members`, only one query at a time waits for a member that did not
+        answer its last one. The others get None for it at once.
+        """
         call = Call[_Query, _Answer](name, query_type, answer_type)
+        failing_names, pending_counts = set[str](), Counter[str]()
 
         async def query_member(member: Member, query: _Query) -> _Answer | None:
             if member.name == self._replica.node_name or self._peer_client is None:
                 return await answer_query(query)
-            try:
-                return await send_call(self._peer_client, member, call, query, timeout_seconds)
-            except UnavailableError:
+            if member.name in failing_names and pending_counts[member.name]:
                 return None
+            pending_counts[member.name] += 1
+            try:
+                answer = await send_call(self._peer_client, member, call, query, timeout_seconds)
+            except UnavailableError:
+                if skips_failing_members:
+                    failing_names.add(member.name)
+                return None
+            finally:
+                pending_counts[member.name] -= 1
+            failing_names.discard(member.name)
+            return answer
 
         async def query_members(query: _Query) -> dict[str, _Answer | None]:
             members = dict(self._replica.state.members)

@@ -34,6 +34,8 @@ _DISCARD_IDLE_SECONDS = 5.0
 # Also the most of a body that a request holds while it waits for its turn.
 _HEAD_READ_BYTES = 4096
 _BODY_READ_BYTES = 32 << 10
+# Decrypting this much of an unused body costs less than the handshake of a new connection.
+_MAX_SKIPPED_BYTES = 256 << 10
 # MAX_HEADER_BYTES applies to names and values. This bounds them with their syntax, and
 # the framing between two bytes of a chunked body.
 _MAX_UNPARSED_BYTES = 2 * MAX_HEADER_BYTES
@@ -93,6 +95,8 @@ class HttpConnection:
                 await self._send_response(build_refusal_response(error), "GET", False)
                 break
             response = await self._handler(request)
+            if is_kept_alive and 0 < self._unread_bytes <= _MAX_SKIPPED_BYTES:
+                await self._skip_arrived_body()
             is_input_clean = not (self._unread_bytes or self._is_chunked)
             is_kept_alive = is_kept_alive and is_input_clean
             try:
@@ -188,6 +192,11 @@ class HttpConnection:
             count = await self._stream.receive_into(buffer, deadline)
         self._unread_bytes -= count
         return count
+
+    async def _skip_arrived_body(self) -> None:
+        """Consume what has arrived of an unused body. The response never waits for the rest."""
+        if not self._expects_continue and not self._is_interrupted:
+            await self.read_into(memoryview(bytearray(self._unread_bytes)), timeout_seconds=0)
 
     async def _read_chunked(self, buffer: memoryview, deadline: float) -> int:
         decoded, framing_bytes = self._message.decoded_body, 0

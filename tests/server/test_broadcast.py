@@ -1,0 +1,55 @@
+"""A silent member does not delay every resumed upload."""
+
+import asyncio
+from types import SimpleNamespace
+
+from fedpace.errors import UnavailableError
+from fedpace.ledger.records import encode_value
+from fedpace.server.config import Limits
+from fedpace.server.ingest.calls import FIND_PARTIAL, PartialUpload
+from fedpace.server.ingest.spool import Spool
+from fedpace.server.ingest.spool_files import SpoolFiles
+from fedpace.server.replica.broadcast import Broadcast
+from fedpace.transport.channel import Channel
+
+
+class Peer:
+    """The only other member, and the client that calls it."""
+
+    def __init__(self):
+        self.is_silent, self.call_count = True, 0
+        members = {name: SimpleNamespace(name=name) for name in ("node1", "node2")}
+        replica = SimpleNamespace(node_name="node1", state=SimpleNamespace(members=members))
+        self.broadcast = Broadcast(replica, None, self)
+
+    async def call(self, *_, timeout_seconds):
+        self.call_count += 1
+        await asyncio.sleep(0)
+        if self.is_silent:
+            raise UnavailableError(f"no answer within timeout_seconds={timeout_seconds}")
+        return encode_value(b"")
+
+    async def count_calls(self, send_query):
+        """Return how many of five concurrent queries wait for this member."""
+        self.call_count = 0
+        await asyncio.gather(*(send_query() for _ in range(5)))
+        return self.call_count
+
+
+async def test_one_offset_query_at_a_time_waits_for_a_silent_member(tmp_path):
+    peer, channel = Peer(), Channel()
+    spool = Spool(SpoolFiles(tmp_path), Limits(), peer.broadcast, 1024, lambda: None, lambda: 0.0)
+    spool.add_handlers(channel)
+
+    async def query_offset():
+        assert await channel.call(FIND_PARTIAL, PartialUpload("key", "meter", 0, 1024)) == 0
+
+    assert [await peer.count_calls(query_offset) for _ in range(3)] == [5, 1, 1]
+    peer.is_silent = False
+    assert [await peer.count_calls(query_offset) for _ in range(2)] == [1, 5]
+
+
+async def test_other_queries_always_ask_a_silent_member():
+    peer = Peer()
+    query = peer.broadcast.register_query("test", lambda _: asyncio.sleep(0, b""), int, bytes)
+    assert [await peer.count_calls(lambda: query(0)) for _ in range(2)] == [5, 5]
