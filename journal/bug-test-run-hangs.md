@@ -16,5 +16,6 @@ The test that hung is unknown, and that commit was never released. pytest-timeou
 | An archive that the nodes do not share, 3 of 8 | The archiver's tick dropped the archives that the test had injected | The test injects them where the archiver creates them. Its assertions are unchanged |
 | etcd's quota, once | The test read a revision before the voter had applied the initialization | It runs a barrier first |
 | Any cluster test, twice, on a port in use | Inferred: with `--base-port 0`, a command's port reservations end when it exits, before a node listens | The test process reserves the ports (`tests/support/ports.py`) |
+| The refill of an empty disk, once, on saturated cores | Inferred: its set-up started 200 writes at once, and their timeout of 5 s includes the queue | It writes 16 at a time. Its assertions are unchanged |
 
 **Cost.** None for the product.

@@ -20,6 +20,7 @@ from tests.support.maintained_cluster import MaintainedCluster, StartMaintained
 from tests.support.waiting import wait_until_async
 
 _EXTENT_COUNT = 200
+_UPLOAD_BATCH_SIZE = 16
 
 
 @pytest.fixture(autouse=True)
@@ -46,7 +47,12 @@ def _count_calls(monkeypatch: pytest.MonkeyPatch, *names: str) -> Counter[str]:
 
 async def _upload_updates(cluster: MaintainedCluster, count: int) -> list[Extent]:
     """The extents share a file, and none of them is pending afterwards."""
-    extents = await asyncio.gather(*(cluster.upload_update("node2") for _ in range(count)))
+    extents: list[Extent] = []
+    # A write's timeout includes its time in the queue, so a batch must not queue.
+    while batch_size := min(_UPLOAD_BATCH_SIZE, count - len(extents)):
+        extents += await asyncio.gather(
+            *(cluster.upload_update("node2") for _ in range(batch_size))
+        )
     await cluster.publish_version()
     await cluster.wait_for_copies(extents, VOTERS)
     return sorted(extents, key=lambda extent: extent.offset)
