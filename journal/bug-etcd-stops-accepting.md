@@ -28,6 +28,10 @@ Two TLS handshakes every 2 s. A voter that is restarted within the 14 s of detec
 
 `test_member_that_stopped_accepting_is_restarted` in `tests/log/etcd/test_unreachable_members.py`
 
-## Still open
+## A third outage
 
-An independent tester (a model), consensus, cut two voters off from each other, and held the third's etcd at its file limit for 1 s. That voter saw both others commit, although they did so only through it, and stopped its member. Nothing was acknowledged for the remaining 58 s of the cut. No fix was tried. It has no expected-failure test, since it needs a firewall between real etcd members.
+An independent tester (a model), consensus, cut two voters off from each other, and held the third's etcd at its file limit for 1 s. That voter saw both others commit, although they did so only through it, and stopped its member. Nothing was acknowledged for the remaining 58 s of the cut.
+
+It now also asks each of the others whether it reaches the third's supervisor and etcd peer port. The same fault in the fault harness, with the leader at its limit and a cut of 54 s, stalled acknowledgements for 26 s before the fix and for 0.4 s after it. The member restarted 12 s after the healing.
+
+The cost is that a member stays deaf during such a cut, and while another voter runs an earlier release. The tests are the cases with `cut_name` of the test of dispensable members, and `test_voter_reports_only_the_voters_that_it_reaches`.

@@ -105,14 +105,18 @@ def _write_bytes(path: Path, offset: int, data: bytes) -> None:
 
 def start_on_full_disk(cluster: EtcdCluster, name: str) -> None:
     """Start the node without its reserve. Its etcd then fails as it does without free space."""
-    program = cluster.directory / "full-disk-etcd"
-    program.write_text(
-        f'#!/bin/sh\n[ "$1" = --version ] && exec {shlex.quote(str(find_etcd()))} --version\n'
-        "echo 'panic: no space left on device'; exit 2\n"
-    )
-    program.chmod(0o700)
+    script = """[ "$1" = --version ] || { echo 'panic: no space left on device'; exit 2; }"""
+    program = create_etcd_wrapper(cluster, script)
     cluster.get_directory(name).reserve_path.unlink(missing_ok=True)
-    cluster.start_nodes(name, TEST_FULL_DISK="1", FEDPACE_ETCD=str(program))
+    cluster.start_nodes(name, TEST_FULL_DISK="1", FEDPACE_ETCD=program)
+
+
+def create_etcd_wrapper(cluster: EtcdCluster, script: str) -> str:
+    """Return the path of a program that runs the shell `script`, and then etcd."""
+    program = cluster.directory / "etcd-wrapper"
+    program.write_text(f'#!/bin/sh\n{script}\nexec {shlex.quote(str(find_etcd()))} "$@"\n')
+    program.chmod(0o700)
+    return str(program)
 
 
 async def commit_barrier(cluster: EtcdCluster, name: str) -> None:

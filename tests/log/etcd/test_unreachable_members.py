@@ -111,13 +111,22 @@ async def test_member_that_is_cut_off_from_one_other_is_not_hung(cluster: EtcdCl
 
 
 @pytest.mark.parametrize(
-    ("is_listening", "is_third_committing", "is_stopped"),
-    [(False, True, True), (False, False, False), (True, True, False)],
+    ("is_listening", "is_third_committing", "cut_name", "is_stopped"),
+    [
+        (False, True, "", True),
+        (False, False, "", False),
+        (True, True, "", False),
+        (False, True, "node2", False),
+        (False, True, "node3", False),
+    ],
 )
 async def test_refusing_member_is_stopped_only_if_it_is_deaf_and_dispensable(
-    is_listening, is_third_committing, is_stopped
+    is_listening, is_third_committing, cut_name, is_stopped
 ):
-    """Every new connection is refused. If the member listens, a firewall does that."""
+    """Every new connection is refused. If the member listens, a firewall does that.
+
+    The voter `cut_name` reaches only this member.
+    """
     voters = {name: create_voter(name) for name in NAMES}
     statuses = dict.fromkeys(NAMES, SupervisorStatus("running", "", ""))
     client = SimpleNamespace(
@@ -125,6 +134,7 @@ async def test_refusing_member_is_stopped_only_if_it_is_deaf_and_dispensable(
         get_other_voters=lambda: [voters["node2"], voters["node3"]],
         read_statuses=lambda: asyncio.sleep(0, statuses),
         request_barrier=lambda name: asyncio.sleep(0, name == "node2" or is_third_committing),
+        list_reachable_names=lambda name: asyncio.sleep(0, NAMES[: 1 if name == cut_name else 3]),
     )
     gateway = SimpleNamespace(
         is_refusing_connections=lambda *_: asyncio.sleep(0, True),
@@ -134,6 +144,25 @@ async def test_refusing_member_is_stopped_only_if_it_is_deaf_and_dispensable(
     member = SimpleNamespace(voter=voters["node1"], process=process)
     with pytest.raises(UnavailableError) if is_stopped else contextlib.nullcontext():
         await HealthMonitor(member, gateway, client)._check_listeners()
+
+
+async def test_voter_reports_only_the_voters_that_it_reaches(cluster: EtcdCluster):
+    own, second, third = cluster.voters.values()
+    peer_client = PeerClient(cluster.tls)
+
+    async def reaches_only(names, **ports):
+        voters = [own, second, msgspec.structs.replace(third, **ports)]
+        client = GateClient("client", voters, peer_client, {})
+        monitor = HealthMonitor(SimpleNamespace(voter=own), cluster.gateway, client)
+        return await monitor.list_reachable_names() == list(names)
+
+    closed_port = create_voter("").peer_port
+    try:
+        await poll_until(lambda: reaches_only(NAMES))
+        await poll_until(lambda: reaches_only(NAMES[:2], peer_port=closed_port))
+        await poll_until(lambda: reaches_only(NAMES[:2], etcd_peer_port=closed_port))
+    finally:
+        await peer_client.close()
 
 
 async def test_member_that_stopped_accepting_is_restarted(cluster: EtcdCluster):

@@ -1,11 +1,15 @@
 """A cold start recovers by itself although one of the two current members cannot be used."""
 
+import asyncio
+import itertools
 import os
 import signal
+from types import SimpleNamespace
 
 import pytest
 
-from fedpace.log.etcd import keyspace, wal
+from fedpace.log.etcd import cold_start, keyspace, wal
+from fedpace.log.etcd.gate_messages import StopReport, SupervisorStatus
 from tests.support import etcd_damage
 from tests.support.etcd_cluster import NAMES, EtcdCluster, read_records, replace_bytes
 from tests.support.etcd_damage import start_on_full_disk
@@ -59,6 +63,52 @@ async def test_damage_is_found_without_third_member(new_cluster: EtcdCluster, na
     assert head == expected_head
     await cluster.verify_recovery()
     assert (await read_records(cluster.log, sequence, 1))[0] == cluster.acknowledged[sequence + 1]
+
+
+async def test_cold_start_replaces_a_hung_member(cluster: EtcdCluster):
+    """etcd hangs on node1's data and on a copy of it."""
+    cluster.kill_nodes("node3")
+    await cluster.append_records(3)
+    cluster.kill_nodes("node1", "node2")
+    (cluster.get_directory("node1").data_directory / "hangs").touch()
+    script = 'for flag; do [ -e "${flag#--data-dir=}/hangs" ] && exec sleep 600; done'
+    program = etcd_damage.create_etcd_wrapper(cluster, script)
+    cluster.start_nodes(*NAMES, FEDPACE_ETCD=program, TEST_START_TIMEOUT_SECONDS="8")
+    await cluster.verify_recovery()
+
+
+@pytest.mark.parametrize(
+    ("is_third_verified", "needs_all", "expected_result"),
+    [(True, False, None), (False, False, False), (True, True, False)],
+)
+async def test_hung_verification_is_awaited_only_if_it_may_be_needed(
+    monkeypatch, is_third_verified, needs_all, expected_result
+):
+    """node1's verification times out after 60 polls, each of which takes a simulated second."""
+    results = {"node1": False, "node2": True, "node3": is_third_verified}
+    phases = iter(["starting"] * 60)
+
+    async def read_status(name):
+        phase = next(phases, "waiting") if name == "node1" else "waiting"
+        return SupervisorStatus(phase, "", "", is_verified=results[name])
+
+    reports = {name: StopReport("", None, is_verified=results[name]) for name in NAMES}
+    client = SimpleNamespace(
+        voters=NAMES,
+        start_verification=lambda *_: asyncio.sleep(0),
+        read_status=read_status,
+        read_statuses=lambda: asyncio.sleep(0, reports),
+        stop_member=lambda name: asyncio.sleep(0, reports[name]),
+    )
+    monkeypatch.setattr(cold_start, "POLL_SECONDS", 0)
+    monkeypatch.setattr(cold_start, "time", SimpleNamespace(monotonic=itertools.count().__next__))
+    coordinator = cold_start.ColdStartCoordinator(client, None)
+    verified = await coordinator._verify_members(reports, needs_all=needs_all)
+    assert [item.is_verified for item in verified.values()] == [
+        expected_result,
+        True,
+        is_third_verified,
+    ]
 
 
 @pytest.mark.parametrize("next_fault", ["none", "third_stops", "all_stop"])

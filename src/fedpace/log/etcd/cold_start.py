@@ -16,8 +16,10 @@ The coordinator keeps no state on disk, and an interrupted attempt is repeated f
 import asyncio
 import contextlib
 import secrets
+import time
 from collections.abc import Mapping
 
+import msgspec
 import structlog
 
 from fedpace.errors import UnavailableError
@@ -36,6 +38,8 @@ _IDLE_POLL_SECONDS = 0.5
 _MAX_RETRY_SECONDS = 5.0
 # About 20 s, since a barrier without a quorum ends at its timeout.
 _MAX_FAILED_BARRIER_COUNT = 6
+# Once two members are verified, the third gets as long again, plus this.
+_VERIFICATION_MARGIN_SECONDS = 3.0
 
 
 class ColdStartCoordinator:
@@ -103,7 +107,7 @@ class ColdStartCoordinator:
         )
         self._failed_barrier_count = 0
         if (attempt_count + is_fault_likely) % 2:
-            reports = await self._verify_members(reports)
+            reports = await self._verify_members(reports, needs_all=attempt_count >= 2)
         rotation_count, attempt_id = attempt_count // 2, secrets.token_hex(16)
         first_name, members = await self._start_first_member(reports, rotation_count, attempt_id)
         reach_failpoint("gate.after_first_start")
@@ -147,19 +151,37 @@ class ColdStartCoordinator:
             reach_failpoint("gate.during_bootstrap")
         await self._wait_until_running(list(reports))
 
-    async def _verify_members(self, reports: Mapping[str, StopReport]) -> dict[str, StopReport]:
+    async def _verify_members(
+        self, reports: Mapping[str, StopReport], *, needs_all: bool
+    ) -> dict[str, StopReport]:
         """Return new reports with the results. Each supervisor limits the time of its check."""
         for name, report in reports.items():
             await self._client.start_verification(name, Command(report.nonce))
         reach_failpoint("gate.during_verification")
-        for name in reports:
-            while (await self._client.read_status(name)).phase == "starting":
-                await asyncio.sleep(POLL_SECONDS)
+        unfinished_names = await self._wait_for_verifications(needs_all)
         verified_reports = await self._stop_members()
         for name, report in verified_reports.items():
             if report.is_verified is None:
                 raise UnavailableError(f"node={name} restarted during its verification")
+        for name in unfinished_names:  # False would let the plan trust it after another's fault.
+            verified_reports[name] = msgspec.structs.replace(
+                verified_reports[name], is_verified=None
+            )
         return verified_reports
+
+    async def _wait_for_verifications(self, needs_all: bool) -> list[str]:
+        """Return the members that have not finished. Damaged data can make etcd hang."""
+        start_time = last_needed_time = time.monotonic()
+        while True:
+            statuses = {name: await self._client.read_status(name) for name in self._client.voters}
+            names = [name for name, status in statuses.items() if status.phase == "starting"]
+            now = time.monotonic()
+            if needs_all or sum(status.is_verified for status in statuses.values()) < 2:
+                last_needed_time = now
+            allowed_seconds = 2 * (last_needed_time - start_time) + _VERIFICATION_MARGIN_SECONDS
+            if not names or now - start_time > allowed_seconds:
+                return names
+            await asyncio.sleep(POLL_SECONDS)
 
     async def _start_first_member(
         self, reports: dict[str, StopReport], rotation_count: int, attempt_id: str

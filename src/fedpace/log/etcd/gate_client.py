@@ -14,6 +14,7 @@ from fedpace.log.etcd.gate_messages import (
     BARRIER_CALL,
     EXTEND_LOG_CALL,
     MEMBERS_CALL,
+    REACHABLE_CALL,
     READ_LOG_CALL,
     START_CALL,
     STATUS_CALL,
@@ -91,6 +92,12 @@ class GateClient:
     async def list_members(self, name: str) -> list[EtcdMember]:
         """Return the member list of the voter's own member. Releases before 0.3 raise."""
         return await self._call_voter(name, MEMBERS_CALL, None, list[EtcdMember])
+
+    async def list_reachable_names(self, name: str) -> list[str]:
+        """Return the other voters that the voter reaches. Releases before 0.3 raise."""
+        return await self._call_voter(
+            name, REACHABLE_CALL, None, list[str], _BARRIER_TIMEOUT_SECONDS
+        )
 
     async def stop_member(self, name: str) -> StopReport:
         return await self._call_voter(name, STOP_CALL, None, StopReport)

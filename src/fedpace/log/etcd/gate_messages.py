@@ -16,6 +16,7 @@ Phase = Literal["waiting", "joining", "starting", "running"]
 STATUS_CALL = "gate.status"
 BARRIER_CALL = "gate.barrier"
 MEMBERS_CALL = "gate.members"
+REACHABLE_CALL = "gate.reachable"
 STOP_CALL = "gate.stop"
 START_CALL = "gate.start"
 VERIFY_CALL = "gate.verify"
@@ -44,6 +45,8 @@ class SupervisorStatus(msgspec.Struct):
     attempt_id: str = ""
     process_id: int | None = None
     database_bytes: int = 0
+    # Whether the stopped member has passed a verification since its last report.
+    is_verified: bool = False
 
     @property
     def is_running(self) -> bool:

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 
 import structlog
 from yarl import URL
@@ -60,6 +61,23 @@ class HealthMonitor:
             await asyncio.sleep(CHECK_INTERVAL_SECONDS)
         raise UnavailableError(f"etcd failed {failed_count} health checks in a row")
 
+    async def list_reachable_names(self) -> list[str]:
+        """Return the voters whose supervisor answers, and whose etcd is reachable if both run.
+
+        A TCP connection suffices, or two members that stopped accepting would wait for each other.
+        """
+        statuses = await self._client.read_statuses()
+        running_names = {name for name, status in statuses.items() if status.is_running}
+        return [
+            other.name
+            for other in self._get_others()
+            if other.name in statuses
+            and (
+                not {self._voter.name, other.name} <= running_names
+                or await _can_connect(get_peer_url(other))
+            )
+        ]
+
     async def _end_stalled_leadership(self) -> None:
         """Pause a member that stays the leader but commits nothing, so that the others elect one.
 
@@ -84,13 +102,20 @@ class HealthMonitor:
                 raise UnavailableError(f"etcd no longer accepts connections at {url}")
 
     async def _can_restart(self) -> bool:
-        """Return whether each other voter commits, or is stopped and cannot rejoin without this."""
+        """Return whether each other voter commits, or is stopped and cannot rejoin without this.
+
+        They must also reach each other, since both may commit only through this member.
+        """
         statuses = await self._client.read_statuses()
         if len(statuses) < len(self._client.voters):  # A cold start would need all of them.
             return False
-        names = [other.name for other in self._get_others() if statuses[other.name].is_running]
+        names = [other.name for other in self._get_others()]
         with contextlib.suppress(UnavailableError):
-            return all([await self._client.request_barrier(name) for name in names])
+            for source_name, target_name in itertools.permutations(names, 2):
+                if target_name not in await self._client.list_reachable_names(source_name):
+                    return False
+            running_names = [name for name in names if statuses[name].is_running]
+            return all([await self._client.request_barrier(name) for name in running_names])
         return False
 
     async def _has_listener_failed(self, url: URL) -> bool:

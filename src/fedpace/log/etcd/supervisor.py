@@ -33,6 +33,7 @@ from fedpace.log.etcd.gate_messages import (
     BARRIER_CALL,
     EXTEND_LOG_CALL,
     MEMBERS_CALL,
+    REACHABLE_CALL,
     READ_LOG_CALL,
     START_CALL,
     STATUS_CALL,
@@ -97,6 +98,7 @@ class EtcdSupervisor:
             STATUS_CALL: self._handle_status,
             BARRIER_CALL: self._handle_barrier,
             MEMBERS_CALL: self._handle_members,
+            REACHABLE_CALL: self._handle_reachable,
             STOP_CALL: self._handle_stop,
             START_CALL: self._handle_start,
             VERIFY_CALL: self._handle_verify,
@@ -150,6 +152,7 @@ class EtcdSupervisor:
             attempt_id=self._cold_member.attempt_id,
             process_id=process.pid if process else None,
             database_bytes=self._health.database_bytes,
+            is_verified=bool(self._member.is_verified),
         )
 
     async def check_member_commits(self) -> bool:
@@ -292,6 +295,9 @@ class EtcdSupervisor:
     async def _handle_members(self, _: bytes) -> bytes:
         members = await membership.list_members(self._gateway, self._member.voter)
         return msgspec.msgpack.encode(members)
+
+    async def _handle_reachable(self, _: bytes) -> bytes:
+        return msgspec.msgpack.encode(await self._health.list_reachable_names())
 
     async def _handle_stop(self, _: bytes) -> bytes:
         async with self._lock:
