@@ -25,10 +25,6 @@ The first test of this demanded that an object with an unknown token and a curre
 
 A sweep lists the whole archive and reads the spans of all seals. It runs at most hourly with the default intervals, and takes at most a tenth of the time. A new incarnation fails the node's uploads in progress, which devices retry. Neither was measured. One file for each version was rejected as the fix for shared files: it does not help existing history, and makes 125,000 files in 29 days at one version in 20 s.
 
-## What remains
-
-An unnamed object stays if a process of release 0.2.0 wrote it and has no file in the export.
-
 ## Test
 
 `tests/extents/test_erasure.py`, `tests/server/test_erasure_on_nodes.py`, and `test_file_that_a_killed_worker_never_reported_is_deleted` in `tests/server/test_spool.py`.

@@ -44,8 +44,6 @@ For an hour after a machine was off for over 15 minutes, records carry earlier t
 
 A clock that stays ahead for the whole hour cannot be told from downtime, and nor can one at a node's first start with this release or at an import. It moves ledger time permanently and can reset the caps. It erases nothing early, unless the ledger is still at an earlier format.
 
-Erasure can be late without a problem in status. A voter that was suspended in an idle cluster logs a lag that also applies to the other nodes' data. And a seal expires with its last version, which can be the first after an outage; release 0.2.0 did the same. Both were found too late for a fix.
-
 ## Test
 
-`tests/extents/test_clock_jumps.py`, and `tests/server/test_wrong_clock.py`. The expected failures there and in `tests/extents/test_erasure.py` show what remains.
+`tests/extents/test_clock_jumps.py`, and `tests/server/test_wrong_clock.py`. The expected failure in the first shows what remains.

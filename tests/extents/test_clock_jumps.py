@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from types import SimpleNamespace
 
 import msgspec
 import pytest
@@ -11,7 +12,7 @@ from fedpace.ledger.erasure_clock import sum_periods
 from fedpace.ledger.machine import is_erasable
 from fedpace.ledger.settings import RetentionSettings
 from fedpace.server.monitoring.problems import find_clock_problems
-from fedpace.server.replica import timekeeper
+from fedpace.server.replica import timekeeper, version_observer
 from tests.support.waiting import wait_until_async
 
 DAY_SECONDS = 86400
@@ -262,17 +263,46 @@ async def test_ledger_time_returns_to_a_clock_that_is_corrected_late(machine, mo
     assert machine.get_lead_days() == 0
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="one node's lag applies to the data of every node"
-)
-async def test_suspended_voter_does_not_delay_the_erasure_of_others_data(machine):
-    await machine.stop_timekeeper()  # Its wall clock takes no part.
-    start_time, upload_time = machine.get_time(), await machine.upload_update()
-    wall_time = upload_time + DAY_SECONDS
-    for lag_record in (
-        records.ClockLagRecord(start_time, DAY_SECONDS, wall_time),  # From the resumed voter.
-        records.ClockLagRecord(wall_time, 0.0, wall_time),  # From a voter that kept running.
-    ):
-        await machine.cluster.commit_record(lag_record)
+async def publish_version(cluster, time_seconds):
+    await cluster.upload_update()
+    record = await cluster.write_publication()
+    entry = msgspec.structs.replace(record.entry, time_seconds=time_seconds)
+    assert await cluster.commit_record(msgspec.structs.replace(record, entry=entry))
+
+
+@pytest.mark.parametrize("is_backdated", [False, True])
+async def test_lag_of_a_suspended_voter_applies_only_to_backdated_versions(
+    machine, monkeypatch, is_backdated
+):
+    """This voter keeps running for a day, while another is suspended."""
+    await machine.stop_timekeeper()
+    monkeypatch.setattr(timekeeper, "_SKEW_SECONDS", 300.0)  # The test may run slowly.
+    cluster, start_time = machine.cluster, machine.get_time()
+    await publish_version(cluster, start_time + 1)
+    machine.offset_days = machine.uptime_days = 1
+    later_clock = SimpleNamespace(monotonic=lambda: time.monotonic() + DAY_SECONDS)
+    monkeypatch.setattr(version_observer, "time", later_clock)
+    if is_backdated:
+        await publish_version(cluster, start_time + 2)
+    wall_time = await machine.measure_wall_time()
+    await cluster.commit_record(records.ClockLagRecord(start_time, DAY_SECONDS, wall_time))
+    replica = cluster.get_replica()
+    await timekeeper.Timekeeper(replica, machine.path, machine.measure_wall_time).start_clock()
     await machine.set_erasure_days(0.5)
-    assert await machine.check_expiry(upload_time)
+    version_time = replica.state.get_current_entry().time_seconds
+    assert await machine.check_expiry(version_time) != is_backdated
+    assert not await machine.check_expiry(version_time + 1)  # A step that is still in progress.
+
+
+async def test_erasure_clock_advances_the_clock_of_a_resumed_voter(machine):
+    await machine.set_erasure_days(30)
+    await machine.cluster.commit_record(records.ErasureClockRecord(time.time() + DAY_SECONDS))
+    assert machine.get_lead_days() == 1
+
+
+async def test_lag_is_logged_without_waiting_for_the_next_poll(machine, monkeypatch):
+    monkeypatch.setattr(timekeeper, "_POLL_SECONDS", 3600.0)
+    monkeypatch.setattr(timekeeper, "_read_wall_offset", lambda: machine.offset_days * DAY_SECONDS)
+    await machine.restart_node(0)
+    machine.offset_days = 1
+    await wait_until_async(lambda: machine.cluster.metadata.clock_lags)

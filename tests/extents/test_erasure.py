@@ -1,5 +1,6 @@
 """Retention by age, on the nodes and in archives."""
 
+import dataclasses
 import os
 import shutil
 import time
@@ -11,9 +12,11 @@ from fedpace.errors import UnavailableError
 from fedpace.extents import archive
 from fedpace.extents.archive import Archive
 from fedpace.extents.names import parse_file_name
+from fedpace.extents.runs import Span
 from fedpace.ledger import records
 from fedpace.ledger.erasure_clock import ErasureClock
 from fedpace.ledger.settings import RetentionSettings, Settings
+from fedpace.ledger.snapshot import encode_snapshot
 from fedpace.maintenance import garbage
 from fedpace.maintenance.archiver import Archiver
 from fedpace.maintenance.erasure import Eraser
@@ -147,7 +150,8 @@ async def test_jump_of_the_clock_erases_nothing_until_it_is_confirmed(start_main
     await wait_until_async(lambda: cluster.metadata.erasure_clock)
     clock, errors = cluster.get_replica().clock, cluster.stores["node1"].status.errors
     clock.advance_to(clock.get_time() + 400 * DAY_SECONDS)
-    await wait_until_async(lambda: "390.0 days late" in errors.get("erasure", ""))
+    await wait_until_async(lambda: "390 days late" in errors.get("erasure_deadline", ""))
+    assert "erase_after_days=0" in errors["erasure_deadline"]
     await cluster.collect_garbage()
     assert (cluster.metadata.pruned_sequence, cluster.stores.list_copies(payload)) == (0, ["node1"])
 
@@ -366,7 +370,7 @@ async def test_erased_model_leaves_the_file_and_object_of_live_ones(start_mainta
 @pytest.mark.xfail(
     strict=True,
     raises=FileExistsError,
-    reason="release 0.2.0 wrote no owner marker, so the object may be another installation's",
+    reason="without a marker or an archived seal, the object may be another installation's",
 )
 async def test_unnamed_object_of_an_unknown_old_process_is_erased(start_maintained, tmp_path):
     (directory := tmp_path / "archive").mkdir()
@@ -425,18 +429,53 @@ async def test_erased_rollback_leaves_the_file_and_object_of_a_live_one(start_ma
     assert cluster.stores.list_copies(extents[1]) == ["node1"]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a seal expires with its last version"
-)
-async def test_version_after_an_outage_does_not_delay_the_erasure_of_its_seal(start_maintained):
+async def test_copied_archive_is_erased_although_no_seal_went_to_it(start_maintained, tmp_path):
+    first, second, third = directories = [tmp_path / name for name in ("a", "b", "c")]
+    for directory in directories:
+        directory.mkdir()
     cluster = await start_maintained(1)
-    await cluster.upload_update()
-    record = await cluster.write_publication()
-    entry = msgspec.structs.replace(record.entry, time_seconds=time.time() - 40 * DAY_SECONDS)
-    await cluster.commit_record(msgspec.structs.replace(record, entry=entry))
-    await publish_at_age(cluster, 0)
-    await cluster.set_retention(RetentionSettings(erase_after_days=30))
-    eraser = Eraser(cluster.stores["node1"], cluster.get_replica())
-    for _ in range(3):
-        await eraser.erase_expired_seals()
-    assert cluster.metadata.pruned_version >= entry.version
+    payload, seal = await publish_at_age(cluster, 40)
+    await cluster.wait_for_archive(seal, str(first))
+    await cluster.set_retention(RetentionSettings(str(second)))
+    await wait_until_async(lambda: str(second) in cluster.metadata.archive_urls)
+    shutil.copytree(first, second, dirs_exist_ok=True)
+    await erase_through(cluster, seal, 30, str(third))
+    await wait_until_async(lambda: not (second / payload.file_name).exists())
+
+
+async def write_unmarked_seal(directory, state, installation_id, token):
+    """Archive a seal as release 0.2.0 did. Another process wrote its payload."""
+    names = [f"{kind}-node1-900-{token}-00000001" for kind in ("snapshot", "ledger")]
+    names.append(f"payload-node2-901-{token[::-1]}-00000000")
+    metadata = msgspec.structs.replace(state.metadata, installation_id=installation_id)
+    snapshot = b"".join(encode_snapshot(dataclasses.replace(state, metadata=metadata)))
+    spans = bytes(4096) + records.encode_value([Span(names[2], 0, 7, ("node2",))])
+    for name, content in zip(names, (snapshot, spans, b"payload"), strict=True):
+        await Archive(str(directory)).write_range(name, 0, memoryview(content))
+        set_age(directory / name, 31)
+    return [directory / name for name in names]
+
+
+async def test_unmarked_objects_are_erased_if_their_seal_is_this_installations(
+    start_maintained, tmp_path
+):
+    (directory := tmp_path / "archive").mkdir()
+    cluster = await start_maintained(1)
+    state = cluster.get_replica().state
+    own_paths = await write_unmarked_seal(directory, state, "test", "0123abcd")
+    foreign_paths = await write_unmarked_seal(directory, state, "other", "4567abcd")
+    _, seal = await publish_at_age(cluster, 40)
+    await erase_through(cluster, seal, 30, str(directory))
+    await Eraser(cluster.stores["node1"], cluster.get_replica()).erase_archives()
+    assert [path.exists() for path in own_paths] == [False, True, False]
+    assert all(path.exists() for path in foreign_paths)
+
+
+async def test_expired_object_of_an_unknown_installation_is_reported(start_maintained, tmp_path):
+    (directory := tmp_path / "archive").mkdir()
+    cluster, file_name = await start_maintained(1), "payload-node1-0-0123abcd-00000007"
+    await write_object(directory, file_name, 31)
+    _, seal = await publish_at_age(cluster, 40)
+    await erase_through(cluster, seal, 30, str(directory))
+    errors = cluster.stores["node1"].status.errors
+    await wait_until_async(lambda: file_name in errors.get("erasure_deadline", ""))

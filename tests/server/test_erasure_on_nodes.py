@@ -1,7 +1,10 @@
 """Erasure on real nodes."""
 
+import json
+
+from tests.server.test_wrong_clock import start_with_clock_ahead
 from tests.support.installations import run_fedpace
-from tests.support.raw_device import RawDevice, create_payload, get_admin_json
+from tests.support.raw_device import RawDevice, change_settings, create_payload, get_admin_json
 from tests.support.traffic import call_admin
 from tests.support.waiting import wait_until
 
@@ -50,3 +53,28 @@ def test_lost_archive_fails_erasure_only_while_it_is_not_retired(start_cluster, 
     wait_until(lambda: str(directory) not in get_problem_text(cluster))
     set_retention("retired_archive_urls=[]")
     wait_until(lambda: "archive_erasure" in get_problem_text(cluster))
+
+
+def test_version_after_an_outage_does_not_delay_the_erasure_of_earlier_ones(
+    start_cluster, tmp_path
+):
+    intervals = ["maximum_interval_seconds=3600", "policy.options.maximum_interval_seconds=3600"]
+    cluster = start_cluster(settings=[*_SETTINGS, *intervals, "policy.options.buffer_size=2"])
+
+    def get_metadata():
+        return get_admin_json(cluster.connection, "metadata")
+
+    # A process seals once at its start.
+    wait_until(lambda: len(list(cluster.directory.glob("node1/data/files/snapshot-*"))) > 1)
+    RawDevice(cluster.connection).submit_update(create_payload())
+    RawDevice(cluster.connection).publish_update(create_payload())
+    RawDevice(cluster.connection).submit_update(create_payload())
+    cluster.stop_nodes()
+    reading = json.loads((path := cluster.directory / "node1/data/clock.json").read_text())
+    reading["time_seconds"] += 40 * 86400  # As if the kernel had measured the outage.
+    path.write_text(json.dumps(reading))
+    start_with_clock_ahead(cluster, tmp_path)
+    wait_until(lambda: get_metadata()["version"] == 2)
+    for days in (0, 30):
+        change_settings(cluster.connection, f"retention.erase_after_days={days}")
+    wait_until(lambda: get_metadata()["pruned_version"] == 1)

@@ -47,6 +47,7 @@ class DeletedPolicyState:
         self.coordinator.upload_updates(("first", 0, 1))
         self.coordinator.publish_version()
         self.coordinator.upload_updates(("second", 1, 1))
+        self.clock = SimpleNamespace(get_time=lambda: self.state.time_seconds)
         extent = self.coordinator.store_bytes(b"")
         self.state.metadata.seals = [
             Seal(0, 0, 0, 0, (0, -1), *[extent] * 7, pages=(), spans=extent)
@@ -83,3 +84,10 @@ async def test_superseded_policy_state_is_not_reported_as_corrupt():
     node.unapplied_records.append(node.coordinator.prepare_publication())
     await Sealer(node, node, None).seal_if_due()
     assert (node.read_count, node.state.metadata.version) == (1, 2)
+
+
+async def test_version_is_sealed_within_a_day_while_erasure_is_off():
+    node = DeletedPolicyState()
+    node.unsealed_bytes, node.clock.get_time = 1, lambda: node.state.time_seconds + 86400
+    with pytest.raises(CorruptionError):
+        await Sealer(node, node, None).seal_if_due()

@@ -8,7 +8,7 @@ import asyncio
 import contextlib
 import os
 import re
-from collections.abc import AsyncIterator, Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from datetime import timedelta
 from pathlib import Path
@@ -19,7 +19,6 @@ from obstore.store import LocalStore, S3Store
 
 from fedpace.errors import InputError, UnavailableError
 from fedpace.extents.checksum import compute_checksum
-from fedpace.extents.names import FileName
 from fedpace.extents.runs import ByteRange, Span
 from fedpace.ledger.records import Extent
 from fedpace.runtime.durability import replace_file, sync_path
@@ -34,6 +33,7 @@ _Verifier = Callable[[memoryview], Awaitable[bool]]
 _OBJECT_PATTERN = re.compile(r"[^/]+/([0-9]+)-[0-9]+-[0-9a-f]+")
 # An object's name, or that of the temporary file of an interrupted `_replace_file`.
 _DELETABLE_PATTERN = re.compile(r"\.?([0-9]+)-([0-9]+)-[0-9a-f]+(\.[0-9a-f]+)?")
+_OWNER_PATTERN = re.compile(r"owner-([^-]+)-(.+)")
 _BUCKET_PATTERN = re.compile(r"[A-Za-z0-9._-]+")
 _PREFIX_PATTERN = re.compile(r"(/[A-Za-z0-9_=-][A-Za-z0-9._=-]*)*/?")
 _PARAMETER_PATTERNS = {
@@ -104,6 +104,11 @@ class Archive:
         if await self._run_blocking(compute_checksum, memoryview(stored)) != checksum:
             raise UnavailableError(f"archive_url={self.url} returned other bytes for {path}")
 
+    async def write_owner_marker(self, installation_id: str, process_name: str) -> None:
+        """Assign the files of one process to an installation."""
+        content = memoryview(installation_id.encode())
+        await self.write_range(f"owner-{installation_id}-{process_name}", 0, content)
+
     async def delete_objects(self, file_name: str, is_selected: Callable[[int, int], bool]) -> None:
         """Delete the file's objects for whose start and end offsets `is_selected` holds."""
 
@@ -133,6 +138,12 @@ class Archive:
                     if match and is_old(entry["last_modified"].timestamp()):
                         starts.append(int(match[1]))
         return files
+
+    async def list_spans(self, file_name: str) -> list[Span]:
+        """Return the range of each of the file's objects."""
+        async with self._open_store() as store:
+            objects = await _list_objects(store, file_name)
+        return [Span(file_name, start, length, ()) for _, start, length in objects]
 
     async def has_object(self, span: Span) -> bool:
         """Return whether an object holds exactly this range."""
@@ -242,9 +253,10 @@ def build_marker(archive: Archive, node_name: str) -> Extent:
     return Extent(f"marker-{node_name}", 0, len(content), compute_checksum(content), ())
 
 
-def build_owner_name(installation_id: str, name: FileName) -> str:
-    """Return the name of the marker that assigns the files of one process to an installation."""
-    return f"owner-{installation_id}-{name.writer}-{name.incarnation}-{name.token}"
+def list_marked_owners(file_names: Iterable[str]) -> dict[str, str]:
+    """Map the process name in each owner marker among `file_names` to its installation."""
+    matches = filter(None, map(_OWNER_PATTERN.fullmatch, file_names))
+    return {match[2]: match[1] for match in matches}
 
 
 def _describe_error(error: Exception) -> str:

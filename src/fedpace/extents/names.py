@@ -21,6 +21,10 @@ class FileName(NamedTuple):
     token: str
     number: int  # Increases with each file that the incarnation starts.
 
+    @property
+    def process_name(self) -> str:
+        return f"{self.writer}-{self.incarnation}-{self.token}"
+
     def __str__(self) -> str:
         return f"{self.kind}-{self.writer}-{self.incarnation}-{self.token}-{self.number:08d}"
 

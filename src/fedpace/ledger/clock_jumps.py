@@ -22,6 +22,8 @@ class ClockLag(msgspec.Struct, forbid_unknown_fields=True):
     start_seconds: float
     lag_seconds: float
     end_seconds: float | None = None  # A wall time by which the lag had ended or changed.
+    # The ledger time from which the lag certainly applied to all data. None: it may have to none.
+    certain_seconds: float | None = None
 
 
 def add_jump(jumps: list[ClockJump], jump: ClockJump) -> None:
@@ -45,6 +47,28 @@ def add_lag(lags: list[ClockLag], lag: ClockLag) -> None:
         lags[:2] = [ClockLag(start_seconds, lag_seconds, second.end_seconds)]
 
 
+def update_lags(
+    lags: list[ClockLag],
+    start_seconds: float,
+    lag_seconds: float,
+    wall_seconds: float,
+    verified_period: tuple[float, float] | None,
+) -> None:
+    """Apply the fields of a ClockLagRecord."""
+    for lag in lags:
+        if lag.end_seconds is None and not lag_seconds:
+            lag.certain_seconds = None  # It may have been a single node's, or a wrong clock.
+        if verified_period is not None and starts_in_period(lag, verified_period):
+            lag.start_seconds = verified_period[1]
+    end_lags(lags, wall_seconds)
+    if lag_seconds > 0:
+        add_lag(lags, ClockLag(start_seconds, lag_seconds, None, wall_seconds - lag_seconds))
+
+
+def starts_in_period(lag: ClockLag, period: tuple[float, float]) -> bool:
+    return period[0] <= lag.start_seconds < min(period[1], lag.end_seconds or math.inf)
+
+
 def has_open_lag(lags: list[ClockLag]) -> bool:
     return bool(lags) and lags[-1].end_seconds is None
 
@@ -60,5 +84,15 @@ def compute_write_time(lags: list[ClockLag], time_seconds: float, now_seconds: f
         if time_seconds > lag.start_seconds
         and lag.end_seconds is not None
         and lag.end_seconds <= now_seconds + TOLERANCE_SECONDS
+    )
+    return max([time_seconds, *candidates])
+
+
+def compute_earliest_wall_time(lags: list[ClockLag], time_seconds: float) -> float:
+    """As `compute_write_time`, but with only the certain lags, and also those that still last."""
+    candidates = (
+        min(time_seconds + lag.lag_seconds, lag.end_seconds or math.inf)
+        for lag in lags
+        if lag.certain_seconds is not None and time_seconds >= lag.certain_seconds
     )
     return max([time_seconds, *candidates])

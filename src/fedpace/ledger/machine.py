@@ -111,14 +111,13 @@ def discard_history(state: LedgerState, *, update_count: int, version: int) -> N
 def is_prunable(metadata: Metadata, sequence: int, version: int) -> bool:
     """Return whether the settings allow replay to start at the seal with these numbers."""
     retention = metadata.settings.retention
-    archived_sequence = metadata.archived_sequences.get(records.ALL_NODES, 0)
     version_count = metadata.version - version
     if metadata.format_version >= 3 and metadata.timeline is not None:
         version_count = count_versions_after(metadata.timeline, version, metadata.version)
     return (
         0 < retention.prune_after_versions <= version_count
         and sequence <= metadata.seals[-1].sequence
-        and (not retention.archive_url or sequence <= archived_sequence)
+        and (not retention.archive_url or _is_kept_in_archive(metadata, sequence))
     )
 
 
@@ -130,18 +129,36 @@ def is_restorable(metadata: Metadata, version: int) -> bool:
 
 def is_expired(metadata: Metadata, since_seconds: float) -> bool:
     """Return whether data of this ledger time has reached `retention.erase_after_days`."""
-    clock, age_seconds = metadata.erasure_clock, metadata.settings.retention.erase_after_seconds
-    since_seconds = clock_jumps.compute_write_time(
-        metadata.clock_lags, since_seconds, metadata.get_latest_time()
+    lags, now_seconds = metadata.clock_lags, metadata.get_latest_time()
+    return has_reached_age(
+        metadata, clock_jumps.compute_write_time(lags, since_seconds, now_seconds)
     )
-    age_seconds += sum_periods(metadata.clock_jumps, since_seconds)
-    return clock is not None and clock.compute_age_seconds(since_seconds) >= age_seconds
+
+
+def has_reached_age(metadata: Metadata, write_seconds: float) -> bool:
+    """As `is_expired`, for a time that no lag of ledger time affects."""
+    clock, age_seconds = metadata.erasure_clock, metadata.settings.retention.erase_after_seconds
+    age_seconds += sum_periods(metadata.clock_jumps, write_seconds)
+    return clock is not None and clock.compute_age_seconds(write_seconds) >= age_seconds
 
 
 def is_erasable(metadata: Metadata, record: records.EraseRecord) -> bool:
+    upload_seconds = max(record.upload_time_seconds, record.version_time_seconds)
     return (
         is_expired(metadata, record.version_time_seconds)
         and metadata.erased_sequence < record.sequence <= metadata.seals[-1].sequence
+        and (record.sequence >= metadata.pruned_sequence or is_expired(metadata, upload_seconds))
+    )
+
+
+def _is_kept_in_archive(metadata: Metadata, sequence: int) -> bool:
+    """It lacks its gaps, and need not keep an update that was pending at the last erased seal."""
+    upload_seconds = metadata.erased_upload_seconds
+    has_erased_upload = upload_seconds and metadata.settings.retention.erase_after_days
+    return (
+        sequence <= metadata.archived_sequences.get(records.ALL_NODES, 0)
+        and all(sequence < gap_sequence for gap_sequence, _ in metadata.list_archive_gaps())
+        and (not has_erased_upload or is_expired(metadata, upload_seconds))
     )
 
 
@@ -300,12 +317,12 @@ def _apply_metadata_record(metadata: Metadata, record: Record) -> bool:
             return _apply_clock_jump(metadata, record.start_seconds, record.end_seconds)
         case records.ClockLagRecord(start, lag, wall) if metadata.format_version >= 3:
             metadata.time_seconds = max(metadata.time_seconds, start)
-            clock_jumps.end_lags(metadata.clock_lags, wall)
-            if lag > 0:
-                clock_jumps.add_lag(metadata.clock_lags, clock_jumps.ClockLag(start, lag))
+            clock_jumps.update_lags(metadata.clock_lags, start, lag, wall, record.verified_period)
         case records.EraseRecord() if metadata.erasure_clock and is_erasable(metadata, record):
             metadata.erasure_clock.discard_periods_before(record.version_time_seconds)
             metadata.erased_sequence = record.sequence
+            is_pending = record.upload_time_seconds > record.version_time_seconds
+            metadata.erased_upload_seconds = record.upload_time_seconds if is_pending else 0.0
             metadata.pruned_sequence = max(metadata.pruned_sequence, record.sequence)
             metadata.pruned_version = max(metadata.pruned_version, record.version)
         case records.ArchiveErasureRecord(url, sequence) if (

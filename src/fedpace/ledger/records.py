@@ -463,17 +463,22 @@ class ClockLagRecord(_Record, frozen=True, tag="clock_lag"):
     start_seconds: float
     lag_seconds: float
     wall_seconds: float
+    # Without a lag: the node saw every version with a time in (start, end] appear at that time.
+    verified_period: tuple[float, float] | None = None
 
 
 class EraseRecord(_Record, frozen=True, tag="erase"):
     """As PruneRecord, but by age: it waits for no archive, and allows deletion from every archive.
 
-    `version_time_seconds` is when the seal's `version` was published.
+    `version_time_seconds` is when the seal's `version` was published. From format 3 on,
+    `upload_time_seconds` is that of the last upload through the seal, which may be pending and much
+    newer. Only the start of replay keeps such a payload, so pruning must not pass it meanwhile.
     """
 
     sequence: int
     version: int
     version_time_seconds: float
+    upload_time_seconds: float = 0.0
 
 
 class ArchiveErasureRecord(_Record, frozen=True, tag="archive_erasure"):

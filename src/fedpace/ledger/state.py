@@ -89,6 +89,7 @@ class Metadata(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     # From format 3 on, and oldest first: the jumps that are not confirmed, and the lags.
     clock_jumps: list[ClockJump] = []
     clock_lags: list[ClockLag] = []
+    erased_upload_seconds: float = 0.0  # From format 3 on: see EraseRecord.
     # From format 3 on: the seal's sequence and the file name of each unfilled ArchiveGapRecord.
     archive_gaps: list[tuple[int, str]] = []
     # From format 3 on: the archives from before an import that kept the archive. Only for erasure.

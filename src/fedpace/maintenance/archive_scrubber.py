@@ -63,6 +63,7 @@ class ArchiveScrubber:
         except CorruptionError:
             return  # The voters hold and report sealed records.
         extents = {item async for batch in iterate_history_extents(records) for item in batch}
+        extents.update(set(seal.get_extents()).difference(seal.get_ledger_extents()))
         lost = self._store.lost_archived_extents
         for run in split_into_reads(extents):
             if self._is_pruned(seal.sequence) or len(lost) >= _MAX_TRACKED_COUNT:

@@ -19,7 +19,7 @@ from collections.abc import Awaitable, Callable, Iterator
 from functools import partial
 
 from fedpace.errors import CorruptionError, UnavailableError
-from fedpace.extents.archive import Archive, build_marker, build_owner_name
+from fedpace.extents.archive import Archive, build_marker
 from fedpace.extents.names import parse_file_name
 from fedpace.extents.runs import build_span, group_into_runs
 from fedpace.extents.store import ExtentStore
@@ -61,16 +61,17 @@ class Archiver:
         status.unarchived_seal_count = (
             await index.count_seals_after(retention_start_sequence) if url else 0
         )
-        if not url or not (
-            seal := await index.find_first_seal(
-                lambda entry: entry.sequence > retention_start_sequence
-            )
-        ):
+        if not url:
             return _IDLE_SECONDS
-        archive = self._store.locations.add_archive(url)
-        await self._write_marker(archive)
-        if url not in metadata.archive_urls:  # Erasure must know it before it holds any payload.
-            await self._ledger.commit_record(ArchiveRecord(self._store.locations.node_name, 0, url))
+        seal = await index.find_first_seal(lambda entry: entry.sequence > retention_start_sequence)
+        if seal is None:
+            # An operator may copy an earlier archive into this one before a seal is due.
+            if url not in metadata.archive_urls and (
+                metadata.archive_urls or metadata.former_archive_urls
+            ):
+                await self._open_archive(url)
+            return _IDLE_SECONDS
+        archive = await self._open_archive(url)
         shares = await self._read_shares(seal)
         await self._archive_shares(archive, seal, shares)
         # Only one node needs to go on; the delay usually lets the others see its record.
@@ -82,6 +83,14 @@ class Archiver:
             await self._ledger.commit_record(ArchiveRecord(ALL_NODES, seal.sequence, url))
             reach_failpoint("archive.after_record")
         return 0.0
+
+    async def _open_archive(self, url: str) -> Archive:
+        """Log the URL once it is writable, since erasure must know it before it holds a payload."""
+        archive = self._store.locations.add_archive(url)
+        await self._write_marker(archive)
+        if url not in self._ledger.state.archive_urls:
+            await self._ledger.commit_record(ArchiveRecord(self._store.locations.node_name, 0, url))
+        return archive
 
     async def fill_gaps(self) -> float:
         """Only the publisher does this. It also reports what is still lost, after a restart."""
@@ -203,12 +212,11 @@ class Archiver:
         if (name := parse_file_name(file_name)) is None:
             return
         installation_id = self._ledger.state.metadata.installation_id
-        owner_name = build_owner_name(installation_id, name)
-        if (archive.url, owner_name) not in self._owner_markers:
-            await archive.write_range(owner_name, 0, memoryview(installation_id.encode()))
+        if (archive.url, name.process_name) not in self._owner_markers:
+            await archive.write_owner_marker(installation_id, name.process_name)
             if len(self._owner_markers) >= _MAX_CACHED_MARKER_COUNT:
                 self._owner_markers.clear()
-            self._owner_markers.add((archive.url, owner_name))
+            self._owner_markers.add((archive.url, name.process_name))
 
     async def _check_markers(self, archive: Archive) -> None:
         locations = self._store.locations

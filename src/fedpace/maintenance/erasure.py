@@ -14,11 +14,13 @@ import math
 import time
 from collections import defaultdict
 from collections.abc import AsyncIterator, Iterable
+from contextlib import suppress
 from functools import partial
+from pathlib import Path
 
 from fedpace.errors import CorruptionError, FedpaceError
-from fedpace.extents.archive import Archive, MissingArchiveError, build_owner_name
-from fedpace.extents.names import has_weights, parse_file_name
+from fedpace.extents.archive import Archive, MissingArchiveError, list_marked_owners
+from fedpace.extents.names import has_kind, has_weights, parse_file_name
 from fedpace.extents.runs import ByteRange, Span
 from fedpace.extents.store import ExtentStore
 from fedpace.history.reader import LedgerView, capture_history, decode_records, read_sealed_records
@@ -26,7 +28,6 @@ from fedpace.history.retention import iterate_history_extents, list_live_extents
 from fedpace.history.seal_index import open_intact_seal_index
 from fedpace.history.seal_reader import SealReader
 from fedpace.history.seal_spans import read_spans
-from fedpace.ledger.clock_jumps import compute_write_time
 from fedpace.ledger.erasure_clock import get_erasure_interval
 from fedpace.ledger.machine import is_erasable, is_expired
 from fedpace.ledger.records import (
@@ -38,12 +39,18 @@ from fedpace.ledger.records import (
 )
 from fedpace.ledger.settings import RetentionSettings
 from fedpace.ledger.snapshot import decode_snapshot_metadata
+from fedpace.maintenance.archive_owners import find_owners
+from fedpace.maintenance.erasure_delay import (
+    describe_delay,
+    read_first_write_time,
+    read_last_upload_time,
+)
 
 _INTERVAL_SECONDS = 0.5
 # Bounds the memory and the duration of a pass.
 _MAX_SEAL_COUNT = 64
-_REPORTED_DELAY_SECONDS = 3600.0
 _SWEEP_INTERVAL_FACTOR = 10
+_REPORTED_NAME_COUNT = 5
 
 
 class Eraser:
@@ -54,6 +61,9 @@ class Eraser:
         self._seal_reader = SealReader(store.read)
         # The clock and settings of the last search that left nothing expired, and its last seal.
         self._searched: tuple[float, RetentionSettings, int] | None = None
+        # Of the last search: the first record that was not valid, and the oldest time of its data.
+        self._next_erasure: tuple[EraseRecord, float] | None = None
+        self._unowned_names: dict[str, list[str]] = {}  # By URL, expired files of its last sweep.
         self._archives: dict[str, Archive] = {}
         self._sweep_times: dict[str, float] = {}  # By URL, when the next sweep is due.
 
@@ -69,36 +79,85 @@ class Eraser:
         searched = clock.time_seconds, retention, metadata.seals[-1].sequence
         if searched == self._searched:
             return _INTERVAL_SECONDS
-        seals, expired_record, delay_seconds = list(metadata.seals), None, 0.0
+        seals, expired_record, next_erasure = list(metadata.seals), None, None
+        upload_seconds = metadata.erased_upload_seconds
         async for seal in self._iterate_seals(metadata.erased_sequence, seals[-1].sequence):
             try:
-                entry = await self._seal_reader.find_version_at_or_before(seals, seal.version)
+                record = await self._build_record(seal, upload_seconds)
             except CorruptionError:
                 continue  # It expires with the next seal whose time is known.
-            record = EraseRecord(seal.sequence, seal.version, entry.time_seconds)
             if not is_erasable(metadata, record):
-                write_seconds = compute_write_time(
-                    metadata.clock_lags, entry.time_seconds, metadata.get_latest_time()
-                )
-                age_seconds = clock.time_seconds - write_seconds
-                delay_seconds = age_seconds - retention.erase_after_seconds
+                next_erasure = record, await self._read_oldest_time(seal, record, upload_seconds)
                 break
-            expired_record = record
+            expired_record, upload_seconds = record, record.upload_time_seconds
         if expired_record is not None:
             await self._ledger.commit_record(expired_record)
-        if delay_seconds > _REPORTED_DELAY_SECONDS:
-            raise FedpaceError(
-                f"erasure is {delay_seconds / 86400:.1f} days late, because downtime or a jump of "
-                "the clock does not count as age. If it was downtime, set "
-                f"retention.erase_after_days=0 and then {retention.erase_after_days:g} again"
-            )
-        self._searched = None if expired_record else searched
+        self._searched, self._next_erasure = None if expired_record else searched, next_erasure
         return _INTERVAL_SECONDS
+
+    async def check_deadline(self) -> float:
+        """Raise while expired data remains although no other job fails."""
+        if (description := self._describe_delay()) is not None:
+            raise FedpaceError(description)
+        for url in self._archives:
+            if names := self._unowned_names.get(url):
+                raise FedpaceError(
+                    f"archive_url={url} has {len(names)} expired files of an unknown installation, "
+                    f"such as {', '.join(names[:_REPORTED_NAME_COUNT])}; delete them if they are "
+                    "this one's, or else move them"
+                )
+        return _INTERVAL_SECONDS
+
+    def _describe_delay(self) -> str | None:
+        metadata = self._ledger.state.metadata
+        if self._next_erasure is None or not self._is_publisher():
+            return None
+        record, oldest_seconds = self._next_erasure
+        is_stored = record.sequence > (
+            metadata.erased_sequence
+            if metadata.list_used_archive_urls()
+            else metadata.pruned_sequence
+        )
+        if not is_stored or is_erasable(metadata, record):
+            return None
+        return describe_delay(metadata, record, oldest_seconds, self._ledger.clock.get_time())
+
+    async def _read_version_time(self, seal: Seal) -> float:
+        seals = list(self._ledger.state.seals)
+        return (await self._seal_reader.find_version_at_or_before(seals, seal.version)).time_seconds
+
+    async def _build_record(self, seal: Seal, earlier_upload_seconds: float) -> EraseRecord:
+        version_seconds = await self._read_version_time(seal)
+        upload_seconds = await read_last_upload_time(self._store.read, seal)
+        upload_seconds = max(upload_seconds, earlier_upload_seconds)
+        if self._ledger.state.format_version < 3:
+            return EraseRecord(seal.sequence, seal.version, max(version_seconds, upload_seconds))
+        return EraseRecord(seal.sequence, seal.version, version_seconds, upload_seconds)
+
+    async def _read_oldest_time(
+        self, seal: Seal, record: EraseRecord, earlier_upload_seconds: float
+    ) -> float:
+        """Return the ledger time of the oldest data that is erased together with `seal`."""
+        index = open_intact_seal_index(self._ledger.state.seals, self._store.read)
+        previous = await index.find_first_seal(lambda item: item.sequence >= seal.previous_sequence)
+        previous_seconds = earlier_upload_seconds
+        if previous is not None:
+            with suppress(CorruptionError):
+                previous_seconds = await self._read_version_time(previous)
+        if earlier_upload_seconds > previous_seconds:  # It was pending at the previous seal.
+            return earlier_upload_seconds
+        first_seconds = await read_first_write_time(self._store.read, seal, previous_seconds)
+        return first_seconds or record.version_time_seconds
 
     async def erase_archives(self) -> float:
         """An archive that fails delays no other; its error is raised at the end."""
         metadata, failure = self._ledger.state.metadata, None
-        urls = metadata.list_used_archive_urls() if self._is_publisher() else []
+        urls, current_url = (
+            metadata.list_used_archive_urls(),
+            metadata.settings.retention.archive_url,
+        )
+        if not self._is_publisher():  # An earlier directory may never have been shared storage.
+            urls = [url for url in urls if url != current_url and Path(url).is_absolute()]
         # A former archive must not become a source of reads, which it would fail if it is lost.
         known = self._archives | self._store.locations.archives
         self._archives = {url: known.get(url) or Archive(url) for url in urls}
@@ -128,12 +187,14 @@ class Eraser:
         metadata = self._ledger.state.metadata
         previous = metadata.get_archive_erasure(archive.url)
         try:
-            if previous.sequence < metadata.erased_sequence:
+            if previous.sequence < metadata.erased_sequence and self._is_publisher():
                 await self._erase_archive(archive, previous)
             if previous.sequence and time.monotonic() >= self._sweep_times.get(archive.url, 0.0):
                 await self._sweep_archive(archive, previous.sequence)
         except MissingArchiveError:
-            if not await self._store.locations.has_copied_marker(archive, self._archives.values()):
+            if self._is_publisher() and not await self._store.locations.has_copied_marker(
+                archive, self._archives.values()
+            ):
                 raise
 
     async def _erase_archive(self, archive: Archive, previous: ArchiveErasureRecord) -> None:
@@ -152,29 +213,50 @@ class Eraser:
         start_time, ranges = time.monotonic(), list[ByteRange]()
         metadata = self._ledger.state.metadata
         files = await archive.list_files(partial(is_expired, metadata))
-        owner_names = set(files)
-        async for seal in self._iterate_seals(0, erased_sequence, math.inf):
+        owners, sealed_lengths = list_marked_owners(files), dict[str, int]()
+        async for seal in self._iterate_seals(0, math.inf, math.inf):
             seal_ranges = await self._list_erasable_ranges(seal)
-            ranges += [item for item in seal_ranges if item.file_name in files]
+            if seal.sequence <= erased_sequence:
+                ranges += [item for item in seal_ranges if item.file_name in files]
             # Releases before 0.3.0 wrote no owner markers.
             names = filter(None, (parse_file_name(item.file_name) for item in seal_ranges))
-            owner_names.update(build_owner_name(metadata.installation_id, item) for item in names)
-        for file_name, starts in files.items():
-            if (
-                (name := parse_file_name(file_name)) is not None
-                and name.kind != "ledger"
-                and build_owner_name(metadata.installation_id, name) in owner_names
-            ):
-                ranges += [Span(file_name, start, 1, ()) for start in starts]
+            owners.update((item.process_name, metadata.installation_id) for item in names)
+            for extent in seal.get_ledger_extents():
+                length = sealed_lengths.get(extent.file_name, 0)
+                sealed_lengths[extent.file_name] = max(length, extent.offset + extent.length)
+        for file_name in await self._select_own_files(archive, files, owners, sealed_lengths):
+            ranges += [Span(file_name, start, 1, ()) for start in files[file_name]]
         if ranges:
-            await self._delete_objects(archive, ranges)
+            is_late = self._describe_delay() is not None
+            await self._delete_objects(archive, ranges, separates_payloads=is_late)
         self._sweep_times[archive.url] = start_time + max(
             get_erasure_interval(self._ledger.state.settings.retention),
             _SWEEP_INTERVAL_FACTOR * (time.monotonic() - start_time),
         )
 
+    async def _select_own_files(
+        self,
+        archive: Archive,
+        files: dict[str, list[int]],
+        known_owners: dict[str, str],
+        sealed_lengths: dict[str, int],
+    ) -> list[str]:
+        """Return this installation's files that have expired objects."""
+        own_id, owners = self._ledger.state.metadata.installation_id, known_owners
+        names = list(filter(None, map(parse_file_name, sorted(files))))
+        expired = [name for name in names if name.kind != "ledger" and files[str(name)]]
+        if any(name.process_name not in owners for name in expired):
+            owners = await find_owners(archive, own_id, names, known_owners, sealed_lengths)
+            for process_name in owners.keys() - known_owners.keys():
+                if owners[process_name] == own_id:  # Its snapshots are about to be deleted.
+                    await archive.write_owner_marker(own_id, process_name)
+        is_shared = any(item != own_id for item in owners.values())
+        unowned = [str(name) for name in expired if name.process_name not in owners]
+        self._unowned_names[archive.url] = [] if is_shared else unowned
+        return [str(name) for name in expired if owners.get(name.process_name) == own_id]
+
     async def _delete_objects(
-        self, archive: Archive, ranges: list[ByteRange]
+        self, archive: Archive, ranges: list[ByteRange], *, separates_payloads: bool = False
     ) -> set[tuple[str, int]]:
         """Delete the objects that start in `ranges`. Return those that are still needed."""
         erased_ranges = _group_by_file(ranges)
@@ -190,7 +272,12 @@ class Eraser:
         separate_objects = {
             (extent.file_name, extent.offset, extent.offset + extent.length)
             for extent in needed_extents
-            if extent.file_name in erased_ranges and await self._separate_model(archive, extent)
+            if extent.file_name in erased_ranges
+            and (
+                has_weights(extent.file_name)
+                or (separates_payloads and has_kind(extent.file_name, "payload"))
+            )
+            and await self._separate_extent(archive, extent)
         }
         deferred_objects: set[tuple[str, int]] = set()
 
@@ -216,9 +303,9 @@ class Eraser:
             await archive.delete_objects(file_name, partial(is_erased, file_name))
         return deferred_objects
 
-    async def _separate_model(self, archive: Archive, extent: Extent) -> bool:
-        """Give needed weights their own object, since they may outlive the rest of theirs."""
-        if not (has_weights(extent.file_name) and await archive.has_larger_object(extent)):
+    async def _separate_extent(self, archive: Archive, extent: Extent) -> bool:
+        """Give a needed extent its own object, since it may outlive the rest of its present one."""
+        if not await archive.has_larger_object(extent):
             return False
         if (data := await archive.read_extent(extent)) is None:
             return False

@@ -1,14 +1,15 @@
 """Erases expired data from this node's files that garbage collection cannot delete.
 
 Such a file has left the retained history, but its writer is down and has not closed it, or it also
-holds weights that are still in use.
+holds weights or payloads that are still in use.
 """
 
 from fedpace.extents.names import has_kind, has_weights, parse_file_name
 from fedpace.extents.store import ExtentStore
 from fedpace.history.reader import LedgerView
+from fedpace.history.retention import get_retention_start_sequence
 from fedpace.ledger.erasure_clock import get_erasure_interval
-from fedpace.ledger.machine import is_expired
+from fedpace.ledger.machine import has_reached_age
 from fedpace.ledger.records import StartRecord
 from fedpace.maintenance.garbage import GarbageCollector, PinnedFile
 
@@ -20,19 +21,26 @@ class ExpiredFileEraser:
         self._disk, self._ledger, self._collector = store.locations.disk, ledger, collector
         self._open_names: set[str] = set()  # Expired, and open in the last pass.
         self._cleared_files: set[PinnedFile] = set()
+        # By file name: a sequence after its last reference, and the erasure clock when that was
+        # erased. A repair or a copy resets the modification time, but not these.
+        self._floor_sequences: dict[str, int] = {}
+        self._erasure_times: dict[str, float] = {}
 
     async def erase_expired_files(self) -> float:
-        if self._ledger.state.metadata.erasure_clock is None:
+        if (clock := self._ledger.state.metadata.erasure_clock) is None:
             return _INTERVAL_SECONDS
-        files = [item for item in self._collector.pinned_files if await self._is_expired(item)]
-        for file in set(files) - self._cleared_files:
-            # In an open model file, no extent before a committed one can still be committed.
-            is_settled = file.is_closed or has_kind(file.name, "model")
-            if has_weights(file.name) and file.live_extents and is_settled:
-                await self._disk.run_read(
-                    self._disk.files.clear_other_ranges, file.live_extents, file.is_closed
-                )
-        self._cleared_files = set(files)
+        erased_names = self._list_erased_names(clock.time_seconds)
+        files = [
+            item
+            for item in self._collector.pinned_files
+            if item.name in erased_names or await self._is_expired(item)
+        ]
+        clearable_files = set(filter(self._is_clearable, files))
+        for file in clearable_files - self._cleared_files:
+            await self._disk.run_read(
+                self._disk.files.clear_other_ranges, file.live_extents, file.is_closed
+            )
+        self._cleared_files = clearable_files
         current_name = self._ledger.state.get_current_entry().training.extent.file_name
         open_names = {item.name for item in files if not item.is_closed} - {current_name}
         # A running writer closes its files by itself, within one pass.
@@ -41,12 +49,45 @@ class ExpiredFileEraser:
         self._open_names = open_names
         return _INTERVAL_SECONDS
 
+    def _list_erased_names(self, now_seconds: float) -> set[str]:
+        """Return the files whose records were erased, and that the next steps did not release."""
+        metadata = self._ledger.state.metadata
+        floor_sequence = get_retention_start_sequence(metadata)
+        self._floor_sequences = {
+            item.name: self._floor_sequences.get(item.name, floor_sequence)
+            for item in self._collector.pinned_files
+            if item.live_extents
+        }
+        self._erasure_times = {
+            name: self._erasure_times.get(name, now_seconds)
+            for name, sequence in self._floor_sequences.items()
+            if 0 < sequence <= metadata.erased_sequence
+        }
+        oldest_seconds = now_seconds - self._get_margin_seconds()
+        return {name for name, seconds in self._erasure_times.items() if seconds <= oldest_seconds}
+
+    def _get_margin_seconds(self) -> float:
+        return 2 * get_erasure_interval(self._ledger.state.settings.retention)
+
+    def _is_clearable(self, file: PinnedFile) -> bool:
+        metadata = self._ledger.state.metadata
+        if not file.live_extents:
+            return False
+        if has_kind(file.name, "payload"):
+            # A read of an archived payload that is not pruned would take zeros for corruption.
+            is_pruned = metadata.pruned_sequence == get_retention_start_sequence(metadata)
+            return file.is_closed and is_pruned
+        # In an open model file, no extent before a committed one can still be committed.
+        return has_weights(file.name) and (file.is_closed or has_kind(file.name, "model"))
+
     async def _is_expired(self, file: PinnedFile) -> bool:
         """The margin lets the seal of the file's last extent expire first."""
         write_seconds = await self._disk.run_read(self._disk.files.read_write_time, file.name)
         metadata = self._ledger.state.metadata
-        margin_seconds = 2 * get_erasure_interval(metadata.settings.retention)
-        return write_seconds is not None and is_expired(metadata, write_seconds + margin_seconds)
+        margin_seconds = self._get_margin_seconds()
+        return write_seconds is not None and has_reached_age(
+            metadata, write_seconds + margin_seconds
+        )
 
     async def _fence_writer(self, file_name: str) -> None:
         """A writer that is only cut off starts a new incarnation when it returns."""

@@ -16,8 +16,9 @@ from collections import defaultdict
 from collections.abc import Iterable
 from typing import NamedTuple
 
-from fedpace.errors import CorruptionError
+from fedpace.errors import CorruptionError, FedpaceError, UnavailableError
 from fedpace.extents.names import FileName, has_kind, parse_file_name
+from fedpace.extents.runs import ByteRange
 from fedpace.extents.store import ExtentStore
 from fedpace.history.reader import LedgerView, read_sealed_records
 from fedpace.history.retention import RetainedSet, Retention, iterate_extents
@@ -94,6 +95,8 @@ class GarbageCollector:
         self._indexed_sequence = self._retention_start_sequence = 0
         self._indexed_seal_sequence = -1
         self._has_lost_page = False
+        # Of an unreadable start of replay: its sequence, and each process's last file number.
+        self._replay_bounds: tuple[int, dict[str, int]] | None = None
         # As of the last pass, which had indexed every record through `RetainedSet.sequence`.
         self._last_pass: tuple[RetainedSet, dict[str, set[Extent]]] | None = None
         self.pinned_files: list[PinnedFile] = []  # Of the last pass that finished.
@@ -113,6 +116,7 @@ class GarbageCollector:
             or name.kind == "state"
             or (name.kind == "ledger" and self._has_lost_page)
             or file_name in retained.unarchived_file_names
+            or self._may_start_replay(name)
             or self._record_references.has_reference(name)
             or self._snapshot_references.has_reference(name)
             or self._ledger_references.has_reference(name)
@@ -122,10 +126,16 @@ class GarbageCollector:
         return PinnedFile(file_name, extents, self._is_closed(name, retained))
 
     async def collect_garbage(self) -> float:
-        """Run one pass, and return the seconds until the next. Any failure deletes nothing."""
+        """Run one pass, and return the seconds until the next. A failure deletes less."""
         disk, self._last_pass = self._store.locations.disk, None
         retained = self._retention.capture_retained_set()
-        replay_extents = await self._retention.read_replay_extents(retained)
+        replay_extents, replay_error = list[Extent](), None
+        try:
+            replay_extents = await self._retention.read_replay_extents(retained)
+            self._replay_bounds = None
+        except FedpaceError as error:  # They may be only in an earlier archive, which is lost.
+            await self._bound_replay_files(retained)
+            replay_error = error
         if retained.retention_start_sequence < self._retention_start_sequence:
             self._indexed_sequence, self._indexed_seal_sequence = 0, -1
         self._retention_start_sequence = retained.retention_start_sequence
@@ -145,7 +155,32 @@ class GarbageCollector:
                 elif not has_kind(file.name, "ledger"):
                     pinned_files.append(file)
         self.pinned_files = pinned_files
+        if replay_error is not None:
+            raise replay_error
         return _compute_interval_seconds(file_count)
+
+    async def _bound_replay_files(self, retained: RetainedSet) -> None:
+        """The start of replay needs no file that its process began after that seal."""
+        seal = await retained.history.find_start_seal(self._store.read)
+        if self._replay_bounds is not None and self._replay_bounds[0] == seal.sequence:
+            return
+        highest_numbers: dict[str, int] = {}
+        async for item in retained.seals.iterate_seals_after(-1):
+            if item.sequence > seal.sequence:
+                break
+            if (spans := await read_spans(self._store.read, item)) is None:
+                raise UnavailableError(
+                    f"the seal at sequence={item.sequence} has no readable spans"
+                )
+            ranges: list[ByteRange] = [*spans, *item.get_extents()]
+            for name in filter(None, (parse_file_name(part.file_name) for part in ranges)):
+                highest_number = highest_numbers.get(name.process_name, -1)
+                highest_numbers[name.process_name] = max(highest_number, name.number)
+        self._replay_bounds = seal.sequence, highest_numbers
+
+    def _may_start_replay(self, name: FileName) -> bool:
+        bounds = self._replay_bounds
+        return bounds is not None and name.number <= bounds[1].get(name.process_name, -1)
 
     async def _index_seals(self, retained: RetainedSet) -> None:
         def is_selected(entry: SealEntry) -> bool:

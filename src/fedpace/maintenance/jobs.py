@@ -54,6 +54,7 @@ async def run_maintenance(store: ExtentStore, ledger: LedgerView) -> None:
         "archive_scrub": archive_scrubber.scrub_archive,
         "archive_recheck": archive_scrubber.recheck_lost_extents,
         "erasure": eraser.erase_expired_seals,
+        "erasure_deadline": eraser.check_deadline,
         "file_erasure": ExpiredFileEraser(store, ledger, collector).erase_expired_files,
         "archive_erasure": eraser.erase_archives,
         "retention": update_retention,

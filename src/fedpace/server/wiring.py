@@ -174,7 +174,7 @@ def start_services(
         evaluator = Evaluator(replica, versions, hook_process)
         stack.callback(hook_process.stop_worker)
         group.create_task(monitor.run())
-        group.create_task(leadership.run())
+        group.create_task(leadership.run(sealer.wait_for_overdue_seal))
         for job in (
             sealer.seal_if_due,
             sealer.trim_if_due,

@@ -54,7 +54,7 @@ class Leadership:
             return None
         return self._failure[1]
 
-    async def run(self) -> NoReturn:
+    async def run(self, wait_for_seal: Callable[[], Awaitable[None]]) -> NoReturn:
         replica = self._replica
         while True:
             wait_seconds = self._get_seconds_until_due()
@@ -67,7 +67,9 @@ class Leadership:
                 elif wait_seconds > 0:
                     await replica.wait_for_change(min(wait_seconds, 1.0))
                 else:
-                    await self._publisher.publish_version()
+                    await wait_for_seal()
+                    if self._get_seconds_until_due() <= 0:
+                        await self._publisher.publish_version()
                     self._failure_time = -_FAILURE_MEMORY_SECONDS
             except FedpaceError as error:
                 _logger.warning("cannot publish", cause=str(error))

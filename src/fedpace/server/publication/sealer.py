@@ -7,6 +7,7 @@ ledger's last seal.
 
 import asyncio
 import math
+import time
 from typing import NamedTuple
 
 import structlog
@@ -16,6 +17,7 @@ from fedpace.extents.retried_appends import RetriedAppends
 from fedpace.extents.store import ExtentStore
 from fedpace.history.seal_index import open_seal_index
 from fedpace.history.sealing import SealContents, build_manifest, capture_seal_contents, write_seal
+from fedpace.ledger.clock_jumps import compute_earliest_wall_time
 from fedpace.ledger.erasure_clock import get_erasure_interval
 from fedpace.ledger.records import SealRecord
 from fedpace.ledger.state import LedgerState
@@ -44,6 +46,10 @@ _MAX_VERSION_COUNT = 1000
 _PRESSURE_SEAL_COUNT = 4
 # Time for the other nodes to apply the sealed records, so that they need not load the snapshot.
 _TRIM_DELAY_SECONDS = 1.0
+# Erasure can be turned on later, and a seal expires with its last version.
+_MAX_UNSEALED_SECONDS = 86400.0
+# Above the delay after a failed seal, and below the time after which a standby takes over.
+_MAX_PUBLICATION_DELAY_SECONDS = 4.0
 
 _logger = structlog.get_logger()
 
@@ -87,6 +93,24 @@ class Sealer:
         if draft is not None:
             await self._commit_draft(draft)
             self._draft = None
+
+    async def wait_for_overdue_seal(self) -> None:
+        """Keep the first version after an outage out of the seal of the versions before it."""
+        deadline = time.monotonic() + _MAX_PUBLICATION_DELAY_SECONDS
+        while self._is_overdue(self._replica.state.version) and time.monotonic() < deadline:
+            await self._replica.wait_for_change(deadline - time.monotonic())
+
+    def _is_overdue(self, version: int) -> bool:
+        """Return whether `version` is unsealed, and older than a seal should span."""
+        state, retention = self._replica.state, self._replica.state.settings.retention
+        if version <= state.seals[-1].version or version not in state.versions:
+            return False
+        lags = state.metadata.clock_lags
+        now_seconds = compute_earliest_wall_time(lags, self._replica.clock.get_time())
+        write_seconds = compute_earliest_wall_time(lags, state.versions[version].time_seconds)
+        return now_seconds - write_seconds >= (
+            get_erasure_interval(retention) or _MAX_UNSEALED_SECONDS
+        )
 
     async def _capture_draft(self) -> _Draft | None:
         replica, incarnation = self._replica, self._replica.incarnation
@@ -164,4 +188,8 @@ class Sealer:
             return True
         record_count = state.sequence - state.seals[-1].sequence
         threshold_bytes = compute_seal_threshold(state)
-        return self._replica.unsealed_bytes >= threshold_bytes or record_count >= _MAX_RECORD_COUNT
+        return (
+            self._replica.unsealed_bytes >= threshold_bytes
+            or record_count >= _MAX_RECORD_COUNT
+            or self._is_overdue(state.seals[-1].version + 1)
+        )

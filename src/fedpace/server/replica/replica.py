@@ -26,6 +26,7 @@ from fedpace.runtime.retries import retry_until_available
 from fedpace.server.activity import Activity
 from fedpace.server.replica.batching import Batcher, compute_batch_interval
 from fedpace.server.replica.clock import LedgerClock
+from fedpace.server.replica.version_observer import VersionObserver
 
 RETRY_SECONDS = 0.2
 _APPLY_TIMEOUT_SECONDS = 5.0
@@ -51,6 +52,7 @@ class Replica:
     """Implements `LedgerView`. Call `load_state`, then keep `run` running."""
 
     state: LedgerState
+    version_observer: VersionObserver
 
     def __init__(
         self,
@@ -114,6 +116,7 @@ class Replica:
                 _logger.warning("waiting for the ledger", cause=str(error))
                 await asyncio.sleep(RETRY_SECONDS)
         self._unsealed_records, self.unsealed_bytes = [], 0
+        self.version_observer = VersionObserver(self.state.get_current_entry().time_seconds)
         self._configure_store()
         self._notify_change()
 
@@ -293,7 +296,7 @@ class Replica:
 
     def _apply_record(self, data: bytes) -> None:
         sequence, record = self.state.sequence + 1, decode_record(data)
-        first_number = self.state.updates.next_number
+        first_number, previous_version = self.state.updates.next_number, self.state.version
         is_valid = apply_record(self.state, sequence, record)
         if (results := self._commit_results.get(data)) is not None:
             results.append(self.state.updates.next_number - first_number if is_valid else None)
@@ -301,6 +304,8 @@ class Replica:
             return
         self._unsealed_records.append((sequence, data))
         self.unsealed_bytes += len(data)
+        if self.state.version != previous_version:
+            self.version_observer.observe_version(self.state.get_current_entry().time_seconds)
         match record:
             case records.PublicationRecord(entry=entry):
                 if self.incarnation:  # Before that, this node replays old records.
@@ -334,6 +339,6 @@ class Replica:
         self.on_configuration_change()
 
     def _notify_change(self) -> None:
-        self.clock.advance_to(self.state.time_seconds)
+        self.clock.advance_to(self.state.metadata.get_latest_time())
         self._changed.set()
         self._changed = asyncio.Event()

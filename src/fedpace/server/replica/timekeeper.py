@@ -17,7 +17,7 @@ import msgspec
 import structlog
 
 from fedpace.errors import UnavailableError
-from fedpace.ledger.clock_jumps import TOLERANCE_SECONDS, has_open_lag
+from fedpace.ledger.clock_jumps import TOLERANCE_SECONDS, has_open_lag, starts_in_period
 from fedpace.ledger.erasure_clock import get_erasure_interval
 from fedpace.ledger.records import ClockJumpRecord, ClockLagRecord
 from fedpace.runtime.durability import replace_file
@@ -28,6 +28,7 @@ _BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
 _SKEW_SECONDS = 5.0  # A wall clock that leads by less is followed at once.
 _PROBATION_SECONDS = 3600.0
 _POLL_SECONDS = 30.0
+_STEP_POLL_SECONDS = 0.25
 
 _logger = structlog.get_logger()
 
@@ -50,6 +51,7 @@ class Timekeeper:
         self._replica, self._path, self._measure_wall_time = replica, path, measure_wall_time
         self._checked_seconds = 0.0
         self._logged_lag_seconds = 0.0
+        self._wall_offset_seconds = _read_wall_offset()  # At the last check.
         # Once the clocks have agreed, no jump of the wall clock moves a running node.
         self._has_agreed = False
         self._probation_start_time = time.monotonic()
@@ -91,8 +93,9 @@ class Timekeeper:
 
     async def run(self) -> NoReturn:
         while True:
-            await asyncio.sleep(_POLL_SECONDS)
+            await self._wait_for_check()
             with suppress(UnavailableError):
+                await self._replica.run_read_barrier()  # Missed records advance the clock.
                 wall_seconds = await self._check_wall_clock()
                 is_stable = time.monotonic() >= self._probation_start_time + _PROBATION_SECONDS
                 if is_stable and self._replica.clock.lag_seconds > 0:
@@ -100,8 +103,18 @@ class Timekeeper:
                     await self._check_wall_clock()
             await self._save_reading()
 
+    async def _wait_for_check(self) -> None:
+        """Return early after a step of the wall clock, as at the end of a suspension."""
+        deadline = time.monotonic() + _POLL_SECONDS
+        while True:
+            await asyncio.sleep(min(_POLL_SECONDS, _STEP_POLL_SECONDS))
+            step_seconds = _read_wall_offset() - self._wall_offset_seconds
+            if abs(step_seconds) > _SKEW_SECONDS or time.monotonic() >= deadline:
+                return
+
     async def _check_wall_clock(self) -> float:
         """Log any change of the lag, and return the wall time."""
+        wall_offset_seconds = _read_wall_offset()
         wall_seconds, clock = await self._measure_wall_time(), self._replica.clock
         lag_seconds = wall_seconds - (now_seconds := clock.get_time())
         if -TOLERANCE_SECONDS <= lag_seconds <= _SKEW_SECONDS:
@@ -110,22 +123,27 @@ class Timekeeper:
         elif not self._has_agreed and abs(lag_seconds - clock.lag_seconds) > _SKEW_SECONDS:
             clock.lag_seconds, self._probation_start_time = lag_seconds, time.monotonic()
         if lag_seconds >= 0:  # A wall clock that is behind says nothing about the true lag.
-            await self._log_lag(lag_seconds, wall_seconds)
+            await self._log_lag(lag_seconds, wall_seconds, now_seconds)
             self._checked_seconds = now_seconds
+        self._wall_offset_seconds = wall_offset_seconds
         return wall_seconds
 
-    async def _log_lag(self, lag_seconds: float, wall_seconds: float) -> None:
+    async def _log_lag(self, lag_seconds: float, wall_seconds: float, now_seconds: float) -> None:
         """Any node ends a lag, since the one that logged it may be down."""
-        state = self._replica.state
-        has_ended = not lag_seconds and has_open_lag(state.metadata.clock_lags)
-        has_changed = lag_seconds and abs(lag_seconds - self._logged_lag_seconds) > _SKEW_SECONDS
-        if state.format_version < 3:
+        replica = self._replica
+        if replica.state.format_version < 3:
             return
-        if has_ended or has_changed:
+        if not lag_seconds:
+            lags, true_seconds = replica.state.metadata.clock_lags, max(now_seconds, wall_seconds)
+            period = replica.version_observer.verify_period(true_seconds, _SKEW_SECONDS)
+            if has_open_lag(lags) or any(starts_in_period(lag, period) for lag in lags):
+                await replica.commit_record(ClockLagRecord(now_seconds, 0.0, wall_seconds, period))
+        elif abs(lag_seconds - self._logged_lag_seconds) > _SKEW_SECONDS:
             record = ClockLagRecord(self._checked_seconds, lag_seconds, wall_seconds)
-            await self._replica.commit_record(record)
-        if has_changed or not lag_seconds:
-            self._logged_lag_seconds = lag_seconds
+            await replica.commit_record(record)
+        else:
+            return
+        self._logged_lag_seconds = lag_seconds
 
     async def _jump_to(self, end_seconds: float) -> None:
         state, clock = self._replica.state, self._replica.clock
@@ -153,3 +171,7 @@ def _read_boot_clock() -> tuple[str, float]:
         return _BOOT_ID_PATH.read_text().strip(), time.clock_gettime(time.CLOCK_BOOTTIME)
     except OSError:
         return "", 0.0
+
+
+def _read_wall_offset() -> float:
+    return time.time() - time.monotonic()

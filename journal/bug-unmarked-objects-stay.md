@@ -1,0 +1,25 @@
+# After a recovery, erasure missed objects that release 0.2.0 had archived
+
+Found by the storage developer (a model).
+
+## Symptom
+
+Objects stayed for ever if a process of release 0.2.0 had written them and had no file in the export.
+
+## Cause
+
+No seal or owner marker named that process, so its objects could be another installation's.
+
+## Fix
+
+The archive still has the dropped seals. A snapshot names its installation, and the spans of that publisher's seals name the other processes. The sweep writes owner markers from this evidence before it deletes any.
+
+A process that appears only in a seal whose publisher never archived its own share leaves no evidence: another installation could have written the same names and bytes. No fix is possible there, so status names those files, unless the archive is known to be shared.
+
+## Cost
+
+While an expired file has no owner, each sweep reads a snapshot of each unknown publisher and the dropped seals; not measured.
+
+## Test
+
+The last two tests in `tests/extents/test_erasure.py`. The expected failure there shows what remains.

@@ -1,0 +1,200 @@
+"""Erasure is never early, and status reports it whenever it is late."""
+
+import time
+
+import msgspec
+import pytest
+
+from fedpace.errors import FedpaceError
+from fedpace.extents.archive import Archive
+from fedpace.ledger import records
+from fedpace.ledger.settings import RetentionSettings
+from fedpace.maintenance.erasure import Eraser
+from tests.extents.test_erasure import DAY_SECONDS, erase_through, publish_at_age, set_file_age
+from tests.support.waiting import wait_until_async
+
+
+def get_past_time(age_days):
+    return time.time() - age_days * DAY_SECONDS
+
+
+async def upload_at_age(cluster, age_days):
+    record, time_seconds = await cluster.write_segment(), get_past_time(age_days)
+    assert await cluster.commit_record(msgspec.structs.replace(record, time_seconds=time_seconds))
+    return record.extent
+
+
+async def run_eraser(cluster):
+    """The passes log the clock, erase, and find the next seal."""
+    eraser = Eraser(cluster.stores["node1"], cluster.get_replica())
+    for _ in range(3):
+        await eraser.erase_expired_seals()
+    return eraser
+
+
+async def check_deadline(cluster, erase_after_days):
+    await cluster.set_retention(RetentionSettings(erase_after_days=erase_after_days))
+    await (await run_eraser(cluster)).check_deadline()
+
+
+async def test_expired_version_in_a_newer_seal_is_reported(start_maintained):
+    cluster = await start_maintained(1)
+    await cluster.upload_update()
+    record = await cluster.write_publication()
+    entry = msgspec.structs.replace(record.entry, time_seconds=get_past_time(40))
+    await cluster.commit_record(msgspec.structs.replace(record, entry=entry))
+    await publish_at_age(cluster, 0)
+    await check_deadline(cluster, 41)
+    with pytest.raises(FedpaceError, match=r"10 days late.*newer seal of version 2"):
+        await check_deadline(cluster, 30)
+    assert cluster.metadata.pruned_version == 0
+
+
+async def test_idle_period_is_no_delay(start_maintained):
+    cluster = await start_maintained(1)
+    await upload_at_age(cluster, 40.01)
+    _, seal = await publish_at_age(cluster, 40)
+    await upload_at_age(cluster, 1.01)
+    await publish_at_age(cluster, 1)
+    await check_deadline(cluster, 30)
+    assert cluster.metadata.erased_sequence == seal.sequence
+
+
+@pytest.mark.parametrize("has_archive", [False, True])
+async def test_update_that_was_pending_in_an_outage_delays_only_itself(
+    start_maintained, tmp_path, has_archive
+):
+    (directory := tmp_path / "archive").mkdir()
+    cluster, url = await start_maintained(1, max_file_bytes=1 << 20), str(directory)
+    resolved, record = await cluster.upload_update(), await cluster.write_publication()
+    entry = msgspec.structs.replace(record.entry, time_seconds=get_past_time(40.001))
+    await cluster.commit_record(msgspec.structs.replace(record, entry=entry))
+    pending, seal = await upload_at_age(cluster, 40), await cluster.seal_history()
+    assert resolved.file_name == pending.file_name
+    await cluster.get_replica().start_incarnation()
+    _, last_seal = await publish_at_age(cluster, 1)
+    if has_archive:
+        await cluster.wait_for_archive(last_seal, url)
+        await erase_through(cluster, seal, 30, url)
+        await (await run_eraser(cluster)).erase_archives()
+        assert await Archive(url).read_extent(resolved) is None
+        assert await Archive(url).read_extent(pending) is not None
+    else:
+        set_file_age(cluster, resolved, 40)
+        with pytest.raises(FedpaceError, match=r"10 days late.*newer seal"):
+            await check_deadline(cluster, 30)
+        await cluster.wait_for_copies([resolved], [])
+        assert cluster.stores.list_copies(pending) == ["node1"]
+
+
+async def test_delay_during_a_lasting_lag_is_reported(start_maintained):
+    """An embedded node was suspended for 20 days."""
+    cluster, now_seconds = await start_maintained(1), time.time()
+    await publish_at_age(cluster, 20)
+    lag_seconds = 20 * DAY_SECONDS
+    await cluster.commit_record(
+        records.ClockLagRecord(now_seconds, lag_seconds, now_seconds + lag_seconds)
+    )
+    with pytest.raises(FedpaceError, match=r"10 days late.*trails the wall clock"):
+        await check_deadline(cluster, 30)
+
+
+@pytest.mark.parametrize("is_certain", [False, True])
+async def test_delay_by_a_lag_is_reported_unless_the_data_was_written_during_it(
+    start_maintained, is_certain
+):
+    cluster, now_seconds = await start_maintained(1), time.time()
+    await publish_at_age(cluster, 20)
+    lag_seconds = (21 if is_certain else 19) * DAY_SECONDS
+    await cluster.commit_record(records.ClockLagRecord(get_past_time(22), lag_seconds, now_seconds))
+    assert await cluster.commit_record(records.ClockJumpRecord(now_seconds, now_seconds + 1))
+    if is_certain:
+        await check_deadline(cluster, 10)
+    else:
+        with pytest.raises(FedpaceError, match=r"10 days late.*clock lagged"):
+            await check_deadline(cluster, 10)
+    assert cluster.metadata.erased_sequence == 0
+
+
+@pytest.mark.parametrize("is_pruned_first", [False, True])
+async def test_pending_update_does_not_expire_with_the_previous_version(
+    start_maintained, tmp_path, is_pruned_first
+):
+    (directory := tmp_path / "archive").mkdir()
+    cluster, url = await start_maintained(1, max_file_bytes=1), str(directory)
+    expired, first_seal = await publish_at_age(cluster, 40)
+    pending, seal = await upload_at_age(cluster, 5), await cluster.seal_history()
+    for _ in range(2):
+        _, last_seal = await publish_at_age(cluster, 1)
+    await cluster.wait_for_archive(last_seal, url)
+    if is_pruned_first:
+        await cluster.set_retention(RetentionSettings(url, 1))
+        await cluster.advance_retention()
+    else:
+        await erase_through(cluster, seal, 30, url)
+    await cluster.set_retention(RetentionSettings(url, 1, 30))
+    await cluster.advance_retention()
+    eraser = await run_eraser(cluster)
+    for _ in range(2):  # The second pass sweeps.
+        await eraser.erase_archives()
+    assert cluster.metadata.erased_sequence >= first_seal.sequence
+    assert await Archive(url).read_extent(expired) is None
+    assert await Archive(url).read_extent(pending) is not None
+
+    await cluster.set_retention(RetentionSettings(url, 1, 3))
+    await wait_until_async(
+        lambda: seal.sequence == cluster.metadata.erased_sequence < cluster.metadata.pruned_sequence
+    )
+
+
+async def test_erased_model_leaves_a_file_that_was_repaired_recently(start_maintained):
+    cluster = await start_maintained(1, max_file_bytes=1 << 20)
+    erased = (await cluster.publish_version()).training.extent
+    await publish_at_age(cluster, 4000)
+    await cluster.set_retention(RetentionSettings(erase_after_days=3000))
+    clock = cluster.get_replica().clock
+
+    def advance_clock_and_check():
+        clock.advance_to(clock.get_time() + 3600)
+        return not cluster.stores.list_copies(erased)
+
+    await wait_until_async(advance_clock_and_check)
+    assert cluster.stores.list_copies(cluster.metadata.inference.extent) == ["node1"]
+
+
+async def test_standby_sweeps_an_earlier_directory(start_maintained, tmp_path):
+    """The publisher does not run, so it is as if it saw another directory at that path."""
+    (directory := tmp_path / "unshared").mkdir()
+    cluster, url = await start_maintained(1), str(directory)
+    payload, seal = await publish_at_age(cluster, 40)
+    await cluster.wait_for_archive(seal, url)
+    assert await cluster.commit_record(records.ClaimRecord("node2", None))
+    await cluster.set_retention(RetentionSettings(erase_after_days=30))
+    for record in (
+        records.ErasureClockRecord(time.time()),
+        records.EraseRecord(seal.sequence, seal.version, get_past_time(40)),
+        records.ArchiveErasureRecord(url, seal.sequence, []),
+    ):
+        assert await cluster.commit_record(record)
+    await Eraser(cluster.stores["node1"], cluster.get_replica()).erase_archives()
+    assert await Archive(url).read_extent(payload) is None
+
+
+async def test_lost_earlier_archive_does_not_stop_garbage_collection(start_maintained, tmp_path):
+    for name in ("old", "new"):
+        (tmp_path / name).mkdir()
+    cluster = await start_maintained(1, max_file_bytes=1)
+    pending = await cluster.upload_update()
+    _, seal = await publish_at_age(cluster, 40, kept_count=1)
+    await cluster.wait_for_archive(seal, str(tmp_path / "old"))
+    await erase_through(cluster, seal, 30, str(tmp_path / "old"))
+    await cluster.set_retention(RetentionSettings())
+    payload, last_seal = await publish_at_age(cluster, 1)
+    await cluster.stop_node("node1")
+    (tmp_path / "old").rename(tmp_path / "lost")
+    (cluster.stores.root / "node1" / seal.snapshot.file_name).unlink()
+    await cluster.start_node("node1")
+    await cluster.wait_for_archive(last_seal, str(tmp_path / "new"))
+    with pytest.raises(FedpaceError):
+        await cluster.collect_garbage()
+    assert [cluster.stores.list_copies(item) for item in (payload, pending)] == [[], ["node1"]]
