@@ -6,7 +6,7 @@
 
 **Cause.** Their updates arrived in one version. A version carried at most twice the usual weight, and this one also counted as a burst.
 
-**Fix.** In `fedpace-3`, a batch whose delay is admitted, or which recurs, keeps its weight. The excess enters the following steps. In the tester's case the group sent 9.8% of the updates and got 16% of the weight.
+**Fix.** In `fedpace-3`, a batch whose delay is admitted, or which recurs, keeps its weight. (A [later fix](bug-short-outage-burst-undoes-progress.md) requires that it recurs.) The excess enters the following steps. In the tester's case the group sent 9.8% of the updates and got 16% of the weight.
 
 **Cost.** Two more vectors of state while a batch is being applied. Classes that only slow devices hold are [compared with FedBuff](bug-small-gains-are-not-served.md); their loss against that at equal speeds was not measured again.
 

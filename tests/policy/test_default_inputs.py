@@ -21,10 +21,15 @@ LAYOUTS = {
 }
 
 
-def create_driver(shapes, scale=1.0, **options):
+@pytest.fixture(params=["fedpace-2", "fedpace-3"])
+def name(request):
+    return request.param
+
+
+def create_driver(name, shapes, scale=1.0, **options):
     size = sum(map(math.prod, shapes))
     parameters = scale * np.random.default_rng(0).normal(size=size)
-    return PolicyDriver("fedpace-3", parameters, shapes=shapes, **options)
+    return PolicyDriver(name, parameters, shapes=shapes, **options)
 
 
 def check_finite(driver, result):
@@ -37,8 +42,8 @@ def check_finite(driver, result):
 
 @pytest.mark.parametrize("layout", LAYOUTS)
 @pytest.mark.parametrize("weight_scale", [0.0, 1.0])
-def test_extreme_headers_leave_everything_finite(layout, weight_scale):
-    driver = create_driver(LAYOUTS[layout], weight_scale, max_staleness=1_000_000)
+def test_extreme_headers_leave_everything_finite(name, layout, weight_scale):
+    driver = create_driver(name, LAYOUTS[layout], weight_scale, max_staleness=1_000_000)
     generator = np.random.default_rng(1)
     for _ in range(40):
         count = generator.choice([1, 2, 20])
@@ -57,8 +62,8 @@ def test_extreme_headers_leave_everything_finite(layout, weight_scale):
 
 
 @pytest.mark.parametrize("layout", LAYOUTS)
-def test_zero_updates_leave_model_unchanged(layout):
-    driver = create_driver(LAYOUTS[layout])
+def test_zero_updates_leave_model_unchanged(name, layout):
+    driver = create_driver(name, LAYOUTS[layout])
     initial = driver.parameters
     for _ in range(5):
         result = driver.apply_updates(np.zeros((3, len(initial))), staleness=[0, 0, 1])
@@ -66,8 +71,8 @@ def test_zero_updates_leave_model_unchanged(layout):
     assert result.parameters.tobytes() == result.inference_parameters.tobytes() == initial.tobytes()
 
 
-def test_frozen_tensor_stays_unchanged():
-    driver, generator = create_driver([(10, 10), (10, 10)]), np.random.default_rng(1)
+def test_frozen_tensor_stays_unchanged(name):
+    driver, generator = create_driver(name, [(10, 10), (10, 10)]), np.random.default_rng(1)
     initial = driver.parameters
     for version in range(30):
         updates = generator.normal(1, 1, (8, 200)) * (np.arange(200) >= 100)
@@ -76,15 +81,17 @@ def test_frozen_tensor_stays_unchanged():
     assert (driver.parameters[100:] != initial[100:]).all()
 
 
-def test_largest_version_is_applied():
-    driver = create_driver([(4,)])
+@pytest.mark.parametrize("divergence_guard", [True, False])
+def test_largest_version_is_applied(name, divergence_guard):
+    """With the guard, `fedpace-3` takes no optimizer step in its first version."""
+    driver = create_driver(name, [(4,)], divergence_guard=divergence_guard)
     updates = np.random.default_rng(1).normal(1, 1, (MAX_UPDATES_PER_VERSION, 4))
     check_finite(driver, driver.apply_updates(updates))
     assert driver.weights[0].sum() == pytest.approx(1)
 
 
-def test_step_from_stored_state_gives_same_bits():
-    drivers = [create_driver(LAYOUTS["convolution"]) for _ in range(2)]
+def test_step_from_stored_state_gives_same_bits(name):
+    drivers = [create_driver(name, LAYOUTS["convolution"]) for _ in range(2)]
     generator = np.random.default_rng(1)
     for version in range(40):
         updates = generator.normal(1, 1, (6, len(drivers[0].parameters)))
@@ -96,9 +103,12 @@ def test_step_from_stored_state_gives_same_bits():
         assert results[0].pace == results[1].pace
 
 
-def test_state_is_logarithmic_in_bound():
-    driver, generator = create_driver([(1000,)], max_staleness=256), np.random.default_rng(1)
+@pytest.mark.parametrize("divergence_guard", [True, False])
+def test_state_is_logarithmic_in_bound(name, divergence_guard):
+    driver = create_driver(name, [(1000,)], max_staleness=256, divergence_guard=divergence_guard)
+    generator = np.random.default_rng(1)
     for _ in range(600):
         driver.apply_updates(generator.normal(size=(1, 1000)))
     # Two snapshots per octave of age, ten other vectors, and six for the serving windows.
-    assert sum(array.size for array in driver.state.values()) < (2 * 8 + 10 + 6 + 1) * 1000
+    vector_count = 2 * 8 + 10 + (6 if name == "fedpace-3" and divergence_guard else 0)
+    assert sum(array.size for array in driver.state.values()) < (vector_count + 1) * 1000

@@ -1,8 +1,9 @@
 """Spreads the updates of a group that uploads all at once over the following versions.
 
 One step carries at most a usual version's weight, so a batch would otherwise lose most of its own.
-A batch is spread if its delay is an admitted one, or if it recurs: its devices took their base
-models when an earlier batch arrived. Any other is a burst after an outage, and counts little.
+A batch is spread only if it recurs: its devices took their base models when an earlier batch
+arrived or, with an admitted delay, at any time after one. Any other is a burst after an outage, and
+counts little. So does one from before the model's last large change.
 """
 
 from typing import NamedTuple
@@ -22,6 +23,7 @@ _MIN_SIZE_RATIO = 3.0  # Of a batch's total weight to a usual version's.
 _BATCH_COUNT = 256
 # The earlier batch is within this share of the staleness, and has this share of the updates.
 _STALENESS_TOLERANCE, _MIN_EARLIER_SHARE = 0.125, 0.25
+_MIN_DISCOUNT = 0.5
 
 
 class BacklogState(NamedTuple):
@@ -44,11 +46,14 @@ def compute_multiplier(
 ) -> float:
     """Return the ratio of the version's whole weight to the part that its own step applies."""
     staleness, (versions, counts) = _compute_median_staleness(batch), state.batches.T
-    is_near = np.abs(context.version - staleness - versions) <= _STALENESS_TOLERANCE * staleness
-    is_recurring = sum_values(counts[is_near]) >= _MIN_EARLIER_SHARE * len(batch.norm)
+    # The number of versions from each earlier batch to this one's base models.
+    leads, tolerance = context.version - staleness - versions, _STALENESS_TOLERANCE * staleness
     (delay_seconds,) = compute_quantiles(batch.delay_seconds, 0.5)
     is_admitted = factors.size_ratio > _MIN_SIZE_RATIO and delay_seconds <= admitted_delay_seconds
-    return factors.reduction if is_recurring or is_admitted else 1.0
+    is_earlier = (leads >= -tolerance) & ((leads <= tolerance) | is_admitted)
+    is_recurring = sum_values(counts[is_earlier]) >= _MIN_EARLIER_SHARE * len(batch.norm)
+    (discount,) = compute_quantiles(factors.discount, 0.5)
+    return factors.reduction if is_recurring and discount >= _MIN_DISCOUNT else 1.0
 
 
 def advance_backlog(

@@ -53,6 +53,7 @@ class Weighting(NamedTuple):
     state: WeightingState
     size_ratio: float  # Of the version's total before its division, to the usual one.
     reduction: float  # `weights` are divided by this for a very large or very old version.
+    discount: Float64Array
 
 
 def initialize_weighting() -> WeightingState:
@@ -97,7 +98,7 @@ def compute_weighting(
     )
     weights = shares * scaling * clipping / divisor
     return Weighting(
-        weights, typical_norm, clipping, state, total / usual_total, divisor / usual_total
+        weights, typical_norm, clipping, state, total / usual_total, divisor / usual_total, discount
     )
 
 
