@@ -36,3 +36,18 @@ def test_device_that_has_waited_long_is_always_admitted():
     recent, overdue = DeviceHistory(1, 0.0, 0.0), DeviceHistory(1, -12_000.0, -12_000.0)
     assert request_waits(admission, np.arange(1000, 1001, 0.02), history=recent).any()
     assert not request_waits(admission, np.arange(1001, 1002, 0.02), history=overdue).any()
+
+
+def test_quiet_nodes_of_a_large_cluster_count_toward_the_job_rate():
+    nodes, counts, job_count = [JobAdmission() for _ in range(8)], {}, 0
+    for index in range(24_000):
+        now_seconds, node = index / 120, nodes[max(0, index % 10 - 2)]
+        wait_seconds = node.compute_wait_seconds(100, None, now_seconds=now_seconds, node_count=8)
+        job_count += now_seconds >= 100 and not wait_seconds
+        for node in nodes if index % 1200 == 0 else ():
+            others = [count for key, count in counts.items() if count and key is not node]
+            node.set_other_counts(
+                100, others, now_seconds=now_seconds, max_age_seconds=20, node_count=8
+            )
+            counts[node] = node.get_count(8)
+    assert job_count == pytest.approx(10_000, rel=0.05)

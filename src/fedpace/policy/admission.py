@@ -45,9 +45,9 @@ class JobAdmission:
     def get_count(self, node_count: int) -> CheckInCount | None:
         """Return None if neither this node nor a busier one may need the count."""
         count, other_count = self._check_in_count, self._other_count
-        # Other nodes with few check-ins may not have logged theirs yet, hence the half.
-        is_needed = count > 0 and other_count > 0 and count + other_count > _WINDOW_JOB_COUNT / 2
-        if count * node_count <= _WINDOW_JOB_COUNT and not is_needed:
+        # Any number of other nodes with few check-ins may not have logged theirs yet.
+        is_needed = count > 0 and (count + other_count) * node_count > _WINDOW_JOB_COUNT
+        if not is_needed:
             return None
         return CheckInCount(self._time_seconds, self._check_in_count, self._wait_limit_seconds)
 
