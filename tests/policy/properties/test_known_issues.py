@@ -1,11 +1,21 @@
-"""Cases in which the default policy still breaks M2 or M3."""
+"""Cases in which the default policy still breaks M2, M3 or M4."""
 
+import numpy as np
 import pytest
 
-from fedpace.simulation.scenario import Drift
+from benchmarks.policy.features import Features, Reporting
+from benchmarks.policy.suite.catalog import list_cases
+from benchmarks.policy.suite.curves import simulate_curve
+from fedpace.simulation.scenario import Distribution, Drift, load_scenario
+from fedpace.simulation.virtual.engine import run_simulation
 from tests.policy.properties.fleets import HOUR, PLAIN_FEDBUFF, create_cohort, simulate_fleet
 from tests.policy.properties.quadratic_task import QuadraticTask
-from tests.policy.properties.test_serving import DriftingTask, TwoOptimaTask
+from tests.policy.properties.test_serving import DriftingTask, TwoOptimaTask, create_two_cohorts
+from tests.policy.properties.test_unequal_losses import (
+    RareGroupTask,
+    compute_final_ratio,
+    compute_majority_peak_ratio,
+)
 from tests.support import batch_norm_task
 from tests.support.virtual_fleet import VirtualFleet
 
@@ -19,6 +29,16 @@ class HouseholdTask(QuadraticTask):
 
     def _measure_job(self, job):
         return super()._measure_job(job._replace(seed=job.device_index))
+
+
+class SparseDataTask(HouseholdTask):
+    """Each value is fitted to the fixed samples of one device in 25."""
+
+    def _measure_job(self, job):
+        self.masks = [np.arange(self.schema.size) % 25 == job.device_index % 25]
+        measurement = super()._measure_job(job)
+        self.masks = np.ones_like(self.masks)
+        return measurement
 
 
 class SkewedBatchNormTask(batch_norm_task.BatchNormTask):
@@ -83,3 +103,56 @@ def test_batch_norm_model_is_protected_by_losses_in_training_mode():
     for minute in range(10, 360, 10):
         fleet.run_until(60 * minute)
         assert task.compute_inference_loss(fleet.read_checkpoint().inference) <= limit
+
+
+@expect_failure("training losses cannot show overfitting")
+def test_overfitting_does_not_make_a_pretrained_model_worse():
+    task = SparseDataTask(0, "loss", distance=0.0)
+    losses = simulate_fleet(task, 0, 4, device_count=100).get_losses()
+    assert losses.max() <= 1.05 * losses[0]
+
+
+@expect_failure("the updates' norms cannot show overfitting")
+def test_overfitting_does_not_undo_the_gains_of_a_random_start():
+    (case,) = list_cases(pattern="embedding-1")
+    scenario = Features().configure_policy(case.get_scenario(3), Reporting.NOTHING)
+    losses = simulate_curve(scenario, case.create_task(3, reports_loss=False)).losses
+    assert losses[-1] <= 1.15 * min(losses)
+
+
+@expect_failure("a device's weight grows only with the square root of its gap between jobs")
+def test_class_of_slow_devices_ends_as_at_equal_speeds():
+    def compute_minority_loss(**fields):
+        task, cohorts = TwoOptimaTask("validation", distance=0.3), create_two_cohorts(**fields)
+        result = simulate_fleet(task, 0, 6, device_count=100, cohorts=cohorts)
+        return result.samples[-1].inference.class_losses[1]
+
+    slow_loss = compute_minority_loss(training_seconds=Distribution(2400, 3600))
+    assert slow_loss <= 1.05 * compute_minority_loss()
+
+
+@expect_failure("a minority's large updates are clipped, or count as abnormal")
+@pytest.mark.parametrize("seed", [1, 3])
+def test_rare_group_far_from_a_pretrained_model_is_learned_as_under_fedbuff(seed):
+    task = RareGroupTask(seed, "loss", percent=8, shift=[0.2, 1.0], noise=0.05)
+    assert compute_final_ratio(task, seed, 8) <= 1.02
+
+
+@expect_failure("wrong targets of a plausible size look like a group with other data")
+def test_minority_with_wrong_targets_does_not_raise_the_loss_of_the_others():
+    task = RareGroupTask(2, "loss", percent=8, shift=[0.5, 0], noise=0.05)
+    assert compute_majority_peak_ratio(task, 2) <= 1.05
+
+
+@expect_failure("the policy of release 0.1.0 was tuned on this task")
+def test_autoencoder_ends_no_worse_than_under_the_first_policy():
+    fleet = ["device_count=200", "duration_seconds=21600", "validation_share=0"]
+    fleet.append("task.options={hidden_size=24,code_size=8}")
+    expected, actual = (
+        run_simulation(
+            load_scenario("demo", [*fleet, f'coordinator.policy.name="{name}"']),
+            evaluate_training=False,
+        ).get_losses()[-1]
+        for name in ("fedpace.policy.legacy.policy:LegacyPolicy", "fedpace")
+    )
+    assert actual <= 1.02 * expected

@@ -19,6 +19,9 @@ from fedpace.policy.default.eigenbasis import select_basis_sizes
 
 # Of the median non-zero magnitude. That is four standard deviations of a normal distribution.
 _MAX_MAGNITUDE_RATIO = 6.0
+# Of the size of the values to that of their deviations from the medians of their rows and columns.
+_MAX_SPREAD_RATIO = 3.0
+_MIN_MEDIAN_LENGTH = 3  # Of an axis whose median counts as an offset.
 
 
 class Layout(NamedTuple):
@@ -69,3 +72,20 @@ def compute_weight_size(values: Vector) -> float:
     middle = len(magnitudes) // 2
     limit = _MAX_MAGNITUDE_RATIO * np.partition(magnitudes, middle)[middle]
     return compute_norm(np.minimum(magnitudes, limit)) / math.sqrt(len(values))
+
+
+def compute_step_scale(
+    shapes: tuple[Shape, ...], parameters: Vector, is_updated: NDArray[np.bool_]
+) -> float:
+    """Return the size of the updated values, which no offset of a row or column can dominate."""
+    pairs = zip(split_tensors(parameters, shapes), split_tensors(is_updated, shapes), strict=True)
+    deviations = [_subtract_offsets(tensor)[mask] for tensor, mask in pairs if mask.any()]
+    spread = compute_weight_size(np.concatenate(deviations))
+    return min(compute_weight_size(parameters[is_updated]), _MAX_SPREAD_RATIO * spread)
+
+
+def _subtract_offsets(tensor: Vector) -> Vector:
+    for axis, length in enumerate(tensor.shape[:2]):
+        if length >= _MIN_MEDIAN_LENGTH:
+            tensor = tensor - np.partition(tensor, length // 2, axis).take([length // 2], axis)
+    return tensor

@@ -13,6 +13,7 @@ from fedpace.policy import scheduling
 from fedpace.policy.default import active_timing as timing
 from fedpace.policy.default import (
     backlog,
+    growth,
     layout,
     optimizer,
     progress,
@@ -30,6 +31,8 @@ from fedpace.policy.interface import PolicyState, StepContext, StepResult, Updat
 
 # The baseline period moves the training weights by about this share of its mean update.
 _BASELINE_RATE = 0.1
+_GROWTH_DELAY_COUNT = 2  # Large updates that begin after this many admitted delays are a fault.
+_MAX_RESTART_COUNT = 2  # From then on, no improvement lifts the limit on the step size.
 _MIN_WORK_FRACTION = 1 / 32  # The weight of a smaller job falls with its work.
 
 
@@ -40,6 +43,7 @@ class _State:
     serving: serving.ServingState
     reports: reports.ReportTable
     backlog: backlog.BacklogState
+    growth: growth.GrowthState
 
     @classmethod
     def load(cls, state: PolicyState) -> "_State":
@@ -49,6 +53,7 @@ class _State:
             load_part(state, "serving", serving.ServingState),
             load_part(state, "reports", reports.ReportTable),
             load_part(state, "backlog", backlog.BacklogState),
+            load_part(state, "growth", growth.GrowthState),
         )
 
     def store(self) -> PolicyState:
@@ -58,6 +63,7 @@ class _State:
             **store_part("serving", self.serving),
             **store_part("reports", self.reports),
             **store_part("backlog", self.backlog),
+            **store_part("growth", self.growth),
         }
 
 
@@ -76,6 +82,7 @@ class DefaultPolicy(PolicyOptions, frozen=True):
             serving.initialize_serving(context),
             reports.initialize_reports(),
             backlog.initialize_backlog(),
+            growth.initialize_growth(),
         )
         return saved.store() | timing.initialize_timing()
 
@@ -141,6 +148,9 @@ class DefaultPolicy(PolicyOptions, frozen=True):
             saved.backlog, context, batch, updates, multiplier
         )
         saved = replace(saved, backlog=deferred)
+        if saved.serving.age_seconds < _GROWTH_DELAY_COUNT * self.admitted_delay_seconds:
+            start_norm = _compute_trained_norm(saved.optimizer, saved.optimizer.model.start)
+            saved = replace(saved, growth=growth.advance_growth(saved.growth, batch, start_norm))
         saved, parameters, share = self._train_model(saved, context, batch, updates)
 
         gate = serving.advance_clock(saved.serving, context, batch, self.admitted_delay_seconds)
@@ -201,6 +211,8 @@ class DefaultPolicy(PolicyOptions, frozen=True):
             weighting=updates.factors.state,
             progress=progress.advance_progress(state.progress, context, batch),
         )
+        if saved.serving.restart_count >= _MAX_RESTART_COUNT:
+            state = replace(state, progress=progress.initialize_progress())
         if not mean_update.any():
             return replace(saved, optimizer=state), context.parameters, 0.0
         was_trained = saved.is_tensor_trained
@@ -216,12 +228,14 @@ class DefaultPolicy(PolicyOptions, frozen=True):
             state = replace(state, rate=rate.advance_warm_up(state.rate))
         else:
             is_updated = state.model.is_updated | (mean_update != 0)
+            weight_size = layout.compute_step_scale(context.shapes, state.model.average, is_updated)
+            min_size = growth.compute_min_scale(saved.growth, int(np.count_nonzero(is_updated)))
             state, step, has_drifted = optimizer.compute_step(
                 state,
                 context,
                 updates,
                 trained,
-                weight_size=layout.compute_weight_size(state.model.average[is_updated]),
+                weight_size=max(weight_size, min_size),
                 learning_rate=self.learning_rate,
             )
             if has_drifted:
@@ -249,6 +263,7 @@ class DefaultPolicy(PolicyOptions, frozen=True):
         elif is_restored:
             # Training returns to the served weights, with the small steps of a trained model.
             parameters = gate.served[: len(parameters)]
+            gate = gate._replace(restart_count=gate.restart_count + 1)
             state = optimizer.restore_model(state, parameters)
             state = replace(
                 state, rate=rate.halve_rate(state.rate), progress=progress.initialize_progress()
@@ -260,14 +275,22 @@ class DefaultPolicy(PolicyOptions, frozen=True):
 def _compute_weighting(
     saved: _State, context: StepContext, batch: UpdateBatch
 ) -> weighting.Weighting:
-    # Before the first step, any value may be trained.
-    state, is_updated = saved.optimizer, saved.optimizer.model.is_updated
-    values = context.parameters[is_updated] if is_updated.any() else context.parameters
-    weight_norm = layout.compute_weight_size(values) * math.sqrt(len(values))
+    state = saved.optimizer
+    weight_norm = max(
+        _compute_trained_norm(state, context.parameters),
+        growth.compute_min_weight_norm(saved.growth),
+    )
     factors = weighting.compute_weighting(state.weighting, batch, state.rate.age, weight_norm)
     # The scaling of a job with almost no work would dwarf the other weights of its version.
     shares = np.minimum(1.0, batch.work_fraction / _MIN_WORK_FRACTION)
     return factors._replace(weights=factors.weights * shares, clipping=factors.clipping * shares)
+
+
+def _compute_trained_norm(state: OptimizerState, parameters: Vector) -> float:
+    # Before the first step, any value may be trained.
+    is_updated = state.model.is_updated
+    values = parameters[is_updated] if is_updated.any() else parameters
+    return layout.compute_weight_size(values) * math.sqrt(len(values))
 
 
 def _sum_offsets(

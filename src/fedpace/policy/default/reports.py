@@ -1,7 +1,6 @@
-"""Each device's reported losses and norms on a few groups of versions, and their comparison."""
+"""Each device's reported losses and norms on a few groups of versions."""
 
 import math
-from itertools import product
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -9,7 +8,7 @@ from numpy.typing import NDArray
 
 from fedpace.model.arithmetic import Float64Array, compute_dot, sum_values
 from fedpace.model.schema import Vector
-from fedpace.policy.default.recent import compute_quantiles
+from fedpace.policy.default.recent import append_recent
 from fedpace.policy.interface import UpdateBatch
 
 # The groups. The open window's probes are separate: after a drift they would favor the closed one.
@@ -20,10 +19,7 @@ LOSS, NORM = 0, 1
 _SUM_ROWS = {REFERENCE: 0, CLOSED: 1, OPEN: 2, ACCEPTED: 3}
 _REPORT_ROWS = {group: group for group in range(GROUP_COUNT)}
 
-_MAX_DEVICE_COUNT = 16_384
-_STANDARD_ERROR_COUNT = 2.0
-_MAX_STRATUM_COUNT, _MIN_STRATUM_SIZE, _MIN_REPORTING_COUNT = 4, 16, 4
-_OUTLIER_PROBABILITY, _MAX_OUTLIER_RATIO = 0.9, 4.0
+_MAX_DEVICE_COUNT, _RECENT_NORM_COUNT = 16_384, 128
 
 
 class ReportTable(NamedTuple):
@@ -34,18 +30,15 @@ class ReportTable(NamedTuple):
     # By `_SUM_ROWS`, of the updates without a loss. There are no columns until one has arrived.
     update_sums: Vector
     update_weights: Float64Array
+    recent_norms: Float64Array  # Of single updates.
     device_stride: float = 1.0  # A device is sampled if this divides its index.
-
-
-class Comparison(NamedTuple):
-    ratio: float  # Of the candidate's mean to the reference's.
-    margin: float
 
 
 def initialize_reports() -> ReportTable:
     cells = np.zeros((GROUP_COUNT, 2, 0), np.float32)
     sums = np.zeros((len(_SUM_ROWS), 0), np.float32)
-    return ReportTable(np.zeros(0, np.int64), cells[0, 0], cells, cells, sums, np.zeros(len(sums)))
+    devices, weights = np.zeros(0, np.int64), np.zeros(len(sums))
+    return ReportTable(devices, cells[0, 0], cells, cells, sums, weights, np.zeros(0))
 
 
 def record_headers(table: ReportTable, batch: UpdateBatch, masks: NDArray[np.bool_]) -> ReportTable:
@@ -63,7 +56,8 @@ def record_headers(table: ReportTable, batch: UpdateBatch, masks: NDArray[np.boo
     cells = groups, metrics, columns[updates]
     np.add.at(table.totals, cells, values[metrics, updates].clip(-1e30, 1e30).astype(np.float32))
     np.add.at(table.counts, cells, np.float32(1))
-    return table
+    norms = append_recent(table.recent_norms, values[NORM], _RECENT_NORM_COUNT)
+    return table._replace(recent_norms=norms)
 
 
 def record_sums(table: ReportTable, weights: Float64Array, sums: Vector) -> ReportTable:
@@ -117,44 +111,3 @@ def count_reports(table: ReportTable, group: int) -> float:
 def list_device_means(table: ReportTable, group: int, metric: int) -> Float64Array:
     totals, counts = table.totals[group, metric], table.counts[group, metric]
     return np.asarray(totals[counts > 0] / counts[counts > 0], np.float64)
-
-
-def compare_groups(
-    table: ReportTable, reference: int, candidate: int, metric: int
-) -> Comparison | None:
-    """Return the more precise of a paired and an unpaired comparison of per-device means.
-
-    In a large fleet, few devices report in both groups. None: a speed class has too few reports.
-    """
-    totals, counts = (item[[reference, candidate], metric] for item in (table.totals, table.counts))
-    if not (has_report := counts > 0).any():
-        return None
-    means = np.divide(totals, np.where(has_report, counts, 1), dtype=np.float64)
-    (upper,) = compute_quantiles(np.abs(means[has_report]), _OUTLIER_PROBABILITY)
-    means = means.clip(-_MAX_OUTLIER_RATIO * upper, _MAX_OUTLIER_RATIO * upper)
-    stratum_count = min(max(len(table.devices) // _MIN_STRATUM_SIZE, 1), _MAX_STRATUM_COUNT)
-    strata = np.array_split(np.argsort(table.staleness, kind="stable"), stratum_count)
-    masks = (has_report & has_report[::-1], has_report)
-    comparisons = [_compare_means(means, mask, strata) for mask in masks]
-    return min(filter(None, comparisons), key=lambda item: item.margin, default=None)
-
-
-def _compare_means(
-    means: Float64Array, has_report: NDArray[np.bool_], strata: list[NDArray[np.intp]]
-) -> Comparison | None:
-    """Each stratum counts by its number of devices, however rarely they report."""
-    group_means, residuals = [0.0, 0.0], np.zeros_like(means)
-    for group, stratum in product(range(2), strata):
-        devices = stratum[has_report[group, stratum]]
-        if (count := len(devices)) < min(_MIN_REPORTING_COUNT, (len(stratum) + 1) // 2):
-            return None
-        mean, share = sum_values(means[group, devices]) / count, len(stratum) / means.shape[1]
-        group_means[group] += share * mean
-        divisor = math.sqrt(count * max(count - 1, 1))
-        residuals[group, devices] = share * (means[group, devices] - mean) / divisor
-    reference, candidate = group_means
-    if not reference:
-        return None
-    errors = (residuals[1] - candidate / reference * residuals[0]) / reference
-    margin = _STANDARD_ERROR_COUNT * math.sqrt(compute_dot(errors, errors))
-    return Comparison(1 + (candidate - reference) / abs(reference), margin)

@@ -79,6 +79,7 @@ class ServingState(NamedTuple):
     probe_period: float = 0.0  # 0: no probes.
     loss_ratio: float = 1.0  # Of the reference to the lowest one, so tolerances cannot add up.
     descent_count: float = 0.0  # Of the consecutive positive slope tests.
+    restart_count: float = 0.0  # Of the returns of training to the served weights.
 
 
 def initialize_serving(context: StepContext) -> ServingState:
@@ -297,7 +298,8 @@ def _select_probe_period(state: ServingState, table: ReportTable, result: verdic
     """Return the period after an accepted window."""
     if result.is_better and result.group == REFERENCE and state.probe_period:
         return _SHORT_PROBE_PERIOD  # The data drifts.
-    if result.is_better and (result.ratio < _FAST_FALL_RATIO or not result.has_losses):
+    is_falling = result.ratio < _FAST_FALL_RATIO and not verdict.is_loss_rising(table)
+    if result.is_better and (is_falling or not result.has_losses):
         return 0
     is_long = state.open_version - state.closed_version >= _LONG_WINDOW_LENGTH
     is_sparse = count_reports(table, CLOSED) < _PROBE_PERIOD * _MIN_PROBE_REPORT_COUNT

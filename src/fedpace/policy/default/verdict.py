@@ -4,9 +4,11 @@ Without losses, the update norms replace them. Norms also rise as a model leaves
 so the mean updates' slopes can accept a candidate too. Neither is a bound on the loss.
 """
 
+import math
 from typing import NamedTuple
 
 from fedpace.model.schema import Vector
+from fedpace.policy.default.comparison import compare_groups
 from fedpace.policy.default.recent import compute_quantiles
 from fedpace.policy.default.reports import (
     ACCEPTED,
@@ -17,7 +19,6 @@ from fedpace.policy.default.reports import (
     OPEN_PROBES,
     REFERENCE,
     ReportTable,
-    compare_groups,
     list_device_means,
     project_mean_update,
 )
@@ -27,6 +28,8 @@ _REFERENCES = (REFERENCE, ACCEPTED)
 MAX_LOSS_RATIO, _DAMAGED_LOSS_RATIO = 1.05, 1.15
 # Without losses, a candidate with larger norms needs this many consecutive positive slope tests.
 _MIN_DESCENT_COUNT, _SLOPE_POSITION = 2, 0.75
+# Training has diverged if this quantile of its losses exceeds a multiple of every probe's loss.
+_DIVERGENCE_PROBABILITY, _DIVERGED_LOSS_RATIO, _MIN_DIVERGENCE_COUNT = 0.1, 4.0, 3
 _TAIL_PROBABILITY, _TAIL_RATIO = 0.95, 5.0
 
 
@@ -67,7 +70,8 @@ def judge_closed_window(
 
 def _compare_window(table: ReportTable, group: int, loss_ratio: float) -> Verdict:
     losses = compare_groups(table, group, CLOSED, LOSS)
-    if not (comparison := losses or compare_groups(table, group, CLOSED, NORM)):
+    comparison = losses or compare_groups(table, group, CLOSED, NORM)
+    if not comparison or math.isinf(comparison.margin):
         return Verdict(HoldReason.INCONCLUSIVE)
     ratio, margin = comparison
     reason = HoldReason.WORSE if ratio - margin > 1 else HoldReason.INCONCLUSIVE
@@ -92,14 +96,25 @@ def is_open_window_better(table: ReportTable, *, than_group: int) -> bool:
 
 def is_damage_recurring(table: ReportTable, verdict: Verdict) -> bool:
     """Just after a restart, a candidate equals the served weights, which shows no recovery."""
+    return not verdict.is_better and is_loss_rising(table)
+
+
+def is_loss_rising(table: ReportTable) -> bool:
     losses = compare_groups(table, CLOSED, OPEN, LOSS)
-    return not verdict.is_better and losses is not None and losses.ratio - losses.margin > 1
+    return losses is not None and losses.ratio - losses.margin > 1
 
 
 def _is_training_damaged(table: ReportTable) -> bool:
     """The open window and its probes have the same data, so no drift explains a difference."""
     losses = compare_groups(table, OPEN_PROBES, OPEN, LOSS)
-    return losses is not None and losses.ratio - losses.margin > _DAMAGED_LOSS_RATIO
+    if losses is not None:
+        return losses.ratio - losses.margin > _DAMAGED_LOSS_RATIO
+    # In a small fleet, a speed class rarely has enough reports on one window's probes.
+    probes, others = (list_device_means(table, group, LOSS) for group in (OPEN_PROBES, OPEN))
+    if min(len(probes), len(others)) < _MIN_DIVERGENCE_COUNT:
+        return False
+    (lower,) = compute_quantiles(others, _DIVERGENCE_PROBABILITY)
+    return lower > _DIVERGED_LOSS_RATIO * float(abs(probes).max())
 
 
 def _compute_slope(table: ReportTable, groups: list[int], move: Vector) -> float:
@@ -113,6 +128,7 @@ def _compute_slope(table: ReportTable, groups: list[int], move: Vector) -> float
 
 def _has_long_tail(table: ReportTable, groups: list[int]) -> bool:
     """Diverging or faulty jobs give the norms a long tail, and their mean is no gradient."""
-    norms = (list_device_means(table, group, NORM) for group in groups)
+    # A device's mean hides the tail if any device's job can diverge.
+    norms = [table.recent_norms, *(list_device_means(table, group, NORM) for group in groups)]
     quantiles = (compute_quantiles(values, 0.5, _TAIL_PROBABILITY) for values in norms)
     return any(upper > _TAIL_RATIO * median for median, upper in quantiles)
