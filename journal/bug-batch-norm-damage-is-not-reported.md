@@ -8,4 +8,15 @@
 
 **Change.** The docs and the example report the loss in evaluation mode. With it, the same task stayed at its starting loss, and the status reported `served_model_held`.
 
+**Tried.** Two designs were evaluated on the served weights of the test's runs, without being built. The first is the limit of any recalibration. The last column starts from weights with noise of 0.02.
+
+| Served weights | Peak over the start, with losses in training mode | Without losses | Final loss over FedBuff's |
+|---|---|---|---|
+| The default | 1.62 | 2.67 | 0.96 |
+| With the population's exact statistics | 1.21 | 1.27 | Not measured |
+| Half of the change | 1.08 | 1.37 | 1.31 |
+| FedBuff | 3.21 | 3.21 | 1 |
+
+A threshold on the gain would hardly separate the cases: the loss in training mode fell by 5% in the harmful run, and by 7.5% in the one whose true loss fell by 69%.
+
 **Test.** `test_batch_norm_model_is_protected_by_losses_in_training_mode` in `tests/policy/properties/test_known_issues.py` is expected to fail.

@@ -10,7 +10,7 @@
 
 **The same mistake elsewhere.**
 
-- After the gate, the policy continued from its average at the time of the last acceptance, which no device had validated.
+- After the gate, the policy continued from its average at the time of the last acceptance, which no device had validated. Two independent testers (models) measured 15 to 70 times the loss at the gate's expiry.
 - `validation.mode=off` served the latest withheld candidate. It now does so only if a hook has accepted it.
 - A first version that applied nothing, or had lost the policy's state, repeated the withheld inference weights.
 

@@ -266,3 +266,28 @@ def test_result_has_same_bits_on_every_machine(name):
     fleet.train(100, gap_seconds=100.0 + MIXED_STALENESS, **DEVICES)
     digest = hashlib.sha256(fleet.result.inference_parameters.tobytes()).hexdigest()
     assert digest[:16] == "d9de090b7435a1f1"
+
+
+@pytest.mark.parametrize("name", ["fedpace-3"])
+@pytest.mark.parametrize(
+    ("untrained_start", "reports_loss", "expected"),
+    [
+        (True, True, "2fe3358916f85bee"),
+        (False, True, "610ce1659b1c8f4b"),
+        (False, False, "62d26fc7b27765ee"),
+    ],
+)
+def test_every_version_has_same_bits_on_every_machine(
+    name, untrained_start, reports_loss, expected
+):
+    """As above. It also covers the probes, and each choice of the served weights."""
+    fleet = create_cold_fleet(name=name, untrained_start=untrained_start)
+    fleet.slow_shift, fleet.reports_loss = 0.3, reports_loss
+    digest, served = hashlib.sha256(), set()
+    for version in range(300):
+        devices = np.arange(10) + 10 * (version % 8)
+        fleet.publish_version(gap_seconds=100.0 + MIXED_STALENESS, device_index=devices)
+        served.add(inference := fleet.result.inference_parameters.tobytes())
+        digest.update(fleet.result.parameters.tobytes() + inference)
+    assert len(served) > 3
+    assert digest.hexdigest()[:16] == expected

@@ -146,8 +146,13 @@ def test_minority_with_wrong_targets_does_not_raise_the_loss_of_the_others():
 
 @expect_failure("the policy of release 0.1.0 was tuned on this task")
 def test_autoencoder_ends_no_worse_than_under_the_first_policy():
-    fleet = ["device_count=200", "duration_seconds=21600", "validation_share=0"]
-    fleet.append("task.options={hidden_size=24,code_size=8}")
+    fleet = [
+        "device_count=600",
+        "duration_seconds=36000",
+        "validation_share=0",
+        "coordinator.scheduling.deadline_seconds=0",
+        "task.options={hidden_size=48,code_size=16}",
+    ]
     expected, actual = (
         run_simulation(
             load_scenario("demo", [*fleet, f'coordinator.policy.name="{name}"']),
