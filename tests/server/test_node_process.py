@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import signal
 import subprocess
 import sys
 import urllib.request
@@ -70,6 +71,22 @@ def test_node_serves_and_stops_cleanly_with_its_log_on_a_full_disk(tmp_path):
         RawDevice(connection).publish_update(create_payload())
         node.terminate()
         assert node.wait(TIMEOUT_SECONDS) == 0
+
+
+@pytest.mark.parametrize(
+    ("preamble", "expected_status"),
+    [("", 0), (HUNG_THREAD, -signal.SIGALRM)],
+    ids=["clean", "hung"],
+)
+def test_node_serves_and_stops_with_its_log_on_a_full_pipe(tmp_path, preamble, expected_status):
+    os.mkfifo(log_path := tmp_path / "pipe")
+    with open(os.open(log_path, os.O_RDWR | os.O_NONBLOCK), "wb", buffering=0) as pipe:
+        while pipe.write(bytes(4096)):
+            pass
+        with run_node(tmp_path, preamble=preamble, log_path=log_path) as (node, connection):
+            RawDevice(connection).publish_update(create_payload())
+            node.terminate()
+            assert node.wait(60) == expected_status
 
 
 def test_truncated_log_line_does_not_corrupt_the_next(tmp_path):

@@ -2,6 +2,7 @@
 
 import io
 import logging
+import select
 import sys
 from contextlib import suppress
 from typing import Any
@@ -9,9 +10,11 @@ from typing import Any
 import structlog
 from structlog.typing import Processor
 
+_WRITE_TIMEOUT_MILLISECONDS = 200
+
 
 class _LossyFile(io.FileIO):
-    """Drops what it cannot write, as to a full disk or a closed pipe, instead of raising."""
+    """Drops what it cannot write, as to a full disk or pipe, instead of raising or blocking."""
 
     _is_line_open = _has_dropped_bytes = False
 
@@ -20,11 +23,21 @@ class _LossyFile(io.FileIO):
         if self._has_dropped_bytes and self._is_line_open:
             remainder = b"\n" + data  # A truncated line must not corrupt the next one.
         with suppress(OSError):
-            while remainder and (byte_count := super().write(remainder)):
+            while remainder and (byte_count := self._write_part(remainder)):
                 self._is_line_open = not remainder.endswith(b"\n", 0, byte_count)
                 remainder = remainder[byte_count:]
         self._has_dropped_bytes = bool(remainder)
         return len(data)
+
+    def _write_part(self, data: bytes) -> int:
+        """Return 0 if the reader of a pipe, socket or terminal has stalled."""
+        if self.seekable():
+            return super().write(data)
+        poller = select.poll()
+        poller.register(self, select.POLLOUT)
+        if not poller.poll(0 if self._has_dropped_bytes else _WRITE_TIMEOUT_MILLISECONDS):
+            return 0
+        return super().write(data[: select.PIPE_BUF])
 
 
 def ignore_standard_error_failures() -> None:

@@ -40,6 +40,7 @@ from fedpace.transport.http.server import check_port_is_free
 _DRAIN_SECONDS = 10.0
 _FINAL_JOB_SECONDS = 1.0
 _SHUTDOWN_SECONDS = 25.0  # Below TimeoutStopSec of deploy/fedpace.service.
+_STACK_DUMP_SECONDS = 10
 _MEMBERSHIP_CHECK_SECONDS = 0.5
 # Requests allocate many short-lived objects and almost no cycles; the default of 700 makes the
 # collector scan 15,000 waiting requests again and again.
@@ -108,6 +109,7 @@ async def _run_until_signal(
 def _start_shutdown_deadline() -> None:
     """At the deadline, print every stack and exit with status 1, whatever hangs."""
     faulthandler.dump_traceback_later(_SHUTDOWN_SECONDS, exit=True)
+    signal.alarm(int(_SHUTDOWN_SECONDS) + _STACK_DUMP_SECONDS)  # Standard error may be blocked.
 
 
 @asynccontextmanager

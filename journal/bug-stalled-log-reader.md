@@ -1,0 +1,13 @@
+# A stalled log reader hung the node and its shutdown
+
+**Found by:** independent tester (a model), storage.
+
+**How it showed.** With standard error on a full pipe, a node still ran 45 s after SIGTERM.
+
+**Cause.** A log line blocked the event loop. The shutdown deadline prints the stacks to the same descriptor before it exits.
+
+**Fix.** A write to a pipe, socket or terminal waits up to 0.2 s for space, and not at all after a dropped line. The descriptor stays blocking, because other processes share it. SIGALRM ends the node 10 s after the shutdown deadline.
+
+**Cost.** Lines are lost while the reader stalls. Another process can still take the last space between the poll and the write.
+
+**Test.** `test_node_serves_and_stops_with_its_log_on_a_full_pipe` in `tests/server/test_node_process.py`.
