@@ -2,6 +2,7 @@
 
 import hashlib
 import json
+import os
 import re
 import shlex
 import shutil
@@ -271,6 +272,19 @@ def test_lost_pending_update_refuses_every_start_until_confirmed(start_cluster, 
     assert "later records" in cluster.get_log_path("node1").read_text()
     run_fedpace("node", "confirm-current", cluster.directory)
     start_node(cluster)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+def test_confirmation_by_root_leaves_its_file_to_the_owner_of_the_data(cluster):
+    report_version(cluster, 2, "a")
+    cluster.stop_nodes()
+    data_directory = cluster.directory / "node1/data"
+    try:
+        os.chown(data_directory, 1, 1)
+    except OSError as error:
+        pytest.skip(f"cannot change a file's owner: {error}")
+    run_fedpace("node", "confirm-current", cluster.directory)
+    assert (data_directory / "old_copy.json").stat().st_uid == 1
 
 
 @pytest.mark.xfail(

@@ -5,6 +5,7 @@ no guard, because it catches up from its peers.
 """
 
 import asyncio
+import os
 import secrets
 import shlex
 import time
@@ -199,6 +200,9 @@ def confirm_current_data(directory: NodeDirectory) -> None:
         if (admin_directory := admin_state.find_admin_directory(directory)) is not None:
             (admin_directory / admin_state.POSITION_NAME).unlink(missing_ok=True)
         _save_state(directory, _StoredState(state.suspicion.dismiss_claims()))
+        if os.geteuid() == 0:  # The service's user must still be able to read it.
+            owner = directory.data_directory.stat()
+            os.lchown(directory.data_directory / _STATE_NAME, owner.st_uid, owner.st_gid)
 
 
 def _load_state(directory: NodeDirectory) -> _StoredState:
