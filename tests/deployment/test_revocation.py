@@ -147,9 +147,9 @@ def test_import_identifies_the_root_secret_of_an_export_after_the_replacement(
     start_cluster, tmp_path
 ):
     old, new, second = start_cluster().directory, tmp_path / "new", tmp_path / "second"
-    options = "--base-port=0", "--next-version=9"
+    options = "--base-port=0", "--next-version=10"
     run_fedpace("export", old, tmp_path / "export")
-    run_fedpace("import", tmp_path / "export", new, *options)
+    run_fedpace("import", tmp_path / "export", new, "--base-port=0", "--next-version=9")
     shutil.copytree(new / "admin", admin_directory := tmp_path / "admin")
     token = run_fedpace("token", new, "a").stdout.strip()
 
@@ -195,7 +195,9 @@ def test_import_with_a_revoked_device_is_one_event(start_cluster, tmp_path, root
     run_fedpace("revoke", directory, "b", "c", "--yes")
     options = ["--base-port=0", "--next-version=1000"]
     if root_secret == "replaced":
-        run_fedpace("import", tmp_path / "export", directory := tmp_path / "first", *options)
+        run_fedpace(
+            "import", tmp_path / "export", directory := tmp_path / "first", "--next-version=9"
+        )
     if root_secret != "new":
         options += ["--credentials-from", directory]
     run_fedpace("import", tmp_path / "export", tmp_path / "new", *options)

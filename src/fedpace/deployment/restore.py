@@ -40,7 +40,11 @@ from fedpace.policy.registry import check_policy_is_allowed
 from fedpace.protocol.tokens import Role, format_readmission_subject, format_subject
 from fedpace.runtime.private_copy import copy_private_tree
 from fedpace.server.bootstrap import open_offline_store, write_bootstrap
-from fedpace.server.old_copy.admin_state import HIGHEST_VERSION_NAME, read_highest_version
+from fedpace.server.old_copy.admin_state import (
+    HIGHEST_VERSION_NAME,
+    raise_highest_version,
+    read_highest_version,
+)
 from fedpace.server.old_copy.next_version import MAX_VERSION, compute_unreachable_version
 from fedpace.server.publication.upgrader import build_upgrade_record
 
@@ -65,9 +69,9 @@ def import_installation(
     source = open_export(export_directory)
     state = asyncio.run(read_importable_state(source))
     check_policy_is_allowed(state.settings.policy, allowed_policies)  # The new nodes will run it.
-    _check_next_version(state, next_version, keep_version)
-    if credentials_from is not None:
+    if credentials_from is not None:  # First, since its error suggests the higher version.
         _check_recorded_version(state, next_version, load_connection(credentials_from))
+    _check_next_version(state, next_version, keep_version)
     if len(state.members) > 1 and layout.node_count is None and not layout.hosts:
         raise InputError(
             f"the export is from a cluster of {len(state.members)} nodes; pass --hosts, "
@@ -169,6 +173,7 @@ def import_installation(
                 fallback=fallback,
             )
         )
+        raise_highest_version(created.connection.admin_directory, state.version)
         first_directory = created.seed_directories[0]
         copy_private_tree(export_directory / FILES_DIRECTORY_NAME, first_directory.files_directory)
 
@@ -263,7 +268,7 @@ def _check_recorded_version(state: LedgerState, next_version: int | None, old: C
     if old.model_name == state.model_name and version > max_version:
         raise InputError(
             f"{old.admin_directory / HIGHEST_VERSION_NAME} records that version={version} was "
-            f"published, so --next-version must be above it{_suggest_next_version(state)}"
+            f"published, so --next-version must be above it" + _suggest_next_version(state, version)
         )
 
 
@@ -272,9 +277,10 @@ def _is_evaluation_pending(metadata: Metadata) -> bool:
     return metadata.version > metadata.inference_version and is_evaluation_due(metadata)
 
 
-def _suggest_next_version(state: LedgerState) -> str:
+def _suggest_next_version(state: LedgerState, recorded_version: int = 0) -> str:
     """Return advice with a version that the logged pace cannot have reached since the export."""
-    if (next_version := compute_unreachable_version(state.metadata, time.time())) is None:
+    next_version = compute_unreachable_version(state.metadata, time.time(), recorded_version)
+    if next_version is None:
         return ""
     interval_seconds = state.settings.minimum_interval_seconds
     return (

@@ -1,0 +1,33 @@
+"""The suggested `--next-version` is also above the versions of an earlier recovery."""
+
+import re
+
+import msgspec
+import pytest
+
+from fedpace.server.old_copy.next_version import compute_unreachable_version
+from tests.support.core import MemoryCoordinator
+from tests.support.installations import run_fedpace
+
+NOW_SECONDS = 1.8e9
+
+
+@pytest.mark.parametrize("order", [1, -1])
+@pytest.mark.parametrize("version", [0, 10**9])
+def test_later_suggestion_exceeds_a_recovery_from_another_export(version, order):
+    metadata = MemoryCoordinator().state.metadata
+    first, second = [
+        msgspec.structs.replace(metadata, version=version, time_seconds=NOW_SECONDS - 86400),
+        msgspec.structs.replace(metadata, version=version + 500, time_seconds=NOW_SECONDS),
+    ][::order]
+    version_count = 60 / metadata.settings.minimum_interval_seconds
+    last_version = compute_unreachable_version(first, NOW_SECONDS) + version_count
+    assert compute_unreachable_version(second, NOW_SECONDS + 60) > last_version
+
+
+def test_suggestion_exceeds_the_version_of_an_earlier_import(start_cluster, tmp_path):
+    run_fedpace("export", start_cluster().directory, export := tmp_path / "export")
+    run_fedpace("import", export, tmp_path / "first", "--next-version", 10**14)
+    options = "--credentials-from", tmp_path / "first"
+    error = run_fedpace("import", export, tmp_path / "second", *options, expected_status=1).stderr
+    assert int(re.search(r"--next-version (\d+) is high enough", error)[1]) > 10**14
