@@ -41,6 +41,12 @@ def wait_for_seal(connection, version):
     )
 
 
+def test_node_links_do_not_inherit_the_scheme_of_a_proxy(start_cluster):
+    connection = start_cluster(node_count=3, tls="proxy").connection
+    links = re.findall(r'href="([^"]*/dashboard)"', read_page(connection, "/dashboard"))
+    assert {link.partition("//")[0] for link in links} == {"http:"}
+
+
 def test_every_node_shows_the_same_history_after_seals_and_restarts(start_cluster):
     cluster = start_cluster(node_count=3, settings=[*SEALING_SETTINGS, "max_staleness=2"])
     connection = cluster.connection

@@ -74,6 +74,36 @@ def test_rise_is_not_hidden_by_jobs_that_became_slower(fast_count, expected):
     assert "rose" in progress.explanation
 
 
+@pytest.mark.parametrize("final_loss", [0.05, 0.2])
+def test_gain_of_a_minority_with_high_losses_is_no_rise(final_loss):
+    driver = TimelineDriver()
+    for loss in np.geomspace(3.0, final_loss, 80):
+        driver.publish_version([0.01] * 21 + [float(loss)] * 4)
+    quality, problems = assess_quality(driver.state)
+    assert quality.trend in ("improving", "converged")
+    assert not problems
+
+
+@pytest.mark.parametrize(
+    ("final_loss", "expected"), [(5.0, "improving"), (9.0, "unknown"), (50.0, "rising")]
+)
+def test_gain_of_the_majority_does_not_hide_the_mean_of_high_losses(final_loss, expected):
+    driver = TimelineDriver()
+    for common, rare in np.geomspace([0.2, 5.0], [0.04, final_loss], 80).tolist():
+        driver.publish_version([common] * 23 + [rare] * 2)
+    quality, problems = assess_quality(driver.state)
+    assert (quality.trend, bool(problems)) == (expected, expected == "rising")
+    assert "far above the median (8% of the reports)" in quality.explanation
+
+
+@pytest.mark.parametrize(("final_loss", "expected"), [(0.016, "unknown"), (0.05, "rising")])
+def test_gain_of_high_losses_excuses_only_a_small_rise_of_the_others(final_loss, expected):
+    driver = TimelineDriver()
+    for common, rare in np.geomspace([0.01, 90.0], [final_loss, 3.0], 80).tolist():
+        driver.publish_version([common] * 21 + [rare] * 4)
+    assert assess_quality(driver.state)[0].trend == expected
+
+
 def test_rise_that_five_validators_report_is_not_improving():
     losses = [1.0, 0.107]
     driver = GateDriver(

@@ -2,6 +2,7 @@
 
 import pytest
 
+from fedpace.ledger.machine import discard_history
 from fedpace.ledger.settings import Settings, ValidationSettings
 from fedpace.server.monitoring.quality import estimate_version_loss
 from tests.support.core import MEAN_POLICY, MemoryCoordinator
@@ -20,10 +21,14 @@ def test_loss_of_a_version_that_the_gate_keeps_serving():
     assert "devices are served the weights of version 0" in quality.explanation
 
 
-def test_loss_of_weights_that_the_policy_holds():
-    driver = TimelineDriver()
+@pytest.mark.parametrize("max_staleness", [5000, 5])
+def test_loss_of_weights_that_the_policy_holds(max_staleness):
+    driver = TimelineDriver(
+        MemoryCoordinator(Settings(policy=MEAN_POLICY, max_staleness=max_staleness))
+    )
     for index in range(60):
         driver.publish_version([0.95**index] * 20, held_seconds=5.0 * max(index - 9, 0))
+    discard_history(driver.state, update_count=0, version=60)
     quality, _ = assess_quality(driver.state)
     assert quality.served.loss == pytest.approx(0.95**10, rel=0.1)
     assert estimate_version_loss(driver.state, [], 60) == quality.served

@@ -37,11 +37,17 @@ def observe_version(metadata: Metadata, timeline: Timeline, rows: Rows) -> None:
     if entry.restored_version is not None:
         timeline.restart_version, timeline.recent_losses = entry.version, []
         timeline.recent_norms, timeline.peak_norm = [], 0.0
+    if entry.restored_version is not None or not (
+        entry.pace.held_seconds or entry.pace.is_model_held
+    ):
+        timeline.held_version = None
+    elif timeline.held_version is None and metadata.format_version >= 3:
+        timeline.held_version = entry.version - 1
     applied, applied_count = rows.compress(is_applied), metadata.outcome_counts.get("applied", 0)
     _add_period(
         metadata,
         timeline,
-        speeds=updates.sum_speeds(timeline, rows, is_applied),
+        **updates.sum_speeds(timeline, rows, is_applied, metadata.format_version)._asdict(),
         staleness_counts=updates.count_staleness(applied, entry.version),
         abnormal_count=updates.track_suspects(timeline, applied, entry.version, applied_count),
     )

@@ -37,6 +37,8 @@ def merge_periods(periods: Sequence[Period]) -> Period:
         gain,
         sum_losses(period.hook_loss for period in periods),
         sum_losses(period.withheld_loss for period in periods),
+        sum_losses(period.uncut_loss for period in periods),
+        sum(period.cut_count for period in periods),
     )
 
 

@@ -74,6 +74,9 @@ class Period(_Value, frozen=True):
     validation_gain: float = 0.0  # The sum of the accepted trials' relative gains.
     hook_loss: LossSum | None = None  # Of the versions that the hook accepted.
     withheld_loss: LossSum | None = None  # Of the versions that the gate or the hook found worse.
+    # From format 3 on: the training losses at their full values, and how many `speeds` has cut.
+    uncut_loss: LossSum | None = None
+    cut_count: int = 0
 
     @property
     def applied_count(self) -> int:
@@ -138,6 +141,7 @@ class Timeline(msgspec.Struct, forbid_unknown_fields=True):
     stale_count: int = 0
     stale_time_seconds: float = 0.0
     check_in_counts: dict[str, CheckInCount] = {}  # The last one of each member.
+    held_version: int | None = None  # The version whose inference weights the policy is holding.
 
 
 def sum_losses(losses: Iterable[LossSum | None]) -> LossSum | None:

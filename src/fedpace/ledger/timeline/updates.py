@@ -1,5 +1,7 @@
 """Reduces the updates that one version resolved to totals, and follows the abnormal ones."""
 
+from typing import NamedTuple
+
 import numpy as np
 from numpy.typing import NDArray
 
@@ -22,6 +24,8 @@ MAX_SUSPECT_COUNT = 100
 _MINIMUM_REFERENCE_COUNT = 3
 _REFERENCE_COUNT = 32
 _MAX_LOSS_RATIO = 10.0  # A loss is cut to this multiple of the median magnitude.
+# A discarded group would raise the mean when it improves enough to be counted.
+_FORMAT_3_ABSURD_LOSS_RATIO = 1e4
 _MAX_NORM_RATIO = 1e30
 # Once a classifier fits most devices, the median norm collapses, and the others are no fault. So a
 # large update must also be this multiple of the peak, whose growth per version is limited.
@@ -31,27 +35,42 @@ _DISPERSED_SPREAD, _MAX_SPREAD, _SPREAD_GAIN = 3.0, 10.0, 0.1
 _DELAY_BOUNDS = np.array(list(DELAY_BUCKETS.values()))
 
 
+class UpdateTotals(NamedTuple):
+    """Fields of a `Period`."""
+
+    speeds: dict[int, SpeedTotals]
+    uncut_loss: LossSum | None = None
+    cut_count: int = 0
+
+
 def sum_speeds(
-    timeline: Timeline, rows: Rows, is_applied: NDArray[np.bool_]
-) -> dict[int, SpeedTotals]:
+    timeline: Timeline, rows: Rows, is_applied: NDArray[np.bool_], format_version: int
+) -> UpdateTotals:
     """Return the totals by delay bucket. `np.bincount` adds in order, so every CPU agrees."""
     buckets = _DELAY_BOUNDS.searchsorted(rows["delay_seconds"], side="right")
     has_loss = is_applied & np.isfinite(rows["training_loss"])
     losses = np.where(has_loss, rows["training_loss"], 0.0)
     magnitudes = _extend_reference(timeline.recent_losses, np.abs(losses[has_loss]))
     scale = get_lower_median(magnitudes)
-    has_loss &= np.abs(losses) <= ABSURD_LOSS_RATIO * scale
+    absurd_ratio = _FORMAT_3_ABSURD_LOSS_RATIO if format_version >= 3 else ABSURD_LOSS_RATIO
+    has_loss &= np.abs(losses) <= absurd_ratio * scale
     has_loss &= len(magnitudes) >= _MINIMUM_REFERENCE_COUNT
+    uncut = losses[has_loss].astype(np.float64)
     losses = has_loss * losses.clip(-_MAX_LOSS_RATIO * scale, _MAX_LOSS_RATIO * scale)
     columns = [is_applied, ~is_applied, is_applied * rows["weight"], has_loss, losses, losses**2]
     sums = zip(*(np.bincount(buckets, column).tolist() for column in columns), strict=True)
-    return {
+    speeds = {
         bucket: SpeedTotals(
             int(applied), int(rejected), 0, weight, LossSum(int(count), count, *rest)
         )
         for bucket, (applied, rejected, weight, count, *rest) in enumerate(sums)
         if applied or rejected
     }
+    if format_version < 3 or not len(uncut):
+        return UpdateTotals(speeds)
+    totals = (float(np.cumsum(column)[-1]) for column in (uncut, uncut**2))  # Also in order.
+    cut_count = int(np.count_nonzero(np.abs(uncut) > _MAX_LOSS_RATIO * scale))
+    return UpdateTotals(speeds, LossSum(len(uncut), float(len(uncut)), *totals), cut_count)
 
 
 def count_staleness(applied: Rows, version: int) -> dict[int, int]:

@@ -97,7 +97,11 @@ class StatusApi:
         self._authorize_request(request)
         query = await answer_query(request.query_string, self._reports)
         status = await self._collector.collect_cluster_status()
-        page = render_dashboard(status, self._replica.state, query, self._replica.clock.get_time())
+        now_seconds, has_proxy = (
+            self._replica.clock.get_time(),
+            self._services.config.tls == "proxy",
+        )
+        page = render_dashboard(status, self._replica.state, query, now_seconds, has_proxy)
         response = build_response("text/html; charset=utf-8", page.encode())
         response.headers.append(("content-security-policy", get_content_security_policy()))
         response.headers.append(("cache-control", "no-store"))

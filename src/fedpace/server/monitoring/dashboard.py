@@ -80,7 +80,7 @@ def get_content_security_policy() -> str:
 
 
 def render_dashboard(
-    status: ClusterStatus, state: LedgerState, query: Query, now_seconds: float
+    status: ClusterStatus, state: LedgerState, query: Query, now_seconds: float, has_proxy: bool
 ) -> str:
     timeline, range_name = get_timeline(state), query.parameters.get("range", "all")
     start_seconds = now_seconds - _RANGE_SECONDS[range_name]
@@ -98,7 +98,9 @@ def render_dashboard(
         total=total,
         staleness_counts=_label_staleness(total.staleness_counts if total else {}),
         speed_rows=_build_speed_rows(total) if total else [],
-        node_links={name: _build_node_link(member) for name, member in state.members.items()},
+        node_links={
+            name: _build_node_link(member, has_proxy) for name, member in state.members.items()
+        },
     )
 
 
@@ -125,10 +127,10 @@ def _build_rows(
     return list(map(build_row, items))
 
 
-def _build_node_link(member: Member) -> str:
-    """Every node has the scheme of this page."""
+def _build_node_link(member: Member, has_proxy: bool) -> str:
+    """Every node has the scheme of this page, unless a proxy has added TLS to it."""
     host = f"[{member.host}]" if ":" in member.host else member.host
-    return f"//{host}:{member.port}/dashboard"
+    return f"{'http:' if has_proxy else ''}//{host}:{member.port}/dashboard"
 
 
 def _label_staleness(counts: Mapping[int, int]) -> dict[str, int]:

@@ -27,6 +27,8 @@ def explain_hold(pace: Pace) -> str | None:
 
 def find_weights_version(state: LedgerState, version: int) -> int:
     """Return the version in which the policy last changed the inference weights of `version`."""
+    if state.timeline is not None and state.timeline.held_version is not None:
+        version = min(version, state.timeline.held_version)  # Its entry may have left memory.
     while (entry := state.versions.get(version)) and entry.restored_version is None:
         if version - 1 not in state.versions or not (
             entry.pace.held_seconds or entry.pace.is_model_held

@@ -127,6 +127,12 @@ def compare_losses(
     return _compare_pairs(source, pairs)
 
 
+def compare_uncut_losses(earlier: Period, later: Period) -> LossChange:
+    if earlier.uncut_loss is None or later.uncut_loss is None:
+        return LossChange()
+    return _compare_pairs("training", [(earlier.uncut_loss, later.uncut_loss)])
+
+
 def _compare_pairs(source: LossSource, pairs: Sequence[tuple[LossSum, LossSum]]) -> LossChange:
     if not pairs:
         return LossChange()

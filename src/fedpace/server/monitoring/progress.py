@@ -7,14 +7,17 @@ if the weights stand still, or creep in one direction.
 import enum
 import math
 from collections.abc import Sequence
+from itertools import accumulate
 from typing import NamedTuple
 
+from fedpace.ledger.timeline.periods import merge_periods
 from fedpace.ledger.timeline.state import Period
 from fedpace.protocol.quality_status import LossSource, Trend
 from fedpace.server.monitoring.loss_changes import (
     LossChange,
     LossHistory,
     compare_losses,
+    compare_uncut_losses,
     split_periods,
 )
 
@@ -32,6 +35,9 @@ _LEARNED_GAIN, _RECENT_GAIN, _HIDDEN_GAIN = 0.02, 0.01, 0.1
 _RISE_RATIO, _RELAPSE_RATIO = 1.25, 2.0
 # A loss below this share of the first one is no problem, however much it fluctuates.
 _CONVERGED_SHARE = 0.05
+# Fewer cut losses than these are taken for defects, not for a group of devices.
+_MINIMUM_CUT_COUNT, _MINIMUM_CUT_SHARE = 5, 0.02
+_FIRST_REPORT_COUNT = 100
 
 
 class Movement(enum.Enum):
@@ -113,6 +119,44 @@ def assess_progress(
         total.gain < max(_LEARNED_GAIN, total.error) and total.gain + 2 * total.error < _HIDDEN_GAIN
     )
     return Progress("flat", f"the loss has not measurably fallen over {extent}", is_certain)
+
+
+def apply_cut_losses(progress: Progress, periods: Sequence[Period], device_count: int) -> Progress:
+    """Correct a trend of training losses if a group whose losses it cuts has most of the mean."""
+    if not (periods := [item for item in periods if item.uncut_loss]):
+        return progress
+    latest = merge_periods(take_last_updates(periods, compute_window_count(device_count)))
+    counts = accumulate(item.uncut_loss.count for item in periods if item.uncut_loss)
+    first = merge_periods(periods[: 1 + sum(count < _FIRST_REPORT_COUNT for count in counts)])
+    if not (share := _compute_cut_share(latest) or _compute_cut_share(first)):
+        return progress
+    change = compare_uncut_losses(first, latest)
+    explanation = (
+        f"the mean loss went from {change.before:.3g} to {change.after:.3g}; if the losses far "
+        f"above the median ({share:.0%} of the reports) are cut, {progress.explanation}"
+    )
+    if change.has_fallen(_HIDDEN_GAIN) and progress.trend == "flat":
+        return Progress("improving", explanation)
+    if change.has_risen(_RISE_RATIO):
+        return Progress("rising", explanation)
+    # Learning such a group disturbs the others a little. A larger rise stays a problem.
+    is_disturbed = (
+        progress.trend in ("flat", "rising")
+        and change.gain > max(_HIDDEN_GAIN, 2 * change.error)
+        and not compare_losses("training", [first], [latest]).has_risen(_RELAPSE_RATIO)
+    )
+    if is_disturbed or (change.gain < 0 and progress.trend in ("improving", "converged")):
+        return Progress("unknown", explanation)
+    return progress._replace(explanation=explanation)
+
+
+def _compute_cut_share(period: Period) -> float:
+    """Return 0 unless enough losses were cut, and that halved the mean."""
+    uncut, cut = period.uncut_loss, period.training_loss
+    if uncut is None or cut is None or abs(uncut.mean) < 2 * abs(cut.mean):
+        return 0.0
+    is_group = period.cut_count >= max(_MINIMUM_CUT_COUNT, _MINIMUM_CUT_SHARE * uncut.count)
+    return is_group * period.cut_count / uncut.count
 
 
 def apply_movement(progress: Progress, movement: Movement) -> Progress:

@@ -17,6 +17,7 @@ from fedpace.server.monitoring.movement import MovementProbe
 from fedpace.server.monitoring.progress import (
     Movement,
     Progress,
+    apply_cut_losses,
     apply_movement,
     assess_progress,
     compute_window_count,
@@ -43,6 +44,8 @@ class QualityAssessment:
         source = estimate.source if estimate else None
         periods = losses.list_hook_periods(self._timeline) if source == "hook" else self._periods
         self.progress = assess_progress(periods, source, len(state.devices))
+        if source == "training":
+            self.progress = apply_cut_losses(self.progress, periods, len(state.devices))
         has_learned = self.progress.trend in ("improving", "converged")
         if source == "validation" and (
             harm := gate.explain_harm(state, self._summaries, has_learned=has_learned)
