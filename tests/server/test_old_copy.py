@@ -6,12 +6,15 @@ import os
 import re
 import shlex
 import shutil
+import subprocess
+import sys
 from contextlib import chdir, suppress
 
 import pytest
 
 from fedpace.deployment.connection import load_connection
 from fedpace.deployment.launcher import LocalCluster
+from fedpace.server.old_copy.admin_state import build_position
 from fedpace.server.old_copy.suspicion import SUSPICION_SECONDS, Suspicion
 from tests.support.core import MemoryCoordinator
 from tests.support.installations import copy_admin_directory, run_fedpace
@@ -274,6 +277,22 @@ def test_lost_pending_update_refuses_every_start_until_confirmed(start_cluster, 
     start_node(cluster)
 
 
+def test_clock_records_of_a_start_hide_no_lost_record(start_cluster, tmp_path):
+    cluster, lost_counts = lose_pending_update(start_cluster, tmp_path, ["node1"]), []
+    for offset_seconds in (0, 86400):
+        directory = shutil.copytree(cluster.directory, tmp_path / f"offset_{offset_seconds}")
+        program = (
+            f"import time; time.time = lambda read=time.time: read() + {offset_seconds}\n"
+            "from fedpace.cli.main import main; main()"
+        )
+        command = [sys.executable, "-c", program, "serve", directory]
+        error = subprocess.run(
+            command, capture_output=True, text=True, timeout=120, check=False
+        ).stderr
+        lost_counts.append(re.search(r"(\d+) later records", error)[1])
+    assert lost_counts[0] == lost_counts[1]
+
+
 @pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
 def test_confirmation_by_root_leaves_its_file_to_the_owner_of_the_data(cluster):
     report_version(cluster, 2, "a")
@@ -318,6 +337,16 @@ def test_command_from_another_host_finds_a_lost_revocation_after_later_records(c
         RawDevice(cluster.connection).publish_update(create_payload())
     assert "old copy" in run_fedpace("status", remote_directory, expected_status=1).stderr
     assert "later records" in read_stop_message(cluster)
+
+
+@pytest.mark.parametrize(("version", "lost_count"), [(5, 80), (1000, 0)])
+def test_import_without_an_event_is_no_old_copy(version, lost_count):
+    metadata = MemoryCoordinator().state.metadata
+    metadata.sequence, metadata.version = 100, 5
+    recorded = build_position(metadata, "first", incarnation=1, start_version=0)
+    metadata.sequence, metadata.version = 21, version
+    position = build_position(metadata, "second", incarnation=21, start_version=version)
+    assert position.count_lost_records(recorded) == lost_count
 
 
 def test_faulty_devices_cannot_keep_a_healthy_node_down(cluster):

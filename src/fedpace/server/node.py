@@ -158,6 +158,7 @@ async def _serve_node(
             lambda error: _logger.warning("catching up with the ledger", cause=str(error)),
         )
         _check_not_replaced(directory, config, replica)
+        loaded_sequence = replica.state.sequence
         timekeeper = Timekeeper(
             replica, directory.clock_path, partial(measure_wall_time, replica, storage.peer_client)
         )
@@ -166,7 +167,16 @@ async def _serve_node(
         await replica.start_incarnation()
         await spool_deletion
         services = start_services(
-            directory, config, authenticator, front_end, spool_files, replica, storage, stack, group
+            directory,
+            config,
+            authenticator,
+            front_end,
+            spool_files,
+            replica,
+            storage,
+            stack,
+            group,
+            loaded_sequence,
         )
         final_jobs.push_async_callback(services.refusal_log.commit_counts)
         device_api = DeviceApi(services)

@@ -121,9 +121,12 @@ def start_services(
     storage: Storage,
     stack: AsyncExitStack,
     group: asyncio.TaskGroup,
+    loaded_sequence: int,
 ) -> Services:
     # First, because it refuses an old copy before any job can publish or delete.
-    old_copy_guard = OldCopyGuard(directory, replica) if replica.is_embedded else None
+    old_copy_guard = (
+        OldCopyGuard(directory, replica, loaded_sequence) if replica.is_embedded else None
+    )
     if old_copy_guard is not None:
         group.create_task(old_copy_guard.run())
     store, seal_reader = storage.store, SealReader(storage.store.read)

@@ -31,14 +31,21 @@ class Position(msgspec.Struct, frozen=True):
     # An import keeps `installation_id`, but continues from its export's sequence number.
     import_time_seconds: float
     run_id: str  # Random, since two starts from the same data have the same `incarnation`.
-    incarnation: int
+    incarnation: int  # The sequence number of the run's first record.
     sequence: int
+    start_version: int
+    version: int
 
     def count_lost_records(self, earlier: "Position") -> int:
         """Return how many records of `earlier` this run's ledger lacks."""
         if (earlier.installation_id, earlier.import_time_seconds) != (
             self.installation_id,
             self.import_time_seconds,
+        ):
+            return 0
+        # An import by release 0.1.0 has no event, but leaves more versions than records.
+        if not self.import_time_seconds and self.start_version > max(
+            earlier.version, self.incarnation
         ):
             return 0
         sequence = self.sequence if earlier.run_id == self.run_id else self.incarnation - 1
@@ -71,11 +78,21 @@ def raise_highest_version(admin_directory: Path, version: int) -> None:
             replace_file(admin_directory / HIGHEST_VERSION_NAME, f"{version}\n".encode())
 
 
-def build_position(metadata: Metadata, run_id: str, incarnation: int) -> Position:
+def build_position(
+    metadata: Metadata, run_id: str, incarnation: int, start_version: int
+) -> Position:
     events = list(metadata.timeline.events) if metadata.timeline else []
     import_times = [event.time_seconds for event in events if event.kind is EventKind.IMPORT]
     import_time = import_times[-1] if import_times else 0.0
-    return Position(metadata.installation_id, import_time, run_id, incarnation, metadata.sequence)
+    return Position(
+        metadata.installation_id,
+        import_time,
+        run_id,
+        incarnation,
+        metadata.sequence,
+        start_version,
+        metadata.version,
+    )
 
 
 def read_position(admin_directory: Path) -> Position | None:

@@ -40,7 +40,9 @@ class _StoredState(msgspec.Struct):
 class OldCopyGuard:
     """Create it once `replica` has caught up. It raises FedpaceError if the node must not serve."""
 
-    def __init__(self, directory: NodeDirectory, replica: Replica) -> None:
+    def __init__(self, directory: NodeDirectory, replica: Replica, loaded_sequence: int) -> None:
+        """`loaded_sequence` is that of the last record from before this start."""
+        self._first_sequence = loaded_sequence + 1
         self._directory, self._replica = directory, replica
         self._stop_requested = asyncio.Event()
         self._state = _load_state(directory)
@@ -52,7 +54,7 @@ class OldCopyGuard:
             cause := admin_state.describe_later_state(self._admin_directory, metadata)
         ):
             raise self._create_error(cause, "delete that file")
-        self._run_id = secrets.token_hex(8)
+        self._run_id, self._start_version = secrets.token_hex(8), metadata.version
         if self._admin_directory:
             self.check_position(admin_state.read_position(self._admin_directory))
         if self._suspicion.stop_cause:
@@ -163,8 +165,8 @@ class OldCopyGuard:
             admin_state.save_position(self._admin_directory, self._build_position())
 
     def _build_position(self) -> admin_state.Position:
-        metadata, incarnation = self._replica.state.metadata, self._replica.incarnation
-        return admin_state.build_position(metadata, self._run_id, incarnation)
+        metadata, incarnation = self._replica.state.metadata, self._first_sequence
+        return admin_state.build_position(metadata, self._run_id, incarnation, self._start_version)
 
     def _read_identity(self) -> tuple[int, int] | None:
         with suppress(OSError):
