@@ -2,7 +2,6 @@
 
 import bisect
 import itertools
-import math
 import statistics
 from collections import Counter, defaultdict
 
@@ -34,8 +33,9 @@ class Report(msgspec.Struct, kw_only=True):
     violation_count: int
     version_count: int
     acknowledgements_per_second: float
-    # The longest time with a quorum from a trial's decision until the next trial.
+    # The longest time with a quorum in which no device was asked for a new validation trial.
     trial_gap_seconds: float
+    trial_count_after_lost_request: int
     # The first few violations of each guarantee, and the errors of the run.
     violations: list[str]
     evidence_counts: dict[int, int]
@@ -81,26 +81,37 @@ def measure_stalls(evidence: Evidence) -> dict[str, Stalls]:
     return dict(stalls)
 
 
+def list_trial_start_times(evidence: Evidence) -> list[float]:
+    """Return when each trial of the load's duration first reached a device, in order."""
+    run, first_times = evidence.run, dict[int, float]()
+    for request in evidence.requests:
+        if (trial := request.response.validation_trial) is not None:
+            first_times.setdefault(trial, request.end)
+    return [time for time in first_times.values() if run.load_start < time < run.load_end]
+
+
 def measure_trial_gap(evidence: Evidence) -> float:
-    """An open trial does not count: it may wait for a lost request."""
-    start_times = {
-        trial: request.end
-        for request in reversed(evidence.requests)
-        if (trial := request.response.validation_trial) is not None
-    }
-    end_times = {
-        decision.trial: evidence.get_publication_time(record.entry.version)
-        for record in evidence.history.records
-        if record.entry
-        for decision in record.decisions
-    }
-    excluded, gaps = evidence.list_outages_and_pauses(), [0.0]
-    for trial, end_time in end_times.items():
-        next_time = min(
-            (time for number, time in start_times.items() if number > trial), default=math.inf
-        )
-        gaps.append(measure_remainder((end_time, min(next_time, evidence.run.load_end)), excluded))
-    return round(max(gaps), 1)
+    times = [evidence.run.load_start, *list_trial_start_times(evidence), evidence.run.load_end]
+    excluded = evidence.list_outages_and_pauses()
+    return round(max(measure_remainder(item, excluded) for item in itertools.pairwise(times)), 1)
+
+
+def count_trials_after_lost_request(evidence: Evidence) -> int:
+    """Count from the first failed check-in of a device with more logged than received requests."""
+    counts = Counter(
+        item.device_id for item in evidence.history.records if item.type == "validation_request"
+    )
+    counts -= Counter(
+        item.device_id for item in evidence.requests if item.response.validation_trial is not None
+    )
+    loss_times = [
+        item.end
+        for item in evidence.requests
+        if item.kind == "check_in" and item.http_status != 200 and item.device_id in counts
+    ]
+    if not loss_times:
+        return 0
+    return sum(time > loss_times[0] for time in list_trial_start_times(evidence))
 
 
 def create_report(name: str, evidence: Evidence) -> Report:
@@ -126,6 +137,7 @@ def create_report(name: str, evidence: Evidence) -> Report:
             acknowledged_count / (run.load_end - run.load_start or 1)
         ),
         trial_gap_seconds=measure_trial_gap(evidence),
+        trial_count_after_lost_request=count_trials_after_lost_request(evidence),
         violations=run.errors[: 3 * _EXAMPLE_COUNT] + violations,
         evidence_counts={number: verdict.evidence_count for number, verdict in verdicts.items()},
         event_counts=Counter(event.kind for event in run.events),

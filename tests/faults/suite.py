@@ -7,6 +7,7 @@ from dataclasses import replace
 
 import msgspec
 
+from fedpace.ledger.validation.requests import MAX_TRIAL_COUNT
 from tests.faults.injection import (
     archive_faults,
     disk_faults,
@@ -113,7 +114,10 @@ def check_restart_times(report: Report) -> list[str]:
 
 def check_trial_gap(report: Report) -> list[str]:
     if (seconds := report.trial_gap_seconds) > _MAX_TRIAL_GAP_SECONDS:
-        return [f"no trial was open for {seconds} s, limit {_MAX_TRIAL_GAP_SECONDS} s"]
+        return [f"no trial began for {seconds} s, limit {_MAX_TRIAL_GAP_SECONDS} s"]
+    # A lost request matters again when its trial is the oldest that the ledger keeps.
+    if (count := report.trial_count_after_lost_request) <= MAX_TRIAL_COUNT:
+        return [f"{count} trials began after a lost request, expected over {MAX_TRIAL_COUNT}"]
     return []
 
 
@@ -391,7 +395,7 @@ DEFAULT_SCENARIOS = {
         faults=imports.IMPORTS,
         guarantees=(*_EVALUATED.guarantees, IMPORT_GUARANTEE),
     ),
-    # A crash loses validation requests, which stay outstanding for the default 900 s.
+    # A crash loses validation requests, which must not stop the trials for the default 900 s.
     "lost_validations": replace(
         _BASE,
         settings=tuple(item for item in FAST_SETTINGS if "report_timeout" not in item),

@@ -34,7 +34,12 @@ from tests.faults.injection.evaluation_hook import compute_loss
 from tests.faults.injection.faults import find_failpoints
 from tests.faults.node_logs import find_log_errors
 from tests.faults.recording.payloads import generate_signs
-from tests.faults.report import create_report, measure_stalls, measure_trial_gap
+from tests.faults.report import (
+    count_trials_after_lost_request,
+    create_report,
+    measure_stalls,
+    measure_trial_gap,
+)
 from tests.faults.suite import DEFAULT_SCENARIOS, ROTATING_SCENARIOS, SCENARIOS
 
 Change = Callable[[History], object]
@@ -466,8 +471,20 @@ def test_report_after_an_ignored_one_is_the_first_only_after_a_pause(is_paused: 
     assert (not CHECKS[28](Evidence(history)).violations) == is_paused
 
 
-def test_trial_gap_lasts_from_the_last_decision_to_the_end_of_the_load() -> None:
+def test_trials_are_counted_only_after_a_lost_request() -> None:
     history = HISTORY_VARIANTS[28]()
+    history.requests.append(Request("check_in", 0, 16, 17, "lost", 0, 0, Response()))
+    assert count_trials_after_lost_request(Evidence(history)) == 0
+    history.records.append(LedgerRecord("validation_request", device_id="lost"))
+    assert count_trials_after_lost_request(Evidence(history)) == 1
+
+
+@pytest.mark.parametrize("has_open_trial", [False, True])
+def test_trial_gap_lasts_from_the_last_trial_to_the_end_of_the_load(has_open_trial: bool) -> None:
+    history = HISTORY_VARIANTS[28]()
+    if has_open_trial:
+        offer = Response(validation_trial=3)
+        history.requests.append(Request("check_in", 0, 35, 36, "a", 0, 200, offer))
     assert measure_trial_gap(Evidence(history)) < 45
     history.run.load_end = 1000
     assert measure_trial_gap(Evidence(history)) > 950
