@@ -21,12 +21,14 @@ def create_trained_weights():
 class QuadraticFleet:
     """A device moves a tenth of the way from its base version to a noisy copy of `optimum`."""
 
-    def __init__(self, initial, optimum, *, name="fedpace", unit=1.0, update_scale=1.0, **options):
+    def __init__(
+        self, initial, optimum, *, name="fedpace", seed=2, unit=1.0, update_scale=1.0, **options
+    ):
         self.driver = PolicyDriver(name, unit * initial, shapes=[(SIDE, SIDE)], **options)
         self.optimum, self.slow_shift, self._unit = optimum, 0.0, unit
         self.diverging_count, self.divergence_sign, self.reports_loss = 0, -1, False
         self._step = 0.1 * update_scale * unit
-        self._generator, self._models = np.random.default_rng(2), [initial]
+        self._generator, self._models = np.random.default_rng(seed), [initial]
 
     def publish_version(self, staleness=MIXED_STALENESS, **columns):
         staleness = np.minimum(staleness, self.driver.version)

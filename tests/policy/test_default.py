@@ -11,6 +11,7 @@ from fedpace.policy.default.parts import load_part
 from fedpace.policy.default.rate import RateState
 from fedpace.policy.interface import HoldReason
 from tests.policy.driver import PolicyDriver
+from tests.policy.properties.test_known_issues import expect_failure
 from tests.policy.quadratic import (
     MIXED_STALENESS,
     SIDE,
@@ -70,12 +71,7 @@ def test_burst_of_old_updates_barely_moves_served_model(name):
         (200, 0, False),
         (150, 0.3, False),
         (350, 0, True),
-        pytest.param(
-            *(150, 0.3, True),
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="a second burst counts as a gateway's"
-            ),
-        ),
+        pytest.param(150, 0.3, True, marks=expect_failure("a second burst counts as a gateway's")),
     ],
 )
 def test_burst_with_an_admitted_delay_does_not_undo_progress(staleness, drift, has_earlier_burst):
@@ -170,7 +166,6 @@ def test_drift_restarts_the_rate(name):
 
 
 @pytest.mark.parametrize("reports_loss", [True, False])
-@pytest.mark.parametrize("name", ["fedpace-2"])
 def test_diverging_jobs_damage_the_served_model_only_without_the_guard(name, reports_loss):
     def train(**options):
         optimum = create_trained_weights() + 0.2 * create_random_weights(3)
@@ -185,6 +180,29 @@ def test_diverging_jobs_damage_the_served_model_only_without_the_guard(name, rep
     assert error_ratio**2 < 1.05 and is_held
     error_ratio, is_held = train(divergence_guard=False)
     assert error_ratio**2 > 1.3 and not is_held
+
+
+@pytest.mark.parametrize(
+    ("name", "device_count"),
+    [
+        ("fedpace-2", 20),
+        ("fedpace-3", 20),
+        pytest.param(
+            "fedpace-3", 1, marks=expect_failure("one device's reports have no margin of error")
+        ),
+    ],
+)
+def test_jobs_that_diverge_on_any_device_do_not_damage_the_served_model(name, device_count):
+    """No loss is reported. Each device's mean norm includes diverging and healthy jobs."""
+    shift, generator = 0.2 * create_random_weights(3), np.random.default_rng(4)
+    fleet = QuadraticFleet(
+        create_trained_weights(), create_trained_weights() + shift, name=name, seed=4
+    )
+    fleet.diverging_count = 4
+    for _ in range(400):
+        devices = generator.choice(device_count, 10, replace=False) if device_count > 1 else 100
+        error = fleet.train(1, device_index=devices)[1, 0]
+        assert error**2 < 1.05 * np.square(shift).mean()
 
 
 def test_norms_that_fall_fast_do_not_hold_the_model_for_good(name):
