@@ -8,6 +8,6 @@
 
 **Fix.** From format 3 on, only losses above 10,000 times the median are discarded. Each period also sums the full values. If a group of cut losses holds most of the mean, the explanation gives both means, and the trend does not contradict the full one. With the higher limit alone, the first case was `flat` for two hours.
 
-**Cost.** Two fields per period. Defective losses in over 2% of the reports can raise `training_stalled` when they begin. The served loss in status is still the cut mean.
+**Cost.** Two fields per period. Defective losses in over 2% of the reports can raise `training_stalled` when they begin. The served loss itself was [corrected next](bug-served-loss-omits-reports.md).
 
 **Test.** The three tests with `high_losses` in their names in `tests/server/test_trend.py`.

@@ -23,7 +23,9 @@ By a developer (a model) who wrote none of those changes.
 
 `lost_validations` first also required a new trial within 60 s of time with a quorum. Its one run passed with 43.9 s, but only because the load ended. The ledger shows why: a crash of all nodes lost the responses to some requests of trial 91, which then stayed open for the last 62 s. Such a request looks like a slow device's, so the trial waits up to `report_timeout_seconds`, 900 s. A longer run or another seed would have failed.
 
-The bound now counts only the time from a decision until the next trial, which is the stall that the original change hid. The delay of an open trial was [fixed later](bug-lost-validation-requests.md).
+The bound was then changed to count only the time from a decision until the next trial. An independent tester (a model) showed that this passed a trial that stayed open for 970 s, and a run with too few trials to reach the bug, which needs 32.
+
+The delay of an open trial is [fixed](bug-lost-validation-requests.md), so the first bound is back. A run also fails unless over 32 trials began after a lost request.
 
 ## Failpoints
 

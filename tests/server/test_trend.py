@@ -8,6 +8,7 @@ from fedpace.ledger import records
 from fedpace.ledger.settings import EvaluationSettings, Settings
 from fedpace.ledger.timeline.periods import limit_periods
 from fedpace.ledger.timeline.state import LossSum, Period, SpeedTotals
+from fedpace.server.monitoring.chart import build_chart
 from fedpace.server.monitoring.progress import assess_progress
 from tests.support.core import MEAN_POLICY, MemoryCoordinator
 from tests.support.monitoring import TimelineDriver, assess_quality
@@ -102,6 +103,42 @@ def test_gain_of_high_losses_excuses_only_a_small_rise_of_the_others(final_loss,
     for common, rare in np.geomspace([0.01, 90.0], [final_loss, 3.0], 80).tolist():
         driver.publish_version([common] * 21 + [rare] * 4)
     assert assess_quality(driver.state)[0].trend == expected
+
+
+@pytest.mark.parametrize(("high_count", "expected"), [(8, 0.92 + 8), (1, 0.99 + 0.1)])
+def test_served_loss_and_chart_count_high_losses_only_of_a_group(high_count, expected):
+    driver = TimelineDriver()
+    for _ in range(20):
+        driver.publish_version([1.0] * (100 - high_count) + [100.0] * high_count)
+    assert assess_quality(driver.state)[0].served.loss == pytest.approx(expected)
+    ticks = [
+        float(tick.label) for tick in build_chart(driver.state.timeline.periods, []).loss_ticks
+    ]
+    assert min(ticks) <= expected <= max(ticks)
+
+
+def test_group_that_falls_from_absurd_losses_is_never_a_rise():
+    driver = TimelineDriver()
+    for loss in np.geomspace(1000, 0.03, 80):
+        driver.publish_version([0.01] * 21 + [float(loss)] * 4)
+        quality, problems = assess_quality(driver.state)
+        assert quality.trend not in ("flat", "rising") and not problems
+    for _ in range(20):
+        driver.publish_version([0.1] * 25)
+    assert assess_quality(driver.state)[0].trend == "rising"
+
+
+@pytest.mark.parametrize(
+    ("first_rare_loss", "final_loss", "expected"),
+    [(1e9, 0.5, "improving"), (1e9, 2.0, "rising"), (1.0, 0.5, "unknown")],
+)
+def test_discarded_losses_are_named(first_rare_loss, final_loss, expected):
+    driver = TimelineDriver()
+    for common, rare in np.geomspace([1.0, first_rare_loss], [final_loss, 1e9], 80).tolist():
+        driver.publish_version([common] * 24 + [rare])
+    quality, _ = assess_quality(driver.state)
+    assert quality.trend == expected
+    assert "omits 4% of the latest losses" in quality.explanation
 
 
 def test_rise_that_five_validators_report_is_not_improving():

@@ -4,6 +4,7 @@ import pytest
 
 from fedpace.ledger.machine import discard_history
 from fedpace.ledger.settings import Settings, ValidationSettings
+from fedpace.ledger.snapshot import decode_snapshot, encode_snapshot
 from fedpace.server.monitoring.quality import estimate_version_loss
 from tests.support.core import MEAN_POLICY, MemoryCoordinator
 from tests.support.monitoring import TimelineDriver, assess_quality
@@ -37,3 +38,15 @@ def test_loss_of_weights_that_the_policy_holds(max_staleness):
     quality, _ = assess_quality(driver.state)
     assert quality.served.loss < 0.1
     assert "served" not in quality.explanation
+
+
+def test_loss_of_held_weights_follows_their_probes_after_a_drift():
+    driver = TimelineDriver()
+    for index in range(60):
+        loss = 0.01 if index < 48 else 20.0 if index % 3 == 0 else 5.0
+        driver.publish_version([loss] * 9 + [1e30, None], held_seconds=5.0, is_probe=index % 3 == 2)
+    assert assess_quality(driver.state)[0].served.loss == 20
+    restarted = decode_snapshot(b"".join(encode_snapshot(driver.state)))
+    assert assess_quality(restarted)[0].served.loss == 20
+    driver.roll_back(59)
+    assert not driver.state.timeline.held_losses

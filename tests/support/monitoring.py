@@ -38,6 +38,7 @@ class TimelineDriver:
         outcome=Outcome.APPLIED,
         interval_seconds=5.0,
         held_seconds=0.0,
+        is_probe=False,
         **options,
     ):
         self.now_seconds += interval_seconds
@@ -52,6 +53,9 @@ class TimelineDriver:
             restored_version=None,
             pace=msgspec.structs.replace(state.get_current_entry().pace, held_seconds=held_seconds),
         )
+        if held_seconds:
+            other = msgspec.structs.replace(entry.inference, digest=bytes(32))
+            entry = msgspec.structs.replace(entry, training=entry.inference if is_probe else other)
         record = records.PublicationRecord(
             "first",
             state.incarnations["first"],

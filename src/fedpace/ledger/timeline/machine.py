@@ -2,6 +2,8 @@
 
 from typing import Any
 
+import numpy as np
+
 from fedpace.ledger import records
 from fedpace.ledger.records import LOSS_NAME, DecisionReason, RefusalRecord, VersionEntry
 from fedpace.ledger.rows import Rows
@@ -17,6 +19,7 @@ from fedpace.ledger.validation.statistics import limit_loss
 from fedpace.protocol.reasons import Reason
 
 HARMFUL_REASONS = (DecisionReason.WORSE, DecisionReason.GROUP_WORSE)
+_HELD_LOSS_COUNT = 200
 
 
 def start_timeline(metadata: Metadata) -> None:
@@ -40,10 +43,12 @@ def observe_version(metadata: Metadata, timeline: Timeline, rows: Rows) -> None:
     if entry.restored_version is not None or not (
         entry.pace.held_seconds or entry.pace.is_model_held
     ):
-        timeline.held_version = None
+        timeline.held_version, timeline.held_losses = None, []
     elif timeline.held_version is None and metadata.format_version >= 3:
         timeline.held_version = entry.version - 1
     applied, applied_count = rows.compress(is_applied), metadata.outcome_counts.get("applied", 0)
+    if timeline.held_version is not None:
+        _add_held_losses(metadata, timeline, applied)
     _add_period(
         metadata,
         timeline,
@@ -51,6 +56,22 @@ def observe_version(metadata: Metadata, timeline: Timeline, rows: Rows) -> None:
         staleness_counts=updates.count_staleness(applied, entry.version),
         abnormal_count=updates.track_suspects(timeline, applied, entry.version, applied_count),
     )
+
+
+def _add_held_losses(metadata: Metadata, timeline: Timeline, applied: Rows) -> None:
+    """Keep the losses of the updates whose base model has the current inference weights."""
+    digest = metadata.versions[metadata.version].inference.digest
+    # Which older entries are in memory depends on when this node applied the last seal.
+    versions = [
+        version
+        for version in np.unique(applied["base_version"]).tolist()
+        if version >= metadata.minimum_base_version
+        and version in metadata.versions
+        and metadata.versions[version].training.digest == digest
+    ]
+    losses = applied["training_loss"][np.isin(applied["base_version"], versions)]
+    timeline.held_losses += losses[np.isfinite(losses)].tolist()
+    del timeline.held_losses[:-_HELD_LOSS_COUNT]
 
 
 def observe_record(

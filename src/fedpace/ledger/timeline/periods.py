@@ -39,6 +39,7 @@ def merge_periods(periods: Sequence[Period]) -> Period:
         sum_losses(period.withheld_loss for period in periods),
         sum_losses(period.uncut_loss for period in periods),
         sum(period.cut_count for period in periods),
+        sum(period.discarded_count for period in periods),
     )
 
 

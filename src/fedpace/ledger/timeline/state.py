@@ -77,6 +77,7 @@ class Period(_Value, frozen=True):
     # From format 3 on: the training losses at their full values, and how many `speeds` has cut.
     uncut_loss: LossSum | None = None
     cut_count: int = 0
+    discarded_count: int = 0  # Of the absurd training losses, which neither sum has.
 
     @property
     def applied_count(self) -> int:
@@ -142,6 +143,7 @@ class Timeline(msgspec.Struct, forbid_unknown_fields=True):
     stale_time_seconds: float = 0.0
     check_in_counts: dict[str, CheckInCount] = {}  # The last one of each member.
     held_version: int | None = None  # The version whose inference weights the policy is holding.
+    held_losses: list[float] = []  # The latest training losses on those weights.
 
 
 def sum_losses(losses: Iterable[LossSum | None]) -> LossSum | None:

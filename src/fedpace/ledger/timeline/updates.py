@@ -23,9 +23,9 @@ MAX_SUSPECT_COUNT = 100
 # Among fewer values, the absurd one cannot be told from the others.
 _MINIMUM_REFERENCE_COUNT = 3
 _REFERENCE_COUNT = 32
-_MAX_LOSS_RATIO = 10.0  # A loss is cut to this multiple of the median magnitude.
+MAX_LOSS_RATIO = 10.0  # A loss is cut to this multiple of the median magnitude.
 # A discarded group would raise the mean when it improves enough to be counted.
-_FORMAT_3_ABSURD_LOSS_RATIO = 1e4
+FORMAT_3_ABSURD_LOSS_RATIO = 1e4
 _MAX_NORM_RATIO = 1e30
 # Once a classifier fits most devices, the median norm collapses, and the others are no fault. So a
 # large update must also be this multiple of the peak, whose growth per version is limited.
@@ -41,6 +41,7 @@ class UpdateTotals(NamedTuple):
     speeds: dict[int, SpeedTotals]
     uncut_loss: LossSum | None = None
     cut_count: int = 0
+    discarded_count: int = 0
 
 
 def sum_speeds(
@@ -52,11 +53,12 @@ def sum_speeds(
     losses = np.where(has_loss, rows["training_loss"], 0.0)
     magnitudes = _extend_reference(timeline.recent_losses, np.abs(losses[has_loss]))
     scale = get_lower_median(magnitudes)
-    absurd_ratio = _FORMAT_3_ABSURD_LOSS_RATIO if format_version >= 3 else ABSURD_LOSS_RATIO
-    has_loss &= np.abs(losses) <= absurd_ratio * scale
+    absurd_ratio = FORMAT_3_ABSURD_LOSS_RATIO if format_version >= 3 else ABSURD_LOSS_RATIO
     has_loss &= len(magnitudes) >= _MINIMUM_REFERENCE_COUNT
+    loss_count = int(np.count_nonzero(has_loss))
+    has_loss &= np.abs(losses) <= absurd_ratio * scale
     uncut = losses[has_loss].astype(np.float64)
-    losses = has_loss * losses.clip(-_MAX_LOSS_RATIO * scale, _MAX_LOSS_RATIO * scale)
+    losses = has_loss * losses.clip(-MAX_LOSS_RATIO * scale, MAX_LOSS_RATIO * scale)
     columns = [is_applied, ~is_applied, is_applied * rows["weight"], has_loss, losses, losses**2]
     sums = zip(*(np.bincount(buckets, column).tolist() for column in columns), strict=True)
     speeds = {
@@ -66,11 +68,15 @@ def sum_speeds(
         for bucket, (applied, rejected, weight, count, *rest) in enumerate(sums)
         if applied or rejected
     }
-    if format_version < 3 or not len(uncut):
+    if format_version < 3:
         return UpdateTotals(speeds)
+    if not len(uncut):
+        return UpdateTotals(speeds, discarded_count=loss_count)
     totals = (float(np.cumsum(column)[-1]) for column in (uncut, uncut**2))  # Also in order.
-    cut_count = int(np.count_nonzero(np.abs(uncut) > _MAX_LOSS_RATIO * scale))
-    return UpdateTotals(speeds, LossSum(len(uncut), float(len(uncut)), *totals), cut_count)
+    cut_count = int(np.count_nonzero(np.abs(uncut) > MAX_LOSS_RATIO * scale))
+    return UpdateTotals(
+        speeds, LossSum(len(uncut), float(len(uncut)), *totals), cut_count, loss_count - len(uncut)
+    )
 
 
 def count_staleness(applied: Rows, version: int) -> dict[int, int]:

@@ -9,6 +9,7 @@ from typing import NamedTuple
 import numpy as np
 
 from fedpace.ledger.timeline.state import Event, EventKind, LossSum, Period
+from fedpace.server.monitoring.high_losses import compute_cut_share
 from fedpace.server.monitoring.losses import compute_smoothing_count
 from fedpace.server.monitoring.tables import format_time
 
@@ -123,12 +124,12 @@ class _LossScale:
 
 def _build_lines(periods: Sequence[Period], name: str, step_seconds: float) -> list[list[_Point]]:
     """Average over `step_seconds`, or longer where training losses are too few to be smooth."""
-    lines = []
+    lines, is_uncut = [], name == "training" and compute_cut_share(periods) > 0
     for _, group in groupby(periods, attrgetter("restart_version")):
         observations = [
             ((period.start_seconds + period.end_seconds) / 2, loss)
             for period in group
-            if (loss := getattr(period, f"{name}_loss")) is not None
+            if (loss := (is_uncut and period.uncut_loss) or getattr(period, f"{name}_loss"))
         ]
         minimum_count = 1
         if name == "training":

@@ -9,12 +9,20 @@ from fedpace.ledger.records import LOSS_NAME, DecisionReason
 from fedpace.ledger.state import LedgerState
 from fedpace.ledger.timeline.outliers import ABSURD_LOSS_RATIO, get_lower_median
 from fedpace.ledger.timeline.state import LossSum, Period, Timeline, sum_losses
+from fedpace.ledger.timeline.updates import FORMAT_3_ABSURD_LOSS_RATIO, MAX_LOSS_RATIO
 from fedpace.ledger.validation.state import Estimate, TrialSummary
 from fedpace.protocol.admin_messages import DELAY_BUCKETS
 from fedpace.protocol.quality_status import LossEstimate
+from fedpace.server.monitoring.high_losses import (
+    compute_cut_share,
+    compute_group_share,
+    count_losses,
+)
 
 # A training loss averages a tenth of the reports since the start, within these bounds.
 _SMOOTHING_COUNT_RANGE = (1, 200)
+# The fewest reports on held weights that are used, and the latest ones that can show a drift.
+_MINIMUM_HELD_COUNT, _LATEST_HELD_COUNT, _DRIFT_RATIO = 8, 24, 2.0
 _AVERAGED_TRIAL_COUNT, _GROUP_REPORT_COUNT = 8, 5
 _GROUP_TRIAL_COUNT = 32  # A group that is in none of the latest trials is left out.
 _BUCKET_NAMES = list(DELAY_BUCKETS)
@@ -46,6 +54,8 @@ def estimate_training_loss(
     periods: Sequence[Period], bucket: int | None = None
 ) -> LossEstimate | None:
     """Return the smoothed loss at the end of `periods`, of one delay bucket or of all."""
+    if bucket is None and (estimate := _estimate_uncut_loss(periods)):
+        return estimate
     losses = [
         (period.last_version, loss)
         for period in periods
@@ -56,6 +66,50 @@ def estimate_training_loss(
         if (total := total + loss).count >= count:
             return LossEstimate("training", total.mean, total.count, losses[-1][0])
     return None
+
+
+def _estimate_uncut_loss(periods: Sequence[Period]) -> LossEstimate | None:
+    """Return None unless the latest reports have a group whose losses the timeline cuts."""
+    latest, count = [], 0
+    for period in reversed(periods):
+        latest.append(period)
+        if (count := count + count_losses([period])) >= _SMOOTHING_COUNT_RANGE[1]:
+            break
+    total = sum_losses(period.uncut_loss for period in latest)
+    if total is None or not compute_cut_share(latest):
+        return None
+    return LossEstimate("training", total.mean, total.count, latest[0].last_version)
+
+
+def estimate_weights_loss(state: LedgerState, weights_version: int) -> LossEstimate | None:
+    """Return the training loss of the inference weights that `weights_version` introduced."""
+    timeline = get_timeline(state)
+    past = estimate_past_training_loss(timeline, weights_version)
+    if weights_version != timeline.held_version:
+        return past
+    held = _estimate_held_loss(timeline, state.version)
+    if not past or not held:
+        return past or held
+    # The first reports are few, and from fast devices, so they count only if they show a drift.
+    is_precise = 2 * len(timeline.held_losses) >= past.report_count
+    return held if is_precise or abs(held.loss) > _DRIFT_RATIO * abs(past.loss) else past
+
+
+def _estimate_held_loss(timeline: Timeline, version: int) -> LossEstimate | None:
+    """Return the mean of the latest reports on the weights that the policy holds at `version`."""
+    if len(losses := np.array(timeline.held_losses)) < _MINIMUM_HELD_COUNT:
+        return None
+    medians = [
+        get_lower_median(np.abs(part))
+        for part in (losses[:_LATEST_HELD_COUNT], losses[-_LATEST_HELD_COUNT:])
+    ]
+    if max(medians) > _DRIFT_RATIO * min(medians):
+        losses = losses[-_LATEST_HELD_COUNT:]
+    median = get_lower_median(np.abs(losses))
+    losses = losses[np.abs(losses) <= FORMAT_3_ABSURD_LOSS_RATIO * median]
+    cut = losses.clip(-MAX_LOSS_RATIO * median, MAX_LOSS_RATIO * median)
+    is_group = compute_group_share(int(np.count_nonzero(cut != losses)), len(losses))
+    return LossEstimate("training", float(np.mean(losses if is_group else cut)), len(cut), version)
 
 
 def estimate_training_groups(periods: Sequence[Period]) -> dict[str, LossEstimate]:

@@ -12,7 +12,9 @@ from typing import NamedTuple
 
 from fedpace.ledger.timeline.periods import merge_periods
 from fedpace.ledger.timeline.state import Period
+from fedpace.ledger.timeline.updates import FORMAT_3_ABSURD_LOSS_RATIO, MAX_LOSS_RATIO
 from fedpace.protocol.quality_status import LossSource, Trend
+from fedpace.server.monitoring.high_losses import compute_cut_share, compute_discarded_share
 from fedpace.server.monitoring.loss_changes import (
     LossChange,
     LossHistory,
@@ -35,8 +37,6 @@ _LEARNED_GAIN, _RECENT_GAIN, _HIDDEN_GAIN = 0.02, 0.01, 0.1
 _RISE_RATIO, _RELAPSE_RATIO = 1.25, 2.0
 # A loss below this share of the first one is no problem, however much it fluctuates.
 _CONVERGED_SHARE = 0.05
-# Fewer cut losses than these are taken for defects, not for a group of devices.
-_MINIMUM_CUT_COUNT, _MINIMUM_CUT_SHARE = 5, 0.02
 _FIRST_REPORT_COUNT = 100
 
 
@@ -128,6 +128,34 @@ def apply_cut_losses(progress: Progress, periods: Sequence[Period], device_count
     latest = merge_periods(take_last_updates(periods, compute_window_count(device_count)))
     counts = accumulate(item.uncut_loss.count for item in periods if item.uncut_loss)
     first = merge_periods(periods[: 1 + sum(count < _FIRST_REPORT_COUNT for count in counts)])
+    progress = _apply_uncut_mean(progress, first, latest)
+    first_share, share = compute_discarded_share([first]), compute_discarded_share([latest])
+    limit = f"over {FORMAT_3_ABSURD_LOSS_RATIO:,.0f} times the median"
+    has_new_group = compute_cut_share([latest]) > 2 * compute_cut_share([first])
+    # A group enters the mean once it has improved enough, which is no rise.
+    if (
+        progress.trend in ("flat", "rising")
+        and first_share
+        and (has_new_group or 2 * share < first_share)
+        and not compare_losses("training", [first], [latest]).has_risen(
+            _RISE_RATIO + MAX_LOSS_RATIO * max(first_share, compute_cut_share([latest]))
+        )
+    ):
+        return Progress(
+            "unknown",
+            f"{first_share:.0%} of the first losses were {limit}, and have fallen since, so the "
+            "means cannot be compared",
+        )
+    if not share:
+        return progress
+    explanation = f"{progress.explanation}; this omits {share:.0%} of the latest losses, {limit}"
+    is_hidden = not first_share and progress.trend in ("improving", "converged")
+    return progress._replace(
+        trend="unknown" if is_hidden else progress.trend, explanation=explanation
+    )
+
+
+def _apply_uncut_mean(progress: Progress, first: Period, latest: Period) -> Progress:
     if not (share := _compute_cut_share(latest) or _compute_cut_share(first)):
         return progress
     change = compare_uncut_losses(first, latest)
@@ -155,8 +183,7 @@ def _compute_cut_share(period: Period) -> float:
     uncut, cut = period.uncut_loss, period.training_loss
     if uncut is None or cut is None or abs(uncut.mean) < 2 * abs(cut.mean):
         return 0.0
-    is_group = period.cut_count >= max(_MINIMUM_CUT_COUNT, _MINIMUM_CUT_SHARE * uncut.count)
-    return is_group * period.cut_count / uncut.count
+    return compute_cut_share([period])
 
 
 def apply_movement(progress: Progress, movement: Movement) -> Progress:

@@ -96,7 +96,7 @@ class QualityAssessment:
             estimate = estimate or losses.find_hook_loss(state, version)
         if estimate is None and self._weights_version < state.version:
             # The latest training losses describe weights that are not served.
-            return losses.estimate_past_training_loss(self._timeline, self._weights_version)
+            return losses.estimate_weights_loss(state, self._weights_version)
         return estimate or losses.estimate_training_loss(self._periods)
 
     def _describe_lag(self) -> str:
@@ -147,9 +147,7 @@ def estimate_version_loss(
     return (
         losses.estimate_validation_loss(summaries, version)
         or losses.find_hook_loss(state, version)
-        or losses.estimate_past_training_loss(
-            losses.get_timeline(state), find_weights_version(state, version)
-        )
+        or losses.estimate_weights_loss(state, find_weights_version(state, version))
     )
 
 
