@@ -4,7 +4,7 @@ Found by an independent checker (a model), storage, after the fix for a deleted 
 
 ## Symptom
 
-After a move to another S3 server, the old one was shut down. Status showed `maintenance_failing` for ever, and a read of lost data reported an outage.
+After a move to another S3 server, the old one was shut down. Status showed `maintenance_failing` for ever, and a read of lost data reported an outage. An independent tester (a model), operations, found the same for a deleted directory to which an earlier release had written no marker.
 
 ## Cause
 
@@ -12,7 +12,7 @@ The ledger keeps every archive's URL, and nothing removed one. A server that doe
 
 ## Fix
 
-The operator names the URL in `retention.retired_archive_urls`, after a confirmation. The ledger still keeps the URL, so removing it from the list undoes a mistake. The current archive and an unknown URL are refused.
+The operator names the URL in `retention.retired_archive_urls`, after a confirmation; the failure's message says so. The ledger still keeps the URL, so removing it from the list undoes a mistake. The current archive and an unknown URL are refused.
 
 Counting an unreachable archive as retired once its marker was copied was rejected. During an outage, status would then be silent while expired payloads remain there.
 

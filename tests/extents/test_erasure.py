@@ -401,7 +401,7 @@ async def test_retired_archive_whose_server_is_gone_does_not_fail_erasure(
     monkeypatch.setattr(archive, "_create_store", refuse_old_archive)
     store = cluster.stores["node1"]
     store.locations.archives[str(directory)] = Archive(str(directory))
-    with pytest.raises(UnavailableError):
+    with pytest.raises(UnavailableError, match="retired_archive_urls"):
         await Eraser(store, cluster.get_replica()).erase_archives()
     await cluster.set_retention(RetentionSettings(str(tmp_path / "new"), 0, 30, (str(directory),)))
     await Eraser(store, cluster.get_replica()).erase_archives()

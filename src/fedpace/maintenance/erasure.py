@@ -166,6 +166,9 @@ class Eraser:
                 await self._erase_unless_retired(archive)
             except FedpaceError as error:
                 failure = error
+                if archive.url != current_url and archive.url in str(error):
+                    advice = "if it is gone for good, add it to retention.retired_archive_urls"
+                    failure = type(error)(f"{error}; {advice}")
         if failure is not None:
             raise failure
         return _INTERVAL_SECONDS
