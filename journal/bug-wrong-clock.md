@@ -30,20 +30,22 @@ An independent checker (a model) broke the first version in seven ways:
 
 A second checker (a model) showed that the logged lag delayed erasure on a running node whose clock was set forward, since no jump followed. A lag now applies only once ledger time has caught up with it.
 
+An embedded node raises its format before it starts its clock, so that a wrong clock at its first start with this release is logged as a jump too. If erasure was off, the idle time before that start then counts as downtime.
+
 | Option | Assessment |
 |---|---|
 | Only record the gap between two starts for erasure | Written first. It left ledger time ahead and the caps reset, and took an idle ledger for downtime |
-| Let ledger time go back | Rejected without a trial: the policy, the gate and the device table rely on its order, and the caps would be reset while the clock is wrong |
+| Let ledger time go back | Tried on a real node after a lead of 40 days: 4 of 4 updates stayed pending, and a device was told to wait 40 days. The times in versions, the policy's state, the gate and the device table would all need rewriting, and the caps are already reset by then |
 | Never jump without the operator | Rejected: a machine that is off at night would need a command every morning |
 
 ## Cost
 
-For an hour after a machine was off for over 15 minutes, records carry earlier times, and traffic counts towards the month in which the node stopped. All of that downtime delays erasure, where its first day used to count; status reports the delay. Every 30 s, a node replaces one small file and asks the voters for their clocks.
+For an hour after a machine was off for over 15 minutes, records carry earlier times. All of that downtime delays erasure, where its first day used to count; status reports the delay. Every 30 s, a node replaces one small file and asks the voters for their clocks.
 
 ## What remains
 
-A clock that stays ahead for the whole hour cannot be told from downtime, and nor can one at a node's first start with this release or at an import. It moves ledger time permanently and can reset the caps. It erases nothing early, unless the ledger is still at an earlier format.
+A clock that stays ahead for the whole hour cannot be told from downtime, and nor can one at a node's first start with this release or at an import. The node's inputs are the same in both cases, and after downtime the caps must reset, so no rule is right for both. Ledger time then stays ahead. That erases nothing early, unless the ledger is still at an earlier format, whose state machine cannot change: on an embedded node that postpones the upgrade, or with two wrong clocks in a cluster.
 
 ## Test
 
-`tests/extents/test_clock_jumps.py`, and `tests/server/test_wrong_clock.py`. The expected failure in the first shows what remains.
+`tests/extents/test_clock_jumps.py`, `tests/server/test_wrong_clock.py`, and the last test in `tests/compatibility/test_releases.py`. The expected failure in the first shows what remains.

@@ -5,6 +5,7 @@ A failure after a change to a built-in policy means that the change needs a new 
 
 import shutil
 import tarfile
+import time
 
 import msgspec
 import pytest
@@ -12,10 +13,17 @@ import pytest
 from fedpace.deployment.launcher import LocalCluster
 from fedpace.protocol.messages import Receipt
 from tests.compatibility.create_fixture import RELEASES_DIRECTORY
+from tests.server.test_wrong_clock import start_with_clock_ahead
 from tests.support.installations import create_test_installation, run_fedpace
 from tests.support.traffic import call_admin, open_device, run_json, upload_and_resolve
 
 RELEASES = ["0.1.0", "0.2.0"]
+
+
+def install_data(data_directory, installation):
+    create_test_installation(installation)
+    shutil.rmtree(installation / "node1" / "data")
+    shutil.move(data_directory, installation / "node1")
 
 
 @pytest.mark.parametrize("source", ["data", "export"])
@@ -27,9 +35,7 @@ def test_release_opens_with_its_receipts_and_replays(tmp_path, release, source):
     receipts = msgspec.json.decode(content, type=list[tuple[str, Receipt]])
     last_version, installation = receipts[0][1].current_version, tmp_path / "installation"
     if source == "data":
-        create_test_installation(installation)
-        shutil.rmtree(installation / "node1" / "data")
-        shutil.move(tmp_path / "data", installation / "node1")
+        install_data(tmp_path / "data", installation)
     else:
         run_fedpace("import", tmp_path / "export", installation, "--base-port", 0, "--keep-version")
 
@@ -60,3 +66,16 @@ def test_restored_version_of_an_earlier_release_is_served_without_rounding(tmp_p
             call_admin(connection, lambda client: client.get_metadata()).inference.compact is None
         )
         run_fedpace("verify", cluster.directory)
+
+
+def test_wrong_clock_at_the_first_start_with_this_release_is_logged_as_a_jump(tmp_path):
+    with tarfile.open(RELEASES_DIRECTORY / "0.2.0.tar.xz") as archive:
+        archive.extractall(tmp_path, filter="data")
+    install_data(tmp_path / "data", tmp_path / "installation")
+    cluster = LocalCluster(tmp_path / "installation")
+    try:
+        start_with_clock_ahead(cluster, tmp_path, lead_days=4000)
+        metadata = call_admin(cluster.connection, lambda client: client.get_metadata())
+    finally:
+        cluster.stop_nodes()
+    assert [round((end - time.time()) / 86400) for _, end in metadata.clock_jumps] == [4000]

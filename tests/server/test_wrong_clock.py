@@ -7,12 +7,12 @@ from tests.support.installations import restart_node
 from tests.support.raw_device import RawDevice, create_payload
 from tests.support.traffic import call_admin
 
-_CLOCK_AHEAD = "import time; get_time = time.time; time.time = lambda: get_time() + 40 * 86400"
+_CLOCK_AHEAD = "import time; get_time = time.time; time.time = lambda: get_time() + {} * 86400"
 _SETTINGS = ["policy.name=fedbuff", "policy.options.buffer_size=1"]
 
 
-def start_with_clock_ahead(cluster, tmp_path):
-    (tmp_path / "sitecustomize.py").write_text(_CLOCK_AHEAD)
+def start_with_clock_ahead(cluster, tmp_path, lead_days=40):
+    (tmp_path / "sitecustomize.py").write_text(_CLOCK_AHEAD.format(lead_days))
     python_path = os.pathsep.join(filter(None, [str(tmp_path), os.environ.get("PYTHONPATH")]))
     cluster.start_node("node1", {"PYTHONPATH": python_path})
     cluster.wait_until_ready()

@@ -30,6 +30,7 @@ from fedpace.server.bootstrap import check_bootstrap, consume_bootstrap
 from fedpace.server.config import NodeConfig
 from fedpace.server.directory import NodeDirectory, lock_directory
 from fedpace.server.ingest.spool_files import SpoolFiles
+from fedpace.server.publication.upgrader import upgrade_embedded_node
 from fedpace.server.replica.replica import Replica
 from fedpace.server.replica.timekeeper import Timekeeper
 from fedpace.server.replica.wall_clocks import measure_wall_time
@@ -159,6 +160,7 @@ async def _serve_node(
         )
         _check_not_replaced(directory, config, replica)
         loaded_sequence = replica.state.sequence
+        await upgrade_embedded_node(replica)
         timekeeper = Timekeeper(
             replica, directory.clock_path, partial(measure_wall_time, replica, storage.peer_client)
         )

@@ -6,11 +6,12 @@ A member of release 0.1.0 has no handler for the query, so it counts as one that
 import asyncio
 import copy
 import os
+from contextlib import suppress
 
 import msgspec
 import structlog
 
-from fedpace.errors import InputError
+from fedpace.errors import FedpaceError, InputError
 from fedpace.ledger.records import FORMAT_VERSION, UpgradeRecord
 from fedpace.ledger.state import Metadata
 from fedpace.policy.registry import DEFAULT_NAMES
@@ -37,6 +38,20 @@ def build_upgrade_record(metadata: Metadata, format_version: int = FORMAT_VERSIO
     )
 
 
+async def upgrade_embedded_node(replica: Replica) -> None:
+    """Call it before the clock starts, so that the format can log a jump to a wrong wall clock."""
+    metadata, format_version = replica.state.metadata, _read_max_format_version()
+    if replica.is_embedded and metadata.format_version < format_version:
+        with suppress(FedpaceError):  # The publisher's job retries, and reports the failure.
+            await _commit_upgrade(replica, metadata, format_version)
+
+
+async def _commit_upgrade(replica: Replica, metadata: Metadata, format_version: int) -> None:
+    record = build_upgrade_record(metadata, format_version)
+    if await replica.commit_record(record):
+        _logger.info("upgraded", format_version=format_version, policy=record.settings.policy.name)
+
+
 class Upgrader:
     """Every member constructs one, which answers the query. The publisher runs the job."""
 
@@ -61,11 +76,7 @@ class Upgrader:
             self._waiting_names = names
             await asyncio.sleep(_RETRY_SECONDS)
             return
-        record = build_upgrade_record(metadata, supported_version)
-        if await self._replica.commit_record(record):
-            _logger.info(
-                "upgraded", format_version=supported_version, policy=record.settings.policy.name
-            )
+        await _commit_upgrade(self._replica, metadata, supported_version)
 
     async def _announce_format(self, _: int) -> int:
         return self._supported_format_version
