@@ -8,8 +8,10 @@ import msgspec
 import pytest
 
 from fedpace.ledger import clock_jumps, records
+from fedpace.ledger.check_in import compute_cap_wait
 from fedpace.ledger.erasure_clock import sum_periods
 from fedpace.ledger.machine import is_erasable
+from fedpace.ledger.scheduling_settings import SchedulingSettings
 from fedpace.ledger.settings import RetentionSettings
 from fedpace.server.monitoring.problems import find_clock_problems
 from fedpace.server.replica import timekeeper, version_observer
@@ -107,7 +109,7 @@ async def test_downtime_within_one_boot_counts_at_once(machine):
 
 
 async def test_jump_of_the_wall_clock_does_not_move_a_running_node(machine, monkeypatch):
-    monkeypatch.setattr(timekeeper, "_PROBATION_SECONDS", 0.0)
+    monkeypatch.setattr(timekeeper, "PROBATION_SECONDS", 0.0)
     machine.offset_days = 40
     for _ in range(2):
         machine.path.unlink()
@@ -121,7 +123,7 @@ async def test_lasting_lead_is_followed_but_adds_no_age_until_confirmed(
 ):
     await machine.set_erasure_days(initial_days)
     early_time = await machine.upload_update()
-    monkeypatch.setattr(timekeeper, "_PROBATION_SECONDS", 0.0)
+    monkeypatch.setattr(timekeeper, "PROBATION_SECONDS", 0.0)
     for days in (2, 4, 6, 8, 10):
         await machine.restart_node(days, boot_id=str(days))
         await wait_until_async(lambda days=days: machine.get_lead_days() == days)
@@ -137,7 +139,7 @@ async def test_confirmed_downtime_does_not_age_what_was_written_after_it(machine
     await machine.restart_node(40, boot_id="second")
     late_time = await machine.upload_update()
     await machine.restart_node(40)
-    monkeypatch.setattr(timekeeper, "_PROBATION_SECONDS", 0.0)
+    monkeypatch.setattr(timekeeper, "PROBATION_SECONDS", 0.0)
     await wait_until_async(lambda: machine.get_lead_days() == 40)
     await machine.set_erasure_days(0, 29)
     assert await machine.check_expiry(early_time)
@@ -160,7 +162,7 @@ async def test_second_outage_before_the_jump_is_age_once_confirmed(machine, monk
     between_time = await machine.upload_update()
     await machine.restart_node(10, boot_id="third")
     late_time = await machine.upload_update()
-    monkeypatch.setattr(timekeeper, "_PROBATION_SECONDS", 0.0)
+    monkeypatch.setattr(timekeeper, "PROBATION_SECONDS", 0.0)
     await wait_until_async(lambda: machine.get_lead_days() == 10)
     await machine.set_erasure_days(0, 2)
     assert [await machine.check_expiry(item) for item in (between_time, late_time)] == [True, False]
@@ -173,7 +175,7 @@ async def test_new_disk_before_the_jump_does_not_age_new_data(machine, monkeypat
     await machine.upload_update()
     machine.path = machine.path.with_name("missing.json")
     await machine.restart_node(10)
-    monkeypatch.setattr(timekeeper, "_PROBATION_SECONDS", 0.0)
+    monkeypatch.setattr(timekeeper, "PROBATION_SECONDS", 0.0)
     await wait_until_async(lambda: machine.get_lead_days() == 10)
     await machine.set_erasure_days(0, 7)
     assert not await machine.check_expiry(late_time)
@@ -205,7 +207,7 @@ async def test_clock_that_is_set_after_the_start_does_not_age_new_data(machine, 
     machine.offset_days = 10
     late_time = await machine.upload_update()
     await wait_until_async(lambda: machine.cluster.metadata.clock_lags)
-    monkeypatch.setattr(timekeeper, "_PROBATION_SECONDS", 0.0)
+    monkeypatch.setattr(timekeeper, "PROBATION_SECONDS", 0.0)
     await machine.restart_node(10)
     await wait_until_async(lambda: machine.get_lead_days() == 10)
     await machine.set_erasure_days(7, 0, 7)
@@ -221,11 +223,15 @@ async def test_lag_that_ledger_time_never_follows_does_not_delay_erasure(machine
     assert await machine.check_expiry(upload_time)
 
 
-async def test_format_that_cannot_log_a_lag_follows_the_wall_clock(machine):
+async def start_ahead_at_format_2(machine):
     await machine.stop_timekeeper()
     replica, machine.offset_days, machine.boot_id = machine.cluster.get_replica(), 10, "second"
     replica.state.metadata.format_version = 2
     await timekeeper.Timekeeper(replica, machine.path, machine.measure_wall_time).start_clock()
+
+
+async def test_format_that_cannot_log_a_lag_follows_the_wall_clock(machine):
+    await start_ahead_at_format_2(machine)
     assert machine.get_lead_days() == 10
 
 
@@ -236,6 +242,20 @@ async def test_import_with_the_clock_ahead_adds_no_age(machine):
     assert await cluster.commit_record(record)
     await machine.set_erasure_days(29)
     assert not await machine.check_expiry(upload_time)
+
+
+async def test_capped_device_waits_while_a_jump_to_another_month_is_pending(machine, monkeypatch):
+    def compute_wait(delay_seconds=0.0):
+        metadata, now_seconds = machine.cluster.metadata, machine.get_time() + delay_seconds
+        return compute_cap_wait(metadata, None, now_seconds, upload_bytes=1, download_bytes=1)
+
+    await machine.cluster.change_settings(
+        scheduling=SchedulingSettings(monthly_data_cap_bytes=10**7)
+    )
+    await machine.restart_node(40, boot_id="second")
+    assert compute_wait() > 0 == compute_wait(7200.0)
+    monkeypatch.setattr(timekeeper, "PROBATION_SECONDS", 0.0)
+    await wait_until_async(lambda: compute_wait() == 0)
 
 
 def test_merging_old_entries_never_adds_age():
@@ -255,12 +275,20 @@ def test_merging_old_entries_never_adds_age():
     reason="ledger time never decreases, so it keeps a lead that lasted for the whole probation",
 )
 async def test_ledger_time_returns_to_a_clock_that_is_corrected_late(machine, monkeypatch):
-    monkeypatch.setattr(timekeeper, "_PROBATION_SECONDS", 0.0)
+    monkeypatch.setattr(timekeeper, "PROBATION_SECONDS", 0.0)
     await machine.upload_update()
     await machine.restart_node(40, boot_id="second")
     await wait_until_async(lambda: machine.get_lead_days() == 40)
     await machine.restart_node(0)
     assert machine.get_lead_days() == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="format 2 cannot log a jump")
+async def test_wrong_start_before_format_3_adds_no_age(machine):
+    upload_time = await machine.upload_update()
+    await start_ahead_at_format_2(machine)
+    await machine.set_erasure_days(7)
+    assert not await machine.check_expiry(upload_time)
 
 
 async def publish_version(cluster, time_seconds):

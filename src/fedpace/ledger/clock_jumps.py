@@ -11,6 +11,8 @@ import msgspec
 
 # A shorter downtime needs no evidence.
 TOLERANCE_SECONDS = 900.0
+# After a start, ledger time jumps to a wall clock that has kept its lead for this long.
+PROBATION_SECONDS = 3600.0
 _MAX_ENTRY_COUNT = 64
 
 ClockJump = tuple[float, float]  # The start and the end.
@@ -96,3 +98,11 @@ def compute_earliest_wall_time(lags: list[ClockLag], time_seconds: float) -> flo
         if lag.certain_seconds is not None and time_seconds >= lag.certain_seconds
     )
     return max([time_seconds, *candidates])
+
+
+def get_pending_jump(lags: list[ClockLag], now_seconds: float) -> float:
+    """Return the seconds by which ledger time may be about to jump."""
+    if not has_open_lag(lags) or (start_seconds := lags[-1].certain_seconds) is None:
+        return 0.0
+    is_pending = now_seconds < start_seconds + PROBATION_SECONDS + TOLERANCE_SECONDS
+    return lags[-1].lag_seconds if is_pending else 0.0

@@ -17,7 +17,12 @@ import msgspec
 import structlog
 
 from fedpace.errors import UnavailableError
-from fedpace.ledger.clock_jumps import TOLERANCE_SECONDS, has_open_lag, starts_in_period
+from fedpace.ledger.clock_jumps import (
+    PROBATION_SECONDS,
+    TOLERANCE_SECONDS,
+    has_open_lag,
+    starts_in_period,
+)
 from fedpace.ledger.erasure_clock import get_erasure_interval
 from fedpace.ledger.records import ClockJumpRecord, ClockLagRecord
 from fedpace.runtime.durability import replace_file
@@ -26,7 +31,6 @@ from fedpace.server.replica.replica import RETRY_SECONDS, Replica
 
 _BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
 _SKEW_SECONDS = 5.0  # A wall clock that leads by less is followed at once.
-_PROBATION_SECONDS = 3600.0
 _POLL_SECONDS = 30.0
 _STEP_POLL_SECONDS = 0.25
 
@@ -97,7 +101,7 @@ class Timekeeper:
             with suppress(UnavailableError):
                 await self._replica.run_read_barrier()  # Missed records advance the clock.
                 wall_seconds = await self._check_wall_clock()
-                is_stable = time.monotonic() >= self._probation_start_time + _PROBATION_SECONDS
+                is_stable = time.monotonic() >= self._probation_start_time + PROBATION_SECONDS
                 if is_stable and self._replica.clock.lag_seconds > 0:
                     await self._jump_to(wall_seconds)
                     await self._check_wall_clock()
