@@ -11,3 +11,5 @@
 **Cost.** Two fields per period. Defective losses in over 2% of the reports can raise `training_stalled` when they begin. The served loss itself was [corrected next](bug-served-loss-omits-reports.md).
 
 **Test.** The three tests with `high_losses` in their names in `tests/server/test_trend.py`.
+
+**Remainder.** A rerun of the first case was `flat` at a full mean of 0.36 to 0.166, which was not yet significant, and `converged` while that mean still halved every hour. Those are now `unknown` and `improving`: `test_uncertain_gain_of_high_losses_is_not_flat` and the test after it.

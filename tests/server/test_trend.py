@@ -141,6 +141,37 @@ def test_discarded_losses_are_named(first_rare_loss, final_loss, expected):
     assert "omits 4% of the latest losses" in quality.explanation
 
 
+def test_uncertain_gain_of_high_losses_is_not_flat():
+    driver = TimelineDriver()
+    for loss in [3.0] * 4 + [1.8] * 60:
+        driver.publish_version([0.01] * 23 + [loss] * 2)
+    assert assess_quality(driver.state)[0].trend == "unknown"
+
+
+def test_loss_has_not_converged_while_high_losses_fall():
+    driver = TimelineDriver()
+    for index, loss in enumerate(np.geomspace(30, 0.3, 80).tolist()):
+        driver.publish_version([0.1 if index < 5 else 0.01] * 21 + [loss] * 4)
+    assert assess_quality(driver.state)[0].trend == "improving"
+
+
+@pytest.mark.parametrize("source", ["training", "hook"])
+@pytest.mark.parametrize(
+    ("final_loss", "expected"), [(1.15, "began at 1"), (1.0, "began at 1"), (0.95, "fell by 5%")]
+)
+def test_reversal_of_an_early_rise_is_no_gain(source, final_loss, expected):
+    losses = [1.0] * 4 + [1.8] * 12 + [final_loss] * 40
+    if source == "hook":
+        publish_and_evaluate(driver := create_hook_driver(), losses)
+    else:
+        driver = TimelineDriver()
+        for loss in losses:
+            driver.publish_version([loss] * 40)
+    quality, _ = assess_quality(driver.state)
+    assert (quality.trend == "flat") == (final_loss >= 1)
+    assert expected in quality.explanation
+
+
 def test_rise_that_five_validators_report_is_not_improving():
     losses = [1.0, 0.107]
     driver = GateDriver(
@@ -178,6 +209,13 @@ def test_served_validation_loss_that_rises_after_an_accepted_gain_is_a_problem()
     driver.run_trial(900)
     quality, problems = assess_quality(driver.coordinator.state)
     assert (quality.trend, list(problems)) == ("rising", ["training_stalled"])
+
+
+@pytest.mark.parametrize("source", SOURCES)
+def test_late_steep_fall_is_no_rise(source):
+    curve = [1.0] * 100 + np.geomspace(1, 0.1, 8).tolist()
+    periods = create_periods(source, curve, np.random.default_rng(0))
+    assert assess_progress(periods, source, 1000).trend == "improving"
 
 
 def test_early_gain_of_a_quarter_is_not_flat():

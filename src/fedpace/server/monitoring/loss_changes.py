@@ -54,6 +54,14 @@ class LossHistory:
             for first in self._first_windows
         ]
 
+    def find_smallest_gain(self) -> LossChange:
+        """Return the comparison of the start with the latest level that limits the gain most."""
+        changes = (
+            compare_losses(self._source, [first], self._latest_windows[-1:])
+            for first in self._first_windows
+        )
+        return min(changes, key=lambda item: item.gain + 3 * item.error, default=LossChange())
+
     def compare_means(self) -> LossChange:
         """Compare the first mean with the latest, whichever devices reported them."""
         if not self._first_windows or not self._latest_windows:
@@ -74,6 +82,9 @@ class LossHistory:
                 if self._count_observations(earlier) < _MINIMUM_COUNTS[self._source]:
                     continue
                 for latest in self._latest_windows:
+                    # A window is merged backward, so `last_version` is that of its oldest period.
+                    if part[0].last_version > latest.last_version:
+                        break
                     change = compare_losses(self._source, [earlier], [latest])
                     if not change._replace(error=0.0).has_risen(ratio):
                         break

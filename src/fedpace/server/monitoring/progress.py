@@ -35,6 +35,7 @@ _LEARNED_GAIN, _RECENT_GAIN, _HIDDEN_GAIN = 0.02, 0.01, 0.1
 # Rises over an earlier level: the least that is reported, and the least that is a problem while the
 # loss is below its start. Devices' data varies with the time of day.
 _RISE_RATIO, _RELAPSE_RATIO = 1.25, 2.0
+_START_RATIO = 1.05  # A loss this far above its start has not improved.
 # A loss below this share of the first one is no problem, however much it fluctuates.
 _CONVERGED_SHARE = 0.05
 _FIRST_REPORT_COUNT = 100
@@ -100,6 +101,19 @@ def assess_progress(
     else:
         total = fall or compare_losses(source, quarters[0], quarters[3])
         recent = compare_losses(source, quarters[1], quarters[3])
+        # All but the first reports can include an early rise, and its reversal is no gain.
+        start = history.find_smallest_gain()
+        # Losses are skewed, so a short window with a low mean also understates its error.
+        margin = max(_HIDDEN_GAIN, 5 * (start.error + total.error))
+        has_early_rise = total.before - start.before > margin * abs(total.before)
+        if total.has_fallen(_LEARNED_GAIN) and (has_early_rise or start.has_risen(_START_RATIO)):
+            if not any(item.has_fallen(_LEARNED_GAIN) for item in [start, *totals[:1]]):
+                return Progress(
+                    "flat",
+                    f"the loss is {start.after:.3g} after an early rise, and began at "
+                    f"{start.before:.3g}",
+                )
+            total = start if start.has_fallen(_LEARNED_GAIN) else totals[0]
     extent = f"{version_count:,} versions and {update_count:,} updates"
     if total.has_fallen(_LEARNED_GAIN):
         means = history.compare_means()
@@ -129,6 +143,8 @@ def apply_cut_losses(progress: Progress, periods: Sequence[Period], device_count
     counts = accumulate(item.uncut_loss.count for item in periods if item.uncut_loss)
     first = merge_periods(periods[: 1 + sum(count < _FIRST_REPORT_COUNT for count in counts)])
     progress = _apply_uncut_mean(progress, first, latest)
+    if progress.trend == "converged" and _is_uncut_mean_falling(periods):
+        progress = progress._replace(trend="improving")
     first_share, share = compute_discarded_share([first]), compute_discarded_share([latest])
     limit = f"over {FORMAT_3_ABSURD_LOSS_RATIO:,.0f} times the median"
     has_new_group = compute_cut_share([latest]) > 2 * compute_cut_share([first])
@@ -155,6 +171,13 @@ def apply_cut_losses(progress: Progress, periods: Sequence[Period], device_count
     )
 
 
+def _is_uncut_mean_falling(periods: Sequence[Period]) -> bool:
+    _, second, _, last = split_periods(periods, 4, lambda period: period.applied_count)
+    if not second or not last or not _compute_cut_share(earlier := merge_periods(second)):
+        return False
+    return compare_uncut_losses(earlier, merge_periods(last)).has_fallen(_HIDDEN_GAIN)
+
+
 def _apply_uncut_mean(progress: Progress, first: Period, latest: Period) -> Progress:
     if not (share := _compute_cut_share(latest) or _compute_cut_share(first)):
         return progress
@@ -169,11 +192,14 @@ def _apply_uncut_mean(progress: Progress, first: Period, latest: Period) -> Prog
         return Progress("rising", explanation)
     # Learning such a group disturbs the others a little. A larger rise stays a problem.
     is_disturbed = (
-        progress.trend in ("flat", "rising")
+        progress.trend == "rising"
         and change.gain > max(_HIDDEN_GAIN, 2 * change.error)
         and not compare_losses("training", [first], [latest]).has_risen(_RELAPSE_RATIO)
     )
-    if is_disturbed or (change.gain < 0 and progress.trend in ("improving", "converged")):
+    is_contradicted = (progress.trend == "flat" and abs(change.gain) > 1 - 1 / _RISE_RATIO) or (
+        progress.trend in ("improving", "converged") and change.gain < 0
+    )
+    if is_disturbed or is_contradicted:
         return Progress("unknown", explanation)
     return progress._replace(explanation=explanation)
 
