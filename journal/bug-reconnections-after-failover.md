@@ -23,10 +23,12 @@ A regression of this release, a restarted node's verification, and too few cores
 
 The node skips an unused body of up to 256 KiB if all of it has arrived, and keeps the connection. The response never waits for it. Only one offset query at a time waits for a member that did not answer its last one.
 
+An independent checker (a model) found two defects in that fix. Each skipped body had its own buffer, which took 235 MiB for 4,000 refused uploads; they now share one. And a member counted as silent until its next answer, so 19 of 20 concurrent uploads restarted 15 s after a healing; that mark now expires.
+
 ## Cost
 
-An unused body is decrypted. For up to 1 s after a member has returned, an upload may restart instead of continuing from that member's bytes.
+An unused body is decrypted. For about 2 s after a member has returned, an upload may restart instead of continuing from that member's bytes.
 
 ## Test
 
-`test_unread_body_that_has_arrived_keeps_the_connection` in `tests/server/test_http_server.py`, `tests/server/test_broadcast.py`, and the [runs of `failover`](fault-runs-0.3.0.md#failover)
+`test_unread_body_that_has_arrived_keeps_the_connection` and `test_unread_bodies_share_one_buffer` in `tests/server/test_http_server.py`, `tests/server/test_broadcast.py`, and the [runs of `failover`](fault-runs-0.3.0.md#failover)

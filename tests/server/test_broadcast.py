@@ -9,6 +9,7 @@ from fedpace.server.config import Limits
 from fedpace.server.ingest.calls import FIND_PARTIAL, PartialUpload
 from fedpace.server.ingest.spool import Spool
 from fedpace.server.ingest.spool_files import SpoolFiles
+from fedpace.server.replica import broadcast
 from fedpace.server.replica.broadcast import Broadcast
 from fedpace.transport.channel import Channel
 
@@ -36,7 +37,8 @@ class Peer:
         return self.call_count
 
 
-async def test_one_offset_query_at_a_time_waits_for_a_silent_member(tmp_path):
+async def test_one_offset_query_at_a_time_waits_for_a_silent_member(tmp_path, monkeypatch):
+    monkeypatch.setattr(broadcast, "time", clock := SimpleNamespace(monotonic=lambda: 0.0))
     peer, channel = Peer(), Channel()
     spool = Spool(SpoolFiles(tmp_path), Limits(), peer.broadcast, 1024, lambda: None, lambda: 0.0)
     spool.add_handlers(channel)
@@ -47,6 +49,10 @@ async def test_one_offset_query_at_a_time_waits_for_a_silent_member(tmp_path):
     assert [await peer.count_calls(query_offset) for _ in range(3)] == [5, 1, 1]
     peer.is_silent = False
     assert [await peer.count_calls(query_offset) for _ in range(2)] == [1, 5]
+    peer.is_silent = True
+    await query_offset()
+    peer.is_silent, clock.monotonic = False, lambda: 3.0
+    assert await peer.count_calls(query_offset) == 5
 
 
 async def test_other_queries_always_ask_a_silent_member():

@@ -5,6 +5,7 @@ import contextlib
 import json
 import socket
 import ssl
+import tracemalloc
 
 import pytest
 
@@ -185,6 +186,23 @@ async def test_response_does_not_wait_for_the_rest_of_an_unread_body(server):
     reader, _ = await server.connect(head + GET)
     assert await read_response(reader) == (410, {})
     assert await reader.read() == b""
+
+
+async def test_unread_bodies_share_one_buffer():
+    class SilentStream:
+        async def receive_into(self, *_):
+            await asyncio.sleep(0)
+            raise TimeoutError
+
+    connections = [http_connection.HttpConnection(SilentStream(), None, 0) for _ in range(500)]
+    for connection in connections:
+        connection._unread_bytes = 200_000
+    tracemalloc.start()
+    try:
+        await asyncio.gather(*(connection._skip_arrived_body() for connection in connections))
+        assert tracemalloc.get_traced_memory()[1] < len(connections) * 20_000
+    finally:
+        tracemalloc.stop()
 
 
 async def test_large_response_waits_for_its_reader_and_head_has_no_body(server):

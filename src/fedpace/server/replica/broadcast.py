@@ -1,6 +1,8 @@
 """Sends one query to every member, and tolerates those that do not answer."""
 
 import asyncio
+import math
+import time
 from collections import Counter
 from collections.abc import Awaitable, Callable
 from typing import TypeVar
@@ -35,26 +37,27 @@ class Broadcast:
         """Serve `answer_query` to peers, and return a function that calls it on all members.
 
         With `skips_failing_members`, only one query at a time waits for a member that did not
-        answer its last one. The others get None for it at once.
+        answer its last one. The others get None for it at once, for twice `timeout_seconds`.
         """
         call = Call[_Query, _Answer](name, query_type, answer_type)
-        failing_names, pending_counts = set[str](), Counter[str]()
+        skip_deadlines, pending_counts = dict[str, float](), Counter[str]()
 
         async def query_member(member: Member, query: _Query) -> _Answer | None:
             if member.name == self._replica.node_name or self._peer_client is None:
                 return await answer_query(query)
-            if member.name in failing_names and pending_counts[member.name]:
+            is_failing = time.monotonic() < skip_deadlines.get(member.name, -math.inf)
+            if is_failing and pending_counts[member.name]:
                 return None
             pending_counts[member.name] += 1
             try:
                 answer = await send_call(self._peer_client, member, call, query, timeout_seconds)
             except UnavailableError:
                 if skips_failing_members:
-                    failing_names.add(member.name)
+                    skip_deadlines[member.name] = time.monotonic() + 2 * timeout_seconds
                 return None
             finally:
                 pending_counts[member.name] -= 1
-            failing_names.discard(member.name)
+            skip_deadlines.pop(member.name, None)
             return answer
 
         async def query_members(query: _Query) -> dict[str, _Answer | None]:

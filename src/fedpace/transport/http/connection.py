@@ -36,6 +36,7 @@ _HEAD_READ_BYTES = 4096
 _BODY_READ_BYTES = 32 << 10
 # Decrypting this much of an unused body costs less than the handshake of a new connection.
 _MAX_SKIPPED_BYTES = 256 << 10
+_SKIP_BUFFER = memoryview(bytearray(_MAX_SKIPPED_BYTES))  # Never read, so connections share it.
 # MAX_HEADER_BYTES applies to names and values. This bounds them with their syntax, and
 # the framing between two bytes of a chunked body.
 _MAX_UNPARSED_BYTES = 2 * MAX_HEADER_BYTES
@@ -196,7 +197,7 @@ class HttpConnection:
     async def _skip_arrived_body(self) -> None:
         """Consume what has arrived of an unused body. The response never waits for the rest."""
         if not self._expects_continue and not self._is_interrupted:
-            await self.read_into(memoryview(bytearray(self._unread_bytes)), timeout_seconds=0)
+            await self.read_into(_SKIP_BUFFER, timeout_seconds=0)
 
     async def _read_chunked(self, buffer: memoryview, deadline: float) -> int:
         decoded, framing_bytes = self._message.decoded_body, 0
