@@ -4,15 +4,16 @@ import numpy as np
 import pytest
 
 from fedpace.model.schema import TensorSpec
-from fedpace.simulation.scenario import Distribution
+from fedpace.simulation.scenario import Distribution, Drift
 from fedpace.simulation.tasks.interface import MINORITY, DataClass, TrainingJob
 from tests.policy.driver import PolicyDriver
-from tests.policy.properties.fleets import PLAIN_FEDBUFF, create_cohort, simulate_fleet
+from tests.policy.properties.fleets import HOUR, PLAIN_FEDBUFF, create_cohort, simulate_fleet
 from tests.policy.properties.quadratic_task import (
     REPORTINGS,
     QuadraticTask,
     draw_tensors,
 )
+from tests.policy.properties.test_serving import DriftingTask
 
 # The initial scale, and the distance to the optimum.
 _STARTS = [(0.0, 1.0), (0.02, 30.0), (0.3, 100.0), (1.0, 0.01)]
@@ -52,6 +53,17 @@ def test_rare_slow_devices_are_not_ignored(seed, reporting):
     assert upload_share > 0.005
     assert actual.compute_weight_shares()["slow"] >= 0.5 * upload_share
     assert actual.inference.class_losses[1] <= 1.02 * expected.inference.class_losses[1]
+
+
+@pytest.mark.parametrize("reporting", ["loss", "nothing"])
+def test_small_model_follows_a_late_and_large_drift(reporting):
+    task = DriftingTask(0, reporting, scale=0.0, distance=0.0)
+    drifts = tuple(Drift((5 + index / 6) * HOUR, 8) for index in range(12))
+    expected, actual = (
+        simulate_fleet(task, 0, 12, device_count=100, drifts=drifts, **fields).get_losses()[-1]
+        for fields in ({"coordinator": PLAIN_FEDBUFF}, {})
+    )
+    assert actual <= 1.02 * expected
 
 
 @pytest.mark.parametrize("work_fraction", [1e-6, 1e-4, 1 / 32])

@@ -21,6 +21,7 @@ from fedpace.policy.default import (
     reports,
     serving,
     signals,
+    step_floor,
     weighting,
 )
 from fedpace.policy.default.optimizer import OptimizerState, WeightedUpdates
@@ -238,6 +239,7 @@ class DefaultPolicy(PolicyOptions, frozen=True):
                 weight_size=max(weight_size, min_size),
                 learning_rate=self.learning_rate,
             )
+            state, step = step_floor.apply_step_floor(state, updates, step, weight_size)
             if has_drifted:
                 state = optimizer.restart_after_drift(state)
         state, parameters, share = optimizer.move_model(state, context, updates, step)

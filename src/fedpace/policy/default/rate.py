@@ -58,6 +58,10 @@ def advance_rate(state: RateState, *, weight_size: float, update_size: float) ->
     return state._replace(age=min(age, _MAX_AGE))
 
 
+def is_scale_fixed(state: RateState) -> bool:
+    return state.age > _MAX_SCALING_AGE
+
+
 def advance_warm_up(state: RateState) -> RateState:
     """Count a version without a step. Half of the warm-up remains for the curvature's estimate."""
     return state._replace(age=state.age + (state.age + 1 <= _WARM_UP_COUNT / 2))
