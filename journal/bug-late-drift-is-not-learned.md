@@ -6,9 +6,9 @@
 
 **Cause.** The step's scale is fixed after 200 versions, so that diffusion cannot undo the annealing. A normalized step does not grow with the error.
 
-**Fix.** The step is at least a plain step that is stable at the current staleness. The bound needs a mean update, over about 20 versions, of half the median norm. While it applies, the scale follows the weights again. The tester's case serves 0.024 at hour 10, and 0.010 from hour 16. A pretrained model that had served 1.8 or more at hour 20 serves 0.010 from hour 18.
+**Fix.** The step is at least a plain step that is stable at the current staleness. The bound needs a mean update, over about 20 versions, of half the median norm. While it applies, the scale follows the weights again. The tester's case serves 0.012 at hour 10, and 0.010 from hour 18. A pretrained model that had served 1.8 or more at hour 20 then serves 0.010.
 
-**What failed.** Without that condition, the bound changed most development cases, and one without losses rose 33% above its minimum.
+**What failed.** Without that condition, noise triggered the bound, and a development case without losses rose 33% above its minimum.
 
 **Rejected, by reasoning only.** A scale that follows the updates' size would grow with its own oscillation.
 

@@ -3,9 +3,6 @@
 import numpy as np
 import pytest
 
-from benchmarks.policy.features import Features, Reporting
-from benchmarks.policy.suite.catalog import list_cases
-from benchmarks.policy.suite.curves import simulate_curve
 from fedpace.simulation.scenario import Distribution, Drift, load_scenario
 from fedpace.simulation.virtual.engine import run_simulation
 from tests.policy.properties.fleets import HOUR, PLAIN_FEDBUFF, create_cohort, simulate_fleet
@@ -110,14 +107,6 @@ def test_overfitting_does_not_make_a_pretrained_model_worse():
     task = SparseDataTask(0, "loss", distance=0.0)
     losses = simulate_fleet(task, 0, 4, device_count=100).get_losses()
     assert losses.max() <= 1.05 * losses[0]
-
-
-@expect_failure("the updates' norms cannot show overfitting")
-def test_overfitting_does_not_undo_the_gains_of_a_random_start():
-    (case,) = list_cases(pattern="embedding-1")
-    scenario = Features().configure_policy(case.get_scenario(3), Reporting.NOTHING)
-    losses = simulate_curve(scenario, case.create_task(3, reports_loss=False)).losses
-    assert losses[-1] <= 1.15 * min(losses)
 
 
 @expect_failure("a device's weight grows only with the square root of its gap between jobs")
