@@ -16,7 +16,7 @@ from fedpace.protocol.storage_status import StorageStatus
 from tests.support.installations import run_fedpace
 from tests.support.raw_device import RawDevice, create_payload
 
-_CONNECTION = Connection(Path("admin"), "model", {})
+_CONNECTION = Connection(Path("admin"), "model", {"old_node": "old", "node3": "new"})
 
 
 @pytest.fixture
@@ -40,13 +40,13 @@ def node(monkeypatch: pytest.MonkeyPatch, scan_scopes: list[str]) -> NodeStatus:
         is_voting=True,
     )
 
-    async def get_status(*, scan_scope: str | None) -> SimpleNamespace:
-        if scan_scope:
-            scan_scopes.append(scan_scope)
-        return SimpleNamespace(nodes={"node3": status})
-
     @asynccontextmanager
-    async def create_client(_: Connection) -> AsyncIterator[SimpleNamespace]:
+    async def create_client(connection: Connection) -> AsyncIterator[SimpleNamespace]:
+        async def get_status(*, scan_scope: str | None) -> SimpleNamespace:
+            if scan_scope and "old" not in connection.urls:  # Release 0.2.0 ignores the request.
+                scan_scopes.append(scan_scope)
+            return SimpleNamespace(nodes={"node3": status})
+
         yield SimpleNamespace(get_status=get_status)
 
     monkeypatch.setattr(readiness, "create_admin_client", create_client)

@@ -1,6 +1,7 @@
 """Decides whether a cluster can tolerate the loss of a node, as a restart or removal requires."""
 
 import asyncio
+import dataclasses
 import time
 from collections.abc import Callable
 
@@ -36,11 +37,11 @@ class _RedundancyCheck:
 
     async def list_problems(self) -> list[str]:
         targets, self.target_sequences = self.target_sequences, {}
-        nodes, problems = await self._query_nodes(None)
+        nodes, problems = await self._query_nodes(self._connection, None)
         if not problems and targets.keys() != nodes.keys():
             # Each node ran a read barrier for this status.
             targets, self._applied_times = {name: item.sequence for name, item in nodes.items()}, {}
-            nodes, problems = await self._query_nodes(self._scan_scope)
+            nodes, problems = await self._request_scans(nodes)
         if problems:
             return problems
         # A brief outage must not repeat a full scan. A node that starts runs one by itself.
@@ -52,12 +53,25 @@ class _RedundancyCheck:
             if name not in targets or not self._has_verified(name, node, targets[name])
         ]
 
+    async def _request_scans(
+        self, nodes: dict[str, NodeStatus]
+    ) -> tuple[dict[str, NodeStatus], list[str]]:
+        """A node before release 0.3.0 ignores the request, and does not forward it either."""
+        names = {name for name, node in nodes.items() if node.storage.verified_sequence is not None}
+        if not names:
+            return nodes, []
+        urls = {name: url for name, url in self._connection.node_urls.items() if name in names}
+        if not urls:
+            return nodes, [f"admin/ has the address of none of {sorted(names)}"]
+        connection = dataclasses.replace(self._connection, node_urls=urls)
+        return await self._query_nodes(connection, self._scan_scope)
+
     async def _query_nodes(
-        self, scan_scope: ScanScope | None
+        self, connection: Connection, scan_scope: ScanScope | None
     ) -> tuple[dict[str, NodeStatus], list[str]]:
         """Return the nodes that answered, and the problems that no repair of copies resolves."""
         try:
-            async with create_admin_client(self._connection) as client:
+            async with create_admin_client(connection) as client:
                 status = await client.get_status(scan_scope=scan_scope)
         except UnavailableError as error:
             return {}, [str(error)]
