@@ -30,6 +30,8 @@ An independent checker (a model) broke the first version in seven ways:
 
 A second checker (a model) showed that the logged lag delayed erasure on a running node whose clock was set forward, since no jump followed. A lag now applies only once ledger time has caught up with it.
 
+Another tester (a model) found that a voter with an empty disk logged an idle cluster's 915 s as a jump, which delayed erasure. A node that finds the wall clock ahead now first asks the running voters for their ledger time, for up to 10 s.
+
 An embedded node raises its format before it starts its clock, so that a wrong clock at its first start with this release is logged as a jump too. If erasure was off, the idle time before that start then counts as downtime.
 
 | Option | Assessment |

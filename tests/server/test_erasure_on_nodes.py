@@ -1,8 +1,6 @@
 """Erasure on real nodes."""
 
-import json
-
-from tests.server.test_wrong_clock import start_with_clock_ahead
+from tests.server.test_wrong_clock import add_measured_downtime, start_with_clock_ahead
 from tests.support.installations import run_fedpace
 from tests.support.raw_device import RawDevice, change_settings, create_payload, get_admin_json
 from tests.support.traffic import call_admin
@@ -70,9 +68,7 @@ def test_version_after_an_outage_does_not_delay_the_erasure_of_earlier_ones(
     RawDevice(cluster.connection).publish_update(create_payload())
     RawDevice(cluster.connection).submit_update(create_payload())
     cluster.stop_nodes()
-    reading = json.loads((path := cluster.directory / "node1/data/clock.json").read_text())
-    reading["time_seconds"] += 40 * 86400  # As if the kernel had measured the outage.
-    path.write_text(json.dumps(reading))
+    add_measured_downtime(cluster)
     start_with_clock_ahead(cluster, tmp_path)
     wait_until(lambda: get_metadata()["version"] == 2)
     for days in (0, 30):

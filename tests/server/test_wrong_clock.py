@@ -1,5 +1,6 @@
 """A real embedded node that starts with its clock ahead."""
 
+import json
 import os
 import time
 
@@ -11,11 +12,19 @@ _CLOCK_AHEAD = "import time; get_time = time.time; time.time = lambda: get_time(
 _SETTINGS = ["policy.name=fedbuff", "policy.options.buffer_size=1"]
 
 
-def start_with_clock_ahead(cluster, tmp_path, lead_days=40):
+def start_with_clock_ahead(cluster, tmp_path, lead_days=40, names=("node1",)):
     (tmp_path / "sitecustomize.py").write_text(_CLOCK_AHEAD.format(lead_days))
     python_path = os.pathsep.join(filter(None, [str(tmp_path), os.environ.get("PYTHONPATH")]))
-    cluster.start_node("node1", {"PYTHONPATH": python_path})
+    for name in names:
+        cluster.start_node(name, {"PYTHONPATH": python_path})
     cluster.wait_until_ready()
+
+
+def add_measured_downtime(cluster, name="node1"):
+    """Make the node's next start find that the kernel has measured 40 days."""
+    reading = json.loads((path := cluster.directory / name / "data/clock.json").read_text())
+    reading["time_seconds"] += 40 * 86400
+    path.write_text(json.dumps(reading))
 
 
 def test_start_with_the_clock_ahead_is_reported_and_moves_no_time(start_cluster, tmp_path):
@@ -40,3 +49,16 @@ def test_start_compares_the_clock_with_records_after_the_last_seal(start_cluster
     restart_node(cluster, "node1")
     status = call_admin(cluster.connection, lambda client: client.get_status())
     assert [problem.code for problem in status.problems] == ["clock_mismatch"]
+
+
+def test_voter_without_a_saved_time_takes_no_idle_period_for_a_jump(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=3, settings=_SETTINGS)
+    RawDevice(cluster.connection).publish_update(create_payload())
+    cluster.stop_nodes()
+    for name in cluster.connection.node_urls:
+        add_measured_downtime(cluster, name)
+    start_with_clock_ahead(cluster, tmp_path, names=cluster.connection.node_urls)
+    cluster.stop_nodes(["node3"])
+    (cluster.directory / "node3/data/clock.json").unlink()
+    start_with_clock_ahead(cluster, tmp_path, names=["node3"])
+    assert call_admin(cluster.connection, lambda client: client.get_metadata()).clock_jumps == []

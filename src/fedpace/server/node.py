@@ -33,7 +33,11 @@ from fedpace.server.ingest.spool_files import SpoolFiles
 from fedpace.server.publication.upgrader import upgrade_embedded_node
 from fedpace.server.replica.replica import Replica
 from fedpace.server.replica.timekeeper import Timekeeper
-from fedpace.server.replica.wall_clocks import measure_wall_time
+from fedpace.server.replica.wall_clocks import (
+    measure_ledger_time,
+    measure_wall_time,
+    serve_ledger_clock,
+)
 from fedpace.server.wiring import open_storage, start_services
 from fedpace.server.workers.front_end import FrontEnd
 from fedpace.transport.http.server import check_port_is_free
@@ -164,7 +168,9 @@ async def _serve_node(
         timekeeper = Timekeeper(
             replica, directory.clock_path, partial(measure_wall_time, replica, storage.peer_client)
         )
-        await timekeeper.start_clock()
+        await timekeeper.start_clock(partial(measure_ledger_time, replica, storage.peer_client))
+        if storage.peer_server is not None:
+            serve_ledger_clock(storage.peer_server, replica)
         group.create_task(timekeeper.run())
         await replica.start_incarnation()
         await spool_deletion

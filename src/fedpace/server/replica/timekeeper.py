@@ -60,7 +60,9 @@ class Timekeeper:
         self._has_agreed = False
         self._probation_start_time = time.monotonic()
 
-    async def start_clock(self) -> None:
+    async def start_clock(
+        self, measure_ledger_time: Callable[[], Awaitable[float]] | None = None
+    ) -> None:
         wall_seconds = await retry_until_available(
             self._measure_wall_time,
             RETRY_SECONDS,
@@ -77,6 +79,8 @@ class Timekeeper:
                 reading.time_seconds += uptime_seconds - reading.uptime_seconds
                 tolerance_seconds = _SKEW_SECONDS
             known_seconds = max(known_seconds, reading.time_seconds)
+        if measure_ledger_time is not None and wall_seconds > known_seconds + tolerance_seconds:
+            known_seconds = max(known_seconds, await measure_ledger_time())  # It may just be idle.
         if wall_seconds < known_seconds - TOLERANCE_SECONDS and state.updates.next_number:
             clock.set_time(known_seconds)
         # An earlier format cannot log a lag, so erasure would take new data for old.
