@@ -127,13 +127,11 @@ async def test_pending_update_does_not_expire_with_the_previous_version(
     for _ in range(2):
         _, last_seal = await publish_at_age(cluster, 1)
     await cluster.wait_for_archive(last_seal, url)
-    if is_pruned_first:
-        await cluster.set_retention(RetentionSettings(url, 1))
-        await cluster.advance_retention()
-    else:
+    if not is_pruned_first:
         await erase_through(cluster, seal, 30, url)
-    await cluster.set_retention(RetentionSettings(url, 1, 30))
-    await cluster.advance_retention()
+    for erase_after_days in (0, 30):
+        await cluster.set_retention(RetentionSettings(url, 1, erase_after_days))
+        await cluster.advance_retention()
     eraser = await run_eraser(cluster)
     for _ in range(2):  # The second pass sweeps.
         await eraser.erase_archives()
@@ -145,6 +143,21 @@ async def test_pending_update_does_not_expire_with_the_previous_version(
     await wait_until_async(
         lambda: seal.sequence == cluster.metadata.erased_sequence < cluster.metadata.pruned_sequence
     )
+
+
+async def test_raised_age_does_not_stop_pruning(start_maintained, tmp_path):
+    (directory := tmp_path / "archive").mkdir()
+    cluster, url = await start_maintained(1), str(directory)
+    await publish_at_age(cluster, 40.001)
+    await upload_at_age(cluster, 40)
+    seal = await cluster.seal_history()
+    for _ in range(2):
+        _, last_seal = await publish_at_age(cluster, 1)
+    await cluster.wait_for_archive(last_seal, url)
+    await erase_through(cluster, seal, 30, url)
+    await cluster.set_retention(RetentionSettings(url, 1, 365))
+    await cluster.advance_retention()
+    assert cluster.metadata.pruned_sequence > seal.sequence
 
 
 async def test_erased_model_leaves_a_file_that_was_repaired_recently(start_maintained):

@@ -151,14 +151,16 @@ def is_erasable(metadata: Metadata, record: records.EraseRecord) -> bool:
     )
 
 
+def _release_erased_upload(metadata: Metadata) -> None:
+    metadata.is_erased_upload_kept &= not is_expired(metadata, metadata.erased_upload_seconds)
+
+
 def _is_kept_in_archive(metadata: Metadata, sequence: int) -> bool:
     """It lacks its gaps, and need not keep an update that was pending at the last erased seal."""
-    upload_seconds = metadata.erased_upload_seconds
-    has_erased_upload = upload_seconds and metadata.settings.retention.erase_after_days
     return (
         sequence <= metadata.archived_sequences.get(records.ALL_NODES, 0)
         and all(sequence < gap_sequence for gap_sequence, _ in metadata.list_archive_gaps())
-        and (not has_erased_upload or is_expired(metadata, upload_seconds))
+        and not metadata.is_erased_upload_kept
     )
 
 
@@ -232,6 +234,7 @@ def _apply_control_record(
                 if metadata.timeline is None and metadata.format_version >= 2:
                     timeline.start_timeline(metadata)
             _raise_minimum_base_version(metadata)
+            _release_erased_upload(metadata)
             evaluations.apply_settings(metadata, previous_settings.evaluation)
             validation.apply_settings(metadata, previous_settings.validation)
         case records.PauseRecord():
@@ -313,6 +316,7 @@ def _apply_metadata_record(metadata: Metadata, record: Record) -> bool:
         case records.ErasureClockRecord() if metadata.settings.retention.erase_after_days:
             metadata.erasure_clock = metadata.erasure_clock or ErasureClock(record.time_seconds)
             metadata.erasure_clock.advance_to(record.time_seconds, metadata.settings.retention)
+            _release_erased_upload(metadata)
         case records.ClockJumpRecord() if metadata.format_version >= 3:
             return _apply_clock_jump(metadata, record.start_seconds, record.end_seconds)
         case records.ClockLagRecord(start, lag, wall) if metadata.format_version >= 3:
@@ -323,6 +327,8 @@ def _apply_metadata_record(metadata: Metadata, record: Record) -> bool:
             metadata.erased_sequence = record.sequence
             is_pending = record.upload_time_seconds > record.version_time_seconds
             metadata.erased_upload_seconds = record.upload_time_seconds if is_pending else 0.0
+            metadata.is_erased_upload_kept = is_pending
+            _release_erased_upload(metadata)
             metadata.pruned_sequence = max(metadata.pruned_sequence, record.sequence)
             metadata.pruned_version = max(metadata.pruned_version, record.version)
         case records.ArchiveErasureRecord(url, sequence) if (

@@ -90,6 +90,7 @@ class Metadata(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     clock_jumps: list[ClockJump] = []
     clock_lags: list[ClockLag] = []
     erased_upload_seconds: float = 0.0  # From format 3 on: see EraseRecord.
+    is_erased_upload_kept: bool = False  # That upload has not expired yet.
     # From format 3 on: the seal's sequence and the file name of each unfilled ArchiveGapRecord.
     archive_gaps: list[tuple[int, str]] = []
     # From format 3 on: the archives from before an import that kept the archive. Only for erasure.

@@ -29,7 +29,7 @@ from fedpace.history.seal_index import open_intact_seal_index
 from fedpace.history.seal_reader import SealReader
 from fedpace.history.seal_spans import read_spans
 from fedpace.ledger.erasure_clock import get_erasure_interval
-from fedpace.ledger.machine import is_erasable, is_expired
+from fedpace.ledger.machine import has_reached_age, is_erasable, is_expired
 from fedpace.ledger.records import (
     ArchiveErasureRecord,
     EraseRecord,
@@ -39,6 +39,7 @@ from fedpace.ledger.records import (
 )
 from fedpace.ledger.settings import RetentionSettings
 from fedpace.ledger.snapshot import decode_snapshot_metadata
+from fedpace.ledger.state import Metadata
 from fedpace.maintenance.archive_owners import find_owners
 from fedpace.maintenance.erasure_delay import (
     describe_delay,
@@ -86,7 +87,7 @@ class Eraser:
                 record = await self._build_record(seal, upload_seconds)
             except CorruptionError:
                 continue  # It expires with the next seal whose time is known.
-            if not is_erasable(metadata, record):
+            if not _is_due(metadata, record):
                 next_erasure = record, await self._read_oldest_time(seal, record, upload_seconds)
                 break
             expired_record, upload_seconds = record, record.upload_time_seconds
@@ -118,7 +119,7 @@ class Eraser:
             if metadata.list_used_archive_urls()
             else metadata.pruned_sequence
         )
-        if not is_stored or is_erasable(metadata, record):
+        if not is_stored or _is_due(metadata, record):
             return None
         return describe_delay(metadata, record, oldest_seconds, self._ledger.clock.get_time())
 
@@ -350,6 +351,15 @@ class Eraser:
                 if entry.version > metadata.inference_version
             ]
         return ranges
+
+
+def _is_due(metadata: Metadata, record: EraseRecord) -> bool:
+    """Wait for a pending update that expires soon, since it would otherwise hold up pruning."""
+    gap_seconds = record.upload_time_seconds - record.version_time_seconds
+    is_near = 0 < gap_seconds <= get_erasure_interval(metadata.settings.retention)
+    return is_erasable(metadata, record) and (
+        not is_near or has_reached_age(metadata, record.upload_time_seconds)
+    )
 
 
 def _group_by_file(ranges: Iterable[ByteRange]) -> defaultdict[str, list[ByteRange]]:
