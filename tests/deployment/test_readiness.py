@@ -5,6 +5,7 @@ from contextlib import asynccontextmanager
 from pathlib import Path
 from types import SimpleNamespace
 
+import msgspec
 import pytest
 
 from fedpace.deployment import readiness
@@ -16,7 +17,7 @@ from fedpace.protocol.storage_status import StorageStatus
 from tests.support.installations import run_fedpace
 from tests.support.raw_device import RawDevice, create_payload
 
-_CONNECTION = Connection(Path("admin"), "model", {"old_node": "old", "node3": "new"})
+_CONNECTION = Connection(Path("admin"), "model", {"node1": "old", "node3": "new"})
 
 
 @pytest.fixture
@@ -41,9 +42,9 @@ def node(monkeypatch: pytest.MonkeyPatch, scan_scopes: list[str]) -> NodeStatus:
     )
 
     @asynccontextmanager
-    async def create_client(connection: Connection) -> AsyncIterator[SimpleNamespace]:
+    async def create_client(_: Connection) -> AsyncIterator[SimpleNamespace]:
         async def get_status(*, scan_scope: str | None) -> SimpleNamespace:
-            if scan_scope and "old" not in connection.urls:  # Release 0.2.0 ignores the request.
+            if scan_scope:
                 scan_scopes.append(scan_scope)
             return SimpleNamespace(nodes={"node3": status})
 
@@ -99,6 +100,24 @@ async def test_brief_outage_does_not_repeat_the_full_scan(node: NodeStatus, scan
     node.storage.is_repairing = True
     await readiness.wait_for_redundancy(_CONNECTION, 60, toggle_quorum)
     assert scan_scopes == ["all", "unverified"]
+
+
+async def test_request_for_a_scan_reaches_an_upgraded_node(node, scan_scopes, monkeypatch):
+    old_node = msgspec.structs.replace(node, storage=StorageStatus(is_repairing=False))
+
+    @asynccontextmanager
+    async def create_client(connection):
+        async def get_status(*, scan_scope):
+            is_old = connection.urls[0] == "old"
+            if scan_scope and not is_old:
+                scan_scopes.append(scan_scope)
+            return SimpleNamespace(nodes={"node1": old_node, "node3": old_node if is_old else node})
+
+        yield SimpleNamespace(get_status=get_status)
+
+    monkeypatch.setattr(readiness, "create_admin_client", create_client)
+    await readiness.wait_for_redundancy(_CONNECTION, 60)
+    assert scan_scopes == ["all"]
 
 
 @pytest.mark.parametrize("damage", ["deleted", "changed"])

@@ -56,15 +56,18 @@ class _RedundancyCheck:
     async def _request_scans(
         self, nodes: dict[str, NodeStatus]
     ) -> tuple[dict[str, NodeStatus], list[str]]:
-        """A node before release 0.3.0 ignores the request, and does not forward it either."""
-        names = {name for name, node in nodes.items() if node.storage.verified_sequence is not None}
-        if not names:
-            return nodes, []
-        urls = {name: url for name, url in self._connection.node_urls.items() if name in names}
-        if not urls:
-            return nodes, [f"admin/ has the address of none of {sorted(names)}"]
-        connection = dataclasses.replace(self._connection, node_urls=urls)
-        return await self._query_nodes(connection, self._scan_scope)
+        """A node before release 0.3.0 ignores the request, and relays no `verified_sequence`."""
+        if all(node.storage.verified_sequence is not None for node in nodes.values()):
+            return await self._query_nodes(self._connection, self._scan_scope)
+        for name in sorted(nodes.keys() & self._connection.node_urls.keys()):
+            urls = {name: self._connection.node_urls[name]}
+            connection = dataclasses.replace(self._connection, node_urls=urls)
+            nodes, problems = await self._query_nodes(connection, self._scan_scope)
+            if problems or any(
+                item.storage.verified_sequence is not None for item in nodes.values()
+            ):
+                return nodes, problems
+        return nodes, []
 
     async def _query_nodes(
         self, connection: Connection, scan_scope: ScanScope | None

@@ -65,7 +65,7 @@ def describe_delay(
         (
             lag_seconds,
             "ledger time trails the wall clock. If that is right, as after a suspension, restart "
-            "a node; otherwise correct the clock",
+            "a node once and wait an hour; otherwise correct the clock",
         ),
         (
             write_seconds - earliest_seconds,
