@@ -141,6 +141,22 @@ def test_discarded_losses_are_named(first_rare_loss, final_loss, expected):
     assert "omits 4% of the latest losses" in quality.explanation
 
 
+@pytest.mark.parametrize(("interval_seconds", "is_rise"), [(60, False), (1000, True)])
+def test_high_losses_that_begin_late_are_a_rise_only_after_a_round_trip(interval_seconds, is_rise):
+    driver = TimelineDriver()
+    for index, loss in enumerate(np.geomspace(1, 0.5, 80).tolist()):
+        losses = [loss] * 42 + [loss * (100 if index >= 10 else 1)] * 8
+        driver.publish_version(losses, interval_seconds=interval_seconds)
+    assert (assess_quality(driver.state)[0].trend == "rising") == is_rise
+
+
+def test_growing_share_of_a_slow_group_is_no_rise():
+    driver = TimelineDriver()
+    for high_count in [0] * 30 + [7] * 2 + [1] * 15 + [7] * 15:
+        driver.publish_version([1.0] * (50 - high_count) + [100.0] * high_count)
+    assert assess_quality(driver.state)[0].trend != "rising"
+
+
 def test_uncertain_gain_of_high_losses_is_not_flat():
     driver = TimelineDriver()
     for loss in [3.0] * 4 + [1.8] * 60:

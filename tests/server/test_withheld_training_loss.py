@@ -1,11 +1,16 @@
 """The served loss is never that of training weights that devices are not served."""
 
 import pytest
+from msgspec.structs import replace
 
+from fedpace.ledger import records
 from fedpace.ledger.machine import discard_history
-from fedpace.ledger.settings import Settings, ValidationSettings
+from fedpace.ledger.settings import EvaluationSettings, Settings, ValidationSettings
 from fedpace.ledger.snapshot import decode_snapshot, encode_snapshot
+from fedpace.server.monitoring.hold import find_weights_version
 from fedpace.server.monitoring.quality import estimate_version_loss
+from tests.policy.properties.fleets import ControlledFleet
+from tests.policy.properties.quadratic_task import QuadraticTask
 from tests.support.core import MEAN_POLICY, MemoryCoordinator
 from tests.support.monitoring import TimelineDriver, assess_quality
 
@@ -50,3 +55,29 @@ def test_loss_of_held_weights_follows_their_probes_after_a_drift():
     assert assess_quality(restarted)[0].served.loss == 20
     driver.roll_back(59)
     assert not driver.state.timeline.held_losses
+
+
+def test_hold_after_a_hook_names_the_accepted_version():
+    task = QuadraticTask(0, "loss", distance=0.0)
+    fleet = ControlledFleet(task, Settings(evaluation=EvaluationSettings("hooks:silent")))
+    fleet.run_ticks(60)
+    state = fleet.state
+    withheld_version, settings = (
+        state.version,
+        replace(state.settings, evaluation=EvaluationSettings()),
+    )
+    assert fleet.apply_record(records.SettingsRecord(state.control_epoch, settings))
+    fleet.run_ticks(10)
+    assert state.version > withheld_version > 1
+    assert state.get_current_entry().inference.digest == state.versions[0].inference.digest
+    assert find_weights_version(state, state.version) == state.timeline.held_version == 0
+    assert find_weights_version(state, withheld_version) == withheld_version
+    state.timeline.held_version = None  # As after the hold.
+    assert find_weights_version(state, state.version) == 0
+
+
+def test_served_loss_omits_the_reports_before_a_steep_fall():
+    driver = TimelineDriver()
+    for loss in [4.0] * 100 + [0.01] * 3:
+        driver.publish_version([loss] * 40)
+    assert assess_quality(driver.state)[0].served.loss == pytest.approx(0.01)

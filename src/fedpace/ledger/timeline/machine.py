@@ -45,7 +45,10 @@ def observe_version(metadata: Metadata, timeline: Timeline, rows: Rows) -> None:
     ):
         timeline.held_version, timeline.held_losses = None, []
     elif timeline.held_version is None and metadata.format_version >= 3:
-        timeline.held_version = entry.version - 1
+        # After a hook or the gate, the policy holds the served weights, not the previous version's.
+        is_served = metadata.inference.digest == entry.inference.digest
+        timeline.held_version = metadata.inference_version if is_served else entry.version - 1
+        timeline.hold_start_version = entry.version
     applied, applied_count = rows.compress(is_applied), metadata.outcome_counts.get("applied", 0)
     if timeline.held_version is not None:
         _add_held_losses(metadata, timeline, applied)

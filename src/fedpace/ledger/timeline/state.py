@@ -143,6 +143,7 @@ class Timeline(msgspec.Struct, forbid_unknown_fields=True):
     stale_time_seconds: float = 0.0
     check_in_counts: dict[str, CheckInCount] = {}  # The last one of each member.
     held_version: int | None = None  # The version whose inference weights the policy is holding.
+    hold_start_version: int = 0  # The first version of that hold.
     held_losses: list[float] = []  # The latest training losses on those weights.
 
 

@@ -27,14 +27,21 @@ def explain_hold(pace: Pace) -> str | None:
 
 def find_weights_version(state: LedgerState, version: int) -> int:
     """Return the version in which the policy last changed the inference weights of `version`."""
-    if state.timeline is not None and state.timeline.held_version is not None:
-        version = min(version, state.timeline.held_version)  # Its entry may have left memory.
+    timeline, original = state.timeline, state.versions.get(version)
+    if timeline and timeline.held_version is not None and version >= timeline.hold_start_version:
+        version = timeline.held_version  # Its entry may have left memory.
     while (entry := state.versions.get(version)) and entry.restored_version is None:
         if version - 1 not in state.versions or not (
             entry.pace.held_seconds or entry.pace.is_model_held
         ):
             break
         version -= 1
+    # Versions that a hook or the gate withheld can precede a hold.
+    source_version = version
+    while original and (entry := state.versions.get(source_version)):
+        if entry.inference.digest == original.inference.digest:
+            return source_version
+        source_version -= 1
     return version
 
 

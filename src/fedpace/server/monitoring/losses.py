@@ -1,5 +1,6 @@
 """Estimates of a version's loss: from validation reports, the hook, or the training losses."""
 
+import math
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
 
@@ -22,7 +23,8 @@ from fedpace.server.monitoring.high_losses import (
 # A training loss averages a tenth of the reports since the start, within these bounds.
 _SMOOTHING_COUNT_RANGE = (1, 200)
 # The fewest reports on held weights that are used, and the latest ones that can show a drift.
-_MINIMUM_HELD_COUNT, _LATEST_HELD_COUNT, _DRIFT_RATIO = 8, 24, 2.0
+_MINIMUM_HELD_COUNT, _LATEST_COUNT, _DRIFT_RATIO = 8, 24, 2.0
+_STEEP_FALL_RATIO = 2 * MAX_LOSS_RATIO
 _AVERAGED_TRIAL_COUNT, _GROUP_REPORT_COUNT = 8, 5
 _GROUP_TRIAL_COUNT = 32  # A group that is in none of the latest trials is left out.
 _BUCKET_NAMES = list(DELAY_BUCKETS)
@@ -63,7 +65,12 @@ def estimate_training_loss(
     ]
     total, count = LossSum(), compute_smoothing_count(loss for _, loss in losses)
     for _, loss in reversed(losses):
-        if (total := total + loss).count >= count:
+        # Reports from before a steep fall would dominate the mean.
+        is_obsolete = (
+            total.count >= _LATEST_COUNT
+            and loss.mean > _STEEP_FALL_RATIO * math.sqrt(total.square_total / total.weight) > 0
+        )
+        if is_obsolete or (total := total + loss).count >= count:
             return LossEstimate("training", total.mean, total.count, losses[-1][0])
     return None
 
@@ -100,11 +107,10 @@ def _estimate_held_loss(timeline: Timeline, version: int) -> LossEstimate | None
     if len(losses := np.array(timeline.held_losses)) < _MINIMUM_HELD_COUNT:
         return None
     medians = [
-        get_lower_median(np.abs(part))
-        for part in (losses[:_LATEST_HELD_COUNT], losses[-_LATEST_HELD_COUNT:])
+        get_lower_median(np.abs(part)) for part in (losses[:_LATEST_COUNT], losses[-_LATEST_COUNT:])
     ]
     if max(medians) > _DRIFT_RATIO * min(medians):
-        losses = losses[-_LATEST_HELD_COUNT:]
+        losses = losses[-_LATEST_COUNT:]
     median = get_lower_median(np.abs(losses))
     losses = losses[np.abs(losses) <= FORMAT_3_ABSURD_LOSS_RATIO * median]
     cut = losses.clip(-MAX_LOSS_RATIO * median, MAX_LOSS_RATIO * median)

@@ -7,14 +7,18 @@ if the weights stand still, or creep in one direction.
 import enum
 import math
 from collections.abc import Sequence
-from itertools import accumulate
 from typing import NamedTuple
 
 from fedpace.ledger.timeline.periods import merge_periods
 from fedpace.ledger.timeline.state import Period
 from fedpace.ledger.timeline.updates import FORMAT_3_ABSURD_LOSS_RATIO, MAX_LOSS_RATIO
 from fedpace.protocol.quality_status import LossSource, Trend
-from fedpace.server.monitoring.high_losses import compute_cut_share, compute_discarded_share
+from fedpace.server.monitoring.high_losses import (
+    compute_cut_share,
+    compute_discarded_share,
+    count_losses,
+    select_baseline,
+)
 from fedpace.server.monitoring.loss_changes import (
     LossChange,
     LossHistory,
@@ -36,9 +40,9 @@ _LEARNED_GAIN, _RECENT_GAIN, _HIDDEN_GAIN = 0.02, 0.01, 0.1
 # loss is below its start. Devices' data varies with the time of day.
 _RISE_RATIO, _RELAPSE_RATIO = 1.25, 2.0
 _START_RATIO = 1.05  # A loss this far above its start has not improved.
+_ARRIVAL_RATIO = 3  # A slow group's share of the reports settles within this many round trips.
 # A loss below this share of the first one is no problem, however much it fluctuates.
 _CONVERGED_SHARE = 0.05
-_FIRST_REPORT_COUNT = 100
 
 
 class Movement(enum.Enum):
@@ -140,8 +144,15 @@ def apply_cut_losses(progress: Progress, periods: Sequence[Period], device_count
     if not (periods := [item for item in periods if item.uncut_loss]):
         return progress
     latest = merge_periods(take_last_updates(periods, compute_window_count(device_count)))
-    counts = accumulate(item.uncut_loss.count for item in periods if item.uncut_loss)
-    first = merge_periods(periods[: 1 + sum(count < _FIRST_REPORT_COUNT for count in counts)])
+    first = merge_periods(baseline := select_baseline(periods, latest))
+    if progress.trend == "rising" and (index := periods.index(baseline[0])):
+        # A slow group's arrival raises the cut mean too, by at most this ratio.
+        ratio = _RISE_RATIO + MAX_LOSS_RATIO * compute_cut_share([latest])
+        if not compare_losses("training", periods[:index], [latest]).has_risen(ratio):
+            progress = assess_progress(periods[index:], "training", device_count)
+            is_arriving = _ARRIVAL_RATIO * count_losses(periods[:index]) > count_losses(periods)
+            if is_arriving and progress.trend == "rising":
+                progress = Progress("unknown", progress.explanation)
     progress = _apply_uncut_mean(progress, first, latest)
     if progress.trend == "converged" and _is_uncut_mean_falling(periods):
         progress = progress._replace(trend="improving")
