@@ -5,6 +5,7 @@ import pytest
 from fedpace.ledger import records
 from fedpace.ledger.validation.requests import MAX_TRIAL_COUNT
 from fedpace.server.monitoring.gate import find_gate_problems
+from tests.support.core import NODE_NAMES
 from tests.support.validation import GateDriver, Validator, create_validators
 
 FLEET = create_validators(300)
@@ -116,6 +117,9 @@ def test_lost_requests_do_not_delay_the_open_trial(lost_count):
     for index in range(lost_count):  # As when a crash loses the responses to these check-ins.
         driver.apply_record(records.ValidationRequestRecord(driver.now_seconds, f"lost-{index}"))
         driver.publish_version()
+    assert driver.apply_record(
+        records.StartRecord(NODE_NAMES[0], event_time_seconds=driver.now_seconds)
+    )
     driver.run_fleet(120, check_in_seconds=0.5, version_seconds=10)
     assert driver.gate.decision_count > 0
 
@@ -133,6 +137,23 @@ def test_repeated_check_in_ends_the_wait_of_a_trial_that_has_stopped_sampling():
         driver.check_in(Validator(device_id))
     driver.run_fleet(100)
     assert driver.gate.decision_count == 1
+
+
+@pytest.mark.parametrize(("cohort", "has_restart"), [("", False), ("rural", True)])
+def test_slow_devices_that_check_in_together_are_awaited(cohort, has_restart):
+    batch = create_validators(25, "slow", cohort=cohort, latency_seconds=400)
+    driver = GateDriver(
+        FLEET, lambda item, version: (3 if item in batch else 0.9) ** version, mode="required"
+    )
+    driver.publish_version()
+    for validator in batch:
+        driver.check_in(validator)
+    if has_restart:
+        assert driver.apply_record(
+            records.StartRecord(NODE_NAMES[0], event_time_seconds=driver.now_seconds)
+        )
+    driver.run_fleet(600, check_in_seconds=0.5)
+    assert [item.reason for item in driver.gate.decisions] in (["worse"], ["group_worse"])
 
 
 def test_slow_devices_are_not_taken_for_lost_requests():
