@@ -6,7 +6,7 @@
 
 **Cause.** A log line blocked the event loop. The shutdown deadline prints the stacks to the same descriptor before it exits.
 
-**Fix.** A write to a pipe, socket or terminal waits up to 0.2 s for space, and not at all after a dropped line. The descriptor stays blocking, because other processes share it. SIGALRM ends the node 10 s after the shutdown deadline.
+**Fix.** A write to a pipe, socket or terminal waits up to 0.2 s for space, and not at all after a dropped line. The descriptor stays blocking, because other processes share it. A tester then blocked the node on a terminal, which promises no amount of space, so a terminal is opened again without blocking. SIGALRM ends the node 10 s after the shutdown deadline.
 
 **Cost.** Lines are lost while the reader stalls. Another process can still take the last space between the poll and the write.
 

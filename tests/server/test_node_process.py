@@ -89,6 +89,16 @@ def test_node_serves_and_stops_with_its_log_on_a_full_pipe(tmp_path, preamble, e
             assert node.wait(60) == expected_status
 
 
+def test_log_does_not_block_on_an_unread_terminal():
+    program = (
+        "import sys; from fedpace.deployment import logs; logs.ignore_standard_error_failures()\n"
+        "for _ in range(1000): sys.stderr.write(3000 * 'x' + '\\n')"
+    )
+    master, slave = os.openpty()
+    with open(master, "rb"), open(slave, "wb") as terminal:
+        subprocess.run([sys.executable, "-c", program], stderr=terminal, check=True, timeout=60)
+
+
 def test_truncated_log_line_does_not_corrupt_the_next(tmp_path):
     with (tmp_path / "log").open("wb") as log_file:
         subprocess.run([sys.executable, "-c", TRUNCATED_LOG_LINE], stderr=log_file, check=True)

@@ -2,6 +2,7 @@
 
 import io
 import logging
+import os
 import select
 import sys
 from contextlib import suppress
@@ -42,8 +43,11 @@ class _LossyFile(io.FileIO):
 
 def ignore_standard_error_failures() -> None:
     """Replace `sys.stderr` with a stream whose writes never raise."""
+    descriptor = sys.stderr.fileno()
+    with suppress(OSError):  # A terminal that polls as writable may have room for only one byte.
+        descriptor = os.open(os.ttyname(descriptor), os.O_WRONLY | os.O_NONBLOCK | os.O_NOCTTY)
     sys.stderr = io.TextIOWrapper(
-        _LossyFile(sys.stderr.fileno(), "w", closefd=False),
+        _LossyFile(descriptor, "w", closefd=False),
         sys.stderr.encoding,
         "backslashreplace",
         write_through=True,
