@@ -8,6 +8,8 @@
 
 **Fix.** Only versions up to the one that a device held at its first check-in are foreign. A digest is no evidence if it belongs to any recent weights of this ledger, or has too few distinct bytes to be a SHA-256. Any other counts on two of three signs: the files were copied, another device sent the same digest, the device has since sent a correct one. Devices of a lost history give the last two. A move, a deterministic firmware bug and random corruption each give one.
 
+**Regression.** An independent tester (a model) stopped a healthy node with three meters behind a gateway that sent the digest's bytes reversed, and then corrected the request. Now reordered bytes are no evidence, and a correct digest counts only from a device that has checked in (`test_corrected_digests_stop_no_healthy_node`). Another shared defect that is repaired within a day of a start can still stop the node, if its devices both take relayed versions and check in.
+
 **Rejected.** Always requiring the later correct digest would let a known copy serve for another job's duration.
 
 **Cost.** A copied directory whose witnesses all hold different versions stops one job later. A healthy node still stops if, in the day after a move, three devices behind a relaying gateway send one plausible wrong digest for a version that none of them was offered. An old copy gets exactly those requests, and stopping is the safe error: `node confirm-current` ends it.

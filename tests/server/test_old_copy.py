@@ -251,6 +251,18 @@ def test_defective_digests_behind_a_gateway_stop_no_healthy_node(
             assert upload_base(cluster, name, base) == 200
 
 
+@pytest.mark.parametrize("is_byte_order", [False, True])
+def test_corrected_digests_stop_no_healthy_node(cluster, is_byte_order):
+    (gateway := RawDevice(cluster.connection)).publish_update(create_payload())
+    base = gateway.check_in()
+    digest = bytes.fromhex(base["digest"])[::-1].hex() if is_byte_order else _WRONG_DIGEST
+    for name in "abcd":
+        assert upload_base(cluster, name, base | {"digest": digest}) == 422
+        if is_byte_order:
+            report_version(cluster, base["version"], name)
+        assert upload_base(cluster, name, base) == 200
+
+
 def lose_pending_update(start_cluster, tmp_path, names):
     """Return a stopped node, after the directories in `names` were restored."""
     cluster = start_cluster(settings=["policy.name=fedbuff", "minimum_interval_seconds=3600"])

@@ -85,8 +85,9 @@ class OldCopyGuard:
             if is_foreign and suspicion.is_copy:
                 add_claim(is_confirmed=False)
         elif entry is not None and digest == entry.training.digest:
-            suspicion.add_correct_digest(device_id, now)
-        elif entry is not None:
+            if self._offers.has_device(device_id):  # Otherwise it has only corrected its request.
+                suspicion.add_correct_digest(device_id, now)
+        elif entry is not None and sorted(digest) != sorted(entry.training.digest):  # Byte order.
             if is_foreign or (suspicion.is_copy and not self._offers.has_device(device_id)):
                 add_claim(is_confirmed=False)
             if (
