@@ -22,10 +22,10 @@
 | 15% slow | 46 | 76 | 2 |
 | 25% slow | 13 | 17 | 0 |
 
-An independent tester (a model) then showed that 25 slow meters that check in together look like a burst of lost requests, and that a model 41% worse was served. So the second sample now applies only to requests from before a node's start, or to as few as the old rule ignored, and never to a cohort without a report. The figures here precede that restriction.
+An independent tester (a model) then showed that 25 slow meters that check in together look like a burst of lost requests, and that a model 41% worse was served. Requiring a node's start after the requests would only make that rarer. So the second sample now applies only to as few requests as the old rule ignored in the smallest trial, usually one. The figures here precede that restriction, and the first row now needs the devices to check in again, as both clients do after a lost response.
 
 **Cost.** On a falling loss with 1,000 validators, over three hours and six seeds, the served loss over the newest version's rose by at most 1.6 points in eight of ten fleets. In the two with 3% slow devices and 5% lost reports it rose by 6 points. With lost reports, the first acceptance came up to nine minutes later. Requests changed by −35 to +14%.
 
-A trial still waits up to `report_timeout_seconds` if devices that slow exist and are not improving, if no 64 further devices answer, or if the crashed node stays down. Nothing then tells a lost request from a slow device.
+A trial still waits up to `report_timeout_seconds` for many lost requests whose devices do not return. That cannot be fixed safely: the ledger holds the same records as for slow devices that check in together. That case of the test is expected to fail.
 
 **Test.** In `tests/ledger/test_validation_recovery.py`: `test_lost_requests_do_not_delay_the_open_trial` and the three tests after it.

@@ -6,9 +6,9 @@
 
 **Cause.** A device that named a version from elsewhere was never recorded as having checked in, so each later version counted as foreign too. And every wrong digest counted alike, so the node could act on them only if it knew that its files were copied.
 
-**Fix.** Only versions up to the one that a device held at its first check-in are foreign. A digest is no evidence if it belongs to any recent weights of this ledger, or has too few distinct bytes to be a SHA-256. Any other counts on two of three signs: the files were copied, another device sent the same digest, the device has since sent a correct one. Devices of a lost history give the last two. A move, a deterministic firmware bug and random corruption each give one.
+**Fix.** Only versions up to the one that a device held at its first check-in are foreign. A digest is no evidence if it belongs to any recent weights of this ledger, or has too few distinct bytes to be a SHA-256. Any other counts if the files were copied, and either another device sent the same digest or the device has since checked in and sent a correct one.
 
-**Regression.** An independent tester (a model) stopped a healthy node with three meters behind a gateway that sent the digest's bytes reversed, and then corrected the request. Now reordered bytes are no evidence, and a correct digest counts only from a device that has checked in (`test_corrected_digests_stop_no_healthy_node`). Another shared defect that is repaired within a day of a start can still stop the node, if its devices both take relayed versions and check in.
+**Failed attempt.** A shared digest and a later correct one at first stopped a snapshot too. An independent tester (a model) then stopped a node that was never restored: three meters behind a gateway sent the digest's bytes reversed, and corrected it (`test_corrected_digests_stop_no_healthy_node`). Reordered bytes are now no evidence, but any other corrected defect gives the same requests as a lost history. So a snapshot still only reports the problem.
 
 **Rejected.** Always requiring the later correct digest would let a known copy serve for another job's duration.
 
@@ -16,4 +16,4 @@
 
 **Not fixable in this protocol.** If no device uploads on a lost version, a snapshot that has reused its number sees only check-ins that name a version that it has. Its files, inodes included, are those of a node that was merely stopped, and such a node gets the same check-ins when a gateway relays versions. Telling them apart needs a digest in the check-in, which no released firmware sends.
 
-**Test.** In `tests/server/test_old_copy.py`: `test_wrong_digests_for_offered_versions_stop_no_moved_node`, `test_defective_digests_behind_a_gateway_stop_no_healthy_node` and `test_snapshot_that_reused_a_version_stops_once_its_witnesses_send_correct_digests`. `test_snapshot_that_reused_a_version_is_reported_by_check_ins_alone` is expected to fail.
+**Test.** In `tests/server/test_old_copy.py`: `test_wrong_digests_for_offered_versions_stop_no_moved_node`, `test_defective_digests_behind_a_gateway_stop_no_healthy_node` and `test_copy_that_reused_a_version_stops_once_its_witnesses_send_correct_digests`. Its snapshot case and `test_snapshot_that_reused_a_version_is_reported_by_check_ins_alone` are expected to fail.

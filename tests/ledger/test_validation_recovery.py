@@ -5,11 +5,13 @@ import pytest
 from fedpace.ledger import records
 from fedpace.ledger.validation.requests import MAX_TRIAL_COUNT
 from fedpace.server.monitoring.gate import find_gate_problems
-from tests.support.core import NODE_NAMES
 from tests.support.validation import GateDriver, Validator, create_validators
 
 FLEET = create_validators(300)
 HOUR_SECONDS, DAY_SECONDS = 3600, 86400
+_UNRETRIED_REQUESTS = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="they look like slow devices that check in together"
+)
 
 
 def create_driver(loss_factor=0.9, **options):
@@ -111,17 +113,27 @@ def test_lost_request_does_not_stop_later_trials():
 
 
 @pytest.mark.parametrize("lost_count", [4, 32])
-def test_lost_requests_do_not_delay_the_open_trial(lost_count):
+@pytest.mark.parametrize("is_retried", [True, pytest.param(False, marks=_UNRETRIED_REQUESTS)])
+def test_lost_requests_do_not_delay_the_open_trial(lost_count, is_retried):
     driver = GateDriver(create_validators(3000, latency_seconds=0), lambda _, version: 0.5**version)
     driver.publish_version()
     for index in range(lost_count):  # As when a crash loses the responses to these check-ins.
         driver.apply_record(records.ValidationRequestRecord(driver.now_seconds, f"lost-{index}"))
         driver.publish_version()
-    assert driver.apply_record(
-        records.StartRecord(NODE_NAMES[0], event_time_seconds=driver.now_seconds)
-    )
-    driver.run_fleet(120, check_in_seconds=0.5, version_seconds=10)
+    driver.run_fleet(30, check_in_seconds=0.5)
+    for index in range(lost_count if is_retried else 0):
+        driver.check_in(Validator(f"lost-{index}"))
+    driver.run_fleet(90, check_in_seconds=0.5, version_seconds=10)
     assert driver.gate.decision_count > 0
+
+
+def test_second_sample_ends_the_wait_for_one_lost_request():
+    driver = create_driver(0.5, mode="required")
+    driver.publish_version()
+    driver.apply_record(records.ValidationRequestRecord(driver.now_seconds, "lost"))
+    driver.run_fleet(120, check_in_seconds=0.5)
+    assert driver.served_versions == [0, 1]
+    assert driver.request_count > 44  # One of 45 is significantly below a tenth.
 
 
 def test_repeated_check_in_ends_the_wait_of_a_trial_that_has_stopped_sampling():
@@ -139,8 +151,8 @@ def test_repeated_check_in_ends_the_wait_of_a_trial_that_has_stopped_sampling():
     assert driver.gate.decision_count == 1
 
 
-@pytest.mark.parametrize(("cohort", "has_restart"), [("", False), ("rural", True)])
-def test_slow_devices_that_check_in_together_are_awaited(cohort, has_restart):
+@pytest.mark.parametrize("cohort", ["", "rural"])
+def test_slow_devices_that_check_in_together_are_awaited(cohort):
     batch = create_validators(25, "slow", cohort=cohort, latency_seconds=400)
     driver = GateDriver(
         FLEET, lambda item, version: (3 if item in batch else 0.9) ** version, mode="required"
@@ -148,10 +160,6 @@ def test_slow_devices_that_check_in_together_are_awaited(cohort, has_restart):
     driver.publish_version()
     for validator in batch:
         driver.check_in(validator)
-    if has_restart:
-        assert driver.apply_record(
-            records.StartRecord(NODE_NAMES[0], event_time_seconds=driver.now_seconds)
-        )
     driver.run_fleet(600, check_in_seconds=0.5)
     assert [item.reason for item in driver.gate.decisions] in (["worse"], ["group_worse"])
 

@@ -13,7 +13,6 @@ from fedpace.ledger.records import (
 )
 from fedpace.ledger.settings import ValidationSettings
 from fedpace.ledger.state import LedgerState, Metadata
-from fedpace.ledger.timeline.state import EventKind
 from fedpace.ledger.validation import expiry, requests, usage
 from fedpace.ledger.validation.history import MAX_DECISION_COUNT, summarize_trial
 from fedpace.ledger.validation.review import (
@@ -309,9 +308,6 @@ def _review_open_trial(metadata: Metadata) -> None:
         trial.report_count < trial.review_report_count and now_seconds < trial.review_time_seconds
     ):
         return
-    if trial.format_version >= 3 and metadata.timeline is not None:
-        starts = (item for item in metadata.timeline.events if item.kind is EventKind.START)
-        trial.restart_time_seconds = max((item.time_seconds for item in starts), default=0.0)
     review = review_trial(gate, metadata.settings.validation, trial, now_seconds)
     trial.is_sampling, trial.awaited_cohorts = review.is_sampling, [*review.awaited_cohorts]
     _schedule_review(metadata, trial)

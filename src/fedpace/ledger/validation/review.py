@@ -90,14 +90,11 @@ def find_second_sample(
     names = [name for name in SPEED_CLASSES if name == SPEED_CLASSES[0] or name in gate.trends]
     limit_seconds = _SPEED_CLASS_LIMITS[names[-1]] * settings.report_timeout_seconds
     start_seconds = min(item.time_seconds for item in outstanding) + limit_seconds
-    start_seconds = max(start_seconds, restart_seconds := trial.restart_time_seconds)
     sample = [item for item in trial.requests.values() if item.time_seconds >= start_seconds]
-    # Without a crash, many unanswered requests may be a slow group that checks in together.
-    unexplained_count = sum(
-        restart_seconds < item.time_seconds < start_seconds for item in outstanding
-    )
-    usual_count = (_UNHEARD_SHARE + gate.lost_share) * (len(trial.requests) - len(sample))
-    if now_seconds < start_seconds or unexplained_count > usual_count:
+    # More unanswered requests may be a slow group that checks in together.
+    unheard_count = sum(item.time_seconds < start_seconds for item in outstanding)
+    usual_count = (_UNHEARD_SHARE + gate.lost_share) * MINIMUM_REPORT_COUNT
+    if now_seconds < start_seconds or unheard_count > usual_count:
         return SecondSample()
     ages = [
         now_seconds - item.time_seconds
@@ -203,11 +200,6 @@ class _Reviewer:
                     is_sampling = is_sampling or is_required
                 elif self._can_ask_cohorts():
                     cohorts.append(name)
-            elif (
-                not (is_improving or count or name in SPEED_CLASSES)
-                and len(members) > self._unheard_count
-            ):
-                is_waiting = True  # A second sample says nothing about a cohort that it lacks.
             elif not is_improving and self._has_stragglers(members, margin_count):
                 is_waiting, is_resampling = True, self._needs_second_sample
         is_sampling = is_resampling or (is_sampling and not self._is_complete)

@@ -62,7 +62,6 @@ class Trial(_State):
     review_report_count: int = 0
     review_time_seconds: float = 0.0
     format_version: int = 2  # Whose rules decide the trial.
-    restart_time_seconds: float = 0.0  # From format 3 on: the latest start of a node.
 
 
 class Estimate(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):

@@ -87,9 +87,9 @@ class Suspicion(msgspec.Struct, kw_only=True):
             self._confirm_base(device_id, now_seconds)
 
     def _confirm_base(self, device_id: str, now_seconds: float) -> None:
-        """A move, a deterministic firmware bug and random corruption each give only one sign."""
+        """Without `is_copy`, a firmware bug that is later corrected would stop a healthy node."""
         base = self.foreign_bases[device_id]
-        if self.is_copy + base.is_shared + base.is_verified >= 2:
+        if self.is_copy and (base.is_shared or base.is_verified):
             self.add_claim(device_id, base.version, now_seconds, is_confirmed=True)
 
     def add_claim(
