@@ -19,6 +19,6 @@
 | Serving a window that beats its probes by 15%, even during a hold | No gain beside the fix above |
 | Probes unless the open window is clearly better | One seed of six got 9% worse |
 
-**Still open.** The average alone is 8 to 15% above FedBuff's loss in these tests. With jobs of up to an hour, the check adds up to 7% on average, and up to 44% just before a decision. `test_served_model_follows_continuous_drift_as_fedbuff_does` is expected to fail, and so is one seed of the second test below.
+**Still open.** The average alone is 8 to 15% above FedBuff's loss in these tests. With jobs of up to an hour, the check adds up to 7% on average, and up to 44% just before a decision. `test_served_model_follows_continuous_drift_as_fedbuff_does` is expected to fail.
 
 **Tests.** `test_gradual_drift_does_not_restore_an_old_model`, `test_fleet_of_slow_devices_follows_continuous_drift` and `test_check_adds_no_lag_under_continuous_drift` in `tests/policy/properties/test_serving.py`.

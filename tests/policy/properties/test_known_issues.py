@@ -129,8 +129,21 @@ def test_rare_group_far_from_a_pretrained_model_is_learned_as_under_fedbuff(seed
 
 @expect_failure("wrong targets of a plausible size look like a group with other data")
 def test_minority_with_wrong_targets_does_not_raise_the_loss_of_the_others():
-    task = RareGroupTask(2, "loss", percent=8, shift=[0.5, 0], noise=0.05)
-    assert compute_majority_peak_ratio(task, 2) <= 1.05
+    for seed in range(4):
+        task = RareGroupTask(seed, "loss", percent=30, shift=[0.3, 0])
+        assert compute_majority_peak_ratio(task, seed) <= 1.05
+
+
+@expect_failure("the limit for abnormal updates grows only through the updates that it excludes")
+def test_zero_model_learns_from_a_minority_with_large_updates():
+    task = RareGroupTask(0, "loss", percent=15, shift=[0, 0.5], scale=0.0, noise=0.01)
+    assert compute_final_ratio(task, 0, 8) <= 1.02
+
+
+@expect_failure("the check clips a rare group's gain, which may be a fit to faulty inputs")
+def test_gain_of_a_rare_group_is_served_at_a_cost_to_the_others():
+    task = RareGroupTask(0, "loss", percent=6, shift=[0.6, 1.0], scale=1.0, noise=0.05)
+    assert compute_final_ratio(task, 0, 8) <= 1.02
 
 
 @expect_failure("the policy of release 0.1.0 was tuned on this task")

@@ -126,12 +126,7 @@ def test_check_adds_no_lag_under_continuous_drift():
     assert actual.mean() <= 1.02 * expected.mean()
 
 
-_DRIFT_LAG = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the check of new weights can lag a drift by 7%"
-)
-
-
-@pytest.mark.parametrize("seed", [1, 2, pytest.param(3, marks=_DRIFT_LAG)])
+@pytest.mark.parametrize("seed", [1, 2])
 def test_fleet_of_slow_devices_follows_continuous_drift(seed):
     drifts = tuple(Drift((1 + index / 6) * HOUR, 1 / 4) for index in range(48))
     cohort = create_cohort(interval_seconds=1200, training_seconds=Distribution(120, 3600))

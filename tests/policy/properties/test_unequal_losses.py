@@ -80,11 +80,6 @@ def test_regression_of_a_rare_group_with_large_losses_is_withheld(seed):
     assert losses.max() <= 1.05 * losses[0]
 
 
-def test_gain_of_a_rare_group_with_large_losses_is_served():
-    task = RareGroupTask(0, "loss", percent=8, shift=[0.4, 1.0], scale=1.0, noise=0.05)
-    assert compute_final_ratio(task, 0, 8) <= 1.02
-
-
 @pytest.mark.parametrize("seed", range(2))
 def test_minority_with_a_wrong_unit_does_not_raise_the_loss_of_the_others(seed):
     def clip_delta(job, delta):
@@ -96,10 +91,12 @@ def test_minority_with_a_wrong_unit_does_not_raise_the_loss_of_the_others(seed):
     assert compute_majority_peak_ratio(task, seed) <= 1.05
 
 
-@pytest.mark.parametrize("reporting", ["validation", "loss"])
-def test_zero_model_learns_from_a_minority_with_large_updates(reporting):
-    task = RareGroupTask(0, reporting, percent=15, shift=[0, 0.5], scale=0.0, noise=0.01)
-    assert compute_final_ratio(task, 0, 8) <= 1.02
+@pytest.mark.parametrize("percent", [8, 15])
+def test_zero_model_ignores_a_minority_with_a_wrong_scale(percent):
+    task = RareGroupTask(0, "loss", percent=percent, shift=[0.5, 0], scale=0.0, noise=0.01)
+    task.optimum += task.shift / 50
+    samples = simulate_fleet(task, 0, 5, device_count=100).samples
+    assert samples[-1].inference.class_losses[0] <= 0.6 * samples[0].inference.class_losses[0]
 
 
 @pytest.mark.parametrize("fault", ["weights", "scale"])

@@ -19,9 +19,6 @@ _STANDARD_ERROR_COUNT = 2.0
 _MAX_STRATUM_COUNT, _MIN_STRATUM_SIZE, _MIN_REPORTING_COUNT = 4, 16, 4
 _OUTLIER_PROBABILITY, _MAX_OUTLIER_RATIO = 0.9, 4.0
 _MAX_PLAUSIBLE_RATIO = 1000.0  # Of a device's loss to the others'. A wrong unit exceeds it.
-# If a tenth of the devices has wrong targets, no model that lowers the fleet's squared error takes
-# theirs below 0.64 of its value.
-_LEARNED_LOSS_RATIO = 0.5
 _UNCHANGED_LOSS_RATIO = 0.99
 
 _Strata = list[NDArray[np.intp]]
@@ -66,13 +63,10 @@ def compare_groups(
     limits = np.full(len(table.devices), _MAX_OUTLIER_RATIO * upper)
     limits[dominant] = _MAX_PLAUSIBLE_RATIO * upper
     unclipped = _compare_clipped_means(means, has_report, strata, limits)
-    minority = _compare_clipped_means(means, has_report, [dominant], limits)
-    if not (unclipped and minority):
+    if not unclipped:
         return _UNKNOWN
-    is_learned = minority.ratio + minority.margin < _LEARNED_LOSS_RATIO
-    if is_learned or unclipped.ratio > max(1.0, comparison.ratio):
-        return unclipped
-    return comparison
+    # A fall of their losses stays hidden, since it may be a fit to faulty inputs.
+    return unclipped if unclipped.ratio > max(1.0, comparison.ratio) else comparison
 
 
 def _compute_lowest_losses(table: ReportTable) -> Float64Array:

@@ -13,7 +13,6 @@ from fedpace.policy import scheduling
 from fedpace.policy.default import active_timing as timing
 from fedpace.policy.default import (
     backlog,
-    growth,
     layout,
     optimizer,
     progress,
@@ -32,7 +31,6 @@ from fedpace.policy.interface import PolicyState, StepContext, StepResult, Updat
 
 # The baseline period moves the training weights by about this share of its mean update.
 _BASELINE_RATE = 0.1
-_GROWTH_DELAY_COUNT = 2  # Large updates that begin after this many admitted delays are a fault.
 _MAX_RESTART_COUNT = 2  # From then on, no improvement lifts the limit on the step size.
 _MIN_WORK_FRACTION = 1 / 32  # The weight of a smaller job falls with its work.
 
@@ -44,7 +42,6 @@ class _State:
     serving: serving.ServingState
     reports: reports.ReportTable
     backlog: backlog.BacklogState
-    growth: growth.GrowthState
 
     @classmethod
     def load(cls, state: PolicyState) -> "_State":
@@ -54,7 +51,6 @@ class _State:
             load_part(state, "serving", serving.ServingState),
             load_part(state, "reports", reports.ReportTable),
             load_part(state, "backlog", backlog.BacklogState),
-            load_part(state, "growth", growth.GrowthState),
         )
 
     def store(self) -> PolicyState:
@@ -64,7 +60,6 @@ class _State:
             **store_part("serving", self.serving),
             **store_part("reports", self.reports),
             **store_part("backlog", self.backlog),
-            **store_part("growth", self.growth),
         }
 
 
@@ -83,7 +78,6 @@ class DefaultPolicy(PolicyOptions, frozen=True):
             serving.initialize_serving(context),
             reports.initialize_reports(),
             backlog.initialize_backlog(),
-            growth.initialize_growth(),
         )
         return saved.store() | timing.initialize_timing()
 
@@ -149,9 +143,6 @@ class DefaultPolicy(PolicyOptions, frozen=True):
             saved.backlog, context, batch, updates, multiplier
         )
         saved = replace(saved, backlog=deferred)
-        if saved.serving.age_seconds < _GROWTH_DELAY_COUNT * self.admitted_delay_seconds:
-            start_norm = _compute_trained_norm(saved.optimizer, saved.optimizer.model.start)
-            saved = replace(saved, growth=growth.advance_growth(saved.growth, batch, start_norm))
         saved, parameters, share = self._train_model(saved, context, batch, updates)
 
         gate = serving.advance_clock(saved.serving, context, batch, self.admitted_delay_seconds)
@@ -230,13 +221,12 @@ class DefaultPolicy(PolicyOptions, frozen=True):
         else:
             is_updated = state.model.is_updated | (mean_update != 0)
             weight_size = layout.compute_step_scale(context.shapes, state.model.average, is_updated)
-            min_size = growth.compute_min_scale(saved.growth, int(np.count_nonzero(is_updated)))
             state, step, has_drifted = optimizer.compute_step(
                 state,
                 context,
                 updates,
                 trained,
-                weight_size=max(weight_size, min_size),
+                weight_size=weight_size,
                 learning_rate=self.learning_rate,
             )
             state, step = step_floor.apply_step_floor(state, updates, step, weight_size)
@@ -277,22 +267,14 @@ class DefaultPolicy(PolicyOptions, frozen=True):
 def _compute_weighting(
     saved: _State, context: StepContext, batch: UpdateBatch
 ) -> weighting.Weighting:
-    state = saved.optimizer
-    weight_norm = max(
-        _compute_trained_norm(state, context.parameters),
-        growth.compute_min_weight_norm(saved.growth),
-    )
+    # Before the first step, any value may be trained.
+    state, is_updated = saved.optimizer, saved.optimizer.model.is_updated
+    values = context.parameters[is_updated] if is_updated.any() else context.parameters
+    weight_norm = layout.compute_weight_size(values) * math.sqrt(len(values))
     factors = weighting.compute_weighting(state.weighting, batch, state.rate.age, weight_norm)
     # The scaling of a job with almost no work would dwarf the other weights of its version.
     shares = np.minimum(1.0, batch.work_fraction / _MIN_WORK_FRACTION)
     return factors._replace(weights=factors.weights * shares, clipping=factors.clipping * shares)
-
-
-def _compute_trained_norm(state: OptimizerState, parameters: Vector) -> float:
-    # Before the first step, any value may be trained.
-    is_updated = state.model.is_updated
-    values = parameters[is_updated] if is_updated.any() else parameters
-    return layout.compute_weight_size(values) * math.sqrt(len(values))
 
 
 def _sum_offsets(
