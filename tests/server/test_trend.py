@@ -267,3 +267,24 @@ def test_losses_of_a_replaced_hook_are_no_baseline():
     )
     publish_and_evaluate(driver, [100.0 - index for index in range(50)])
     assert assess_quality(driver.state)[0].trend == "improving"
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="high losses count in full from the fifth on"
+)
+def test_one_more_high_loss_does_not_double_the_served_loss():
+    driver, estimates = TimelineDriver(), []
+    for high_count in (4, 5):
+        driver.publish_version([1.0] * (200 - high_count) + [1000.0] * high_count)
+        estimates.append(assess_quality(driver.state)[0].served.loss)
+    assert estimates[1] < 2 * estimates[0]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a faulty group's gain looks like an honest one's"
+)
+def test_fitting_a_faulty_group_at_the_cost_of_the_others_is_a_problem():
+    driver = TimelineDriver()
+    for common, faulty in np.geomspace([0.04, 20.0], [0.064, 0.7], 80).tolist():
+        driver.publish_version([common] * 21 + [faulty] * 4)
+    assert assess_quality(driver.state)[1]
