@@ -89,8 +89,25 @@ def test_node_serves_and_stops_with_its_log_on_a_full_pipe(tmp_path, preamble, e
             assert node.wait(60) == expected_status
 
 
-def test_log_does_not_block_on_an_unread_terminal():
+@pytest.mark.parametrize(
+    ("preamble", "timeout_seconds"),
+    [
+        ("", 60),
+        pytest.param(
+            "import os; os.ttyname = lambda _: '/'",
+            10,
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=subprocess.TimeoutExpired,
+                reason="another user's terminal cannot be opened again",
+            ),
+        ),
+    ],
+    ids=["own", "foreign"],
+)
+def test_log_does_not_block_on_an_unread_terminal(preamble, timeout_seconds):
     program = (
+        f"{preamble}\n"
         "import sys; from fedpace.deployment import logs; logs.ignore_standard_error_failures()\n"
         "for _ in range(1000): sys.stderr.write(3000 * 'x' + '\\n')"
     )

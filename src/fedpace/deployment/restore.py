@@ -147,7 +147,7 @@ def import_installation(
         # If so, the export's revocations and retired keys are those of another root secret.
         has_new_credentials = root_key_time not in (0.0, state.metadata.root_key_time_seconds)
         if has_new_credentials:
-            revocations = _select_device_revocations(state.metadata)
+            revocations = _select_device_revocations(state.metadata, issuer.state)
             issuer.save_state(CredentialsRecord(minimum_generations=revocations))
             append_record(CredentialsRecord(event_time_seconds=import_time))
         else:
@@ -202,11 +202,21 @@ async def _check_models(
     return None
 
 
-def _select_device_revocations(metadata: Metadata) -> dict[str, int]:
+def _select_device_revocations(metadata: Metadata, current: CredentialsRecord) -> dict[str, int]:
     """These outlive a root secret, since a gateway's new token must not act for those devices."""
     prefixes = format_subject(Role.DEVICE, ""), format_readmission_subject("")
     generations = metadata.minimum_generations
-    return {key: value for key, value in generations.items() if key.startswith(prefixes)}
+    # A readmission in the export must not undo a revocation under the other root secret.
+    ignored = {
+        format_readmission_subject(key.removeprefix(prefixes[0]))
+        for key in current.minimum_generations
+        if key.startswith(prefixes[0])
+    }
+    return {
+        key: value
+        for key, value in generations.items()
+        if key.startswith(prefixes) and key not in ignored
+    }
 
 
 def _find_credential_changes(
