@@ -109,7 +109,7 @@ def test_overfitting_does_not_make_a_pretrained_model_worse():
     assert losses.max() <= 1.05 * losses[0]
 
 
-@expect_failure("a device's weight grows only with the square root of its gap between jobs")
+@expect_failure("slow devices send fewer and staler updates")
 def test_class_of_slow_devices_ends_as_at_equal_speeds():
     def compute_minority_loss(**fields):
         task, cohorts = TwoOptimaTask("validation", distance=0.3), create_two_cohorts(**fields)
