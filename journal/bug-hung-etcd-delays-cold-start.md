@@ -24,4 +24,4 @@ The first timeout of 30 s remains, and the second does unless both other members
 
 ## Test
 
-`test_hung_verification_is_awaited_only_if_it_may_be_needed` and `test_cold_start_replaces_a_hung_member` in `tests/log/etcd/test_unusable_members.py`. In the latter, all three ran 9 s after the first timeout.
+`test_hung_verification_is_awaited_only_if_it_may_be_needed` and `test_cold_start_replaces_a_hung_member` in `tests/log/etcd/test_unusable_members.py`. With the default timeouts, the latter recovers in 37 s.

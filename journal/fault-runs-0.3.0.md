@@ -1,6 +1,6 @@
 # Fault runs before release 0.3.0
 
-Every run is listed. They used seven cores of a shared machine, two or three scenarios at a time, while the source changed. No check found a lost or changed acknowledged update. `overload` and `long_history` were not run.
+Every run is listed. They used seven cores of a shared machine, two or three scenarios at a time, while the source changed. No check found a lost or changed acknowledged update.
 
 ## CI's rotation and `workers.pruning`, seed 1, on `f84863c`
 
@@ -89,7 +89,40 @@ It needs eight idle cores. With that requirement lowered to the seven available,
 
 The nodes logged refused connections: a client that times out after 1 s needs a new handshake. The newer source failed more requests in all three runs, at a similar CPU time. Whether that is a regression needs a run on enough cores. The earlier stall of 2.98 s did not recur.
 
-One more run of each source, seed 1, had 16 cores to itself while other cores of the machine were in use. Both failed check 12: `610fdb6` with 359 of 7,566 check-ins (4.7%), and release 0.2.0 with 78 of 4,369 (1.8%). Their longest stalls were 0.8 s and 2.8 s. More cores thus did not help, and the newer source was worse again. The cause is unknown.
+One more run of each source, seed 1, had 16 cores to itself while other cores of the machine were in use. Both failed check 12: `610fdb6` with 359 of 7,566 check-ins (4.7%), and release 0.2.0 with 78 of 4,369 (1.8%). Their longest stalls were 0.8 s and 2.8 s. More cores thus did not help, and the newer source was worse again.
+
+[The cause](bug-reconnections-after-failover.md) was then found with these runs, on eight cores of their own. The others were busy, and steal reached 15%. "Late retries" are the uploads after the load.
+
+| Source | Seed | Acknowledged | Result |
+|---|---|---|---|
+| `5c96a7a` | 1 | 32,837 | **Check 12:** 487 of 3,567 late retries failed |
+| `5c96a7a`, under a profiler | 1 | 29,742 | **Check 12:** 215 of 3,499 |
+| `5c96a7a`, 30 s, with the recorder counting its connections | 1 | 15,510 | **Check 12:** 130 of 3,173 |
+| With the first half of the fix, and that count | 1 | 32,246 | No violation |
+| With the whole fix | 1 | 34,888 | No violation |
+| `4c12a13` | 1 | 33,841 | No violation |
+| `4c12a13` | 2 | 34,719 | No violation |
+
+## After the fixes of `failover` and of the start gate, seed 1
+
+The first two ran on `5c96a7a` with the change of `f404c0c`, and the others on `f404c0c` with that of `71a1255`. `overload` had eight cores. Most others had four, and `old_disk_hard_case` shared eight with two scenarios.
+
+| Scenario | Faults | Acknowledged | Violations |
+|---|---|---|---|
+| `overload` | 2 | 16,445 | 0 |
+| `long_history`, on tmpfs | 4 | 294,421 | 0 |
+| `start_gate` | 16 | 16,455 | 0 |
+| `full_disk_cold_start` | 12 | 70,461 | 0 |
+| `unusable_voters.applied_index` | 4 | 17,730 | 0 |
+| `unusable_voters.catch_up` | 4 | 37,193 | 0 |
+| `unusable_voters.damaged_snapshot` | 9 | 24,528 | 0 |
+| `unusable_voters.full_disk` | 22 | 47,803 | 0 |
+| `old_disk_hard_case`; a duplicate run was stopped early | 60 | 51,972 | 0 |
+| `processes`, with [16 busy loops per core](bug-overload-limits.md) | 0 | 9,981 | **208** |
+
+The etcd fuzzer passed seeds 1 to 20. [A file limit during a cut](bug-etcd-stops-accepting.md#a-third-outage) had **39** violations before its fix, and none in two runs after it.
+
+`long_history` reached 101,255 versions. From the second to the last fifth, each ledger process grew by about 5 MB, or 4%, to at most 132 MB, and by at most 0.6 MB in the last. etcd's database stayed at 1.8 MB. A restart took 2.1 s, and 3.1 s for all three.
 
 ## Leads that did not reproduce
 
