@@ -12,11 +12,11 @@ For an hour after a long downtime, ledger time [resumes where it stopped](bug-wr
 
 ## Fix
 
-While a logged lag reaches into a later month, the cap allows no job or validation. That ends with the jump, with a correction of the clock, or after 75 minutes.
+While a logged lag reaches into a later month, the cap allows no job or validation. That ends with the jump, with a correction of the clock, or after 75 minutes. The first version also stopped training after a clock step on a running node, as an independent checker (a model) found. The lag record now says whether a jump will follow.
 
 ## Cost
 
-A capped fleet does not train for that time, also after a wrong clock. If every node was suspended, no jump follows, and the cap uses the old month from then until a restart.
+A capped fleet does not train for that time, also after a start with a wrong clock. If every node was suspended, no jump follows, and the cap uses the old month until a restart.
 
 ## Test
 

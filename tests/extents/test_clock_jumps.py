@@ -252,6 +252,9 @@ async def test_capped_device_waits_while_a_jump_to_another_month_is_pending(mach
     await machine.cluster.change_settings(
         scheduling=SchedulingSettings(monthly_data_cap_bytes=10**7)
     )
+    machine.offset_days = 40  # A running node does not follow this step.
+    await wait_until_async(lambda: machine.cluster.metadata.clock_lags)
+    assert compute_wait() == 0
     await machine.restart_node(40, boot_id="second")
     assert compute_wait() > 0 == compute_wait(7200.0)
     monkeypatch.setattr(timekeeper, "PROBATION_SECONDS", 0.0)

@@ -145,6 +145,21 @@ async def test_pending_update_does_not_expire_with_the_previous_version(
     )
 
 
+async def test_pruning_resumes_at_the_former_age_while_erasure_is_off(start_maintained, tmp_path):
+    (directory := tmp_path / "archive").mkdir()
+    cluster, url = await start_maintained(1), str(directory)
+    await upload_at_age(cluster, 5)
+    await erase_through(cluster, seal := await cluster.seal_history(), 30, url)
+    await cluster.wait_for_archive((await publish_at_age(cluster, 0))[1], url)
+    await cluster.set_retention(RetentionSettings(url, 1))
+    await publish_at_age(cluster, -24)
+    await cluster.advance_retention()
+    assert cluster.metadata.pruned_sequence == seal.sequence
+    await publish_at_age(cluster, -26)
+    await cluster.advance_retention()
+    assert cluster.metadata.pruned_sequence > seal.sequence
+
+
 async def test_raised_age_does_not_stop_pruning(start_maintained, tmp_path):
     (directory := tmp_path / "archive").mkdir()
     cluster, url = await start_maintained(1), str(directory)

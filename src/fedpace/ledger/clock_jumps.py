@@ -26,6 +26,7 @@ class ClockLag(msgspec.Struct, forbid_unknown_fields=True):
     end_seconds: float | None = None  # A wall time by which the lag had ended or changed.
     # The ledger time from which the lag certainly applied to all data. None: it may have to none.
     certain_seconds: float | None = None
+    is_jump_pending: bool = False
 
 
 def add_jump(jumps: list[ClockJump], jump: ClockJump) -> None:
@@ -55,6 +56,8 @@ def update_lags(
     lag_seconds: float,
     wall_seconds: float,
     verified_period: tuple[float, float] | None,
+    *,
+    is_jump_pending: bool,
 ) -> None:
     """Apply the fields of a ClockLagRecord."""
     for lag in lags:
@@ -64,7 +67,8 @@ def update_lags(
             lag.start_seconds = verified_period[1]
     end_lags(lags, wall_seconds)
     if lag_seconds > 0:
-        add_lag(lags, ClockLag(start_seconds, lag_seconds, None, wall_seconds - lag_seconds))
+        certain_seconds = wall_seconds - lag_seconds
+        add_lag(lags, ClockLag(start_seconds, lag_seconds, None, certain_seconds, is_jump_pending))
 
 
 def starts_in_period(lag: ClockLag, period: tuple[float, float]) -> bool:
@@ -105,4 +109,4 @@ def get_pending_jump(lags: list[ClockLag], now_seconds: float) -> float:
     if not has_open_lag(lags) or (start_seconds := lags[-1].certain_seconds) is None:
         return 0.0
     is_pending = now_seconds < start_seconds + PROBATION_SECONDS + TOLERANCE_SECONDS
-    return lags[-1].lag_seconds if is_pending else 0.0
+    return lags[-1].lag_seconds if is_pending and lags[-1].is_jump_pending else 0.0

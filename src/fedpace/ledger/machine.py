@@ -152,7 +152,17 @@ def is_erasable(metadata: Metadata, record: records.EraseRecord) -> bool:
 
 
 def _release_erased_upload(metadata: Metadata) -> None:
-    metadata.is_erased_upload_kept &= not is_expired(metadata, metadata.erased_upload_seconds)
+    upload_seconds, now_seconds = metadata.erased_upload_seconds, metadata.get_latest_time()
+    if not metadata.is_erased_upload_kept:
+        return
+    if metadata.settings.retention.erase_after_days:
+        metadata.is_erased_upload_kept = not is_expired(metadata, upload_seconds)
+    else:
+        write_seconds = clock_jumps.compute_write_time(
+            metadata.clock_lags, upload_seconds, now_seconds
+        )
+        age_seconds = now_seconds - write_seconds
+        metadata.is_erased_upload_kept = age_seconds < metadata.erased_upload_age_seconds
 
 
 def _is_kept_in_archive(metadata: Metadata, sequence: int) -> bool:
@@ -321,13 +331,22 @@ def _apply_metadata_record(metadata: Metadata, record: Record) -> bool:
             return _apply_clock_jump(metadata, record.start_seconds, record.end_seconds)
         case records.ClockLagRecord(start, lag, wall) if metadata.format_version >= 3:
             metadata.time_seconds = max(metadata.time_seconds, start)
-            clock_jumps.update_lags(metadata.clock_lags, start, lag, wall, record.verified_period)
+            clock_jumps.update_lags(
+                metadata.clock_lags,
+                start,
+                lag,
+                wall,
+                record.verified_period,
+                is_jump_pending=record.is_jump_pending,
+            )
         case records.EraseRecord() if metadata.erasure_clock and is_erasable(metadata, record):
             metadata.erasure_clock.discard_periods_before(record.version_time_seconds)
             metadata.erased_sequence = record.sequence
             is_pending = record.upload_time_seconds > record.version_time_seconds
             metadata.erased_upload_seconds = record.upload_time_seconds if is_pending else 0.0
             metadata.is_erased_upload_kept = is_pending
+            if is_pending:
+                metadata.erased_upload_age_seconds = metadata.settings.retention.erase_after_seconds
             _release_erased_upload(metadata)
             metadata.pruned_sequence = max(metadata.pruned_sequence, record.sequence)
             metadata.pruned_version = max(metadata.pruned_version, record.version)
@@ -399,6 +418,7 @@ def _publish_version(
     metadata.versions[entry.version] = entry
     metadata.version = entry.version
     metadata.time_seconds = max(metadata.time_seconds, entry.time_seconds)
+    _release_erased_upload(metadata)
     _raise_minimum_base_version(metadata)
     if metadata.timeline is not None:
         timeline.observe_version(metadata, metadata.timeline, updates.copy_rows(numbers))

@@ -465,6 +465,7 @@ class ClockLagRecord(_Record, frozen=True, tag="clock_lag"):
     wall_seconds: float
     # Without a lag: the node saw every version with a time in (start, end] appear at that time.
     verified_period: tuple[float, float] | None = None
+    is_jump_pending: bool = False  # The node started with this lag, and will follow the wall clock.
 
 
 class EraseRecord(_Record, frozen=True, tag="erase"):

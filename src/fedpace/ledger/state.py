@@ -91,6 +91,7 @@ class Metadata(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     clock_lags: list[ClockLag] = []
     erased_upload_seconds: float = 0.0  # From format 3 on: see EraseRecord.
     is_erased_upload_kept: bool = False  # That upload has not expired yet.
+    erased_upload_age_seconds: float = 0.0  # At which it expires while erasure is off.
     # From format 3 on: the seal's sequence and the file name of each unfilled ArchiveGapRecord.
     archive_gaps: list[tuple[int, str]] = []
     # From format 3 on: the archives from before an import that kept the archive. Only for erasure.

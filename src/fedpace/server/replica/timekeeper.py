@@ -147,7 +147,12 @@ class Timekeeper:
             if has_open_lag(lags) or any(starts_in_period(lag, period) for lag in lags):
                 await replica.commit_record(ClockLagRecord(now_seconds, 0.0, wall_seconds, period))
         elif abs(lag_seconds - self._logged_lag_seconds) > _SKEW_SECONDS:
-            record = ClockLagRecord(self._checked_seconds, lag_seconds, wall_seconds)
+            record = ClockLagRecord(
+                self._checked_seconds,
+                lag_seconds,
+                wall_seconds,
+                is_jump_pending=not self._has_agreed,
+            )
             await replica.commit_record(record)
         else:
             return
