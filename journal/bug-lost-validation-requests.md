@@ -26,6 +26,6 @@ An independent tester (a model) then showed that 25 slow meters that check in to
 
 **Cost.** On a falling loss with 1,000 validators, over three hours and six seeds, the served loss over the newest version's rose by at most 1.6 points in eight of ten fleets. In the two with 3% slow devices and 5% lost reports it rose by 6 points. With lost reports, the first acceptance came up to nine minutes later. Requests changed by −35 to +14%.
 
-A trial still waits up to `report_timeout_seconds` for many lost requests whose devices do not return. That cannot be fixed safely: the ledger holds the same records as for slow devices that check in together. That case of the test is expected to fail.
+A trial still waits up to `report_timeout_seconds` for many lost requests whose devices do not return. That cannot be fixed safely: the ledger holds the same records as for slow devices that check in together. That case of the test is expected to fail. With the final rule, one run of `lost_validations` on two cores failed for this reason: one trial stayed open for 76 s across four crashes, and the last until the end, so 25 trials followed a lost request instead of over 32.
 
 **Test.** In `tests/ledger/test_validation_recovery.py`: `test_lost_requests_do_not_delay_the_open_trial` and the three tests after it.
