@@ -10,8 +10,10 @@
 
 **What failed.** Without that condition, noise triggered the bound, and a development case without losses rose 33% above its minimum.
 
+**Regression.** Another tester (a model) made the bound oscillate with partial jobs that remove 90% of their error, whose weights add up to over 2. Its rate is now divided by that total, and is 1 instead of 1.5. The figures above are from the higher rate.
+
 **Rejected, by reasoning only.** A scale that follows the updates' size would grow with its own oscillation.
 
 **Cost.** Two norms per step. FedBuff still recovers hours sooner.
 
-**Test.** `test_small_model_follows_a_late_and_large_drift` in `tests/policy/properties/test_learning.py`.
+**Test.** `test_small_model_follows_a_late_and_large_drift` and `test_least_step_is_stable_if_partial_jobs_remove_most_of_their_error` in `tests/policy/properties/test_learning.py`.

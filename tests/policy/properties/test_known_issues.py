@@ -135,8 +135,9 @@ def test_minority_with_wrong_targets_does_not_raise_the_loss_of_the_others():
 
 
 @expect_failure("the limit for abnormal updates grows only through the updates that it excludes")
-def test_zero_model_learns_from_a_minority_with_large_updates():
-    task = RareGroupTask(0, "loss", percent=15, shift=[0, 0.5], scale=0.0, noise=0.01)
+@pytest.mark.parametrize("reporting", ["validation", "loss"])
+def test_zero_model_learns_from_a_minority_with_large_updates(reporting):
+    task = RareGroupTask(0, reporting, percent=15, shift=[0, 0.5], scale=0.0, noise=0.01)
     assert compute_final_ratio(task, 0, 8) <= 1.02
 
 

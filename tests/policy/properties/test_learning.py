@@ -83,3 +83,16 @@ def test_jobs_with_little_work_do_not_slow_the_others(work_fraction):
         return task.evaluate(result.inference_parameters).loss
 
     assert train_model(work_fraction) <= 1.02 * train_model(1.0)
+
+
+def test_least_step_is_stable_if_partial_jobs_remove_most_of_their_error():
+    generator = np.random.default_rng(0)
+    optimum, shift = 0.3 * generator.normal(size=(2, 16))
+    driver = PolicyDriver("fedpace-3", optimum, divergence_guard=False)
+    models = [driver.parameters] * 33
+    for version in range(800):
+        errors = optimum + shift * (version > 220) - models[-33]
+        deltas = 0.9 * (errors + 0.03 * generator.normal(size=(4, 16)))
+        driver.apply_updates(deltas, min(32, version), work_fraction=0.2, device_index=100)
+        models.append(driver.parameters)
+    assert np.square(models[-100:] - optimum - shift).mean() < 0.25 * np.square(shift).mean()

@@ -81,7 +81,8 @@ def compute_step_scale(
     pairs = zip(split_tensors(parameters, shapes), split_tensors(is_updated, shapes), strict=True)
     deviations = [_subtract_offsets(tensor)[mask] for tensor, mask in pairs if mask.any()]
     spread = compute_weight_size(np.concatenate(deviations))
-    return min(compute_weight_size(parameters[is_updated]), _MAX_SPREAD_RATIO * spread)
+    size = compute_weight_size(parameters[is_updated])
+    return size if size <= _MAX_SPREAD_RATIO * spread else spread
 
 
 def _subtract_offsets(tensor: Vector) -> Vector:

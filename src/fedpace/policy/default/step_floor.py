@@ -8,12 +8,12 @@ from dataclasses import replace
 
 import numpy as np
 
-from fedpace.model.arithmetic import compute_norm
+from fedpace.model.arithmetic import compute_norm, sum_values
 from fedpace.model.schema import Vector
 from fedpace.policy.default import rate, signals
 from fedpace.policy.default.optimizer import OptimizerState, WeightedUpdates
 
-_DELAYED_RATE = 1.5  # A job that undoes its whole error is stable below pi / 2.
+_DELAYED_RATE = 1.0  # A job that undoes its whole error is stable below pi / 2.
 _MIN_TREND_NORM = 0.5  # In typical norms. Independent updates give at most about 0.16.
 
 
@@ -24,7 +24,9 @@ def apply_step_floor(
     trend_norm = compute_norm(state.signals.trend)
     if not rate.is_scale_fixed(state.rate) or trend_norm < _MIN_TREND_NORM:
         return state, step
-    plain_rate = min(1.0, _DELAYED_RATE / (1 + state.weighting.mean_staleness))
+    # The weights of partial jobs add up to more than 1.
+    total_weight = max(1.0, sum_values(updates.weights[signals.MEAN]))
+    plain_rate = _DELAYED_RATE / (total_weight * (1 + state.weighting.mean_staleness))
     min_norm = plain_rate * updates.factors.typical_norm * trend_norm
     if (norm := compute_norm(step)) >= min_norm:
         return state, step
