@@ -113,7 +113,9 @@ def test_log_does_not_block_on_an_unread_terminal(preamble, timeout_seconds):
     )
     master, slave = os.openpty()
     with open(master, "rb"), open(slave, "wb") as terminal:
-        subprocess.run([sys.executable, "-c", program], stderr=terminal, check=True, timeout=60)
+        subprocess.run(
+            [sys.executable, "-c", program], stderr=terminal, check=True, timeout=timeout_seconds
+        )
 
 
 def test_truncated_log_line_does_not_corrupt_the_next(tmp_path):
