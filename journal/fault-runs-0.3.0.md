@@ -124,6 +124,12 @@ The etcd fuzzer passed seeds 1 to 20. [A file limit during a cut](bug-etcd-stops
 
 `long_history` reached 101,255 versions. From the second to the last fifth, each ledger process grew by about 5 MB, or 4%, to at most 132 MB, and by at most 0.6 MB in the last. etcd's database stayed at 1.8 MB. A restart took 2.1 s, and 3.1 s for all three.
 
+## The whole suite, seed 1, on `aab593f`
+
+It had 15 cores of a busy machine. None of its 43 scenarios had a violation.
+
+Runs on two saturated cores, while the source changed, failed `archive` twice (archiving was slower than sealing), `future_clock.cluster` once (check 12) and [`lost_validations`](bug-lost-validation-requests.md) twice. On two cores, `erasure`, `future_clock.embedded`, `node_wait`, `embedded`, `pruning`, `data_cap`, `import` and `small_fleet` passed, and so did two further runs of `future_clock.cluster`. `archive` and `future_clock.cluster` also passed on seven cores, on `b953f8f`.
+
 ## Leads that did not reproduce
 
 - **etcd damage that passes every check.** The fuzzer passed seeds 1 to 20 twice, the second time after the last change to the health check, and seeds 101 to 120 once. A system without `F_NOTIFY` was not tried.
