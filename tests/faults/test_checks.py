@@ -438,7 +438,8 @@ def test_hook_compares_with_best_version_that_the_gate_served(
     change_evaluation(3, scores=scores, is_accepted=False)(history)
     withhold_version_3(history)
     history.records.insert(0, LedgerRecord("validation_request"))
-    assert (not CHECKS[24](Evidence(history)).violations) == is_correct
+    violations = CHECKS[24](Evidence(history)).violations
+    assert ["wrong decision" in item for item in violations] == ([] if is_correct else [True])
 
 
 def test_commits_select_every_rotating_scenario() -> None:
