@@ -1,28 +1,51 @@
 """The fault log must have the times at which the faults took effect."""
 
+import sys
 import time
 from pathlib import Path
 
 import pytest
 
 from tests.faults.injection.faults import crash_at_failpoint
-from tests.faults.injection.node import Node
 from tests.faults.scenario import Scenario, create_cluster
 
+_SERVER_CODE = """
+import os, signal, sys
+from fedpace.runtime import failpoints
+if sys.argv[1] != "child" or os.fork() == 0:
+    failpoints.reach_failpoint("point")
+    if sys.argv[1] == "child":
+        os._exit(0)
+signal.pause()
+"""
 
-def test_crash_during_a_trigger_is_logged_at_its_own_time(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+
+@pytest.mark.parametrize("crashed_process", ["server", "restarted_server", "child"])
+def test_crash_during_a_trigger_starts_when_the_node_went_down(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, crashed_process: str
 ) -> None:
-    monkeypatch.setattr(Node, "start", lambda _: None)
     cluster, times = create_cluster(Scenario(faults=[], node_count=1), tmp_path, seed=1), []
+    [node] = cluster.nodes
+    monkeypatch.setattr(node, "_command", [sys.executable, "-c", _SERVER_CODE, crashed_process])
 
     def reach_failpoint() -> None:
-        time.sleep(0.4)
         times.append(time.monotonic())
-        (tmp_path / "control/point.SIGKILL").rename(tmp_path / "control/fired.0")
+        node.start()
+        while (tmp_path / "control/point.SIGKILL").exists():
+            assert time.monotonic() < times[0] + 60
+            time.sleep(0.01)
         times.append(time.monotonic())
-        time.sleep(0.4)
+        if crashed_process == "restarted_server":
+            node.stop()
+            node.start()
+        times.append(time.monotonic())
 
-    assert crash_at_failpoint(cluster, "point", reach_failpoint)
+    try:
+        assert crash_at_failpoint(cluster, "point", reach_failpoint)
+    finally:
+        node.stop()
     [event] = cluster.run.events
-    assert times[0] - 0.2 < event.start < times[1] + 0.2
+    if crashed_process == "server":
+        assert times[0] < event.start < times[1]
+    else:
+        assert event.start >= times[2]

@@ -32,8 +32,8 @@ class Cluster:
         self.nodes = [self.create_node() for _ in range(run.node_count)]
         # No fault starts after this time.
         self.deadline = math.inf
-        # When a node reached the last failpoint that `wait_for_failpoint` returned.
-        self.failpoint_time = 0.0
+        # When the last failpoint of `wait_for_failpoint` was reached, and by which process.
+        self.failpoint_time, self.failpoint_pid = 0.0, 0
         self.voters = self.nodes[:3]
         # Nodes whose disk fails writes. They may stop, but must recover afterwards.
         self.failing_nodes: set[Node] = set()
@@ -116,10 +116,10 @@ class Cluster:
             time.sleep(0.01)
         armed_path.unlink(missing_ok=True)
         for path in self._control_directory.glob("fired.*"):
-            # The rename set ctime. `trigger` may have run for seconds since.
-            self.failpoint_time = time.monotonic() - (time.time() - path.stat().st_ctime)
+            node_index, self.failpoint_pid, nanoseconds = map(int, path.name.split(".")[1:])
+            self.failpoint_time = nanoseconds / 1e9
             path.unlink()
-            node = self.nodes[int(path.suffix[1:])]
+            node = self.nodes[node_index]
             if signal_number == signal.SIGSTOP:
                 node.wait_for_stopped_process()
             return node
@@ -154,7 +154,7 @@ class Cluster:
     def _restart_exited_nodes(self) -> None:
         for node in self.nodes:
             if node.process and (code := node.process.poll()) is not None:
-                if (self._control_directory / f"fired.{node.index}").exists():
+                if any(self._control_directory.glob(f"fired.{node.index}.*")):
                     continue  # The caller of wait_for_failpoint restarts it.
                 if node not in self.failing_nodes:
                     self.run.errors.append(

@@ -177,7 +177,11 @@ def crash_at_failpoint(
     timeout_seconds: float = 20.0,
 ) -> bool:
     if node := cluster.wait_for_failpoint(name, signal.SIGKILL, trigger, timeout_seconds):
-        restart_nodes(cluster, f"crash_at:{name}", [node]).start = cluster.failpoint_time
+        # The node has run since if only a child died, or if `trigger` has restarted it.
+        is_down = node.process is not None and node.process.pid == cluster.failpoint_pid
+        event = restart_nodes(cluster, f"crash_at:{name}", [node])
+        if is_down:
+            event.start = cluster.failpoint_time
     return node is not None
 
 

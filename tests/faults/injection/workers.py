@@ -50,7 +50,7 @@ def crash_worker_at_failpoint(cluster: Cluster, name: str) -> None:
     if node := cluster.wait_for_failpoint(name, signal.SIGKILL):
         with cluster.record_fault(f"crash_worker_at:{name}", node) as event:
             event.start = cluster.failpoint_time
-            time.sleep(1)
+            time.sleep(max(event.start + 1 - time.monotonic(), 0))
             if not node.get_processes():  # The ledger process has reached the failpoint.
                 restart_nodes(cluster, f"crash_at:{name}", [node])
 
