@@ -412,6 +412,15 @@ def test_failures_are_bounded_outside_faults(
     assert (not CHECKS[12](Evidence(history)).violations) == is_accepted
 
 
+@pytest.mark.parametrize(("time", "is_true"), [(19, False), (22, True), (24, False), (29, False)])
+def test_thin_disk_is_full_only_while_its_pool_is(time: float, is_true: bool) -> None:
+    history = create_history()
+    history.run.events += [Event("failed_writes", 18, 28, [1]), Event("pool_full", 21, 23, [1])]
+    add_refusal(time, 1, 503, "disk_full")(history)
+    violations = CHECKS[12](Evidence(history)).violations
+    assert ["reason is false" in item for item in violations] == ([] if is_true else [True])
+
+
 @pytest.mark.parametrize(
     ("staleness", "weight", "is_examined"), [(1, 0.3, True), (0, 0.3, False), (1, 0, False)]
 )

@@ -12,8 +12,12 @@ from tests.faults.history import LedgerUpdate, Request
 
 # A command that timed out may still commit, and a node's view of free space may lag, this long.
 _LAG_SECONDS = 15.0
-# A pool without space fails a write with ENOSPC.
-_FULL_DISK_FAULTS = ["disk_full", "disk_watermark", "failed_writes"]
+# For each reason, the events that make it true, and for how many seconds after their end.
+# A node learns of a thin disk's full pool only from a write that fails with ENOSPC.
+_CAUSE_LAG_SECONDS = {
+    "paused": {"pause_uploads": 0.0},
+    "disk_full": {"disk_full": _LAG_SECONDS, "disk_watermark": _LAG_SECONDS, "pool_full": 0.0},
+}
 # The limit is 1,000 requests in 5 s. One download can be two requests, and a paused node handles
 # its backlog at once.
 _RATE_LIMIT_REQUEST_COUNT, _RATE_LIMIT_WINDOW_SECONDS = 500, 30.0
@@ -119,12 +123,10 @@ class _ReasonOracle:
                 request.version < int(event.value or 0) and event.start < request.end
                 for event in evidence.get_events("retire_keys")
             )
-        if reason in ("paused", "disk_full"):
-            kinds = ["pause_uploads"] if reason == "paused" else _FULL_DISK_FAULTS
-            lag_seconds = _LAG_SECONDS if reason == "disk_full" else 0
+        if lag_seconds := _CAUSE_LAG_SECONDS.get(reason or ""):
             return any(
-                event.start < request.end and request.start < event.end + lag_seconds
-                for event in evidence.get_events(*kinds)
+                event.start < request.end and request.start < event.end + lag_seconds[event.kind]
+                for event in evidence.get_events(*lag_seconds)
             )
         if not update:
             # Guarantees 3 and 7 decide whether a receipt or version should have been found.

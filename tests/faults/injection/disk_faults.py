@@ -146,7 +146,7 @@ def fail_disk_writes(cluster: Cluster, *, restarts_node: bool) -> None:
         raise TypeError("this fault needs a scenario with has_thin_disks=True")
     file_names: set[str] = set()
     with _tolerate_exits(cluster, node), cluster.record_fault("failed_writes", node):
-        with disk.fail_writes():
+        with cluster.record_fault("pool_full", node), disk.fail_writes():
             for _ in range(cluster.generator.randint(100, 160)):
                 # A torn policy state is deleted a few versions later.
                 file_names.update(node.list_written_files(start_time))
