@@ -38,6 +38,7 @@ def test_crash_during_a_trigger_starts_when_the_node_went_down(
         if crashed_process == "restarted_server":
             node.stop()
             node.start()
+        time.sleep(0.1)
         times.append(time.monotonic())
 
     try:

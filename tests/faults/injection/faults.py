@@ -15,6 +15,8 @@ Fault = Callable[[Cluster], None]
 _CLOCK_OFFSETS_SECONDS = (-86_400 * 400, -3600, -5, 5, 7200, 86_400 * 400)
 # Longer than a failover, and than the operator's pause of uploads.
 _MINIMUM_PARTITION_SECONDS = 4.0
+# A dead worker's requests fail before the harness next polls for the failpoint.
+_DETECTION_SECONDS = 0.05
 
 
 def restart_nodes(
@@ -180,7 +182,7 @@ def crash_at_failpoint(
         # The node has run since if only a child died, or if `trigger` has restarted it.
         is_down = node.process is not None and node.process.pid == cluster.failpoint_pid
         event = restart_nodes(cluster, f"crash_at:{name}", [node])
-        if is_down:
+        if is_down or event.start - cluster.failpoint_time < _DETECTION_SECONDS:
             event.start = cluster.failpoint_time
     return node is not None
 
