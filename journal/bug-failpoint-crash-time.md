@@ -12,6 +12,8 @@ The first run's history is gone, so this is inferred for it. The same happened i
 
 The crash is logged at the time of the rename with which the process reports its failpoint. No limit, workload or seed changed. The harness also waits until a process that reported a SIGSTOP failpoint has stopped: a SIGCONT before that would have left it paused for good. That race was found by reading.
 
+A later review (a model) found that this could exempt seconds in which the node still ran: when only a child had died, or the trigger had restarted the node. The dying process now reports its id and time. A crash is backdated only if that process is the node's current server, or by under 50 ms, in which a dead worker's requests fail before the harness notices.
+
 ## Test
 
 `tests/faults/test_injection.py`

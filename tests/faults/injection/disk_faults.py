@@ -5,8 +5,10 @@ import functools
 import math
 import os
 import signal
+import threading
 import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from tests.faults.injection.cluster import Cluster
@@ -136,6 +138,24 @@ def fill_disk(cluster: Cluster) -> None:
         cluster.supervise_nodes(2, 6)
 
 
+@contextlib.contextmanager
+def _collect_written_files(node: Node, start_time: float) -> Iterator[set[str]]:
+    """Poll in a thread: a torn policy state can be deleted before a pool's filling returns."""
+    file_names, stop_event = set[str](), threading.Event()
+
+    def poll_files() -> None:
+        while not stop_event.wait(0.05):
+            file_names.update(node.list_written_files(start_time))
+
+    with ThreadPoolExecutor(1) as executor:
+        future = executor.submit(poll_files)
+        try:
+            yield file_names
+        finally:
+            stop_event.set()
+        future.result()
+
+
 def fail_disk_writes(cluster: Cluster, *, restarts_node: bool) -> None:
     """Writes and fsyncs fail for a while, and a later power loss discards the page cache.
 
@@ -144,12 +164,13 @@ def fail_disk_writes(cluster: Cluster, *, restarts_node: bool) -> None:
     node, start_time = cluster.choose_node(), time.time() - _UNSYNCHRONIZED_SECONDS
     if not isinstance(disk := node.disk, ThinDisk):
         raise TypeError("this fault needs a scenario with has_thin_disks=True")
-    file_names: set[str] = set()
     with _tolerate_exits(cluster, node), cluster.record_fault("failed_writes", node):
-        with cluster.record_fault("pool_full", node), disk.fail_writes():
+        with (
+            _collect_written_files(node, start_time) as file_names,
+            cluster.record_fault("pool_full", node),
+            disk.fail_writes(),
+        ):
             for _ in range(cluster.generator.randint(100, 160)):
-                # A torn policy state is deleted a few versions later.
-                file_names.update(node.list_written_files(start_time))
                 cluster.supervise_nodes(0.01, 0.01)
             if restarts_node:
                 node.stop()
