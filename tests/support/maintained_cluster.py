@@ -25,6 +25,7 @@ from fedpace.ledger.updates import RESOLUTION_DTYPE, Outcome
 from fedpace.log.sqlite_log import SqliteLog
 from fedpace.maintenance.garbage import GarbageCollector, PolicyStateCollector
 from fedpace.maintenance.jobs import advance_retention, run_maintenance
+from fedpace.maintenance.pruning import Pruner
 from fedpace.policy.interface import Pace
 from fedpace.server.activity import Activity
 from fedpace.server.replica.replica import Replica
@@ -180,7 +181,8 @@ class MaintainedCluster:
 
     async def advance_retention(self) -> None:
         for name, node in self._nodes.items():
-            await advance_retention(self.stores[name], node.replica)
+            store = self.stores[name]
+            await advance_retention(store, node.replica, Pruner(store, node.replica))
 
     async def collect_garbage(self) -> None:
         """Run complete passes on every node, so that a test can assert what they kept."""

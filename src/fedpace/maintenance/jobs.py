@@ -9,14 +9,13 @@ from fedpace.errors import FedpaceError
 from fedpace.extents.store import ExtentStore
 from fedpace.history.reader import LedgerView
 from fedpace.history.retention import Retention
-from fedpace.history.seal_index import open_seal_index
-from fedpace.ledger.machine import is_prunable
-from fedpace.ledger.records import CloseRecord, PruneRecord
+from fedpace.ledger.records import CloseRecord
 from fedpace.maintenance.archive_scrubber import ArchiveScrubber
 from fedpace.maintenance.archiver import Archiver
 from fedpace.maintenance.erasure import Eraser
 from fedpace.maintenance.expired_files import ExpiredFileEraser
 from fedpace.maintenance.garbage import GarbageCollector, PolicyStateCollector
+from fedpace.maintenance.pruning import Pruner
 from fedpace.maintenance.replica_checker import ReplicaChecker
 
 _logger = structlog.get_logger()
@@ -35,11 +34,11 @@ async def run_maintenance(store: ExtentStore, ledger: LedgerView) -> None:
     retention = Retention(store, ledger)
     collector = GarbageCollector(store, retention)
     checker = ReplicaChecker(store, ledger, retention, collector)
-    archiver = Archiver(store, ledger)
+    archiver, pruner = Archiver(store, ledger), Pruner(store, ledger)
     eraser, archive_scrubber = Eraser(store, ledger), ArchiveScrubber(store, ledger)
 
     async def update_retention() -> float:
-        await advance_retention(store, ledger)
+        await advance_retention(store, ledger, pruner)
         await retention.refresh_manifest()
         return _RETENTION_INTERVAL_SECONDS
 
@@ -64,10 +63,10 @@ async def run_maintenance(store: ExtentStore, ledger: LedgerView) -> None:
             group.create_task(_repeat_job(name, run_step, store.status.errors))
 
 
-async def advance_retention(store: ExtentStore, ledger: LedgerView) -> None:
+async def advance_retention(store: ExtentStore, ledger: LedgerView, pruner: Pruner) -> None:
     """Commit the records that let garbage collection go further."""
     await _close_payload_files(store, ledger)
-    await _prune_history(store, ledger)
+    await pruner.prune_history()
 
 
 async def _repeat_job(
@@ -104,16 +103,3 @@ async def _close_payload_files(store: ExtentStore, ledger: LedgerView) -> None:
     file_number = allocator.close_payload_files()
     if file_number > metadata.closed_file_numbers.get(node_name, 0):
         await ledger.commit_record(CloseRecord(node_name, allocator.incarnation, file_number))
-
-
-async def _prune_history(store: ExtentStore, ledger: LedgerView) -> None:
-    """Any node may prune. Leaving it to the publisher only avoids duplicate records."""
-    metadata = ledger.state.metadata
-    is_publisher = metadata.publisher in (None, store.locations.node_name)
-    if not (is_publisher and metadata.settings.retention.prune_after_versions):
-        return
-    seal = await open_seal_index(metadata.seals, store.read).find_seal_before(
-        lambda entry: not is_prunable(metadata, entry.sequence, entry.version)
-    )
-    if seal is not None and seal.sequence > metadata.pruned_sequence:
-        await ledger.commit_record(PruneRecord(seal.sequence, seal.version))
