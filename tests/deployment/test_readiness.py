@@ -119,6 +119,13 @@ async def test_request_for_a_scan_reaches_an_upgraded_node(node, scan_scopes, mo
     await readiness.wait_for_redundancy(_CONNECTION, 60)
     assert scan_scopes == ["all"]
 
+    node.storage.is_repairing = True
+    monkeypatch.setattr(readiness, "_OLD_NODE_DELAY_SECONDS", 0)
+    check = readiness._RedundancyCheck(_CONNECTION, None, allows_lost_data=False, scan_scope="all")
+    assert await check.list_problems() == ["node3 is restoring its copies"]
+    node.is_voting = False  # The old node does not relay this.
+    assert "node3 does not vote" in "".join(await check.list_problems())
+
 
 @pytest.mark.parametrize("damage", ["deleted", "changed"])
 def test_wait_lasts_until_a_file_that_a_running_node_lost_is_restored(start_cluster, damage):

@@ -7,7 +7,7 @@ from collections.abc import Callable
 
 from fedpace.deployment.connection import Connection
 from fedpace.deployment.sources import create_admin_client
-from fedpace.errors import UnavailableError
+from fedpace.errors import InputError, UnavailableError
 from fedpace.protocol.admin_messages import NodeStatus
 from fedpace.protocol.storage_status import ScanScope
 
@@ -29,6 +29,7 @@ class _RedundancyCheck:
         scan_scope: ScanScope,
     ) -> None:
         self._connection, self._ignored_name = connection, ignored_name
+        self._scan_connection = connection  # Through which the last scan was requested.
         self._allows_lost_data = allows_lost_data
         self._scan_scope: ScanScope = scan_scope
         # By node, its position before the scan was requested. Empty unless all have served since.
@@ -37,7 +38,8 @@ class _RedundancyCheck:
 
     async def list_problems(self) -> list[str]:
         targets, self.target_sequences = self.target_sequences, {}
-        nodes, problems = await self._query_nodes(self._connection, None)
+        connection = self._scan_connection if targets else self._connection
+        nodes, problems = await self._query_nodes(connection, None)
         if not problems and targets.keys() != nodes.keys():
             # Each node ran a read barrier for this status.
             targets, self._applied_times = {name: item.sequence for name, item in nodes.items()}, {}
@@ -57,6 +59,7 @@ class _RedundancyCheck:
         self, nodes: dict[str, NodeStatus]
     ) -> tuple[dict[str, NodeStatus], list[str]]:
         """A node before release 0.3.0 ignores the request, and relays no `verified_sequence`."""
+        self._scan_connection = self._connection
         if all(node.storage.verified_sequence is not None for node in nodes.values()):
             return await self._query_nodes(self._connection, self._scan_scope)
         for name in sorted(nodes.keys() & self._connection.node_urls.keys()):
@@ -66,7 +69,14 @@ class _RedundancyCheck:
             if problems or any(
                 item.storage.verified_sequence is not None for item in nodes.values()
             ):
+                self._scan_connection = connection
                 return nodes, problems
+        if names := sorted(nodes.keys() - self._connection.node_urls.keys()):
+            raise InputError(
+                f"connection.toml in {self._connection.admin_directory} lacks the URLs of "
+                f"{', '.join(names)}, and a node before release 0.3.0 cannot ask them to verify "
+                "their copies; add them to its [nodes] table"
+            )
         return nodes, []
 
     async def _query_nodes(

@@ -1,0 +1,63 @@
+"""This release's commands and retention, after those of an earlier release."""
+
+import dataclasses
+
+import pytest
+
+from fedpace.deployment.launcher import LocalCluster
+from fedpace.server.publication.upgrader import MAX_FORMAT_VARIABLE
+from tests.support.installations import run_fedpace
+from tests.support.ports import reserve_base_port
+from tests.support.raw_device import get_admin_json
+from tests.support.traffic import FAST_SETTINGS, call_admin, upload_and_resolve
+from tests.support.waiting import wait_until
+
+
+def test_wait_fails_if_it_cannot_ask_an_upgraded_node_for_a_scan(old_release, tmp_path):
+    with old_release.start_cluster(tmp_path, 3) as cluster:
+        run_fedpace("node", "wait", tmp_path)
+        cluster.stop_nodes(["node3"])
+        cluster.start_node("node3")
+        cluster.wait_until_ready()
+        urls = cluster.connection.node_urls
+        dataclasses.replace(cluster.connection, node_urls={"node1": urls["node1"]}).save_file()
+        result = run_fedpace("node", "wait", tmp_path, expected_status=1)
+        assert "lacks the URLs of node2, node3" in result.stderr
+        dataclasses.replace(cluster.connection, node_urls={"node3": urls["node3"]}).save_file()
+        run_fedpace("node", "wait", tmp_path)
+
+
+@pytest.mark.parametrize("is_postponed", [False, True])
+def test_numbers_that_an_earlier_import_skipped_are_no_versions(
+    old_release, tmp_path, is_postponed
+):
+    with old_release.start_cluster(tmp_path / "old", 1) as cluster:
+        settings = *FAST_SETTINGS, "retention.prune_after_versions=6"
+        old_release.run_fedpace("config", "set", cluster.directory, *settings, "--yes")
+        for _ in range(4):
+            upload_and_resolve(cluster.connection, "meter")
+
+        def read_seals():
+            source = call_admin(cluster.connection, lambda client: client.open_history())
+            return [seal for seal in source.history.seals if seal.version]
+
+        sealed_version = wait_until(read_seals)[0].version
+        old_release.run_fedpace("export", cluster.directory, tmp_path / "export")
+    options = "--next-version=1000", f"--base-port={reserve_base_port()}"
+    old_release.run_fedpace("import", tmp_path / "export", tmp_path / "new", *options)
+    cluster = LocalCluster(tmp_path / "new")
+    try:
+        limit = str(old_release.format_version) if is_postponed else ""
+        cluster.start_node("node1", {MAX_FORMAT_VARIABLE: limit})
+        cluster.wait_until_ready()
+
+        def get_pruned_version():
+            return get_admin_json(cluster.connection, "metadata")["pruned_version"]
+
+        # Versions 0 to 4 and 1000 exist, so the first upload makes version 0 prunable.
+        for max_pruned_version in range(sealed_version + 1):
+            upload_and_resolve(cluster.connection, "meter")
+            assert get_pruned_version() <= max_pruned_version
+        wait_until(lambda: get_pruned_version() == sealed_version)
+    finally:
+        cluster.stop_nodes(timeout_seconds=0)
