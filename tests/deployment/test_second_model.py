@@ -164,3 +164,26 @@ def test_proxy_example_routes_by_model_name(clusters, tmp_path):
             device = RawDevice(proxied, "a/b c")
             device.token = token
             assert device.submit_update(create_payload(1, value_count))["length"] == 4 * value_count
+
+
+def test_command_names_the_models_that_it_changed(clusters, tmp_path):
+    first, second = clusters
+    (copy := tmp_path / "operator").mkdir()
+    for name in ("connection.toml", "ca.pem", "admin.token"):
+        shutil.copy(first.directory / "admin" / name, copy)
+    token = issue_token(first, "meter")
+    for command, *options in (
+        ("revoke", "meter", "--yes"),
+        ("readmit", "meter"),
+        ("rotate-key",),
+        ("rotate-key", "--retire", "--yes"),
+    ):
+        result = run_fedpace(command, copy, *options)
+        assert f"Changed only the model {first.connection.model_name!r}." in result.stdout
+        assert "a model that shares these credentials does not have the change" in result.stderr
+    assert get_statuses(clusters, "meter", token) == [401, 200]
+    run_fedpace("link", first.directory, second.directory)
+    assert get_statuses(clusters, "meter", token) == [401, 401]
+    result = run_fedpace("rotate-key", second.directory)
+    assert f"Changed the models 'second', {first.connection.model_name!r}." in result.stdout
+    assert not result.stderr

@@ -16,6 +16,7 @@ from fedpace.errors import InputError
 from fedpace.protocol.tokens import Role, derive_role_key
 
 if TYPE_CHECKING:
+    from fedpace.deployment.connection import Connection
     from fedpace.deployment.credentials import TokenIssuer
 
 # Each check is one request, and a file's identifiers share one spelling convention.
@@ -102,6 +103,7 @@ def revoke_credentials(
     confirm_action(f"Revoke the tokens of {described}?", is_confirmed)
     asyncio.run(revoke_tokens(connection, role, names))
     typer.echo(f"Revoked the tokens of {described}. `fedpace token` now issues new ones.")
+    _print_changed_models(connection)
     if role is Role.DEVICE and (
         unknown_ids := asyncio.run(find_unknown_devices(connection, names[:_CHECKED_DEVICE_COUNT]))
     ):
@@ -119,8 +121,10 @@ def readmit_revoked_devices(
     from fedpace.deployment.revocation import readmit_devices
     from fedpace.deployment.sources import load_and_probe_connection
 
-    asyncio.run(readmit_devices(load_and_probe_connection(directory), device_ids))
+    connection = load_and_probe_connection(directory)
+    asyncio.run(readmit_devices(connection, device_ids))
     typer.echo(f"Gateways can act again for {', '.join(map(repr, device_ids))}.")
+    _print_changed_models(connection)
 
 
 def rotate_fleet_key(
@@ -147,6 +151,7 @@ def rotate_fleet_key(
             f"Keys {state.minimum_key_id} to {state.current_key_id} are valid. Next: "
             "`fedpace enroll`, distribute the tokens, then `fedpace rotate-key --retire`."
         )
+    _print_changed_models(connection)
 
 
 def link_credentials(
@@ -178,6 +183,20 @@ def _load_issuer(directory: Path, refresh: bool) -> "TokenIssuer":
 
         asyncio.run(synchronize_token_state(connection))
     return connection.issuer
+
+
+def _print_changed_models(connection: "Connection") -> None:
+    """Only `admin/` records the links, so a partial or outdated copy of it misses some."""
+    from fedpace.deployment.links import load_group
+
+    names = [repr(member.model_name) for member in load_group(connection)]
+    typer.echo(f"Changed {'the models' if names[1:] else 'only the model'} {', '.join(names)}.")
+    if connection.find_issuer() is None:
+        _print_warning(
+            f"{connection.admin_directory} has no root.key and no links, so a model that shares "
+            "these credentials does not have the change; if there is one, repeat the command with "
+            "its directory, or run `fedpace link` on both complete admin/ directories"
+        )
 
 
 def _print_warning(message: str) -> None:
