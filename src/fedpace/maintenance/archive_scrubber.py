@@ -19,6 +19,7 @@ from fedpace.maintenance.replica_checker import compute_scrub_interval
 _logger = structlog.get_logger()
 
 _MAX_TRACKED_COUNT = 1000
+_MAX_GAP_COUNT = 1000  # Below the ledger's limit, at which the archiver would stop.
 _RECHECK_SECONDS = 5.0
 _RECHECK_COUNT = 16
 
@@ -64,14 +65,19 @@ class ArchiveScrubber:
             return  # The voters hold and report sealed records.
         extents = {item async for batch in iterate_history_extents(records) for item in batch}
         extents.update(set(seal.get_extents()).difference(seal.get_ledger_extents()))
-        lost = self._store.lost_archived_extents
         for run in split_into_reads(extents):
-            if self._is_pruned(seal.sequence) or len(lost) >= _MAX_TRACKED_COUNT:
+            gaps = self._ledger.state.metadata.list_archive_gaps()
+            if self._is_pruned(seal.sequence) or len(gaps) >= _MAX_GAP_COUNT:
                 return
+            # Each file needs its gap, or the nodes would delete a backup that an operator restores.
+            if is_loss_limit_reached(self._store) and (seal.sequence, run[0].file_name) in gaps:
+                continue
             await self._limiter.consume_bytes(build_span(run).length)
             for extent, data in zip(run, await self._store.read_extents(run), strict=True):
                 if data is None:
                     await commit_gap(self._store, self._ledger, seal, extent)
+                    if is_loss_limit_reached(self._store):
+                        break
 
 
 async def commit_gap(store: ExtentStore, ledger: LedgerView, seal: Seal, extent: Extent) -> bool:
@@ -90,8 +96,13 @@ async def commit_gap(store: ExtentStore, ledger: LedgerView, seal: Seal, extent:
     )
 
 
+def is_loss_limit_reached(store: ExtentStore) -> bool:
+    """Return whether `report_loss` counts no further extent."""
+    return len(store.lost_archived_extents) >= _MAX_TRACKED_COUNT
+
+
 def report_loss(store: ExtentStore, seal: Seal, extent: Extent) -> None:
     lost = store.lost_archived_extents
-    if extent not in lost and len(lost) < _MAX_TRACKED_COUNT:
+    if extent not in lost and not is_loss_limit_reached(store):
         lost[extent] = seal.sequence
         _logger.error("archived extent is lost", extent=describe_extent(extent))

@@ -27,7 +27,7 @@ from fedpace.history.reader import LedgerView, read_sealed_records
 from fedpace.history.retention import get_retention_start_sequence, iterate_history_extents
 from fedpace.history.seal_index import open_seal_index
 from fedpace.ledger.records import ALL_NODES, ArchiveGapRecord, ArchiveRecord, Extent, Seal
-from fedpace.maintenance.archive_scrubber import commit_gap, report_loss
+from fedpace.maintenance.archive_scrubber import commit_gap, is_loss_limit_reached, report_loss
 from fedpace.runtime.failpoints import reach_failpoint
 
 _IDLE_SECONDS = 0.5
@@ -113,6 +113,8 @@ class Archiver:
         for run in runs:
             contents = zip(run, await self._store.read_extents(run), strict=True)
             lost_extents += [extent for extent, data in contents if data is None]
+            if lost_extents and is_loss_limit_reached(self._store):
+                return
         for extent in lost_extents:
             report_loss(self._store, seal, extent)
         if (
