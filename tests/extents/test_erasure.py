@@ -316,6 +316,21 @@ async def test_import_erases_earlier_archives_only_if_it_keeps_the_archive(
     assert (directories[0] / payloads[0].file_name).exists() != keeps_archive
 
 
+async def test_retirement_of_an_archive_can_be_undone_after_an_import(start_maintained, tmp_path):
+    (directory := tmp_path / "old").mkdir()
+    (tmp_path / "new").mkdir()
+    cluster, url = await start_maintained(1), str(tmp_path / "new")
+    payload, seal = await publish_at_age(cluster, 40)
+    await cluster.wait_for_archive(seal, str(directory))
+    await cluster.set_retention(RetentionSettings(url, retired_archive_urls=(str(directory),)))
+    members = list(cluster.metadata.members.values())
+    assert await cluster.commit_record(records.RestoreRecord(0.0, members, None))
+    await cluster.get_replica().start_incarnation()
+    await erase_through(cluster, seal, 30, url)
+    await Eraser(cluster.stores["node1"], cluster.get_replica()).erase_archives()
+    assert not (directory / payload.file_name).exists()
+
+
 async def test_archive_stays_retired_after_the_next_change(start_maintained, tmp_path):
     (directory := tmp_path / "first").mkdir()
     cluster = await start_maintained(1)

@@ -80,9 +80,9 @@ def test_export_is_private(start_cluster, tmp_path):
     assert {stat.S_IMODE(path.stat().st_mode) for path in paths} == {0o600}
 
 
-@pytest.mark.parametrize("is_moved", [False, True])
-def test_offline_export_reads_the_archive(start_cluster, tmp_path, is_moved):
-    (archive := tmp_path / "archive").mkdir()
+def start_archived_node(start_cluster, archive):
+    """Return a node with six updates, of which some are only in the directory `archive`."""
+    archive.mkdir()
     source = start_cluster(
         settings=[*FAST_SETTINGS, "seal_bytes=1024", f"retention.archive_url={archive}"],
         node_assignments=["storage.max_file_bytes=1"],
@@ -91,6 +91,12 @@ def test_offline_export_reads_the_archive(start_cluster, tmp_path, is_moved):
         upload_and_resolve(source.connection, "meter")
     files_directory = source.directory / "node1/data/files"
     wait_until(lambda: len(list(files_directory.glob("payload-*"))) < 6)
+    return source
+
+
+@pytest.mark.parametrize("is_moved", [False, True])
+def test_offline_export_reads_the_archive(start_cluster, tmp_path, is_moved):
+    source = start_archived_node(start_cluster, archive := tmp_path / "archive")
     if is_moved:
         (moved := tmp_path / "moved").mkdir()
         assignments = "seal_bytes=1000000", f"retention.archive_url={moved}"
@@ -107,6 +113,17 @@ def test_offline_export_reads_the_archive(start_cluster, tmp_path, is_moved):
     archive.rename(tmp_path / "lost")
     arguments = "export", "--offline", source.directory, tmp_path / "partial"
     assert "no intact copy" in run_fedpace(*arguments, expected_status=1).stderr
+
+
+def test_retired_archive_is_not_read_offline_and_the_import_names_it(start_cluster, tmp_path):
+    source = start_archived_node(start_cluster, archive := tmp_path / "archive")
+    assignments = "retention.archive_url=", f"retention.retired_archive_urls=['{archive}']"
+    run_fedpace("config", "set", source.directory, "seal_bytes=1000000", *assignments, "--yes")
+    source.stop_nodes()
+    arguments = "export", "--offline", source.directory, tmp_path / "export"
+    assert "no intact copy" in run_fedpace(*arguments, expected_status=1).stderr
+    result = run_fedpace("import", tmp_path / "export", tmp_path / "new", "--next-version=99")
+    assert f"erases nothing from {archive}" in result.stdout
 
 
 @pytest.mark.parametrize(

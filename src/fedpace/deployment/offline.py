@@ -11,11 +11,18 @@ from fedpace.errors import CorruptionError, InputError
 from fedpace.extents.names import parse_file_name
 from fedpace.history.export import FILES_DIRECTORY_NAME, open_files
 from fedpace.history.export_contents import read_in_groups
-from fedpace.history.reader import EncodedRecords, History, HistorySource, capture_history
+from fedpace.history.reader import (
+    EncodedRecords,
+    History,
+    HistorySource,
+    capture_history,
+    decode_records,
+)
 from fedpace.history.salvage import salvage_state
 from fedpace.history.sealing import Root
 from fedpace.ledger.machine import apply_record
-from fedpace.ledger.records import Extent, SealRecord, decode_record, decode_value
+from fedpace.ledger.records import Extent, SealRecord, SettingsRecord, decode_record, decode_value
+from fedpace.ledger.settings import RetentionSettings
 from fedpace.log.etcd.recovery import open_offline_log
 from fedpace.log.ledger_log import LedgerLog
 from fedpace.log.sqlite_recovery import open_offline_database
@@ -73,7 +80,11 @@ async def _build_history(
 ) -> HistorySource:
     history = History([root.seal], [], root.seal.version, None, 0)
     disks = [open_files(history, directory) for directory in file_directories]
-    archives = [SurvivingArchive(root.archive_url)] if root.archive_url else []
+    retention = RetentionSettings()
+    for _, record in decode_records(logged):  # A damaged snapshot is read from the archive.
+        if isinstance(record, SettingsRecord):
+            retention = record.settings.retention
+    archives = list(map(SurvivingArchive, _list_readable_urls([root.archive_url], retention)))
     source = HistorySource(history, partial(_read_extents, disks, archives))
     state, records = await salvage_state(source, root.seal, logged), []
     start_seal = state.get_last_seal()
@@ -89,9 +100,15 @@ async def _build_history(
         if apply_record(state, sequence, record):
             records.append((sequence, data))
     records = [item for item in records if item[0] > state.seals[-1].sequence]
-    urls = dict.fromkeys([*state.archive_urls, state.settings.retention.archive_url])
-    archives += [SurvivingArchive(url) for url in urls if url not in ("", root.archive_url)]
+    opened = {archive.url: archive for archive in archives}
+    urls = _list_readable_urls([root.archive_url, *state.archive_urls], state.settings.retention)
+    archives[:] = [opened.get(url) or SurvivingArchive(url) for url in urls]
     return source._replace(history=capture_history(state, records))
+
+
+def _list_readable_urls(earlier_urls: Sequence[str], retention: RetentionSettings) -> list[str]:
+    urls = dict.fromkeys([*earlier_urls, retention.archive_url])
+    return [url for url in urls if url and url not in retention.retired_archive_urls]
 
 
 async def _read_log_records(log: LedgerLog, start_sequence: int) -> EncodedRecords:

@@ -115,7 +115,7 @@ def import_installation(
     if state.format_version < FORMAT_VERSION:
         append_record(build_upgrade_record(state.metadata))
     retention = state.settings.retention
-    if (urls := state.metadata.list_used_archive_urls()) and not (
+    if (urls := state.metadata.list_known_archive_urls()) and not (
         keep_archive and retention.archive_url
     ):
         notices.append(f"The new installation erases nothing from {', '.join(urls)}.")

@@ -19,7 +19,7 @@ class SurvivingArchive:
     """It outlasts a short outage, and an unreadable object costs only its own extents."""
 
     def __init__(self, url: str) -> None:
-        self._archive = Archive(url)
+        self.url, self._archive = url, Archive(url)
         self._failure_start_time: float | None = None  # Since the last read that returned data.
         self._is_lost = False
 

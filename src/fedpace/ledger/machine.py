@@ -263,7 +263,7 @@ def _apply_restore(state: LedgerState, record: records.RestoreRecord) -> None:
     metadata.incarnations, metadata.publisher = {}, None
     if metadata.format_version >= 3:
         keeps_archive = bool(metadata.settings.retention.archive_url)
-        metadata.former_archive_urls = metadata.list_used_archive_urls() if keeps_archive else []
+        metadata.former_archive_urls = metadata.list_known_archive_urls() if keeps_archive else []
     # The import holds the whole history, and the old archive may be what was lost.
     metadata.archived_sequences, metadata.archive_urls, metadata.archive_gaps = {}, [], []
     metadata.control_epoch += 1

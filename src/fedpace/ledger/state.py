@@ -99,10 +99,14 @@ class Metadata(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     # From format 3 on: when an import created the root secret, or 0. It identifies that secret.
     root_key_time_seconds: float = 0.0
 
+    def list_known_archive_urls(self) -> list[str]:
+        """Return every archive that may hold data, the retired ones too."""
+        urls = [*self.former_archive_urls, *self.archive_urls, self.settings.retention.archive_url]
+        return list(dict.fromkeys(filter(None, urls)))
+
     def list_used_archive_urls(self) -> list[str]:
-        retention = self.settings.retention
-        urls = dict.fromkeys([*self.former_archive_urls, *self.archive_urls, retention.archive_url])
-        return [url for url in urls if url and url not in retention.retired_archive_urls]
+        retired_urls = self.settings.retention.retired_archive_urls
+        return [url for url in self.list_known_archive_urls() if url not in retired_urls]
 
     def get_latest_time(self) -> float:
         """The erasure clock also advances while the ledger is idle."""
