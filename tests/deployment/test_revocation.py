@@ -177,15 +177,18 @@ def test_export_of_another_root_secret_readmits_no_device(start_cluster, tmp_pat
     run_fedpace("export", old, tmp_path / "first")
     run_fedpace("import", tmp_path / "first", new, "--base-port=0", "--next-version=9")
     with LocalCluster(new):
-        run_fedpace("revoke", new, "a", "--yes")
-    run_fedpace("revoke", old, "a", "b", "--yes")
-    run_fedpace("readmit", old, "a", "b")
+        run_fedpace("revoke", new, "a", "c", "d", "--yes")
+        run_fedpace("readmit", new, "c", "d")
+    run_fedpace("revoke", old, "a", "b", "c", "d", "--yes")
+    run_fedpace("revoke", old, "d", "--yes")
+    run_fedpace("readmit", old, "a", "b", "d")
     run_fedpace("export", old, tmp_path / "second")
     options = "--base-port=0", "--next-version=10", "--credentials-from", new
     run_fedpace("import", tmp_path / "second", final, *options)
     with LocalCluster(final) as cluster:
         token = cluster.connection.gateway_token
-        assert [get_status(cluster, token, f"check-in/{name}") for name in "ab"] == [403, 200]
+        statuses = [get_status(cluster, token, f"check-in/{name}") for name in "abcd"]
+        assert statuses == [403, 200, 403, 200]
 
 
 def test_second_operator_needs_only_an_administrator_token(start_cluster, tmp_path):

@@ -204,19 +204,19 @@ async def _check_models(
 
 def _select_device_revocations(metadata: Metadata, current: CredentialsRecord) -> dict[str, int]:
     """These outlive a root secret, since a gateway's new token must not act for those devices."""
-    prefixes = format_subject(Role.DEVICE, ""), format_readmission_subject("")
-    generations = metadata.minimum_generations
-    # A readmission in the export must not undo a revocation under the other root secret.
-    ignored = {
-        format_readmission_subject(key.removeprefix(prefixes[0]))
-        for key in current.minimum_generations
-        if key.startswith(prefixes[0])
-    }
-    return {
-        key: value
-        for key, value in generations.items()
-        if key.startswith(prefixes) and key not in ignored
-    }
+    prefix, selected = format_subject(Role.DEVICE, ""), dict[str, int]()
+    exported, existing = metadata.minimum_generations, current.minimum_generations
+    for subject, generation in exported.items():
+        if not subject.startswith(prefix):
+            continue
+        readmission = format_readmission_subject(subject.removeprefix(prefix))
+        # The counters of two root secrets are unrelated. A device stays revoked if either says so.
+        selected[subject] = generation
+        if generation > exported.get(readmission, 0):
+            selected[subject] = max(generation, existing.get(readmission, 0) + 1)
+        elif existing.get(subject, 0) <= existing.get(readmission, 0):
+            selected[readmission] = generation
+    return selected
 
 
 def _find_credential_changes(
