@@ -156,12 +156,13 @@ def _release_erased_upload(metadata: Metadata) -> None:
     if not metadata.is_erased_upload_kept:
         return
     if metadata.settings.retention.erase_after_days:
+        metadata.erased_upload_age_seconds = metadata.settings.retention.erase_after_seconds
         metadata.is_erased_upload_kept = not is_expired(metadata, upload_seconds)
     else:
         write_seconds = clock_jumps.compute_write_time(
             metadata.clock_lags, upload_seconds, now_seconds
         )
-        age_seconds = now_seconds - write_seconds
+        age_seconds = now_seconds - write_seconds - sum_periods(metadata.clock_jumps, write_seconds)
         metadata.is_erased_upload_kept = age_seconds < metadata.erased_upload_age_seconds
 
 
@@ -345,8 +346,6 @@ def _apply_metadata_record(metadata: Metadata, record: Record) -> bool:
             is_pending = record.upload_time_seconds > record.version_time_seconds
             metadata.erased_upload_seconds = record.upload_time_seconds if is_pending else 0.0
             metadata.is_erased_upload_kept = is_pending
-            if is_pending:
-                metadata.erased_upload_age_seconds = metadata.settings.retention.erase_after_seconds
             _release_erased_upload(metadata)
             metadata.pruned_sequence = max(metadata.pruned_sequence, record.sequence)
             metadata.pruned_version = max(metadata.pruned_version, record.version)

@@ -217,6 +217,8 @@ class Eraser:
         start_time, ranges = time.monotonic(), list[ByteRange]()
         metadata = self._ledger.state.metadata
         files = await archive.list_files(partial(is_expired, metadata))
+        # The archive has its own clock, so only a current state tells which objects are retained.
+        await self._ledger.run_read_barrier()
         owners, sealed_lengths = list_marked_owners(files), dict[str, int]()
         async for seal in self._iterate_seals(0, math.inf, math.inf):
             seal_ranges = await self._list_erasable_ranges(seal)

@@ -4,6 +4,8 @@ Such a file has left the retained history, but its writer is down and has not cl
 holds weights or payloads that are still in use.
 """
 
+import time
+
 from fedpace.extents.names import has_kind, has_weights, parse_file_name
 from fedpace.extents.store import ExtentStore
 from fedpace.history.reader import LedgerView
@@ -25,11 +27,17 @@ class ExpiredFileEraser:
         # erased. A repair or a copy resets the modification time, but not these.
         self._floor_sequences: dict[str, int] = {}
         self._erasure_times: dict[str, float] = {}
+        # By file name: its modification time, and the ledger time at which that was first read.
+        self._observations: dict[str, tuple[float, float]] = {}
 
     async def erase_expired_files(self) -> float:
         if (clock := self._ledger.state.metadata.erasure_clock) is None:
             return _INTERVAL_SECONDS
         erased_names = self._list_erased_names(clock.time_seconds)
+        for name in self._observations.keys() - {
+            item.name for item in self._collector.pinned_files
+        }:
+            del self._observations[name]
         files = [
             item
             for item in self._collector.pinned_files
@@ -86,8 +94,15 @@ class ExpiredFileEraser:
         metadata = self._ledger.state.metadata
         margin_seconds = self._get_margin_seconds()
         return write_seconds is not None and has_reached_age(
-            metadata, write_seconds + margin_seconds
+            metadata, self._convert_to_ledger_time(file.name, write_seconds) + margin_seconds
         )
+
+    def _convert_to_ledger_time(self, file_name: str, write_seconds: float) -> float:
+        """Add the lead of ledger time, up to when `write_seconds` was first read."""
+        now_seconds, observation = self._ledger.clock.get_time(), self._observations.get(file_name)
+        if observation is None or observation[0] != write_seconds:
+            observation = self._observations[file_name] = write_seconds, now_seconds
+        return max(write_seconds, min(write_seconds + now_seconds - time.time(), observation[1]))
 
     async def _fence_writer(self, file_name: str) -> None:
         """A writer that is only cut off starts a new incarnation when it returns."""
