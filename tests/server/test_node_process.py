@@ -31,6 +31,8 @@ from fedpace.transport.http import server
 node._DRAIN_SECONDS = node._SHUTDOWN_SECONDS = 600.0
 server._SHUTDOWN_SECONDS = 0.0
 """
+# Another user's terminal cannot be opened again.
+FOREIGN_TERMINAL = "import os; os.ttyname = lambda _: '/'"
 TRUNCATED_LOG_LINE = """
 import resource, sys
 from fedpace.deployment.logs import ignore_standard_error_failures
@@ -89,33 +91,18 @@ def test_node_serves_and_stops_with_its_log_on_a_full_pipe(tmp_path, preamble, e
             assert node.wait(60) == expected_status
 
 
-@pytest.mark.parametrize(
-    ("preamble", "timeout_seconds"),
-    [
-        ("", 60),
-        pytest.param(
-            "import os; os.ttyname = lambda _: '/'",
-            10,
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=subprocess.TimeoutExpired,
-                reason="another user's terminal cannot be opened again",
-            ),
-        ),
-    ],
-    ids=["own", "foreign"],
-)
-def test_log_does_not_block_on_an_unread_terminal(preamble, timeout_seconds):
+@pytest.mark.parametrize("preamble", ["", FOREIGN_TERMINAL], ids=["own", "foreign"])
+def test_log_does_not_block_on_an_unread_terminal(preamble):
     program = (
         f"{preamble}\n"
         "import sys; from fedpace.deployment import logs; logs.ignore_standard_error_failures()\n"
         "for _ in range(1000): sys.stderr.write(3000 * 'x' + '\\n')"
     )
     master, slave = os.openpty()
-    with open(master, "rb"), open(slave, "wb") as terminal:
-        subprocess.run(
-            [sys.executable, "-c", program], stderr=terminal, check=True, timeout=timeout_seconds
-        )
+    with open(master, "rb", buffering=0) as reader, open(slave, "wb") as terminal:
+        subprocess.run([sys.executable, "-c", program], stderr=terminal, check=True, timeout=60)
+        os.set_blocking(master, False)
+        assert reader.read(100) == 100 * b"x"
 
 
 def test_truncated_log_line_does_not_corrupt_the_next(tmp_path):

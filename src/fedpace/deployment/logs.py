@@ -5,6 +5,7 @@ import logging
 import os
 import select
 import sys
+import threading
 from contextlib import suppress
 from typing import Any
 
@@ -38,7 +39,32 @@ class _LossyFile(io.FileIO):
         poller.register(self, select.POLLOUT)
         if not poller.poll(0 if self._has_dropped_bytes else _WRITE_TIMEOUT_MILLISECONDS):
             return 0
-        return super().write(data[: select.PIPE_BUF])
+        return self._write_chunk(data[: select.PIPE_BUF])
+
+    def _write_chunk(self, data: bytes) -> int:
+        return super().write(data)
+
+
+class _BlockingTerminal(_LossyFile):
+    """A terminal that cannot be opened again, as after `su`. Only a thread may wait for it."""
+
+    _thread: threading.Thread | None = None
+
+    def _write_chunk(self, data: bytes) -> int:
+        if self._thread is not None and self._thread.is_alive():
+            return 0
+        descriptor, byte_counts = self.fileno(), list[int]()
+
+        def write_data() -> None:
+            with suppress(OSError):
+                byte_counts.append(os.write(descriptor, data))
+
+        # No thread outlives a successful write, so a forked child needs no new state.
+        thread = self._thread = threading.Thread(target=write_data, daemon=True)
+        with suppress(RuntimeError):  # No thread can start at the interpreter's exit.
+            thread.start()
+            thread.join(_WRITE_TIMEOUT_MILLISECONDS / 1000)
+        return sum(byte_counts)
 
 
 def ignore_standard_error_failures() -> None:
@@ -46,8 +72,9 @@ def ignore_standard_error_failures() -> None:
     descriptor = sys.stderr.fileno()
     with suppress(OSError):  # A terminal that polls as writable may have room for only one byte.
         descriptor = os.open(os.ttyname(descriptor), os.O_WRONLY | os.O_NONBLOCK | os.O_NOCTTY)
+    is_blocking_terminal = os.isatty(descriptor) and os.get_blocking(descriptor)
     sys.stderr = io.TextIOWrapper(
-        _LossyFile(descriptor, "w", closefd=False),
+        (_BlockingTerminal if is_blocking_terminal else _LossyFile)(descriptor, "w", closefd=False),
         sys.stderr.encoding,
         "backslashreplace",
         write_through=True,
