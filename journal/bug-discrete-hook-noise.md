@@ -8,6 +8,6 @@
 
 **Fix.** A changed score is sampled six times. The publisher remembers the largest spread that it has seen, up to 10%, and a rise within twice that does not move the best loss.
 
-**Cost.** Seven calls instead of three when the hook's data has changed. A new publisher learns the spread again, and may move the best loss by one step of the noise until then.
+**Cost.** Seven calls instead of three when the hook's data has changed. The spread was [not durable at first](bug-hook-noise-is-forgotten.md).
 
 **Test.** `test_discrete_noise_of_the_hook_does_not_let_regressions_add_up` in `tests/server/test_evaluator.py`.

@@ -31,6 +31,9 @@ class HookDriver:
         settings = Settings(MEAN_POLICY, evaluation=EvaluationSettings(hook), **sections)
         self.coordinator = MemoryCoordinator(settings, weights=np.ones(4, np.float32))
         self.state, self.compute_loss = self.coordinator.state, float
+        self.start_evaluator(hook_process)
+
+    def start_evaluator(self, hook_process=None):
         replica = SimpleNamespace(state=self.state, commit_record=self.commit_record)
         self.evaluator = Evaluator(replica, self, hook_process or self)
 
@@ -161,6 +164,17 @@ def test_discrete_noise_of_the_hook_does_not_let_regressions_add_up(probability)
     driver, generator = HookDriver(), np.random.default_rng(0)
     driver.compute_loss = lambda value: value * (1 - 0.02 * (generator.random() < probability))
     served = [value for value in 1.001 ** np.arange(400) if driver.is_value_served(value)]
+    assert 1.01 < max(served) < 1.05 + 2 * 0.02
+
+
+@pytest.mark.parametrize("interrupt", [HookDriver.change_settings, HookDriver.start_evaluator])
+def test_noise_estimate_survives_a_settings_record_and_a_new_publisher(interrupt):
+    driver, generator, served = HookDriver(), np.random.default_rng(0), []
+    driver.compute_loss = lambda value: value * (1 - 0.02 * (generator.random() < 0.1))
+    for value in 1.001 ** np.arange(400):
+        interrupt(driver)
+        if driver.is_value_served(value):
+            served.append(value)
     assert 1.01 < max(served) < 1.05 + 2 * 0.02
 
 

@@ -14,7 +14,12 @@ from fedpace.ledger.records import (
     VersionEntry,
 )
 from fedpace.ledger.validation.evaluations import is_evaluation_due
-from fedpace.server.publication.hook_baseline import BEST_LOSS_NAME, HookNoise, compute_best_loss
+from fedpace.server.publication.hook_baseline import (
+    BEST_LOSS_NAME,
+    NOISE_RATIO_NAME,
+    compute_best_loss,
+    load_hook_noise,
+)
 from fedpace.server.publication.hook_process import HookError, HookProcess
 from fedpace.server.replica.replica import Replica
 from fedpace.server.replica.versions import VersionCatalog
@@ -28,13 +33,13 @@ class Evaluator:
     ) -> None:
         self._replica, self._versions = replica, versions
         self._hook_process = hook_process
-        self._control_epoch, self._noise = replica.state.control_epoch, HookNoise()
+        self._control_epoch = replica.state.control_epoch
 
     async def evaluate_if_due(self) -> None:
         state = self._replica.state
         if self._control_epoch != state.control_epoch:
             # The settings may name a corrected hook, which only a new process imports.
-            self._control_epoch, self._noise = state.control_epoch, HookNoise()
+            self._control_epoch = state.control_epoch
             self._hook_process.stop_worker()
         entry, hook = state.get_current_entry(), state.settings.evaluation.hook
         if not is_evaluation_due(state.metadata):
@@ -63,19 +68,23 @@ class Evaluator:
         score_weights = partial(self._hook_process.score_weights, hook, self._replica.state.schema)
         content = await self._versions.read_weights(entry.version, entry.inference)
         scores = await score_weights(content)
+        scores.pop(NOISE_RATIO_NAME, None)
         state, loss = self._replica.state, scores[LOSS_NAME]
         served_scores = state.inference_scores
         candidate_scores = [item.scores for item in state.validation.list_candidates()]
         if entry.version == state.inference_version and not served_scores:
             return scores | {BEST_LOSS_NAME: loss}, True
         served_content = await self._versions.read_weights(state.inference_version, state.inference)
+        noise = load_hook_noise(state.evaluations if served_scores else [], hook)
         best_loss = await compute_best_loss(
             partial(score_weights, served_content),
             partial(score_weights, content),
             served_scores,
             candidate_scores,
-            self._noise,
+            noise,
         )
+        if noise.ratio:
+            scores[NOISE_RATIO_NAME] = noise.ratio
         ratio = self._replica.state.settings.evaluation.max_regression_ratio
         best_loss = min(best_loss, loss)
         return scores | {BEST_LOSS_NAME: best_loss}, loss <= best_loss + ratio * abs(best_loss)

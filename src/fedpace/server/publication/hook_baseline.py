@@ -9,10 +9,11 @@ import statistics
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from dataclasses import dataclass
 
-from fedpace.ledger.records import LOSS_NAME
+from fedpace.ledger.records import LOSS_NAME, EvaluationRecord
 from fedpace.server.publication.hook_process import HookResultError
 
 BEST_LOSS_NAME = "best_loss"
+NOISE_RATIO_NAME = "loss_noise_ratio"
 
 _Scores = Mapping[str, float]
 _ScoreFunction = Callable[[], Awaitable[_Scores]]
@@ -33,6 +34,14 @@ class HookNoise:
     def add_losses(self, losses: Sequence[float]) -> None:
         ratio = (max(losses) - min(losses)) / (max(map(abs, losses)) or 1.0)
         self.ratio = max(self.ratio, min(ratio, _MAX_NOISE_RATIO))
+
+
+def load_hook_noise(evaluations: Sequence[EvaluationRecord], hook: str) -> HookNoise:
+    """Return the estimate that was logged with the latest scores, unless another hook gave them."""
+    latest = next((item for item in reversed(evaluations) if item.scores), None)
+    if latest is None or latest.hook not in ("", hook):
+        return HookNoise()
+    return HookNoise(latest.scores.get(NOISE_RATIO_NAME, 0.0))
 
 
 async def compute_best_loss(
