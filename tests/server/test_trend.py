@@ -269,22 +269,65 @@ def test_losses_of_a_replaced_hook_are_no_baseline():
     assert assess_quality(driver.state)[0].trend == "improving"
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="high losses count in full from the fifth on"
-)
-def test_one_more_high_loss_does_not_double_the_served_loss():
+@pytest.mark.parametrize("usual_count", range(7))
+def test_one_more_high_loss_does_not_double_the_served_loss(usual_count):
     driver, estimates = TimelineDriver(), []
-    for high_count in (4, 5):
+    for high_count in [usual_count] * 5 + [usual_count + 1]:
         driver.publish_version([1.0] * (200 - high_count) + [1000.0] * high_count)
         estimates.append(assess_quality(driver.state)[0].served.loss)
-    assert estimates[1] < 2 * estimates[0]
+    assert estimates[-1] < 2 * estimates[-2]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a faulty group's gain looks like an honest one's"
+@pytest.mark.parametrize("share", [0.01, 0.015, 0.02, 0.03, 0.08])
+def test_served_loss_is_steady_while_a_random_share_of_the_losses_is_high(share):
+    driver, generator, estimates = TimelineDriver(), np.random.default_rng(0), []
+    for _ in range(120):
+        driver.publish_version(np.where(generator.random(50) < share, 1000.0, 1.0).tolist())
+        estimates.append(assess_quality(driver.state)[0].served.loss)
+    assert np.abs(np.diff(np.log2(estimates[40:]))).max() < 1.5
+    if share >= 0.03:
+        assert np.mean(estimates[40:]) == pytest.approx(1 + 999 * share, rel=0.2)
+
+
+NO_HIGH_LOSS = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="no kept report on these weights is from the group"
 )
+
+
+@pytest.mark.parametrize("high_counts", [[2, 7], pytest.param([0, 9], marks=NO_HIGH_LOSS)])
+def test_loss_of_held_weights_does_not_follow_the_count_of_a_rare_group(high_counts):
+    driver, estimates = TimelineDriver(), []
+    for index, high_count in enumerate(high_counts * 8):
+        losses = [1.0] * (200 - high_count) + [1000.0] * high_count
+        driver.publish_version(losses, held_seconds=max(index - 9, 0), is_probe=True)
+        estimates.append(assess_quality(driver.state)[0].served.loss)
+    assert driver.state.timeline.held_losses
+    assert estimates[11:] == pytest.approx([23.5] * 5, rel=0.1)
+
+
+@pytest.mark.parametrize(("before", "after"), [(1.0, 1000.0), (1000.0, 1.0)])
+def test_served_loss_follows_a_large_group_within_300_reports(before, after):
+    driver = TimelineDriver()
+    for loss in [before] * 60 + [after] * 5:
+        driver.publish_version([1.0] * 42 + [loss] * 8)
+    for _ in range(45):
+        driver.publish_version([1.0] * 42 + [after] * 8)
+        assert assess_quality(driver.state)[0].served.loss == pytest.approx(0.84 + 0.16 * after)
+
+
 def test_fitting_a_faulty_group_at_the_cost_of_the_others_is_a_problem():
     driver = TimelineDriver()
     for common, faulty in np.geomspace([0.04, 20.0], [0.064, 0.7], 80).tolist():
         driver.publish_version([common] * 21 + [faulty] * 4)
-    assert assess_quality(driver.state)[1]
+    problems = assess_quality(driver.state)[1]
+    assert list(problems) == ["majority_regressed"]
+    assert "are cut, the loss rose" in problems["majority_regressed"]
+
+
+def test_growing_share_of_an_improving_group_is_no_regression_of_the_majority():
+    driver = TimelineDriver()
+    for index, loss in enumerate(np.geomspace(90, 0.5, 80).tolist()):
+        high_count = 5 if index < 40 else 8
+        driver.publish_version([0.01] * (25 - high_count) + [loss] * high_count)
+    quality, problems = assess_quality(driver.state)
+    assert (quality.trend, problems) == ("unknown", {})

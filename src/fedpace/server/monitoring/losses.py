@@ -15,9 +15,9 @@ from fedpace.ledger.validation.state import Estimate, TrialSummary
 from fedpace.protocol.admin_messages import DELAY_BUCKETS
 from fedpace.protocol.quality_status import LossEstimate
 from fedpace.server.monitoring.high_losses import (
-    compute_cut_share,
-    compute_group_share,
-    count_losses,
+    estimate_sample_mean,
+    find_latest_group,
+    interpolate_means,
 )
 
 # A training loss averages a tenth of the reports since the start, within these bounds.
@@ -77,15 +77,17 @@ def estimate_training_loss(
 
 def _estimate_uncut_loss(periods: Sequence[Period]) -> LossEstimate | None:
     """Return None unless the latest reports have a group whose losses the timeline cuts."""
-    latest, count = [], 0
-    for period in reversed(periods):
-        latest.append(period)
-        if (count := count + count_losses([period])) >= _SMOOTHING_COUNT_RANGE[1]:
-            break
-    total = sum_losses(period.uncut_loss for period in latest)
-    if total is None or not compute_cut_share(latest):
+    group = find_latest_group(periods)
+    recent = sum_losses(item.training_loss for item in group.recent_periods if item.uncut_loss)
+    cut = sum_losses(item.training_loss for item in group.sample_periods if item.uncut_loss)
+    uncut = sum_losses(item.uncut_loss for item in group.sample_periods)
+    if not group.weight or recent is None or cut is None or uncut is None:
         return None
-    return LossEstimate("training", total.mean, total.count, latest[0].last_version)
+    # What the longer sample lost by cutting is assumed to fall with the other losses.
+    scale = min(abs(recent.mean / cut.mean), 1.0) if cut.mean else 1.0
+    full_mean = recent.mean + scale * (uncut.mean - cut.mean)
+    loss = interpolate_means(recent.mean, full_mean, group.weight)
+    return LossEstimate("training", loss, recent.count, periods[-1].last_version)
 
 
 def estimate_weights_loss(state: LedgerState, weights_version: int) -> LossEstimate | None:
@@ -113,9 +115,9 @@ def _estimate_held_loss(timeline: Timeline, version: int) -> LossEstimate | None
         losses = losses[-_LATEST_COUNT:]
     median = get_lower_median(np.abs(losses))
     losses = losses[np.abs(losses) <= FORMAT_3_ABSURD_LOSS_RATIO * median]
-    cut = losses.clip(-MAX_LOSS_RATIO * median, MAX_LOSS_RATIO * median)
-    is_group = compute_group_share(int(np.count_nonzero(cut != losses)), len(losses))
-    return LossEstimate("training", float(np.mean(losses if is_group else cut)), len(cut), version)
+    group = find_latest_group(list_current_periods(timeline))
+    loss = estimate_sample_mean(losses, MAX_LOSS_RATIO * median, group)
+    return LossEstimate("training", loss, len(losses), version)
 
 
 def estimate_training_groups(periods: Sequence[Period]) -> dict[str, LossEstimate]:

@@ -60,6 +60,8 @@ class Progress(NamedTuple):
     # Whether `apply_movement` could find a stall. Reading the weights is not worth it otherwise.
     depends_on_movement: bool = False
     is_minor_rise: bool = False  # It raises no problem.
+    # Most devices' loss has risen, while the gain of a group with high losses lowers the mean.
+    is_majority_worse: bool = False
 
 
 def compute_window_count(device_count: int) -> int:
@@ -211,8 +213,18 @@ def _apply_uncut_mean(progress: Progress, first: Period, latest: Period) -> Prog
         progress.trend in ("improving", "converged") and change.gain < 0
     )
     if is_disturbed or is_contradicted:
-        return Progress("unknown", explanation)
+        is_worse = is_disturbed and _has_majority_loss_risen(first, latest)
+        return Progress("unknown", explanation, is_majority_worse=is_worse)
     return progress._replace(explanation=explanation)
+
+
+def _has_majority_loss_risen(first: Period, latest: Period) -> bool:
+    """A growing share of cut losses raises the cut mean too, by at most the ratio of `factors`."""
+    factors = [
+        1 + (MAX_LOSS_RATIO - 1) * item.cut_count / count_losses([item]) for item in (first, latest)
+    ]
+    ratio = _RISE_RATIO * max(factors[1] / factors[0], 1.0)
+    return compare_losses("training", [first], [latest])._replace(error=0.0).has_risen(ratio)
 
 
 def _compute_cut_share(period: Period) -> float:

@@ -83,6 +83,8 @@ class QualityAssessment:
             and not is_held
         ):
             yield Problem("training_stalled", quality.explanation)
+        if self.progress.is_majority_worse and not is_held:
+            yield Problem("majority_regressed", quality.explanation)
         yield from gate.find_gate_problems(self._state, self._summaries, now_seconds)
         yield from refused_groups.find_refused_groups(self._state, now_seconds)
         yield from suspects.find_device_problems(quality)
