@@ -12,7 +12,7 @@ from fedpace.ledger.clock_jumps import get_pending_jump
 from fedpace.ledger.devices import Device
 from fedpace.ledger.records import StoredWeights
 from fedpace.ledger.state import LedgerState, Metadata
-from fedpace.ledger.timeline.state import Event
+from fedpace.ledger.timeline.state import Event, EventKind
 from fedpace.ledger.validation.state import Trial
 from fedpace.model.compact import get_upload_encoding
 from fedpace.model.encoding import Encoding, get_payload_length
@@ -21,6 +21,8 @@ from fedpace.protocol.messages import CheckIn, Feature
 
 _PENDING_JUMP_WAIT_SECONDS = 600.0
 _MAX_CAP_WAIT_SECONDS = 86400.0
+# A paused upload waits this multiple of the pause, and at least this share of a check-in's wait.
+_PAUSE_WAIT_RATIO, _FIRST_PAUSE_WAIT_SHARE = 3.0, 0.05
 
 
 class JobTerms(NamedTuple):
@@ -96,6 +98,20 @@ def compute_cap_wait(
     usage = device.get_usage(month) if device else data_usage.DataUsage()
     total = data_usage.add_job(usage, upload_bytes, download_bytes)
     return data_usage.compute_cap_wait(cap_bytes, total, month, now_seconds)
+
+
+def compute_pause_wait(metadata: Metadata, now_seconds: float) -> float:
+    """Return the seconds by which the data cap delays the retry of a paused upload.
+
+    They grow with the pause's duration, so that a short pause does not make the update stale.
+    """
+    if not (cap_bytes := metadata.settings.scheduling.monthly_data_cap_bytes):
+        return 0.0
+    events = reversed(metadata.timeline.events if metadata.timeline else [])
+    start_seconds = next((item.time_seconds for item in events if item.kind == EventKind.PAUSE), 0)
+    wait_seconds = _PAUSE_WAIT_RATIO * (now_seconds - start_seconds)
+    max_seconds = data_usage.compute_minimum_wait(cap_bytes)
+    return min(max(wait_seconds, _FIRST_PAUSE_WAIT_SHARE * max_seconds), max_seconds)
 
 
 def get_validation_bytes(metadata: Metadata, features: Set[Feature]) -> int:

@@ -75,6 +75,8 @@ RETRYABLE_STATUSES = frozenset({408, 429, 503})
 class RefusedError(FedpaceError):
     """The coordinator refuses a request. `current_version` is set only after a read barrier."""
 
+    minimum_retry_seconds = 0.0  # A node adds this to the reason's usual `retry_after_seconds`.
+
     def __init__(self, reason: Reason, message: str, current_version: int | None = None) -> None:
         super().__init__(reason, message, current_version)
         self.reason, self.message, self.current_version = reason, message, current_version

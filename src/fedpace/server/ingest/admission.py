@@ -8,6 +8,7 @@ import time
 
 from fedpace.extents.store import ExtentStore
 from fedpace.history.seal_reader import SealReader
+from fedpace.ledger.check_in import compute_pause_wait
 from fedpace.ledger.devices import Device
 from fedpace.ledger.records import UpdateHeader
 from fedpace.ledger.state import LedgerState
@@ -130,7 +131,11 @@ class Admission:
             row = await find_update(state, self._seal_reader, device, upload.base_version)
         version = state.version
         if row is None:
-            raise RefusedError(reason, _describe_refusal(state, upload, reason), version)
+            error = RefusedError(reason, _describe_refusal(state, upload, reason), version)
+            if reason == Reason.PAUSED:
+                now_seconds = self._replica.clock.get_time()
+                error.minimum_retry_seconds = compute_pause_wait(state.metadata, now_seconds)
+            raise error
         receipt = build_receipt(row, version)
         if receipt.digest != upload.digest.hex():
             raise RefusedError(

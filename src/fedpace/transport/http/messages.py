@@ -95,7 +95,7 @@ def build_refusal_response(error: RefusedError) -> Response:
     if status in RETRYABLE_STATUSES:
         next_action = "retry"
         lower, upper = _RETRY_SECONDS.get(error.reason, _DEFAULT_RETRY_SECONDS)
-        retry_seconds = round(random.uniform(lower, upper), 3)
+        retry_seconds = round(error.minimum_retry_seconds + random.uniform(lower, upper), 3)
     elif status in (409, 410) or error.reason in (Reason.UNKNOWN_BASE, Reason.NOT_FOUND):
         next_action = "check_in"
     refusal = Refusal(
