@@ -53,6 +53,14 @@ def upload_update(connection, device_id, check_in=None):
     return upload_constant(connection, device_id, 1.0, check_in)
 
 
+def corrupt_and_restart(cluster, extent):
+    (path,) = cluster.directory.rglob(extent.file_name)
+    with path.open("r+b") as file:
+        file.seek(extent.offset)
+        file.write(b"corrupt!")
+    restart_node(cluster, "node1")
+
+
 def test_rollback_restores_weights_under_a_new_version(start_cluster):
     cluster = start_cluster(settings=[*FAST_SETTINGS, "seal_bytes=1024", "max_staleness=1"])
     connection, directory = cluster.connection, cluster.directory
@@ -90,11 +98,7 @@ def test_publication_after_rollback_does_not_need_the_old_file(start_cluster):
     extent = metadata.versions[1].training.extent
     upload_and_resolve(connection, "a")
     run_fedpace("rollback", cluster.directory, 1, "--yes")
-    (path,) = cluster.directory.rglob(extent.file_name)
-    with path.open("r+b") as file:
-        file.seek(extent.offset)
-        file.write(b"corrupt!")
-    restart_node(cluster, "node1")
+    corrupt_and_restart(cluster, extent)
     upload_and_resolve(connection, "a")
     assert get_status(connection).version == 4
 
@@ -156,6 +160,30 @@ def test_regressed_version_is_not_offered_for_inference(start_cluster, monkeypat
         with open_device(connection, "a") as device:
             assert device.check_in().inference_version == expected
         assert ("model_regressed" in get_problem_codes(connection)) == (expected != version)
+
+
+def test_served_weights_that_are_lost_at_a_hook_removal_need_a_rollback(start_cluster, monkeypatch):
+    """Publishing without them would serve the weights that the hook has rejected."""
+    monkeypatch.setenv("PYTHONPATH", str(REPOSITORY_DIRECTORY), prepend=":")
+    hook = "evaluation.hook=tests.support.hooks:measure_distance"
+    cluster = start_cluster(settings=[*FAST_SETTINGS, hook])
+    connection = cluster.connection
+    upload_and_resolve(connection, "a", 1)
+    wait_until(lambda: get_status(connection).inference_version == 1)
+    upload_and_resolve(connection, "a", 10)
+    extent = call_admin(connection, lambda client: client.get_metadata()).inference.extent
+    corrupt_and_restart(cluster, extent)
+    run_fedpace("config", "set", cluster.directory, "evaluation.hook=", "--yes")
+    upload_update(connection, "a")
+
+    def get_failure_message():
+        problems = get_status(connection).problems
+        return next((item.message for item in problems if item.code == "publication_failing"), "")
+
+    assert "the served weights are lost" in wait_until(get_failure_message)
+    assert get_status(connection).inference_version == 1
+    run_fedpace("rollback", cluster.directory, 0, "--yes")
+    assert upload_and_resolve(connection, "a").status == "applied"
 
 
 def test_status_and_health_report_a_lost_node_and_a_lost_quorum(start_cluster):

@@ -71,5 +71,8 @@ async def add_served_weights(
     """Return `parent` with `served`, if the step is the first after a hook or the gate ended."""
     if selection.served is None or selection.served.digest == selection.parent.inference.digest:
         return parent
-    data = await read_weights(read_extent, selection.served)
+    try:
+        data = await read_weights(read_extent, selection.served)
+    except CorruptionError as error:
+        raise CorruptionError(f"the served weights are lost: {error}") from error
     return replace(parent, served=decode_vector(selection.schema, data))
