@@ -127,6 +127,21 @@ def test_lost_requests_do_not_delay_the_open_trial(lost_count, is_retried):
     assert driver.gate.decision_count > 0
 
 
+@pytest.mark.parametrize("return_index", range(15))
+def test_small_trial_is_decided_when_a_lost_request_ends(return_index):
+    *fleet, lost_validator = create_validators(8, latency_seconds=0)
+    driver = GateDriver([], lambda _, version: 0.5**version, mode="required")
+    driver.publish_version()
+    request = records.ValidationRequestRecord(driver.now_seconds, lost_validator.device_id)
+    assert driver.apply_record(request)
+    repeats = 2 * fleet
+    repeats.insert(return_index, lost_validator)
+    for validator in fleet + repeats:
+        driver.validators = [validator]
+        driver.run_fleet(0.01, check_in_seconds=0.01)
+    assert driver.served_versions == [0, 1]
+
+
 def test_second_sample_ends_the_wait_for_one_lost_request():
     driver = create_driver(0.5, mode="required")
     driver.publish_version()

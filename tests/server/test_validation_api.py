@@ -208,3 +208,20 @@ def test_default_policy_continues_from_the_served_weights_and_verifies(
     assert current["inference_version"] == current["version"]
     assert current["inference_digest"] == served["inference_digest"]
     run_fedpace("verify", cluster.directory)
+
+
+def test_small_trial_is_decided_when_the_device_of_a_killed_node_returns(start_cluster):
+    cluster = start_cluster(
+        node_count=3, settings=[*IMMEDIATE_PUBLICATION, "validation.mode=required"]
+    )
+    device = ValidatingDevice(cluster.connection)
+    device.publish_update(create_payload(5))
+    assert "validation_trial" in device.check_in_to_validate().decode_json()
+    cluster.kill_node("node1")
+    device.node_name = "node2"
+    wait_until(lambda: device.send_request(f"check-in/{device.path_segment}").status == 200)
+    for index in 3 * list(range(7)):
+        ValidatingDevice(cluster.connection, f"v-{index}", "node2").validate_candidate(6 + index)
+    assert device.check_in()["inference_version"] == 0
+    device.check_in_to_validate()
+    assert device.check_in()["inference_version"] == 1

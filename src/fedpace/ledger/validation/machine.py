@@ -182,9 +182,7 @@ def apply_request(state: LedgerState, record: ValidationRequestRecord) -> bool:
         return False
     metadata.time_seconds, gate.is_active = now_seconds, True
     if (trial := gate.get_open_trial()) and requests.is_counted_repeat(trial, device_id):
-        trial.requests[device_id].repeat_count += 1
-        if sum(item.repeat_count for item in trial.requests.values()) == len(trial.requests):
-            trial.review_time_seconds = now_seconds
+        _count_repeat(trial, trial.requests[device_id], now_seconds)
     _review_open_trial(metadata)
     if gate.candidate is not None and requests.can_start_trial(metadata, now_seconds):
         _start_trial(metadata, gate.candidate)
@@ -193,6 +191,15 @@ def apply_request(state: LedgerState, record: ValidationRequestRecord) -> bool:
         _add_request(metadata, trial, record)
         usage.count_validation(state, device_id)
     return True
+
+
+def _count_repeat(trial: Trial, request: Request, now_seconds: float) -> None:
+    """Review at once if this check-in completes the sample, or ends a request that is awaited."""
+    request.repeat_count += 1
+    excess_count = sum(item.repeat_count for item in trial.requests.values()) - len(trial.requests)
+    is_lost = trial.format_version >= 3 and request.report is None and request.repeat_count == 1
+    if excess_count == 0 or (is_lost and (excess_count > 0 or not trial.is_sampling)):
+        trial.review_time_seconds = now_seconds
 
 
 def apply_report(metadata: Metadata, record: ValidationReportRecord) -> bool:
