@@ -9,6 +9,7 @@ import pytest
 
 from fedpace.ledger import clock_jumps, records
 from fedpace.ledger.check_in import compute_cap_wait
+from fedpace.ledger.data_usage import get_month
 from fedpace.ledger.erasure_clock import sum_periods
 from fedpace.ledger.machine import is_erasable
 from fedpace.ledger.scheduling_settings import SchedulingSettings
@@ -18,6 +19,11 @@ from fedpace.server.replica import timekeeper, version_observer
 from tests.support.waiting import wait_until_async
 
 DAY_SECONDS = 86400
+_UNMEASURED_PAUSE = pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="a pause that the kernel does not measure has the inputs of a wrong step of the clock",
+)
 
 
 class Machine:
@@ -111,9 +117,7 @@ async def test_downtime_within_one_boot_counts_at_once(machine):
 async def test_jump_of_the_wall_clock_does_not_move_a_running_node(machine, monkeypatch):
     monkeypatch.setattr(timekeeper, "PROBATION_SECONDS", 0.0)
     machine.offset_days = 40
-    for _ in range(2):
-        machine.path.unlink()
-        await wait_until_async(machine.path.exists)
+    await wait_for_check(machine)
     assert machine.get_lead_days() == 0
 
 
@@ -259,6 +263,40 @@ async def test_capped_device_waits_while_a_jump_to_another_month_is_pending(mach
     assert compute_wait() > 0 == compute_wait(7200.0)
     monkeypatch.setattr(timekeeper, "PROBATION_SECONDS", 0.0)
     await wait_until_async(lambda: compute_wait() == 0)
+
+
+async def wait_for_check(machine):
+    """Return after a check of the clock that began after this call."""
+    for _ in range(2):
+        machine.path.unlink()
+        await wait_until_async(machine.path.exists)
+
+
+@pytest.mark.parametrize("is_measured", [True, pytest.param(False, marks=_UNMEASURED_PAUSE)])
+async def test_data_cap_uses_the_current_month_after_a_suspension(
+    machine, monkeypatch, is_measured
+):
+    monkeypatch.setattr(timekeeper, "PROBATION_SECONDS", 0.0)
+    machine.offset_days, machine.uptime_days = 40, 40 * is_measured
+    await wait_for_check(machine)
+    assert get_month(machine.get_time()).start_seconds > time.time()
+    assert machine.get_lead_days() == 40
+
+
+@pytest.mark.parametrize(("wall_days", "lead_days"), [(0, 0), (5, 0), (10, 10), (40, 0)])
+async def test_suspension_ages_only_earlier_data_and_needs_both_clocks(
+    machine, wall_days, lead_days
+):
+    early_time = await machine.upload_update()
+    await wait_for_check(machine)
+    machine.offset_days, machine.uptime_days = wall_days, 10
+    late_time = machine.get_time()  # Of an upload before the next check.
+    await wait_for_check(machine)
+    assert machine.get_lead_days() == lead_days
+    machine.offset_days = 10
+    await wait_for_check(machine)
+    await machine.set_erasure_days(1)
+    assert [await machine.check_expiry(item) for item in (early_time, late_time)] == [True, False]
 
 
 def test_merging_old_entries_never_adds_age():

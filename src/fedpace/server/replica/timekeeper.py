@@ -4,9 +4,11 @@ Ledger time never decreases, so a start with the clock ahead would move it for g
 caps and age every payload. Within one boot, the kernel measures the time since the node last ran.
 After a reboot nothing does, so the node resumes at its last known time. If the wall clock then
 keeps its lead for an hour, ledger time jumps to it. The lag and the jump are logged for erasure.
+A suspension stops the monotonic clock. If the kernel has measured it, ledger time follows at once.
 """
 
 import asyncio
+import math
 import time
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
@@ -59,6 +61,8 @@ class Timekeeper:
         # Once the clocks have agreed, no jump of the wall clock moves a running node.
         self._has_agreed = False
         self._probation_start_time = time.monotonic()
+        # The maximum of ledger time minus the time since the boot, which includes suspensions.
+        self._boot_time_seconds = -math.inf
 
     async def start_clock(
         self, measure_ledger_time: Callable[[], Awaitable[float]] | None = None
@@ -91,6 +95,7 @@ class Timekeeper:
             if reading is None and not has_open_lag(state.metadata.clock_lags):
                 # Nothing tells for how long the ledger was idle.
                 await retry_until_available(lambda: self._jump_to(wall_seconds), RETRY_SECONDS)
+        self._measure_kernel_time()
         self._checked_seconds = clock.get_time()
         if reading is not None and reading.unchecked_since_seconds is not None:
             self._checked_seconds = min(self._checked_seconds, reading.unchecked_since_seconds)
@@ -105,6 +110,8 @@ class Timekeeper:
             with suppress(UnavailableError):
                 await self._replica.run_read_barrier()  # Missed records advance the clock.
                 wall_seconds = await self._check_wall_clock()
+                if await self._add_suspended_time(wall_seconds):
+                    wall_seconds = await self._check_wall_clock()
                 is_stable = time.monotonic() >= self._probation_start_time + PROBATION_SECONDS
                 if is_stable and self._replica.clock.lag_seconds > 0:
                     await self._jump_to(wall_seconds)
@@ -132,7 +139,8 @@ class Timekeeper:
             clock.lag_seconds, self._probation_start_time = lag_seconds, time.monotonic()
         if lag_seconds >= 0:  # A wall clock that is behind says nothing about the true lag.
             await self._log_lag(lag_seconds, wall_seconds, now_seconds)
-            self._checked_seconds = now_seconds
+            if self._measure_kernel_time() <= clock.get_time() + _SKEW_SECONDS:
+                self._checked_seconds = now_seconds
         self._wall_offset_seconds = wall_offset_seconds
         return wall_seconds
 
@@ -157,6 +165,30 @@ class Timekeeper:
         else:
             return
         self._logged_lag_seconds = lag_seconds
+
+    async def _add_suspended_time(self, wall_seconds: float) -> bool:
+        """Follow the wall clock if the kernel's agrees with it. Return whether time has moved.
+
+        The lag must be logged already. One record ends it and moves every node's clock.
+        """
+        replica, kernel_seconds = self._replica, self._measure_kernel_time()
+        end_seconds = min(wall_seconds, kernel_seconds)
+        if (
+            not self._logged_lag_seconds
+            or end_seconds <= replica.clock.get_time() + _SKEW_SECONDS
+            or abs(wall_seconds - kernel_seconds) > TOLERANCE_SECONDS
+        ):
+            return False
+        self._logged_lag_seconds = 0.0
+        await replica.commit_record(ClockLagRecord(end_seconds, 0.0, wall_seconds))
+        return True
+
+    def _measure_kernel_time(self) -> float:
+        """Return ledger time, plus the suspensions that it has not made up for."""
+        now_seconds = self._replica.clock.get_time()
+        _, uptime_seconds = _read_boot_clock()
+        self._boot_time_seconds = max(self._boot_time_seconds, now_seconds - uptime_seconds)
+        return self._boot_time_seconds + uptime_seconds
 
     async def _jump_to(self, end_seconds: float) -> None:
         state, clock = self._replica.state, self._replica.clock
