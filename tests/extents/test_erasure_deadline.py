@@ -111,7 +111,7 @@ async def test_delay_by_a_lag_is_reported_unless_the_data_was_written_during_it(
     if is_certain:
         await check_deadline(cluster, 10)
     else:
-        with pytest.raises(FedpaceError, match=r"10 days late.*clock lagged"):
+        with pytest.raises(FedpaceError, match=r"may be up to 10 days late.*clock lagged"):
             await check_deadline(cluster, 10)
     assert cluster.metadata.erased_sequence == 0
 

@@ -24,6 +24,7 @@ from fedpace.ledger.state import Metadata
 
 # An update waits for its version and then for its seal. A third interval is slack.
 _TOLERATED_INTERVAL_COUNT = 3
+_LAG_CAUSE = "a clock lagged, so the data may be newer than it seems. It catches up by itself"
 
 
 async def read_first_write_time(
@@ -67,17 +68,15 @@ def describe_delay(
             "ledger time trails the wall clock. If that is right, as after a suspension, restart "
             "a node once and wait an hour; otherwise correct the clock",
         ),
-        (
-            write_seconds - earliest_seconds,
-            "a clock lagged, so the data may be newer than it seems. It catches up by itself",
-        ),
+        (write_seconds - earliest_seconds, _LAG_CAUSE),
         (
             earliest_seconds + retention.erase_after_seconds - due_seconds,
             f"the data expires with the newer seal of version {record.version}. It catches up by "
             "itself",
         ),
     )
-    return f"erasure is {delay_seconds / 86400:.4g} days late, because {cause}"
+    verb = "may be up to" if cause == _LAG_CAUSE else "is"
+    return f"erasure {verb} {delay_seconds / 86400:.4g} days late, because {cause}"
 
 
 async def _read_intact_records(read_extent: ReadExtentFunction, seal: Seal) -> EncodedRecords:
