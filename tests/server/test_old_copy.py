@@ -23,6 +23,9 @@ from tests.support.waiting import wait_until
 
 _SETTINGS = ["policy.name=fedbuff", "policy.options.buffer_size=1", "minimum_interval_seconds=0.01"]
 _WRONG_DIGEST = hashlib.sha256().hexdigest()
+_SAME_AS_OLD_COPY = pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="an old copy gets the same requests"
+)
 _CORRECTED_FIRMWARE = pytest.mark.xfail(
     strict=True, raises=pytest.fail.Exception, reason="corrected firmware sends the same requests"
 )
@@ -258,6 +261,24 @@ def test_defective_digests_behind_a_gateway_stop_no_healthy_node(
         assert upload_base(cluster, name, base | {"digest": digest}) == 422
         if is_repaired:
             assert upload_base(cluster, name, base) == 200
+
+
+@pytest.mark.parametrize("has_uploaded", [True, pytest.param(False, marks=_SAME_AS_OLD_COPY)])
+def test_shared_wrong_digest_behind_a_gateway_stops_no_moved_node(cluster, tmp_path, has_uploaded):
+    cluster.stop_nodes()
+    source = (cluster.directory / "node1").rename(tmp_path / "moved")
+    shutil.copytree(source, cluster.directory / "node1")
+    start_node(cluster)
+    (gateway := RawDevice(cluster.connection)).publish_update(create_payload())
+    for name in "abc" * has_uploaded:
+        assert upload_base(cluster, name, gateway.check_in()) == 200
+    RawDevice(cluster.connection).publish_update(create_payload())
+    base = gateway.check_in() | {"digest": _WRONG_DIGEST}
+    statuses = [upload_base(cluster, name, base) for name in "abc"]
+    assert statuses[:2] == [422, 422]
+    if statuses[2] != 422:
+        assert "device 'c' holds a version" in read_stop_message(cluster)
+        pytest.fail("the healthy node has stopped")
 
 
 @pytest.mark.parametrize("is_byte_order", [False, True])

@@ -87,6 +87,8 @@ class OldCopyGuard:
         elif entry is not None and digest == entry.training.digest:
             if self._offers.has_device(device_id):  # Otherwise it has only corrected its request.
                 suspicion.add_correct_digest(device_id, now)
+            elif is_foreign and device_id not in suspicion.foreign_bases:
+                self._offers.add_device(device_id, 0)  # A gateway relays this ledger's versions.
         elif entry is not None and sorted(digest) != sorted(entry.training.digest):  # Byte order.
             if is_foreign or (suspicion.is_copy and not self._offers.has_device(device_id)):
                 add_claim(is_confirmed=False)
