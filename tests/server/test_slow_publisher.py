@@ -18,11 +18,14 @@ from fedpace.server.publication.missing_segments import MissingSegments
 from fedpace.server.publication.publisher import Publisher
 from fedpace.server.publication.sum_process import SumProcesses
 from tests.support.core import NODE_NAMES, MemoryCoordinator
-from tests.support.waiting import wait_until_async
+from tests.support.waiting import TIMEOUT_SECONDS, wait_until_async
 
 LOCAL_NAME, PEER_NAME = NODE_NAMES
 MONITOR = SimpleNamespace(
     is_reachable=lambda _: True, can_publish=lambda _: True, is_stopped=lambda _: False
+)
+_TWO_SLOW_STEPS = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="steps are sequential, so the update waits for two"
 )
 
 
@@ -121,6 +124,35 @@ async def test_publisher_cancels_a_step_that_the_ledger_would_ignore(coordinator
         assert coordinator.apply_record(coordinator.prepare_rollback(entry))
     await wait_until_async(step.done)
     assert step.exception() is None
+
+
+@pytest.mark.parametrize("step_seconds", [7.0, pytest.param(10.0, marks=_TWO_SLOW_STEPS)])
+async def test_update_that_just_misses_a_starved_step_meets_the_deadline(coordinator, step_seconds):
+    """Other programs leave so little CPU time that a step takes `step_seconds` of ledger time."""
+    clock = SimpleNamespace(seconds=100.0, get_time=lambda: clock.seconds)
+
+    async def compute_totals(plan):
+        if coordinator.state.version == 0:
+            coordinator.upload_updates(("late", 0, 1))
+        clock.seconds += step_seconds
+        return coordinator.compute_totals(plan), []
+
+    async def append_parts(kind, parts, reservation):
+        return coordinator.store_bytes(b"".join(parts))
+
+    replica = create_standby_replica(coordinator, 0.0)
+    replica.clock, replica.incarnation = clock, coordinator.state.incarnations[LOCAL_NAME]
+    store = SimpleNamespace(
+        read=lambda extent: asyncio.sleep(0, coordinator.contents[extent]),
+        writer=SimpleNamespace(append=append_parts),
+    )
+    node = SimpleNamespace(compute_totals=compute_totals)
+    publisher = Publisher(replica, store, node, MissingSegments(replica, store))
+    deadline = clock.seconds + coordinator.state.get_pace().maximum_interval_seconds + 15
+    async with asyncio.timeout(TIMEOUT_SECONDS):
+        while coordinator.state.updates.pending_count:
+            await publisher.publish_version()
+    assert clock.seconds <= deadline
 
 
 def create_standby_replica(coordinator, last_step_seconds):
