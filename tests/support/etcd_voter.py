@@ -9,7 +9,7 @@ from pathlib import Path
 
 from fedpace.errors import UnavailableError
 from fedpace.ledger.records import Member
-from fedpace.log.etcd import health, member, process, supervisor
+from fedpace.log.etcd import catch_up, health, member, process, supervisor
 from fedpace.log.etcd.gateway import Gateway
 from fedpace.runtime import failpoints
 from fedpace.transport.peers import PeerClient, PeerServer
@@ -40,6 +40,8 @@ def run_voter(
         member.LocalMember.defragment_database = lambda _: signal.raise_signal(signal.SIGSTOP)
     if "TEST_SLOW_DEFRAGMENTATION" in environment:
         member.LocalMember.defragment_database = lambda _: asyncio.sleep(5)
+    if "TEST_SLOW_REJOIN" in environment:
+        catch_up.reach_failpoint = skip_time_in_rejoin
     if "TEST_PAUSE_BEFORE_TRANSFER" in environment:
         member.reach_failpoint = pause_before_first_transfer
     if "TEST_STALL_PATH" in environment:
@@ -77,6 +79,13 @@ def fail_own_commits(voter: Member, path: Path) -> None:
         return await call(gateway, member, method, *arguments, **options)
 
     Gateway.call = call_unless_stalled
+
+
+def skip_time_in_rejoin(failpoint: str) -> None:
+    """Let each stage take half of the start's timeout, on the event loop's clock."""
+    loop = asyncio.get_running_loop()
+    read_time = loop.time
+    loop.time = lambda: read_time() + supervisor._START_TIMEOUT_SECONDS / 2
 
 
 def pause_before_first_transfer(failpoint: str) -> None:

@@ -107,6 +107,11 @@ def test_member_that_cannot_be_verified_is_copied_only_beside_another_fault():
         choose_second(first, old, old)
 
 
+def test_member_whose_verification_did_not_end_is_the_last_choice():
+    reports = [create_report(3, 50, is_verified=result) for result in (True, None, False)]
+    assert choose_second(*reports) == ("c", True)
+
+
 def test_database_that_may_be_a_copy_confirms_no_other():
     checked, unchecked = create_report(3, 50), create_report(3, 50, is_unchecked=True)
     assert rank_first_members("ab", {"a": unchecked, "b": checked}, set()) == ["b", "a"]

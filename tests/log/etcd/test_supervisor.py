@@ -180,3 +180,11 @@ def test_only_supported_etcd_versions_are_used(tmp_path, monkeypatch, output, is
     else:
         with pytest.raises(InputError, match=output):
             find_etcd()
+
+
+async def test_slow_rejoin_is_not_repeated_while_it_makes_progress(cluster: EtcdCluster):
+    cluster.kill_nodes("node3")
+    await cluster.append_records(1)
+    cluster.start_nodes("node3", TEST_SLOW_REJOIN="1", TEST_START_TIMEOUT_SECONDS="600")
+    await cluster.verify_recovery()
+    assert "did not reach a quorum in time" not in (cluster.directory / "node3.log").read_text()

@@ -65,24 +65,33 @@ async def test_damage_is_found_without_third_member(new_cluster: EtcdCluster, na
     assert (await read_records(cluster.log, sequence, 1))[0] == cluster.acknowledged[sequence + 1]
 
 
-async def test_cold_start_replaces_a_hung_member(cluster: EtcdCluster):
+@pytest.mark.parametrize("is_third_verified", [True, False])
+async def test_cold_start_replaces_a_hung_member(cluster: EtcdCluster, is_third_verified):
     """etcd hangs on node1's data and on a copy of it."""
     cluster.kill_nodes("node3")
     await cluster.append_records(3)
     cluster.kill_nodes("node1", "node2")
     (cluster.get_directory("node1").data_directory / "hangs").touch()
     script = 'for flag; do [ -e "${flag#--data-dir=}/hangs" ] && exec sleep 600; done'
+    if not is_third_verified:
+        failure = 'echo "fatal error: out of memory" >&2; exit 1'
+        script += f'\ncase "$*" in *--name=node3*--force-new-cluster*) {failure};; esac'
     program = etcd_damage.create_etcd_wrapper(cluster, script)
     cluster.start_nodes(*NAMES, FEDPACE_ETCD=program, TEST_START_TIMEOUT_SECONDS="8")
     await cluster.verify_recovery()
 
 
 @pytest.mark.parametrize(
-    ("is_third_verified", "needs_all", "expected_result"),
-    [(True, False, None), (False, False, False), (True, True, False)],
+    ("is_third_verified", "has_invalid_record", "needs_all", "expected_result"),
+    [
+        (True, True, False, None),
+        (False, False, False, None),
+        (False, True, False, False),
+        (True, False, True, False),
+    ],
 )
 async def test_hung_verification_is_awaited_only_if_it_may_be_needed(
-    monkeypatch, is_third_verified, needs_all, expected_result
+    monkeypatch, is_third_verified, has_invalid_record, needs_all, expected_result
 ):
     """node1's verification times out after 60 polls, each of which takes a simulated second."""
     results = {"node1": False, "node2": True, "node3": is_third_verified}
@@ -92,7 +101,8 @@ async def test_hung_verification_is_awaited_only_if_it_may_be_needed(
         phase = next(phases, "waiting") if name == "node1" else "waiting"
         return SupervisorStatus(phase, "", "", is_verified=results[name])
 
-    reports = {name: StopReport("", None, is_verified=results[name]) for name in NAMES}
+    log = wal.WalState(1, 1, (2, 9), has_invalid_record=has_invalid_record)
+    reports = {name: StopReport("", log, is_verified=results[name]) for name in NAMES}
     client = SimpleNamespace(
         voters=NAMES,
         start_verification=lambda *_: asyncio.sleep(0),

@@ -1,6 +1,7 @@
 """Brings this node's member up to date from a running cluster, before it serves clients."""
 
 import asyncio
+from collections.abc import Callable
 from functools import partial
 
 import structlog
@@ -22,7 +23,11 @@ _ANNOUNCEMENT_SECONDS = 0.5
 
 
 class CatchUp:
-    def __init__(self, member: LocalMember, gateway: Gateway) -> None:
+    def __init__(
+        self, member: LocalMember, gateway: Gateway, restart_timeout: Callable[[], None]
+    ) -> None:
+        """`restart_timeout` is called after each stage of a rejoin."""
+        self._restart_timeout = restart_timeout
         self._member = member
         self._gateway = gateway
         # The last rejoin did not get a usable database, so the next one asks the other member.
@@ -79,6 +84,7 @@ class CatchUp:
     async def _rejoin_as_learner(self, others: list[Member]) -> None:
         member = self._member
         member_id, initial_cluster = await self._replace_membership(others)
+        self._restart_timeout()
         status = await membership.read_member_status(self._gateway, others[0])
         member.make_private()
         await member.start_empty(initial_cluster)
@@ -86,6 +92,7 @@ class CatchUp:
         reach_failpoint("gate.after_learner_start")
         await member.wait_for_index(status.raft_index)
         await self._wait_until_serving()
+        self._restart_timeout()
         await member.verify_received_data(others)
         member.is_unchecked_learner = False
         await run_to_completion(member.directory.synchronize_entries)
@@ -94,6 +101,7 @@ class CatchUp:
             lambda: replacement.promote_learner(self._gateway, member_id, others)
         )
         _logger.info("etcd was promoted")
+        self._restart_timeout()
         reach_failpoint("gate.after_promote")
         # Only a voter can defragment, and it must do so without the guard.
         directory = member.directory

@@ -38,7 +38,7 @@ _IDLE_POLL_SECONDS = 0.5
 _MAX_RETRY_SECONDS = 5.0
 # About 20 s, since a barrier without a quorum ends at its timeout.
 _MAX_FAILED_BARRIER_COUNT = 6
-# Once two members are verified, the third gets as long again, plus this.
+# Once the plan can do without the last member's result, that gets as long again, plus this.
 _VERIFICATION_MARGIN_SECONDS = 3.0
 
 
@@ -158,7 +158,7 @@ class ColdStartCoordinator:
         for name, report in reports.items():
             await self._client.start_verification(name, Command(report.nonce))
         reach_failpoint("gate.during_verification")
-        unfinished_names = await self._wait_for_verifications(needs_all)
+        unfinished_names = await self._wait_for_verifications(reports, needs_all)
         verified_reports = await self._stop_members()
         for name, report in verified_reports.items():
             if report.is_verified is None:
@@ -169,14 +169,17 @@ class ColdStartCoordinator:
             )
         return verified_reports
 
-    async def _wait_for_verifications(self, needs_all: bool) -> list[str]:
+    async def _wait_for_verifications(
+        self, reports: Mapping[str, StopReport], needs_all: bool
+    ) -> list[str]:
         """Return the members that have not finished. Damaged data can make etcd hang."""
         start_time = last_needed_time = time.monotonic()
         while True:
             statuses = {name: await self._client.read_status(name) for name in self._client.voters}
             names = [name for name, status in statuses.items() if status.phase == "starting"]
             now = time.monotonic()
-            if needs_all or sum(status.is_verified for status in statuses.values()) < 2:
+            verified_count = sum(status.is_verified for status in statuses.values())
+            if needs_all or recovery_plan.needs_results(names, reports, verified_count):
                 last_needed_time = now
             allowed_seconds = 2 * (last_needed_time - start_time) + _VERIFICATION_MARGIN_SECONDS
             if not names or now - start_time > allowed_seconds:

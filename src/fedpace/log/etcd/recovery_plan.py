@@ -67,6 +67,17 @@ def find_diverged_pairs(statuses: Mapping[str, SupervisorStatus]) -> set[NamePai
     }
 
 
+def needs_results(
+    unfinished_names: Sequence[str], reports: Mapping[str, StopReport], verified_count: int
+) -> bool:
+    """Return whether a plan must wait for the verifications of `unfinished_names`."""
+    if verified_count != 1 or len(unfinished_names) != 1:
+        return verified_count < 2
+    # With an invalid record, the result could prove that two disks have lost data.
+    log = reports[unfinished_names[0]].wal
+    return log is None or log.has_invalid_record
+
+
 def rank_first_members(
     names: Sequence[str], reports: Mapping[str, StopReport], diverged_pairs: Set[NamePair]
 ) -> list[str]:
@@ -184,7 +195,9 @@ def choose_second_member(
         return min(names, key=rate_log), False
     if not other_names:
         raise UnavailableError(f"only node={first_name} has enough free space for etcd")
-    return _rotate_names(other_names, rotation_count)[0], True
+    # etcd may hang on data whose verification did not end.
+    names = _rotate_names(other_names, rotation_count)
+    return min(names, key=lambda name: reports[name].is_verified is None), True
 
 
 def _can_catch_up(log: WalState, source_log: WalState, source_snapshot_index: int) -> bool:

@@ -65,6 +65,7 @@ __all__ = ["EtcdSupervisor", "SupervisorStatus", "find_etcd", "prepare_bootstrap
 _logger = structlog.get_logger()
 
 # The limit for passing the gate doubles after each timeout, so that any database size passes.
+# In a rejoin it applies to each stage, since all of them together take about 100 round trips.
 _START_TIMEOUT_SECONDS = 30.0
 _MAX_RETRY_SECONDS = 5.0
 _TRANSFER_TIMEOUT_SECONDS = 0.5
@@ -111,7 +112,7 @@ class EtcdSupervisor:
         self._member = LocalMember(
             MemberDirectory(directory), self._client.voters[node_name], tls, self._gateway
         )
-        self._catch_up = CatchUp(self._member, self._gateway)
+        self._catch_up = CatchUp(self._member, self._gateway, self._restart_timeout)
         self._cold_member = ColdMember(self._member, self._gateway, self._client)
         self._health = HealthMonitor(self._member, self._gateway, self._client)
         self._coordinator = ColdStartCoordinator(self._client, self._gateway)
@@ -123,6 +124,7 @@ class EtcdSupervisor:
         self._nonce = secrets.token_hex(16)
         self._failure_count = 0
         self._start_timeout_seconds = _START_TIMEOUT_SECONDS
+        self._timeout: asyncio.Timeout | None = None  # Of the activity's current step.
         self._activity: asyncio.Task[None] | None = None
         self._lock = asyncio.Lock()
         # Set while `run` is active and no earlier etcd process is left.
@@ -271,11 +273,16 @@ class EtcdSupervisor:
 
     async def _run_with_timeout(self, step: Callable[[], Awaitable[None]], message: str) -> None:
         try:
-            async with asyncio.timeout(self._start_timeout_seconds):
+            async with asyncio.timeout(self._start_timeout_seconds) as self._timeout:
                 await step()
         except TimeoutError:
             self._start_timeout_seconds *= 2
             raise UnavailableError(message) from None
+
+    def _restart_timeout(self) -> None:
+        if self._timeout is not None and not self._timeout.expired():
+            now = asyncio.get_running_loop().time()
+            self._timeout.reschedule(now + self._start_timeout_seconds)
 
     def _set_phase(self, phase: Phase, reason: str) -> None:
         self._phase, self._reason, self._nonce = phase, reason, secrets.token_hex(16)
