@@ -23,7 +23,9 @@ from fedpace.server.monitoring.quality import QualityCollector
 from fedpace.server.monitoring.scheduling import summarize_scheduling
 from fedpace.server.services import Services
 
-_QUORUM_TIMEOUT_SECONDS = 1.5
+# A follower's barrier can wait for the previous one: five round trips, of up to 0.4 s each.
+_QUORUM_TIMEOUT_SECONDS = 2.5
+_QUERY_TIMEOUT_SECONDS = 3.5
 
 
 def _describe_down_node(name: str) -> Problem:
@@ -35,7 +37,11 @@ class StatusCollector:
         self._services, self._replica = services, services.replica
         self.quality = QualityCollector(services)
         self._query_nodes = services.broadcast.register_query(
-            "status", self._answer_query, type(None), NodeStatus
+            "status",
+            self._answer_query,
+            type(None),
+            NodeStatus,
+            timeout_seconds=_QUERY_TIMEOUT_SECONDS,
         )
         self._request_scans = services.broadcast.register_query(
             "scan_copies", self._request_scan, bool, bool
