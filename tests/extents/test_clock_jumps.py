@@ -160,6 +160,16 @@ async def test_start_without_a_saved_time_adds_no_age(machine):
     assert not await machine.check_expiry(upload_time)
 
 
+@pytest.mark.parametrize(("name", "change"), [("time_seconds", 2e9), ("uptime_seconds", -1e6)])
+async def test_damaged_saved_time_is_ignored(machine, name, change):
+    await machine.stop_timekeeper()
+    reading = msgspec.json.decode(machine.path.read_bytes())
+    machine.path = machine.path.with_name("damaged.json")
+    machine.path.write_bytes(msgspec.json.encode(reading | {name: reading[name] + change}))
+    await machine.restart_node(0)
+    assert machine.get_lead_days() == 0
+
+
 async def test_second_outage_before_the_jump_is_age_once_confirmed(machine, monkeypatch):
     await machine.set_erasure_days(2)
     await machine.restart_node(0.02, boot_id="second")

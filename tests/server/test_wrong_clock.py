@@ -1,9 +1,11 @@
 """A real embedded node that starts with its clock ahead."""
 
-import json
 import os
 import time
 
+import msgspec
+
+from fedpace.server.replica.timekeeper import _Reading
 from tests.support.installations import restart_node
 from tests.support.raw_device import RawDevice, create_payload
 from tests.support.traffic import call_admin
@@ -22,9 +24,11 @@ def start_with_clock_ahead(cluster, tmp_path, lead_days=40, names=("node1",)):
 
 def add_measured_downtime(cluster, name="node1"):
     """Make the node's next start find that the kernel has measured 40 days."""
-    reading = json.loads((path := cluster.directory / name / "data/clock.json").read_text())
-    reading["time_seconds"] += 40 * 86400
-    path.write_text(json.dumps(reading))
+    path = cluster.directory / name / "data/clock.json"
+    reading = msgspec.json.decode(path.read_bytes(), type=_Reading)
+    reading.time_seconds += 40 * 86400
+    reading.checksum = reading.compute_checksum()
+    path.write_bytes(msgspec.json.encode(reading))
 
 
 def test_start_with_the_clock_ahead_is_reported_and_moves_no_time(start_cluster, tmp_path):

@@ -10,6 +10,7 @@ A suspension stops the monotonic clock. If the kernel has measured it, ledger ti
 import asyncio
 import math
 import time
+import zlib
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from pathlib import Path
@@ -46,6 +47,12 @@ class _Reading(msgspec.Struct):
     boot_id: str
     uptime_seconds: float
     unchecked_since_seconds: float | None = None  # Ledger time, if the wall clock is behind.
+    checksum: int = -1
+
+    def compute_checksum(self) -> int:
+        """A damaged `boot_id` needs none, since it only looks like a reboot."""
+        values = self.time_seconds, self.uptime_seconds, self.unchecked_since_seconds
+        return zlib.crc32(msgspec.json.encode(values))
 
 
 class Timekeeper:
@@ -198,7 +205,9 @@ class Timekeeper:
 
     def _load_reading(self) -> _Reading | None:
         with suppress(OSError, msgspec.DecodeError, UnicodeError):
-            return msgspec.json.decode(self._path.read_bytes(), type=_Reading)
+            reading = msgspec.json.decode(self._path.read_bytes(), type=_Reading)
+            if reading.checksum == reading.compute_checksum():
+                return reading
         return None
 
     async def _save_reading(self) -> None:
@@ -206,6 +215,7 @@ class Timekeeper:
         reading = _Reading(time_seconds, *_read_boot_clock())
         if self._replica.clock.lag_seconds < 0:
             reading.unchecked_since_seconds = self._checked_seconds
+        reading.checksum = reading.compute_checksum()
         with suppress(OSError):  # A node with a full disk must still run.
             await asyncio.to_thread(replace_file, self._path, msgspec.json.encode(reading))
 
