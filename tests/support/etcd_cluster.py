@@ -65,19 +65,23 @@ class EtcdCluster:
         self.directory = directory
         self.directories = {name: directory / name for name in NAMES}
         self.voters = {name: create_voter(name) for name in NAMES}
-        authority = create_authority()
-        self.tls = authority.issue_node_files(directory / "credentials", "node", [])
-        self._node_tls = {
-            name: authority.issue_node_files(directory / "credentials" / name, name, [])
-            for name in NAMES
-        }
+        self._authority = create_authority()
+        self.tls = self._authority.issue_node_files(directory / "credentials", "node", [])
         self.processes: dict[str, BaseProcess] = {}
         self.gateway = Gateway(self.tls)
         self.log = self.create_log("client")
         self.acknowledged: dict[int, bytes] = {}
         self._peer_client = PeerClient(self.tls)
+        self.create_nodes(directory / "credentials")
+
+    def create_nodes(self, credentials_directory: Path) -> None:
+        """Issue certificates and permit a new cluster, as `init` and `import` do."""
+        self._node_tls = {
+            name: self._authority.issue_node_files(credentials_directory / name, name, [])
+            for name in NAMES
+        }
         for name in NAMES:
-            prepare_bootstrap(directory / name)
+            prepare_bootstrap(self.directory / name)
 
     def create_log(self, node_name: str) -> EtcdLog:
         return EtcdLog(list(self.voters.values()), node_name, self.tls)

@@ -138,3 +138,23 @@ async def poll_until_trimmed(cluster: EtcdCluster, sequence: int) -> None:
         return True
 
     await poll_until(trim_records)
+
+
+async def test_log_does_not_use_a_recovered_cluster_at_the_same_addresses(cluster: EtcdCluster):
+    old_log, head = cluster.log, await poll_until(cluster.log.read_head)
+    async with contextlib.AsyncExitStack() as stack:
+        stack.push_async_callback(old_log.close)
+        follower = asyncio.create_task(read_records(old_log, head, 1))
+        cluster.kill_nodes(*NAMES)
+        for name in NAMES:
+            cluster.erase_disk(name)
+        cluster.create_nodes(cluster.directory / "new_credentials")
+        cluster.log, cluster.acknowledged = cluster.create_log("client"), {}
+        await cluster.initialize_log()
+        await cluster.append_records(head + 1)
+        operations = old_log.read_head(), old_log.append_record(b"old")
+        results = await asyncio.gather(*operations, return_exceptions=True)
+        assert [type(result) for result in results] == [UnavailableError] * 2
+        assert follower.cancel()
+        await asyncio.wait([follower])
+    assert b"old" not in await read_records(cluster.log, 0, await poll_until(cluster.log.read_head))

@@ -43,6 +43,7 @@ class ResponseSizeError(UnavailableError):
 class Header(msgspec.Struct):
     member_id: int = 0
     revision: int = 0
+    cluster_id: int = 0
 
 
 class KeyValue(msgspec.Struct):
@@ -197,10 +198,13 @@ class Gateway:
         if self._session is not None:
             await self._session.close()
 
+    def _create_connector(self, **options: Any) -> aiohttp.TCPConnector:
+        return aiohttp.TCPConnector(**options)
+
     def _get_session(self) -> aiohttp.ClientSession:
         if self._session is None:
             self._session = aiohttp.ClientSession(
-                connector=aiohttp.TCPConnector(
+                connector=self._create_connector(
                     ssl=self._context, limit=0, keepalive_timeout=_KEEPALIVE_SECONDS
                 ),
                 timeout=aiohttp.ClientTimeout(),

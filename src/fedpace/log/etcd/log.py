@@ -10,8 +10,9 @@ from fedpace.ledger.records import Member
 from fedpace.log.etcd import keyspace
 from fedpace.log.etcd.failover import Failover
 from fedpace.log.etcd.follower import RETRY_SECONDS, Follower
-from fedpace.log.etcd.gateway import CompactedError, Gateway
+from fedpace.log.etcd.gateway import CompactedError
 from fedpace.log.etcd.keyspace import LogRoot, Position
+from fedpace.log.etcd.pinned_gateway import PinnedGateway
 from fedpace.log.ledger_log import LedgerLog, Manifest, TrimmedError
 from fedpace.log.log_encoding import validate_record_size
 from fedpace.transport.tls import TlsFiles
@@ -28,7 +29,7 @@ class EtcdLog(LedgerLog):
         *,
         verifies_numbering: bool = True,
     ) -> None:
-        self._gateway = Gateway(tls, verifies_numbering=verifies_numbering)
+        self._gateway = PinnedGateway(tls, verifies_numbering=verifies_numbering)
         self._failover = Failover(self._gateway, voters, node_name)
         self._followers: set[Follower] = set()
         self._sequence_offset: int | None = None

@@ -1,0 +1,19 @@
+# A node that was cut off during a recovery used the new cluster as its quorum
+
+**Found by:** independent tester (a model), operator's tools.
+
+**How it showed.** The recovery kept the credentials and one voter's host. When the partition healed, the old node served old versions, published a fork, and acknowledged 90 uploads that the recovered cluster never had.
+
+**Cause.** Nothing bound a process to one etcd cluster. It failed over to the new member at the old address, and applied the new log's records to its old state.
+
+**Fix.** The log client remembers the first cluster ID that it sees. It sends a request only to a server whose certificate it has checked against that ID, and an import issues new certificates.
+
+| Rejected without a trial | Why |
+|---|---|
+| Check the ID in each response | An append, such as a pruning record, would already be in the new log |
+| Make each append conditional on a key | Released voters derive versions from the WAL, and cannot evaluate that condition |
+| Exit on a mismatch | A foreign member at one voter's address would stop a healthy cluster |
+
+**Cost.** One status request for each voter, once in a process's life. The old node refuses requests until it is stopped.
+
+**Test.** `test_log_does_not_use_a_recovered_cluster_at_the_same_addresses` in `tests/log/etcd/test_etcd_log.py`.

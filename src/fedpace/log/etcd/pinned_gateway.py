@@ -1,0 +1,57 @@
+"""A gateway that uses only the etcd cluster that answered it first.
+
+A recovery creates a new cluster, which can have the old one's certificate authority and addresses.
+A node that was cut off meanwhile must neither read that log nor append to it. A request cannot name
+its cluster, so none is sent to a server until its certificate is known to belong to the right one.
+"""
+
+from collections.abc import Awaitable, Callable
+from typing import Any
+
+import aiohttp
+from aiohttp.connector import Connection
+from yarl import URL
+
+from fedpace.errors import UnavailableError
+from fedpace.log.etcd.gateway import Gateway, RangeResponse, decode_response
+
+_STATUS_PATH = "/v3/maintenance/status"
+
+
+class PinnedGateway(Gateway):
+    _cluster_id: int | None = None
+
+    def _create_connector(self, **options: Any) -> aiohttp.TCPConnector:
+        return _VerifyingConnector(self._verify_cluster, **options)
+
+    async def _verify_cluster(self, url: URL) -> None:
+        data = await self.send_request("POST", url.with_path(_STATUS_PATH), b"{}")
+        cluster_id = decode_response(data, RangeResponse).header.cluster_id
+        if self._cluster_id not in (None, cluster_id):
+            raise UnavailableError(
+                f"etcd at {url.origin()} has cluster_id={cluster_id:x}, expected "
+                f"{self._cluster_id:x}; if the installation was recovered, stop this node"
+            )
+        self._cluster_id = cluster_id
+
+
+class _VerifyingConnector(aiohttp.TCPConnector):
+    """Calls `verify_server` until it passes for a certificate. An import issues new ones."""
+
+    def __init__(self, verify_server: Callable[[URL], Awaitable[None]], **options: Any) -> None:
+        super().__init__(**options)
+        self._verify_server = verify_server
+        self._verified_certificates: set[bytes] = set()
+
+    async def connect(self, req: aiohttp.ClientRequest, *args: Any, **kwargs: Any) -> Connection:
+        while True:
+            connection = await super().connect(req, *args, **kwargs)
+            if (transport := connection.transport) is None or transport.is_closing():
+                connection.close()
+                raise aiohttp.ServerDisconnectedError
+            certificate = transport.get_extra_info("ssl_object").getpeercert(binary_form=True)
+            if certificate in self._verified_certificates or req.url.path == _STATUS_PATH:
+                return connection
+            connection.release()  # The verification can use it.
+            await self._verify_server(req.url)
+            self._verified_certificates.add(certificate)
