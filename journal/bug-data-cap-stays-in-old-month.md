@@ -16,7 +16,7 @@ While a logged lag reaches into a later month, the cap allows no job or validati
 
 ## Cost
 
-A capped fleet does not train for that time, also after a start with a wrong clock. If every node was suspended, no jump follows, and the cap uses the old month until a restart.
+A capped fleet does not train for that time, also after a start with a wrong clock. A suspension of every node was [fixed later](bug-suspension-stops-ledger-time.md).
 
 ## Test
 

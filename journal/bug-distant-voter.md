@@ -24,6 +24,21 @@ A first attempt kept only a connection that was still being opened at the timeou
 
 etcd's election timeout of 400 ms remains the limit, and the manual now says so.
 
+## The rejoin was still slow
+
+An independent tester (a model), storage, then measured 82 to 118 s at 300 to 360 ms. There were two causes:
+
+- A rejoin takes about 100 round trips, and one timeout of 30 s covered them all. It cancelled a member that had just been promoted, and the next attempt first moved the leader. The timeout now restarts after each of three stages.
+- `node wait` needs all nodes to pass a barrier in several successive status queries. That takes up to five round trips, but had 1.5 s, so healthy nodes were "not serving". It now has 2.5 s, and the query 3.5 s instead of 2.
+
+| At 360 ms, under load, on shared cores | `node wait` after each voter's restart |
+|---|---|
+| Before | The first timed out after 200 s |
+| With the first change | 81, 115 and 55 s |
+| With both | 46, 55 and 50 s |
+
+A rejoin that hangs is now cancelled 30 s after its last stage, not its start. Status and metrics take 3.5 s while a node is silent. The test is `test_slow_rejoin_is_not_repeated_while_it_makes_progress`, and for status `test_status_awaits_a_distant_node`.
+
 ## Cost
 
 One connection attempt at a time to a member that does not answer.

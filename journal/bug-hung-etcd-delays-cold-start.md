@@ -18,9 +18,11 @@ A separate timeout for the verification would still cost 60 s in total. A shorte
 
 Once two members are verified, the third gets as long again, plus 3 s. It then counts as never examined, not as failed, because the plan may trust a member whose verification was impossible. If that attempt fails, later ones wait for all three.
 
+That still waited if the second member had finished without passing, as one with an empty disk does. One verified member suffices for a plan, so the wait now ends then too, and the unfinished member is the last choice of partner. The exception is an invalid record in its WAL: its result could then prove a second loss. With timeouts of 8 s, that case's test took 16 s instead of 37, in one run each.
+
 ## Cost
 
-The first timeout of 30 s remains, and the second does unless both other members pass. A healthy third member that is much slower and is needed costs two more attempts.
+The first timeout of 30 s remains, and the second does in that exception, or if no member passes. A healthy third member that is much slower and is needed costs two more attempts.
 
 ## Test
 

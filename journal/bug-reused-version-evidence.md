@@ -14,6 +14,8 @@
 
 **Cost.** A copied directory whose witnesses all hold different versions stops one job later. A healthy node still stops if, in the day after a move, three devices behind a relaying gateway send one plausible wrong digest for a version that none of them was offered. An old copy gets exactly those requests, and stopping is the safe error: `node confirm-current` ends it.
 
+**Narrowed later.** A device behind such a gateway never checks in, so it stayed a possible witness for the whole day, however many correct uploads it had sent. One corrupt download on the gateway then stopped the node. A correct digest for a version published since the start shows that the device follows this ledger, so it now counts as a check-in. What remains is three devices whose *first* upload on such a version has the same wrong digest. The node's files and those requests equal an old copy's, so a rule that spared it would let the old copy acknowledge more updates. `test_shared_wrong_digest_behind_a_gateway_stops_no_moved_node` has both cases, the second as an expected failure.
+
 **Not fixable in this protocol.** If no device uploads on a lost version, a snapshot that has reused its number sees only check-ins that name a version that it has. Its files, inodes included, are those of a node that was merely stopped, and such a node gets the same check-ins when a gateway relays versions. Telling them apart needs a digest in the check-in, which no released firmware sends.
 
 **Test.** In `tests/server/test_old_copy.py`: `test_wrong_digests_for_offered_versions_stop_no_moved_node`, `test_defective_digests_behind_a_gateway_stop_no_healthy_node` and `test_copy_that_reused_a_version_stops_once_its_witnesses_send_correct_digests`. Its snapshot case and `test_snapshot_that_reused_a_version_is_reported_by_check_ins_alone` are expected to fail.

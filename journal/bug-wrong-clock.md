@@ -48,6 +48,14 @@ For an hour after a machine was off for over 15 minutes, records carry earlier t
 
 A clock that stays ahead for the whole hour cannot be told from downtime, and nor can one at a node's first start with this release or at an import. The node's inputs are the same in both cases, and after downtime the caps must reset, so no rule is right for both. Ledger time then stays ahead. That erases nothing early, unless the ledger is still at an earlier format, whose state machine cannot change: on an embedded node that postpones the upgrade, or with two wrong clocks in a cluster.
 
+Three more options for the earlier formats were rejected without a trial:
+
+| Option | Why |
+|---|---|
+| Ignore a lead that the kernel contradicts within one boot | If the lead is right, as after a virtual machine's pause, the lag cannot be logged. New data is then erased early instead, as in the first case above |
+| Keep the jump in `clock.json`, and let the eraser subtract it | The voter with the right clock sees only records with a later time, and erases once it is the publisher. A new disk loses the jump too |
+| Refuse to start | Every reboot of over 15 minutes would need the operator |
+
 ## Test
 
 `tests/extents/test_clock_jumps.py`, `tests/server/test_wrong_clock.py`, and the last test in `tests/compatibility/test_releases.py`. The expected failure in the first shows what remains.

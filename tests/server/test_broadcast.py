@@ -9,6 +9,7 @@ from fedpace.server.config import Limits
 from fedpace.server.ingest.calls import FIND_PARTIAL, PartialUpload
 from fedpace.server.ingest.spool import Spool
 from fedpace.server.ingest.spool_files import SpoolFiles
+from fedpace.server.monitoring.status import StatusCollector
 from fedpace.server.replica import broadcast
 from fedpace.server.replica.broadcast import Broadcast
 from fedpace.transport.channel import Channel
@@ -59,3 +60,17 @@ async def test_other_queries_always_ask_a_silent_member():
     peer = Peer()
     query = peer.broadcast.register_query("test", lambda _: asyncio.sleep(0, b""), int, bytes)
     assert [await peer.count_calls(lambda: query(0)) for _ in range(2)] == [5, 5]
+
+
+async def test_status_awaits_a_distant_node(monkeypatch):
+    """At the longest supported round trip, a barrier takes five, and the query one more."""
+    monkeypatch.setattr("fedpace.server.monitoring.status.QualityCollector", lambda _: None)
+    round_trip_seconds, options = 0.4, {}
+    barrier = (loop := asyncio.get_running_loop()).create_future()
+    loop.call_later(5 * round_trip_seconds, barrier.set_result, None)  # Timers run in order.
+    services = SimpleNamespace(
+        replica=SimpleNamespace(run_read_barrier=lambda: barrier),
+        broadcast=SimpleNamespace(register_query=lambda *_, **values: options.update(values)),
+    )
+    assert await StatusCollector(services)._check_quorum()
+    assert options["timeout_seconds"] > 6 * round_trip_seconds
