@@ -12,7 +12,13 @@ from fedpace.ledger.settings import RetentionSettings
 from fedpace.maintenance.erasure import Eraser
 from fedpace.maintenance.expired_files import ExpiredFileEraser
 from fedpace.maintenance.garbage import GarbageCollector
-from tests.extents.test_erasure import DAY_SECONDS, erase_through, publish_at_age, set_age
+from tests.extents.test_erasure import (
+    DAY_SECONDS,
+    erase_through,
+    publish_at_age,
+    set_age,
+    set_file_age,
+)
 from tests.extents.test_erasure_deadline import get_past_time, upload_at_age
 from tests.support.waiting import wait_until_async
 
@@ -46,9 +52,12 @@ async def test_new_file_does_not_expire_while_ledger_time_is_ahead(start_maintai
     store, replica = cluster.stores["node1"], cluster.get_replica()
     replica.clock.advance_to(get_past_time(-400))
     extent = (await cluster.publish_version()).training.extent
+    await publish_at_age(cluster, 0)
     await cluster.wait_for_archive((await publish_at_age(cluster, 0))[1], url)
-    await cluster.set_retention(RetentionSettings(url, erase_after_days=30))
-    await wait_until_async(lambda: cluster.metadata.erasure_clock)
+    await cluster.set_retention(RetentionSettings(url, prune_after_versions=1, erase_after_days=30))
+    await wait_until_async(
+        lambda: cluster.metadata.erasure_clock and cluster.metadata.pruned_sequence
+    )
     collector = GarbageCollector(store, Retention(store, replica))
     await collector.collect_garbage()
     eraser = ExpiredFileEraser(store, replica, collector)
@@ -58,6 +67,29 @@ async def test_new_file_does_not_expire_while_ledger_time_is_ahead(start_maintai
         assert await cluster.commit_record(records.ErasureClockRecord(get_past_time(-400 - day)))
     await eraser.erase_expired_files()
     assert cluster.stores.list_copies(extent) == []
+
+
+async def test_expired_file_keeps_an_archived_version_until_it_is_erased(
+    start_maintained, tmp_path
+):
+    """A read of that version would take zeros for a corrupt copy."""
+    (directory := tmp_path / "archive").mkdir()
+    cluster, url = await start_maintained(1, max_file_bytes=1 << 20), str(directory)
+    erased = (await cluster.publish_version()).training.extent
+    _, first_seal = await publish_at_age(cluster, 40)
+    retained = (await cluster.publish_version()).training.extent
+    _, second_seal = await publish_at_age(cluster, 20)
+    await cluster.wait_for_archive(second_seal, url)
+    await erase_through(cluster, first_seal, 30, url)
+    set_file_age(cluster, erased, 40)
+    store, replica = cluster.stores["node1"], cluster.get_replica()
+    await (collector := GarbageCollector(store, Retention(store, replica))).collect_garbage()
+    await (eraser := ExpiredFileEraser(store, replica, collector)).erase_expired_files()
+    assert [cluster.stores.list_copies(item) for item in (erased, retained)] == [[], ["node1"]]
+    await erase_through(cluster, second_seal, 10, url)
+    await collector.collect_garbage()
+    await eraser.erase_expired_files()
+    assert cluster.stores.list_copies(retained) == []
 
 
 @pytest.mark.parametrize("cause", ["raised_age", "clock_jump"])

@@ -198,7 +198,7 @@ class LocalFiles:
             return (self.directory / file_name).stat().st_mtime
         return None
 
-    def clear_other_ranges(self, kept_extents: Iterable[Extent], clears_end: bool) -> None:
+    def clear_other_ranges(self, kept_extents: Iterable[ByteRange], clears_end: bool) -> None:
         """Overwrite with zeros what lies before and between these extents of one file.
 
         The file keeps its modification time, which says when its newest data was written.

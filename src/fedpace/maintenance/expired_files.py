@@ -4,12 +4,16 @@ Such a file has left the retained history, but its writer is down and has not cl
 holds weights or payloads that are still in use.
 """
 
+import math
 import time
 
 from fedpace.extents.names import has_kind, has_weights, parse_file_name
+from fedpace.extents.runs import ByteRange
 from fedpace.extents.store import ExtentStore
 from fedpace.history.reader import LedgerView
 from fedpace.history.retention import get_retention_start_sequence
+from fedpace.history.seal_index import open_intact_seal_index
+from fedpace.history.seal_spans import read_spans
 from fedpace.ledger.erasure_clock import get_erasure_interval
 from fedpace.ledger.machine import has_reached_age
 from fedpace.ledger.records import StartRecord
@@ -22,7 +26,9 @@ class ExpiredFileEraser:
     def __init__(self, store: ExtentStore, ledger: LedgerView, collector: GarbageCollector) -> None:
         self._disk, self._ledger, self._collector = store.locations.disk, ledger, collector
         self._open_names: set[str] = set()  # Expired, and open in the last pass.
-        self._cleared_files: set[PinnedFile] = set()
+        self._read_extent = store.read
+        # With the `pruned_sequence` from which more of the file can be cleared.
+        self._cleared_files: dict[PinnedFile, float] = {}
         # By file name: a sequence after its last reference, and the erasure clock when that was
         # erased. A repair or a copy resets the modification time, but not these.
         self._floor_sequences: dict[str, int] = {}
@@ -43,12 +49,12 @@ class ExpiredFileEraser:
             for item in self._collector.pinned_files
             if item.name in erased_names or await self._is_expired(item)
         ]
-        clearable_files = set(filter(self._is_clearable, files))
-        for file in clearable_files - self._cleared_files:
-            await self._disk.run_read(
-                self._disk.files.clear_other_ranges, file.live_extents, file.is_closed
-            )
-        self._cleared_files = clearable_files
+        self._cleared_files = {
+            item: self._cleared_files.get(item, 0) for item in filter(self._is_clearable, files)
+        }
+        for file, sequence in self._cleared_files.items():
+            if sequence <= self._ledger.state.metadata.pruned_sequence:
+                self._cleared_files[file] = await self._clear_file(file)
         current_name = self._ledger.state.get_current_entry().training.extent.file_name
         open_names = {item.name for item in files if not item.is_closed} - {current_name}
         # A running writer closes its files by itself, within one pass.
@@ -56,6 +62,24 @@ class ExpiredFileEraser:
             await self._fence_writer(file_name)
         self._open_names = open_names
         return _INTERVAL_SECONDS
+
+    async def _clear_file(self, file: PinnedFile) -> float:
+        """Keep what is archived but not pruned, since its readers take zeros for corruption.
+
+        Return the sequence of the first seal whose data was kept, or infinity.
+        """
+        metadata, first_sequence = self._ledger.state.metadata, math.inf
+        kept_ranges = list[ByteRange](file.live_extents)
+        index = open_intact_seal_index(metadata.seals, self._read_extent)
+        async for seal in index.iterate_seals_after(metadata.pruned_sequence):
+            if seal.sequence > get_retention_start_sequence(metadata):
+                break
+            for span in await read_spans(self._read_extent, seal) or ():
+                if span.file_name == file.name:
+                    kept_ranges.append(span)
+                    first_sequence = min(first_sequence, seal.sequence)
+        await self._disk.run_read(self._disk.files.clear_other_ranges, kept_ranges, file.is_closed)
+        return first_sequence
 
     def _list_erased_names(self, now_seconds: float) -> set[str]:
         """Return the files whose records were erased, and that the next steps did not release."""
