@@ -8,6 +8,7 @@ import pytest
 from fedpace.server.old_copy.next_version import compute_unreachable_version
 from tests.support.core import MemoryCoordinator
 from tests.support.installations import run_fedpace
+from tests.support.traffic import FAST_SETTINGS, upload_and_resolve
 
 NOW_SECONDS = 1.8e9
 
@@ -31,3 +32,22 @@ def test_suggestion_exceeds_the_version_of_an_earlier_import(start_cluster, tmp_
     options = "--credentials-from", tmp_path / "first"
     error = run_fedpace("import", export, tmp_path / "second", *options, expected_status=1).stderr
     assert int(re.search(r"--next-version (\d+) is high enough", error)[1]) > 10**14
+
+
+def test_move_refuses_an_export_before_a_paused_clusters_rollback(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=3, settings=FAST_SETTINGS)
+    upload_and_resolve(cluster.connection, "meter")
+    run_fedpace("pause", cluster.directory, "--yes")
+    run_fedpace("export", cluster.directory, tmp_path / "before")
+    run_fedpace("rollback", cluster.directory, 0, "--yes")
+    run_fedpace("export", cluster.directory, tmp_path / "after")
+    options = (
+        tmp_path / "new",
+        "--nodes=1",
+        "--keep-version",
+        "--credentials-from",
+        cluster.directory,
+    )
+    result = run_fedpace("import", tmp_path / "before", *options, expected_status=1)
+    assert "records that version=2 was published" in result.stderr
+    run_fedpace("import", tmp_path / "after", *options)

@@ -1,5 +1,6 @@
 """`fedpace pause`, `resume`, `rollback` and `config`."""
 
+from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
 import typer
@@ -29,6 +30,7 @@ def pause_uploads(directory: InstallationArgument, is_confirmed: YesOption = Fal
     confirm_action("Refuse every upload until `fedpace resume`?", is_confirmed)
     call_admin_api(directory, lambda client: client.set_paused(True))
     status = call_admin_api(directory, lambda client: client.wait_until_drained())
+    _record_version(directory, status.version)
     if status.pending_count:
         raise UnavailableError(
             f"uploads are paused, but {status.pending_count} updates are still pending at version "
@@ -59,6 +61,7 @@ def roll_back_model(
         is_confirmed,
     )
     new_version = call_admin_api(directory, lambda client: client.roll_back(version))
+    _record_version(directory, new_version)
     typer.echo(f"Version {new_version} has the weights of version {version}.")
 
 
@@ -93,3 +96,11 @@ def set_settings(
         confirm_action(f"{consequence} Continue?", is_confirmed)
     call_admin_api(directory, lambda client: client.change_settings(apply_change))
     typer.echo(f"In force: {' '.join(assignments)}")
+
+
+def _record_version(directory: Path, version: int) -> None:
+    """An import with `--credentials-from` then refuses to reuse `version`."""
+    from fedpace.deployment.connection import load_connection
+    from fedpace.server.old_copy.admin_state import raise_highest_version
+
+    raise_highest_version(load_connection(directory).admin_directory, version)

@@ -168,7 +168,8 @@ def import_directory(
     keep_version: Annotated[
         bool,
         typer.Option(
-            "--keep-version", help="The old installation has stayed paused since the export."
+            "--keep-version",
+            help="The old installation has stayed paused since the export, without a rollback.",
         ),
     ] = False,
     keep_archive: Annotated[

@@ -250,7 +250,8 @@ def _check_next_version(state: LedgerState, next_version: int | None, keep_versi
         raise InputError(
             f"the export ends at version={version}, and devices may hold later ones. Give either "
             "--next-version above any version that was ever published, or --keep-version if the "
-            f"old installation has stayed paused since the export{_suggest_next_version(state)}"
+            "old installation has stayed paused since the export, without a rollback"
+            + _suggest_next_version(state)
         )
     if keep_version and (not state.is_paused or state.updates.pending_count):
         raise InputError(
@@ -272,7 +273,7 @@ def _check_next_version(state: LedgerState, next_version: int | None, keep_versi
 
 
 def _check_recorded_version(state: LedgerState, next_version: int | None, old: Connection) -> None:
-    """Raise if the `admin/` of an embedded node has seen a version that the import would reuse."""
+    """Raise if the old `admin/` has seen a version that the import would reuse."""
     version = read_highest_version(old.admin_directory)
     max_version = state.version if next_version is None else next_version - 1
     if old.model_name == state.model_name and version > max_version:
