@@ -16,6 +16,8 @@ The archive still has the dropped seals. A snapshot names its installation, and 
 
 A process that appears only in a seal whose publisher never archived its own share leaves no evidence: another installation could have written the same names and bytes. No fix is possible there, so status names those files, unless the archive is known to be shared.
 
+Deleting them from an archive that has no foreign seal was considered again, on the ground that their owner would still have its own copies. Release 0.2.0's source rules that out: after a change of `archive_url` during a seal, it accepts a share in the earlier archive and deletes the nodes' copies. Such a share looks the same, and is another installation's only copy.
+
 ## Cost
 
 While an expired file has no owner, each sweep reads a snapshot of each unknown publisher and the dropped seals; not measured.

@@ -1,5 +1,7 @@
 """Pruning may delete the start of a history while an export copies it."""
 
+import json
+
 import pytest
 
 from fedpace.errors import UnavailableError
@@ -7,6 +9,7 @@ from fedpace.history.export import open_export, write_export
 from fedpace.history.export_contents import check_export
 from fedpace.history.reader import HistorySource, capture_history
 from fedpace.ledger.settings import RetentionSettings
+from tests.extents.test_erasure import erase_through, publish_at_age
 
 
 async def open_pruned_source(cluster, trigger_extent, later_seal_count=0):
@@ -86,3 +89,17 @@ async def test_unavailable_policy_state_is_omitted_once_superseded(start_maintai
     await cluster.publish_version()
     assert (await write_export(source, tmp_path / "export")).missing_extent_count == 0
     assert open_export(tmp_path / "export").history.policy_state is None
+
+
+async def test_export_lists_the_erasure_steps_of_pruned_seals(start_maintained, tmp_path):
+    (directory := tmp_path / "archive").mkdir()
+    cluster, expected = await start_maintained(1), []
+    for age_days in (60, 50, 40):
+        _, seal = await publish_at_age(cluster, age_days)
+        await erase_through(cluster, seal, 30, str(directory))
+        expected += [("erase", seal.sequence), ("archive_erasure", seal.sequence)]
+    await write_export(await open_pruned_source(cluster, None), tmp_path / "export")
+    lines = (tmp_path / "export/records.jsonl").read_text().splitlines()
+    records = [json.loads(line)["record"] for line in lines]
+    steps = [item for item in records if item["type"] in ("erase", "archive_erasure")]
+    assert [(item["type"], item["sequence"]) for item in steps] == expected

@@ -9,8 +9,8 @@ missing.jsonl   the extents that had no intact copy, if there were any
 import asyncio
 import os
 import shutil
-from collections.abc import Callable, Iterable, Iterator, Sequence
-from contextlib import ExitStack, contextmanager
+from collections.abc import AsyncIterator, Callable, Iterable, Iterator, Sequence
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import BinaryIO
 
@@ -23,10 +23,24 @@ from fedpace.history.export_contents import (
     iterate_exported_extents,
     read_in_groups,
 )
-from fedpace.history.lineage import trace_lineage
-from fedpace.history.reader import History, HistoryPrunedError, HistorySource, read_sealed_state
+from fedpace.history.lineage import LineageStep, trace_lineage
+from fedpace.history.reader import (
+    EncodedRecords,
+    History,
+    HistoryPrunedError,
+    HistorySource,
+    read_sealed_state,
+)
 from fedpace.history.salvage import find_replayable_seal
-from fedpace.ledger.records import Extent, decode_value, encode_value
+from fedpace.history.seal_index import open_intact_seal_index
+from fedpace.ledger.records import (
+    ArchiveErasureRecord,
+    EraseRecord,
+    Extent,
+    decode_record,
+    decode_value,
+    encode_value,
+)
 from fedpace.model.encoding import compute_digest
 from fedpace.runtime.durability import sync_path
 
@@ -121,7 +135,7 @@ async def _write_files(
             stack.enter_context(_create_private_file(directory / f"{name}.jsonl"))
             for name in ("records", "versions", "updates")
         )
-        async for step in trace_lineage(source, await source.find_start_seal()):
+        async for step in _iterate_steps(source):
             if step.record is not None:
                 line = {"sequence": step.sequence, "record": step.record}
                 records_file.write(encoder.encode_lines([line]))
@@ -145,6 +159,25 @@ async def _write_files(
     path.rename(directory / _HISTORY_FILE_NAME)
     sync_path(directory)
     return report
+
+
+async def _iterate_steps(source: HistorySource) -> AsyncIterator[LineageStep]:
+    """Yield the erasure steps of the pruned seals, which are its audit trail, then the lineage."""
+    start_seal = await source.find_start_seal()
+    index = open_intact_seal_index(source.history.seals, source.read_extent)
+    async for seal in index.iterate_seals_after(0):
+        if seal.sequence > start_seal.sequence:
+            break
+        with suppress(CorruptionError):  # The copier has listed the extent as missing.
+            for sequence, data in decode_value(
+                await source.read_extent(seal.records), EncodedRecords
+            ):
+                # Both types have these bytes in their tag, so few other records are decoded.
+                record = decode_record(data) if b"eras" in data else None
+                if isinstance(record, EraseRecord | ArchiveErasureRecord):
+                    yield LineageStep(sequence, record, None, [])
+    async for step in trace_lineage(source, start_seal):
+        yield step
 
 
 @contextmanager
