@@ -70,3 +70,38 @@ def test_exported_model_is_the_one_that_devices_validate(policy, seed):
         assert trained[is_frozen].tobytes() == exported[is_frozen].tobytes()
         assert (training.compact is None) == is_frozen.any()
     assert (exported != initial).any()
+
+
+def publish_unequal_updates(sizes, update_scale, **options):
+    """The updates of the first 8 of 24 values have `update_scale`. Return the new entry."""
+    generator = np.random.default_rng(0)
+    schema = ModelSchema(tuple(TensorSpec(f"tensor{i}", (size,)) for i, size in enumerate(sizes)))
+    initial = generator.uniform(0.1, 0.25, schema.size).astype(np.float32)
+    coordinator = CompactCoordinator(Settings(PolicySpec("fedbuff", options)), schema, initial)
+    updates = generator.uniform(1, 2, (4, schema.size)) * np.repeat([update_scale, 0.01], [8, 16])
+    coordinator.upload_updates(*((f"meter-{i}", 0, row) for i, row in enumerate(updates)))
+    coordinator.publish_version()
+    return coordinator.state.get_current_entry()
+
+
+SHARED_TENSOR = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the rounding error is tested per tensor"
+)
+
+
+@pytest.mark.parametrize(
+    ("sizes", "update_scale", "is_compact"),
+    [
+        ((8, 16), 1e-5, False),
+        ((8, 16), 0.01, True),
+        pytest.param((24,), 1e-5, False, marks=SHARED_TENSOR),
+    ],
+)
+def test_values_with_updates_below_their_rounding_error_are_exact(sizes, update_scale, is_compact):
+    entry = publish_unequal_updates(sizes, update_scale)
+    assert (entry.training.compact is not None) == is_compact
+
+
+def test_devices_report_on_the_served_weights_without_rounding():
+    entry = publish_unequal_updates((24,), 0.01, learning_rate=1e-20)  # As in a probe.
+    assert entry.training.compact is None

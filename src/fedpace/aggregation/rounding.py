@@ -6,12 +6,15 @@ from numpy.typing import ArrayLike
 from fedpace.ledger.records import StoredWeights
 from fedpace.model.compact import get_download_encoding
 from fedpace.model.encoding import compute_digest, compute_payload_norm, encode_vector, round_vector
-from fedpace.model.schema import ModelSchema, Vector
+from fedpace.model.schema import ModelSchema, Vector, split_tensors
 from fedpace.policy.interface import UpdateBatch
 
 # Stable local training changes its update by at most the change of its starting point, so this
 # bounds an update's relative error. See journal/compact-transfers.md.
 _UPDATE_NORM_SHARE = 0.25
+# One tensor's share of an update is a noisy estimate. Its limit is still below its update's norm,
+# so that the updates which a rounding error causes cannot justify that error.
+_TENSOR_TOLERANCE_RATIO = 2.0
 
 
 def compute_rounding_tolerance(
@@ -27,6 +30,22 @@ def compute_rounding_tolerance(
     )
     norms = np.sort(batch.norm / batch.work_fraction)
     return _UPDATE_NORM_SHARE * parameter_share * float(norms[(len(norms) - 1) // 2])
+
+
+def is_every_tensor_within_tolerance(
+    schema: ModelSchema, weights: Vector, parameter_sum: Vector, tolerance: float
+) -> bool:
+    """Divide `tolerance` as `parameter_sum` is divided: a sensitive tensor has small updates."""
+    errors = round_vector(schema, weights, get_download_encoding(schema)) - weights
+    limit = _TENSOR_TOLERANCE_RATIO * tolerance / (compute_payload_norm(parameter_sum) or 1)
+    error_tensors, sum_tensors = (
+        split_tensors(vector, schema.parameter_shapes)
+        for vector in (errors[schema.get_mask("parameter")], parameter_sum)
+    )
+    return all(
+        compute_payload_norm(error.ravel()) <= limit * compute_payload_norm(total.ravel())
+        for error, total in zip(error_tensors, sum_tensors, strict=True)
+    )
 
 
 def is_rounding_exact(schema: ModelSchema, weights: Vector, is_checked: ArrayLike = True) -> bool:

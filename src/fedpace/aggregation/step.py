@@ -26,6 +26,7 @@ from fedpace.aggregation.continuation import (
 )
 from fedpace.aggregation.rounding import (
     compute_rounding_tolerance,
+    is_every_tensor_within_tolerance,
     is_rounding_exact,
     remove_inexact_form,
 )
@@ -250,10 +251,14 @@ def finish_step(plan: StepPlan, totals: IntegerArray) -> Publication:
     if plan.selection.format_version >= 2 and plan.selection.settings.scheduling.compact_transfers:
         # The norm of the updates says nothing about the model's sensitivity to a frozen value.
         is_frozen = (sums[0] == 0) & (training == plan.parent.training)
-        if is_rounding_exact(schema, training, is_frozen):
+        # Reports on the served weights are the policy's reference, so those are never rounded.
+        is_served = np.array_equal(training, get_served_weights(plan.parent))
+        if is_rounding_exact(schema, training, is_frozen | is_served):
             # From format 3 on, `batch.norm` covers only the parameters.
             covered_sum = parameter_sums[0] if plan.selection.format_version >= 3 else sums[0]
             tolerance = compute_rounding_tolerance(plan.batch, covered_sum, parameter_sums[0])
+            if not is_every_tensor_within_tolerance(schema, training, parameter_sums[0], tolerance):
+                tolerance = 0.0
     return Publication(plan.selection, checkpoint, pace, plan.weights[0], tolerance)
 
 
