@@ -12,4 +12,4 @@ The archiver's own limit was tested too: it waits there, deletes nothing, and re
 
 **Cost.** After a large loss, more gaps are logged and retried; not measured.
 
-**Tests.** The last two in `tests/extents/test_archive.py`.
+**Tests.** `test_backups_replace_more_lost_objects_than_status_counts` and the next in `tests/extents/test_archive.py`.

@@ -109,6 +109,7 @@ class ReplicaScan:
             self._iterate_seal_extents(),
             self._iterate_unverified_extents(self.retained.decode_unsealed_records()),
             self._iterate_record_extents(seals),
+            self._iterate_replay_extents(),  # Last, since only a hung archive may have them.
         ):
             batch: list[Extent] = []
             batch_bytes = 0
@@ -135,14 +136,16 @@ class ReplicaScan:
                 sequence = entry.sequence
             yield extents
 
-    async def _iterate_record_extents(
-        self, seals: AsyncIterator[Seal]
-    ) -> AsyncIterator[list[Extent]]:
+    async def _iterate_replay_extents(self) -> AsyncIterator[list[Extent]]:
         try:
             # Pruning may have moved on since the start.
             yield await self._retention.read_replay_extents(self._retention.capture_retained_set())
         except FedpaceError as error:
             self.skipped_parts[None] = isinstance(error, CorruptionError)
+
+    async def _iterate_record_extents(
+        self, seals: AsyncIterator[Seal]
+    ) -> AsyncIterator[list[Extent]]:
         async for group in _group_seals(seals):
             for records in await asyncio.gather(*map(self._read_records_if_possible, group)):
                 async for extents in self._iterate_unverified_extents(records):
