@@ -1,8 +1,12 @@
 """An embedded node has one copy of each file. It reports a loss, and keeps publishing."""
 
+import re
+import subprocess
+
 import numpy as np
 
 from tests.support.installations import run_fedpace
+from tests.support.protocol_vectors import REPOSITORY_DIRECTORY
 from tests.support.traffic import FAST_SETTINGS, open_device, run_json, upload_and_resolve
 from tests.support.waiting import wait_until
 
@@ -47,3 +51,20 @@ def test_import_names_a_lost_policy_state(start_cluster, tmp_path):
     run_fedpace("export", "--offline", cluster.directory, tmp_path / "export")
     result = run_fedpace("import", tmp_path / "export", tmp_path / "new", "--next-version=9")
     assert "lacks the policy's state" in result.stdout
+
+
+def test_runbook_restores_a_file_without_losing_its_later_payloads(start_cluster, tmp_path):
+    cluster = start_cluster(settings=FAST_SETTINGS, node_assignments=["worker_count=0"])
+    upload_and_resolve(cluster.connection, "exported")
+    run_fedpace("export", cluster.directory, tmp_path / "export")
+    upload_and_resolve(cluster.connection, "later")
+    cluster.stop_nodes()
+    (path,) = (cluster.directory / "node1/data/files").glob("payload-*")
+    damage_files(cluster, path.name)
+    runbooks = (REPOSITORY_DIRECTORY / "docs/runbooks.md").read_text(encoding="utf-8")
+    command = re.search(r"`(dd [^`]+)`", runbooks)[1].replace("FILE", path.name)
+    arguments = [item.replace("BACKUP", str(tmp_path / "export")) for item in command.split()]
+    subprocess.run(arguments, cwd=cluster.directory / "node1", check=True)
+    cluster.start_nodes()
+    cluster.wait_until_ready()
+    assert run_json("verify", cluster.directory)["update_count"] == 2
