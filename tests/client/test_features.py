@@ -136,6 +136,16 @@ def test_batches_stop_at_the_deadline_but_not_below_the_minimum(
     assert (len(set(rows)), len(rows) / 200) == expected_counts
 
 
+def test_one_call_per_epoch_reports_the_work_of_all_epochs():
+    job, row_count = Job({}, 0), 0
+    next(job.iterate_batches(100, 10))  # As for the loss before training, which is no epoch.
+    for epoch_index in range(5):
+        if epoch_index == 3:
+            job.deadline_seconds = 0
+        row_count += sum(map(len, job.iterate_batches(100, 10)))
+    assert (row_count, job.sample_count, job.work_fraction) == (320, 100, 0.64)
+
+
 async def test_runner_validates_installs_and_trains(nodes, create_client):
     client = create_client(
         format_check_in(deadline_seconds=0, minimum_sample_count=3, **VALIDATION_FIELDS),

@@ -26,6 +26,8 @@ class Job:
     # `iterate_batches` maintains these two. They are the defaults of a TrainingResult.
     sample_count: int = field(default=0, init=False)
     work_fraction: float = field(default=1.0, init=False)
+    # The rows that the finished calls of `iterate_batches` used and planned, as of earlier epochs.
+    _finished_counts: tuple[int, int] = field(default=(0, 0), init=False)
     _start_seconds: float = field(default_factory=time.monotonic, init=False)
 
     def should_stop(self, sample_count: int) -> bool:
@@ -41,17 +43,25 @@ class Job:
             raise InputError(
                 f"{row_count=}, {batch_size=} and {epoch_count=} must all be at least 1"
             )
-        generator, used_count = np.random.default_rng(), 0
-        for _ in range(epoch_count):
-            # Equal batches, because BatchNorm cannot train on a remainder of one row.
-            batch_count = max(row_count // batch_size, 1)
-            for rows in np.array_split(generator.permutation(row_count), batch_count):
-                used_count += len(rows)
-                self.sample_count = min(used_count, row_count)
-                self.work_fraction = used_count / (row_count * epoch_count)
-                yield rows.tolist()
-                if self.should_stop(self.sample_count):
-                    return
+        earlier_count, planned_count = self._finished_counts
+        used_count, planned_count = 0, planned_count + row_count * epoch_count
+        for rows in _shuffle_batches(row_count, batch_size, epoch_count):
+            used_count += len(rows)
+            self.sample_count = max(self.sample_count, min(used_count, row_count))
+            self.work_fraction = (earlier_count + used_count) / planned_count
+            yield rows
+            if self.should_stop(self.sample_count):
+                break
+        self._finished_counts = earlier_count + used_count, planned_count
+
+
+def _shuffle_batches(row_count: int, batch_size: int, epoch_count: int) -> Iterator[list[int]]:
+    generator = np.random.default_rng()
+    # Equal batches, because BatchNorm cannot train on a remainder of one row.
+    batch_count = max(row_count // batch_size, 1)
+    for _ in range(epoch_count):
+        for rows in np.array_split(generator.permutation(row_count), batch_count):
+            yield rows.tolist()
 
 
 @dataclass(frozen=True)
