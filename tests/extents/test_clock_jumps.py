@@ -162,6 +162,7 @@ async def test_start_without_a_saved_time_adds_no_age(machine):
 
 @pytest.mark.parametrize(("name", "change"), [("time_seconds", 2e9), ("uptime_seconds", -1e6)])
 async def test_damaged_saved_time_is_ignored(machine, name, change):
+    await machine.upload_update()
     await machine.stop_timekeeper()
     reading = msgspec.json.decode(machine.path.read_bytes())
     machine.path = machine.path.with_name("damaged.json")
