@@ -14,11 +14,13 @@ import pytest
 
 from fedpace.deployment.connection import load_connection
 from fedpace.deployment.launcher import LocalCluster
+from fedpace.ledger.records import ALL_NODES
 from fedpace.server.old_copy.admin_state import build_position
 from fedpace.server.old_copy.suspicion import SUSPICION_SECONDS, Suspicion
 from tests.support.core import MemoryCoordinator
 from tests.support.installations import copy_admin_directory, run_fedpace
 from tests.support.raw_device import RawDevice, assert_refusal, create_payload, get_admin_json
+from tests.support.traffic import call_admin
 from tests.support.waiting import wait_until
 
 _SETTINGS = ["policy.name=fedbuff", "policy.options.buffer_size=1", "minimum_interval_seconds=0.01"]
@@ -291,6 +293,37 @@ def test_corrected_digests_stop_no_healthy_node(cluster, is_byte_order):
         if is_byte_order:
             report_version(cluster, base["version"], name)
         assert upload_base(cluster, name, base) == 200
+
+
+def archive_new_version(cluster):
+    def read_metadata():
+        return call_admin(cluster.connection, lambda client: client.get_metadata())
+
+    def publish_and_check():
+        RawDevice(cluster.connection).publish_update(create_payload())
+        return read_metadata().archived_sequences.get(ALL_NODES, 0) >= sequence
+
+    RawDevice(cluster.connection).publish_update(create_payload())
+    sequence = read_metadata().sequence
+    wait_until(publish_and_check)
+
+
+def test_archive_stops_a_snapshot_that_no_device_reports(start_cluster, tmp_path):
+    (archive := tmp_path / "archive").mkdir()
+    settings = [*_SETTINGS, f"retention.archive_url={archive}", "seal_bytes=4096"]
+    archive_new_version(cluster := start_cluster(settings=settings))
+    cluster.stop_nodes()
+    shutil.copytree(cluster.directory / "node1", tmp_path / "copy")
+    start_node(cluster)
+    archive_new_version(cluster)
+    restore_copy(cluster, tmp_path)
+    for name in ("admin/highest_version", "admin/ledger_position.json", "node1/data/old_copy.json"):
+        (cluster.directory / name).unlink()
+    cluster.start_nodes()
+    assert "the archive has another version" in read_stop_message(cluster)
+    run_fedpace("node", "confirm-current", cluster.directory)
+    start_node(cluster)
+    archive_new_version(cluster)
 
 
 def lose_pending_update(start_cluster, tmp_path, names):

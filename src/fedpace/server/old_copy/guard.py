@@ -18,8 +18,10 @@ from fedpace.errors import FedpaceError, InputError, UnavailableError
 from fedpace.protocol.admin_messages import Problem
 from fedpace.protocol.tokens import Role
 from fedpace.runtime.durability import replace_file
+from fedpace.runtime.retries import retry_until_available
 from fedpace.server.directory import NodeDirectory, lock_directory
 from fedpace.server.old_copy import admin_state
+from fedpace.server.old_copy.archived_state import read_later_metadata
 from fedpace.server.old_copy.next_version import compute_unreachable_version
 from fedpace.server.old_copy.offers import OfferFilter
 from fedpace.server.old_copy.suspicion import Suspicion
@@ -27,6 +29,7 @@ from fedpace.server.replica.replica import Replica
 
 _STATE_NAME, _MARKER_NAME = "old_copy.json", "copy_marker"
 _POLL_SECONDS = 1.0
+_ARCHIVE_RETRY_SECONDS = 60.0
 _MINIMUM_CLOCK_JUMP_SECONDS = 5.0
 _MINIMUM_DISTINCT_BYTE_COUNT = 20  # A SHA-256 has 30 on average; zeroed or erased memory has one.
 
@@ -61,7 +64,7 @@ class OldCopyGuard:
             with suppress(OSError):  # It is stored, because each refused start appends a record.
                 _save_state(directory, self._state)
             raise self._create_stop_error()
-        self._offers = OfferFilter(metadata.version)
+        self._offers, self._start_seal = OfferFilter(metadata.version), metadata.get_last_seal()
         now = time.time()
         self._suspicion.add_downtime(metadata, now - metadata.time_seconds, now)
         self._suspicion.is_copy |= self._state.marker_identity not in (None, self._read_identity())
@@ -135,6 +138,25 @@ class OldCopyGuard:
         return []
 
     async def run(self) -> None:
+        archive_check = asyncio.create_task(self._check_archive())
+        try:
+            await self._run_until_stop()
+        finally:
+            archive_check.cancel()
+
+    async def _check_archive(self) -> None:
+        """After `confirm-current` it is skipped, since the other history stays in the archive."""
+        if self._suspicion.dismissal_count:
+            return
+        read_metadata = partial(read_later_metadata, self._replica, self._start_seal)
+        later = await retry_until_available(read_metadata, _ARCHIVE_RETRY_SECONDS)
+        if later is None or later.version <= self._start_version:
+            return
+        if self._build_position().count_lost_records(admin_state.build_position(later, "", 0, 0)):
+            self._suspicion.stop_cause = f"the archive has another version={later.version}"
+            self._stop_requested.set()
+
+    async def _run_until_stop(self) -> None:
         clock_offset = time.time() - time.monotonic()
         try:
             while not self._stop_requested.is_set():
