@@ -49,7 +49,9 @@ def test_update_of_an_idle_installation_is_erased(start_cluster, tmp_path, node_
         "config", "set", cluster.directory, f"retention.erase_after_days={6 / 86400}", "--yes"
     )
     wait_until(lambda: is_erased(directories))
-    assert call_admin(connection, lambda client: client.get_metadata()).pruned_version == 2
+    wait_until(
+        lambda: call_admin(connection, lambda client: client.get_metadata()).pruned_version == 2
+    )
     with open_device(connection, "household") as device:
         assert device.get_receipt(0).digest == receipt.digest
     run_fedpace("config", "set", cluster.directory, "retention.erase_after_days=0", "--yes")
