@@ -6,8 +6,8 @@
 
 **Cause.** The sweep deletes an own object that is old by its modification time and that no retained seal names. It used a stale state for the second test. The nodes compared their own files' modification times with ledger time too, and cleared archived models early.
 
-**Fix.** The sweep passes a read barrier after it has listed the archive, so its state has the seal of every listed object. A node adds the lead of ledger time to a modification time, up to the ledger time at which it first read it.
+**Fix.** The sweep passes a read barrier after it has listed the archive, so its state has the seal of every listed object. A node adds the lead of ledger time to a modification time, as of its first reading. A checker (a model) showed that recomputing that lead fails once the clock is corrected.
 
-**Cost.** A node without a quorum does not sweep. While ledger time is ahead, an open file that predates the lead can stay for up to the age after a restart. Objects that an import dropped are still dated by the archive's clock alone.
+**Cost.** A node without a quorum does not sweep. After a jump to a wrong clock, a stopped writer's open file from before it ages from its converted time. Objects that an import dropped are still dated by the archive's clock alone.
 
 **Tests.** The first two in `tests/extents/test_early_erasure.py`.

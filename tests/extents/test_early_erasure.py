@@ -46,7 +46,9 @@ async def test_node_with_a_stale_state_sweeps_no_later_object(
     assert await Archive(url).read_extent(payload) is not None
 
 
-async def test_new_file_does_not_expire_while_ledger_time_is_ahead(start_maintained, tmp_path):
+async def test_new_file_does_not_expire_while_ledger_time_is_ahead(
+    start_maintained, tmp_path, monkeypatch
+):
     (directory := tmp_path / "archive").mkdir()
     cluster, url = await start_maintained(1, max_file_bytes=1 << 20), str(directory)
     store, replica = cluster.stores["node1"], cluster.get_replica()
@@ -63,6 +65,11 @@ async def test_new_file_does_not_expire_while_ledger_time_is_ahead(start_maintai
     eraser = ExpiredFileEraser(store, replica, collector)
     await eraser.erase_expired_files()
     assert cluster.stores.list_copies(extent) == ["node1"]
+    with monkeypatch.context() as patch:  # The wall clock is then set to ledger time.
+        write_seconds = store.locations.disk.files.read_write_time(extent.file_name)
+        patch.setattr("time.time", replica.clock.get_time)
+        converted_seconds = eraser._convert_to_ledger_time(extent.file_name, write_seconds)
+    assert converted_seconds > get_past_time(-399)
     for day in range(1, 32):
         assert await cluster.commit_record(records.ErasureClockRecord(get_past_time(-400 - day)))
     await eraser.erase_expired_files()

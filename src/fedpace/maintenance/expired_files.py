@@ -33,7 +33,7 @@ class ExpiredFileEraser:
         # erased. A repair or a copy resets the modification time, but not these.
         self._floor_sequences: dict[str, int] = {}
         self._erasure_times: dict[str, float] = {}
-        # By file name: its modification time, and the ledger time at which that was first read.
+        # By file name: its modification time, by the wall clock and in ledger time.
         self._observations: dict[str, tuple[float, float]] = {}
 
     async def erase_expired_files(self) -> float:
@@ -122,11 +122,12 @@ class ExpiredFileEraser:
         )
 
     def _convert_to_ledger_time(self, file_name: str, write_seconds: float) -> float:
-        """Add the lead of ledger time, up to when `write_seconds` was first read."""
-        now_seconds, observation = self._ledger.clock.get_time(), self._observations.get(file_name)
+        """Add the lead of ledger time over the wall clock as of the first reading."""
+        observation = self._observations.get(file_name)
         if observation is None or observation[0] != write_seconds:
-            observation = self._observations[file_name] = write_seconds, now_seconds
-        return max(write_seconds, min(write_seconds + now_seconds - time.time(), observation[1]))
+            ledger_seconds = self._ledger.clock.get_time() - max(0.0, time.time() - write_seconds)
+            observation = self._observations[file_name] = write_seconds, ledger_seconds
+        return max(observation)
 
     async def _fence_writer(self, file_name: str) -> None:
         """A writer that is only cut off starts a new incarnation when it returns."""
