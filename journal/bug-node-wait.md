@@ -10,7 +10,7 @@ The first three cases were found by independent testers (models), history and st
 | It succeeded after a file was deleted from a running node | A process never looked at a verified copy again, except in the scrubber | The command makes every node scan. The scan reads a verified range again if it has a hole or no file |
 | It succeeded after a copy's bytes changed in place on a running node | The requested scan did not read a verified copy again | The command makes every node read all of its copies. A brief outage during the command does not repeat that |
 | During a rolling upgrade, it succeeded although an upgraded node had lost its files (a second checker, a model) | The request for a scan went to any node, and release 0.2.0 ignores it | It goes to each node until an upgraded one answers. Choosing one from a status failed, since 0.2.0 drops the field that shows it |
-| It scanned nothing if `connection.toml` listed only nodes of an earlier release (the storage developer, a model) | No listed node relays the request, or shows which members are upgraded | It fails and names the unlisted members. Later statuses come from the upgraded node too, since an old one drops `is_voting` |
+| It scanned nothing if `connection.toml` listed only nodes of an earlier release (the storage developer, a model) | No listed node relays the request, or shows which members are upgraded | It also tries a listed proxy, which a checker (a model) asked for, and then fails and names the unlisted members. Later statuses come from the upgraded node too, since an old one drops `is_voting` |
 | It did not return while a node kept repairing new uploads | It required `missing_count=0`, which includes later records | The requested scan covers the position, so later repairs do not matter |
 | With four nodes, `--allow-lost` did not return | Lost sealed records counted as a pending repair on a node that does not hold them. So did every loss beyond the first 10,000 | Both count as lost |
 

@@ -23,7 +23,7 @@ def test_wait_fails_if_it_cannot_ask_an_upgraded_node_for_a_scan(old_release, tm
         dataclasses.replace(cluster.connection, node_urls={"node1": urls["node1"]}).save_file()
         result = run_fedpace("node", "wait", tmp_path, expected_status=1)
         assert "lacks the URLs of node2, node3" in result.stderr
-        dataclasses.replace(cluster.connection, node_urls={"node3": urls["node3"]}).save_file()
+        dataclasses.replace(cluster.connection, node_urls={"proxy": urls["node3"]}).save_file()
         run_fedpace("node", "wait", tmp_path)
 
 

@@ -62,7 +62,13 @@ class _RedundancyCheck:
         self._scan_connection = self._connection
         if all(node.storage.verified_sequence is not None for node in nodes.values()):
             return await self._query_nodes(self._connection, self._scan_scope)
-        for name in sorted(nodes.keys() & self._connection.node_urls.keys()):
+        listed_names = self._connection.node_urls.keys()
+        unlisted_names = sorted(nodes.keys() - listed_names)
+        # Another name is a removed node, or a proxy that may lead to an unlisted one.
+        other_names = sorted(listed_names - nodes.keys()) if unlisted_names else []
+        for name in [*sorted(nodes.keys() & listed_names), *other_names]:
+            if name == self._ignored_name:
+                continue
             urls = {name: self._connection.node_urls[name]}
             connection = dataclasses.replace(self._connection, node_urls=urls)
             nodes, problems = await self._query_nodes(connection, self._scan_scope)
@@ -71,11 +77,11 @@ class _RedundancyCheck:
             ):
                 self._scan_connection = connection
                 return nodes, problems
-        if names := sorted(nodes.keys() - self._connection.node_urls.keys()):
+        if unlisted_names:
             raise InputError(
                 f"connection.toml in {self._connection.admin_directory} lacks the URLs of "
-                f"{', '.join(names)}, and a node before release 0.3.0 cannot ask them to verify "
-                "their copies; add them to its [nodes] table"
+                f"{', '.join(unlisted_names)}, and a node before release 0.3.0 cannot ask them to "
+                "verify their copies; add them to its [nodes] table, on a host that reaches them"
             )
         return nodes, []
 
