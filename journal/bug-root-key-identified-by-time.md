@@ -8,6 +8,6 @@
 
 **Fix.** From format 3 on, the ledger holds the creation time of its root key, which `import` and `init --credentials-from` set. The import compares it for equality. From an export of another root key it takes only the revoked devices, which it used to drop. A later tester (a model) showed that such an export's readmission undid a revocation under the new root key, so those readmissions were ignored. A checker (a model) then showed the mirror image, and a device that both had readmitted was refused. The counters are no longer compared: a device stays revoked exactly if either side has it revoked (`test_export_of_another_root_secret_readmits_no_device`).
 
-**Cost.** One field in the state. A device that was revoked under the old root key after the replacement needs a new token under the new one too. So does one that only the new installation has readmitted, which also needs `readmit` again. A root key that an earlier release created has no time, so the states are still merged, with a notice.
+**Cost.** One field in the state. A device that was revoked under the old root key after the replacement needs a new token under the new one too. Another checker (a model) showed that a second import then repeated a revocation that the new installation had since lifted, so `admin/imported_generations.json` records which ones were taken (`test_second_import_repeats_no_revocation_of_the_old_root_secret`). A root key that an earlier release created has no time, so the states are still merged, with a notice.
 
 **Test.** `test_import_identifies_the_root_secret_of_an_export_after_the_replacement` in `tests/deployment/test_revocation.py`.

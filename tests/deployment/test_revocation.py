@@ -191,6 +191,26 @@ def test_export_of_another_root_secret_readmits_no_device(start_cluster, tmp_pat
         assert statuses == [403, 200, 403, 200]
 
 
+def test_second_import_repeats_no_revocation_of_the_old_root_secret(start_cluster, tmp_path):
+    old, new = start_cluster().directory, tmp_path / "new"
+    run_fedpace("revoke", old, "a", "b", "--yes")
+    run_fedpace("export", old, tmp_path / "first")
+    run_fedpace("import", tmp_path / "first", new, "--base-port=0", "--next-version=9")
+    with LocalCluster(new) as cluster:
+        run_fedpace("readmit", new, "a", "b")
+        tokens = {name: issue_token(cluster, name) for name in "ab"}
+    run_fedpace("revoke", old, "b", "--yes")
+    run_fedpace("export", old, tmp_path / "second")
+    for version, name in ((10, "first"), (11, "second")):
+        options = "--base-port=0", f"--next-version={version}", "--credentials-from", new
+        run_fedpace("import", tmp_path / name, new := tmp_path / str(version), *options)
+    with LocalCluster(new) as cluster:
+        assert [get_status(cluster, tokens[name], f"check-in/{name}") for name in "ab"] == [
+            200,
+            401,
+        ]
+
+
 def test_second_operator_needs_only_an_administrator_token(start_cluster, tmp_path):
     cluster = start_cluster()
     token = issue_token(cluster, "a")

@@ -30,6 +30,9 @@ DEFAULT_NAME = "default"
 _LOCK_FILE_NAME = "token_state.lock"
 # When an import replaced its export's root secret with this one.
 _REPLACEMENT_TIME_NAME = "root_key_time"
+# The generations that imports took from other root secrets, by installation and root secret.
+_IMPORTED_GENERATIONS_NAME = "imported_generations.json"
+_ImportedGenerations = dict[str, dict[str, int]]
 TOKEN_FILE_NAMES = {
     Role.ADMINISTRATOR: "admin.token",
     Role.MONITOR: "monitor.token",
@@ -64,6 +67,17 @@ class TokenIssuer:
 
     def save_replacement_time(self, time_seconds: float) -> None:
         write_private_file(self._directory / _REPLACEMENT_TIME_NAME, f"{time_seconds!r}\n")
+
+    def read_imported_generations(self) -> _ImportedGenerations:
+        """Without a valid file, an import repeats every revocation."""
+        with suppress(FileNotFoundError, msgspec.DecodeError, UnicodeError):
+            content = (self._directory / _IMPORTED_GENERATIONS_NAME).read_bytes()
+            return msgspec.json.decode(content, type=_ImportedGenerations)
+        return {}
+
+    def save_imported_generations(self, generations: _ImportedGenerations) -> None:
+        content = msgspec.json.encode(generations).decode()
+        write_private_file(self._directory / _IMPORTED_GENERATIONS_NAME, content)
 
     def save_state(self, state: CredentialsRecord) -> None:
         """Merge `state` with what any other command has stored, and reissue the token files."""
@@ -124,6 +138,7 @@ def create_credentials(admin_directory: Path, source: TokenIssuer | None = None)
     issuer.save_state(source.state if source else CredentialsRecord())
     if source and (time_seconds := source.read_replacement_time()):
         issuer.save_replacement_time(time_seconds)
+        issuer.save_imported_generations(source.read_imported_generations())
 
 
 def write_root_secret(directory: Path, secret: bytes) -> None:

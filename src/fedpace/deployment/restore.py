@@ -147,7 +147,12 @@ def import_installation(
         # If so, the export's revocations and retired keys are those of another root secret.
         has_new_credentials = root_key_time not in (0.0, state.metadata.root_key_time_seconds)
         if has_new_credentials:
-            revocations = _select_device_revocations(state.metadata, issuer.state)
+            imported = issuer.read_imported_generations()
+            key = f"{state.metadata.installation_id}/{state.metadata.root_key_time_seconds!r}"
+            revocations = _select_device_revocations(
+                state.metadata, issuer.state, imported.setdefault(key, {})
+            )
+            issuer.save_imported_generations(imported)
             issuer.save_state(CredentialsRecord(minimum_generations=revocations))
             append_record(CredentialsRecord(event_time_seconds=import_time))
         else:
@@ -202,13 +207,19 @@ async def _check_models(
     return None
 
 
-def _select_device_revocations(metadata: Metadata, current: CredentialsRecord) -> dict[str, int]:
-    """These outlive a root secret, since a gateway's new token must not act for those devices."""
+def _select_device_revocations(
+    metadata: Metadata, current: CredentialsRecord, imported: dict[str, int]
+) -> dict[str, int]:
+    """These outlive a root secret, since a gateway's new token must not act for those devices.
+
+    `imported` has the generations that earlier imports took from this ledger, and is updated.
+    """
     prefix, selected = format_subject(Role.DEVICE, ""), dict[str, int]()
     exported, existing = metadata.minimum_generations, current.minimum_generations
     for subject, generation in exported.items():
-        if not subject.startswith(prefix):
+        if not subject.startswith(prefix) or generation <= imported.get(subject, 0):
             continue
+        imported[subject] = generation
         readmission = format_readmission_subject(subject.removeprefix(prefix))
         # The counters of two root secrets are unrelated. A device stays revoked if either says so.
         selected[subject] = generation
