@@ -221,3 +221,44 @@ def test_summaries_have_the_late_reports_of_each_group():
     for name, scale in [("cohort:urban", 2), ("speed:slow", 500)]:
         expected_loss = scale * 0.9**summary.decision.served_version
         assert summary.groups[name].served_loss == pytest.approx(expected_loss, rel=0.2)
+
+
+def run_cohort_trade_off(get_urban_loss):
+    """Every version gains 3% for the rural majority."""
+
+    def get_loss(validator, version):
+        return get_urban_loss(version) if validator.cohort == "urban" else 10 * 0.97**version
+
+    rural = create_validators(350, cohort="rural")
+    driver = GateDriver(
+        rural + create_validators(150, "urban", cohort="urban"), get_loss, noise=0.01
+    )
+    driver.check_in(rural[0])
+    driver.run_fleet(10 * HOUR, version_seconds=900)
+    return driver
+
+
+def test_tolerated_regressions_of_a_cohort_do_not_add_up():
+    driver = run_cohort_trade_off(lambda version: 1.01**version)
+    decision = driver.gate.decisions[-1]
+    assert (decision.reason, decision.group) == ("group_worse", "cohort:urban")
+    assert 1 <= driver.metadata.inference_version <= 5
+
+
+def test_change_of_the_tolerance_discards_accepted_regressions():
+    driver = run_cohort_trade_off(lambda version: 1.01 ** min(version, 20))
+    driver.change_settings(max_regression_ratio=0.5)
+    driver.run_fleet(HOUR, version_seconds=900)
+    driver.change_settings(max_regression_ratio=0.02)
+    driver.run_fleet(5 * HOUR, version_seconds=900)
+    assert {decision.reason for decision in driver.gate.decisions[-12:]} == {"accepted"}
+
+
+@pytest.mark.parametrize(
+    "get_urban_loss",
+    [lambda version: 1.0, lambda version: 0.5 * 1.005**version if version else 1.0],
+    ids=["constant", "earlier_gain"],
+)
+def test_cohort_without_a_net_regression_withholds_nothing(get_urban_loss):
+    decisions = run_cohort_trade_off(get_urban_loss).gate.decisions
+    assert len(decisions) > 30 and {decision.reason for decision in decisions} == {"accepted"}

@@ -37,6 +37,7 @@ class Selection:
     is_gated: bool
     stale_count: int
     # None before format 3, and while a hook or the gate can change them during the step.
+    # Under a gate with few validators: the parent's inference weights.
     served: StoredWeights | None
 
     def get_applied_rows(self) -> Rows:
@@ -63,6 +64,9 @@ def select_updates(
     is_stale = metadata.version - rows["base_version"] > metadata.settings.max_staleness
     is_gated = gate.is_gated or metadata.settings.validation.mode == "required"
     is_protected = is_gated or bool(metadata.settings.evaluation.hook)
+    served = None if is_protected or metadata.format_version < 3 else metadata.inference
+    if gate.has_few_validators and not metadata.settings.evaluation.hook:
+        served = state.get_current_entry().inference  # The policy checks the gate's candidates.
     return Selection(
         schema=metadata.schema,
         settings=metadata.settings,
@@ -76,10 +80,10 @@ def select_updates(
         format_version=metadata.format_version,
         decisions=tuple(list_decisions(gate, first_decision, stop_decision)),
         trials=list_trial_results(gate, stop_decision),
-        is_validated=gate.is_validated,
-        is_gated=is_gated,
+        is_validated=gate.is_validated and not gate.has_few_validators,
+        is_gated=is_gated and not gate.has_few_validators,
         stale_count=gate.stale_count,
-        served=None if is_protected or metadata.format_version < 3 else metadata.inference,
+        served=served,
     )
 
 

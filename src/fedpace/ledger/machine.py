@@ -201,7 +201,7 @@ def _apply_publication(state: LedgerState, record: records.PublicationRecord) ->
     ):
         return False
     _publish_version(state, record.entry, numbers, resolutions)
-    validation.apply_publication(metadata, record)
+    validation.apply_publication(metadata, record, len(state.devices))
     return True
 
 

@@ -86,6 +86,26 @@ def compute_excess(estimate: Estimate, tolerance: float) -> float:
     return estimate.difference - tolerance * abs(estimate.served_loss)
 
 
+def sum_changes(trend: Trend, estimate: Estimate) -> tuple[float, float]:
+    """Return a group's `accepted_change` and `accepted_variance` if `estimate` is accepted too."""
+    scale = (abs(estimate.served_loss) + abs(estimate.candidate_loss)) / 2 or 1.0
+    # One report has no standard error. No relative change exceeds 2.
+    error = estimate.standard_error if estimate.report_count > 1 else abs(estimate.difference)
+    error = min(error / scale, 2.0)
+    change = estimate.difference / scale
+    return trend.accepted_change + change, trend.accepted_variance + error * error
+
+
+def is_cumulatively_worse(trend: Trend, estimate: Estimate, tolerance: float) -> bool:
+    """Return whether `estimate` raises a group's accepted regressions above `tolerance`."""
+    change, variance = sum_changes(trend, estimate)
+    return (
+        trend.accepted_change > math.sqrt(trend.accepted_variance)
+        and estimate.difference > 0
+        and change - 2 * math.sqrt(variance) > tolerance
+    )
+
+
 def is_improving(trend: Trend) -> bool:
     if len(trend.changes) < 3:
         return False

@@ -13,7 +13,7 @@ from fedpace.ledger.records import (
 )
 from fedpace.ledger.settings import ValidationSettings
 from fedpace.ledger.state import LedgerState, Metadata
-from fedpace.ledger.validation import expiry, requests, usage
+from fedpace.ledger.validation import expiry, hypotheses, requests, usage
 from fedpace.ledger.validation.history import MAX_DECISION_COUNT, summarize_trial
 from fedpace.ledger.validation.review import (
     MAX_REQUEST_COUNT,
@@ -34,7 +34,7 @@ from fedpace.ledger.validation.state import (
     Trial,
     get_request_key,
 )
-from fedpace.ledger.validation.statistics import compute_relative_change, limit_loss
+from fedpace.ledger.validation.statistics import compute_relative_change, estimate_trial, limit_loss
 
 MAX_SUMMARY_COUNT = 200
 _TREND_LENGTH = 16
@@ -75,10 +75,22 @@ def _update_step_inputs(metadata: Metadata) -> None:
         gate.stale_count = metadata.timeline.stale_count
 
 
-def apply_publication(metadata: Metadata, record: PublicationRecord) -> None:
+def _update_coverage(metadata: Metadata, device_count: int) -> None:
+    """Decide whether the validators represent the fleet. That then lasts until the gate ends."""
+    gate = metadata.validation
+    required_count = min(MINIMUM_REPORT_COUNT, device_count // 2 + 1)
+    gate.has_few_validators = (
+        requests.is_counting_validators(metadata) and len(gate.first_validators) < required_count
+    )
+    if not gate.has_few_validators:
+        gate.first_validators = []
+
+
+def apply_publication(metadata: Metadata, record: PublicationRecord, device_count: int) -> None:
     metadata.validation.logged_decision_count += len(record.decisions)
     if not metadata.settings.evaluation.hook:
         offer_candidate(metadata, Candidate(record.entry.version, record.entry.inference))
+    _update_coverage(metadata, device_count)
     _update_step_inputs(metadata)
 
 
@@ -124,8 +136,11 @@ def apply_settings(metadata: Metadata, previous: ValidationSettings) -> None:
         _reschedule_trials(metadata, previous)
     if metadata.settings.validation.mode == "off":
         _deactivate_gate(gate)
+    if metadata.settings.validation.max_regression_ratio != previous.max_regression_ratio:
+        _reset_accepted_changes(gate)
     _release_candidates(metadata)
     _restart_age(gate)
+    gate.has_few_validators = requests.is_counting_validators(metadata)
     _update_step_inputs(metadata)
 
 
@@ -164,7 +179,13 @@ def cancel_trial(metadata: Metadata) -> None:
     gate.candidate, gate.gain_credit = None, 0.0
     for trend in (gate.overall_trend, *gate.trends.values()):
         trend.changes.clear()
+    _reset_accepted_changes(gate)
     _restart_age(gate)
+
+
+def _reset_accepted_changes(gate: Gate) -> None:
+    for trend in gate.trends.values():
+        trend.accepted_change = trend.accepted_variance = 0.0
 
 
 def _restart_age(gate: Gate) -> None:
@@ -181,6 +202,8 @@ def apply_request(state: LedgerState, record: ValidationRequestRecord) -> bool:
     ):
         return False
     metadata.time_seconds, gate.is_active = now_seconds, True
+    if requests.is_uncounted_validator(metadata, device_id):
+        gate.first_validators = [*gate.first_validators, device_id]
     if (trial := gate.get_open_trial()) and requests.is_counted_repeat(trial, device_id):
         _count_repeat(trial, trial.requests[device_id], now_seconds)
     _review_open_trial(metadata)
@@ -324,6 +347,14 @@ def _review_open_trial(metadata: Metadata) -> None:
         _serve_candidate(metadata, trial.candidate)
         _reduce_age(gate, review.overall, now_seconds)
         _update_gain_credit(gate, review.overall)
+        if trial.format_version >= 3:
+            _record_accepted_changes(gate, trial)
+
+
+def _record_accepted_changes(gate: Gate, trial: Trial) -> None:
+    for name, estimate in estimate_trial(trial)[1].items():
+        trend = gate.trends[name]
+        trend.accepted_change, trend.accepted_variance = hypotheses.sum_changes(trend, estimate)
 
 
 def _schedule_review(metadata: Metadata, trial: Trial) -> None:

@@ -9,6 +9,7 @@ from collections.abc import Set
 from fedpace.ledger.state import LedgerState, Metadata
 from fedpace.ledger.validation.review import (
     MAX_REQUEST_COUNT,
+    MINIMUM_REPORT_COUNT,
     find_second_sample,
     is_outstanding,
     list_outstanding_requests,
@@ -44,9 +45,9 @@ def should_ask_device(
     metadata = state.metadata
     if not should_log_request(metadata, device_id, cohort, now_seconds):
         return False
-    # Without a candidate, the request only activates the gate, and costs the device nothing.
-    is_activation = not (metadata.validation.is_active or metadata.validation.list_candidates())
-    return is_activation or is_within_cap(state, device_id, features, now_seconds)
+    # Without a candidate, the request only announces the device, and costs it nothing.
+    is_announcement = not metadata.validation.list_candidates()
+    return is_announcement or is_within_cap(state, device_id, features, now_seconds)
 
 
 def should_log_request(metadata: Metadata, device_id: str, cohort: str, now_seconds: float) -> bool:
@@ -55,11 +56,35 @@ def should_log_request(metadata: Metadata, device_id: str, cohort: str, now_seco
     if not is_accepting_validation(metadata) or now_seconds < gate.next_activation_seconds:
         return False
     if (trial := gate.get_open_trial()) is None:
-        return not gate.is_active or can_start_trial(metadata, now_seconds)
+        return (
+            not gate.is_active
+            or is_uncounted_validator(metadata, device_id)
+            or can_start_trial(metadata, now_seconds)
+        )
     return (
         now_seconds >= trial.review_time_seconds
         or is_counted_repeat(trial, device_id)
         or needs_device(metadata, trial, device_id, cohort, now_seconds)
+    )
+
+
+def is_counting_validators(metadata: Metadata) -> bool:
+    """Return whether mode "auto" gates, and the policy has not yet been told to rely on that."""
+    gate = metadata.validation
+    return (
+        metadata.format_version >= 3
+        and metadata.settings.validation.mode == "auto"
+        and gate.is_active
+        and (gate.has_few_validators or not (gate.is_gated or gate.is_validated))
+    )
+
+
+def is_uncounted_validator(metadata: Metadata, device_id: str) -> bool:
+    device_ids = metadata.validation.first_validators
+    return (
+        is_counting_validators(metadata)
+        and len(device_ids) < MINIMUM_REPORT_COUNT
+        and device_id not in device_ids
     )
 
 

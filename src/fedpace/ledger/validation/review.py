@@ -188,6 +188,8 @@ class _Reviewer:
             ) > (0 if is_regressing else estimate.standard_error)
             if is_regressing and (is_doubtful or (estimate is None and self._is_present(trend))):
                 withholding_group = withholding_group or name
+            if estimate and hypotheses.is_cumulatively_worse(trend, estimate, self._tolerance):
+                withholding_group = withholding_group or name
             count = estimate.report_count if estimate else 0
             if count >= hypotheses.GROUP_REPORT_COUNT and not is_doubtful:
                 continue

@@ -93,6 +93,9 @@ class Trend(_State):
 
     changes: list[float] = []
     time_seconds: float = 0.0  # Of the last report.
+    # The sum of the group's relative changes in accepted trials, and that sum's variance.
+    accepted_change: float = 0.0
+    accepted_variance: float = 0.0
 
 
 class Gate(_State):
@@ -134,6 +137,8 @@ class Gate(_State):
     # Under a data cap, by device_id: the last request's time, and the count since its last update.
     unreported_validations: dict[str, tuple[float, int]] = {}
     stale_count: int = 0  # For StepContext; updated with `is_validated`.
+    has_few_validators: bool = False  # Likewise. The policy must not rely on the gate.
+    first_validators: list[str] = []  # Their device_ids, until they represent the fleet.
 
     def get_open_trial(self) -> Trial | None:
         return self.trials[-1] if self.trials and self.trials[-1].decision is None else None

@@ -1,0 +1,15 @@
+# One validating device disabled the policy's check of the served model
+
+**Found** as a lead by an independent tester (a model), model and clients, and reproduced on an embedded node by a developer (a model).
+
+**Symptom.** 100 devices trained a pretrained linear model with a biased optimizer, and reported losses. Without validation, the served loss stayed at its start for 12 hours. With one validator, whose own data favoured the bias, it rose 2.3 times. A validator with typical data did no harm.
+
+**Cause.** In mode `auto`, the first check-in of a validator set `StepContext.is_gated`, and the policy then ignored the losses of the whole fleet.
+
+**Fix.** The ledger counts the first validators. `is_gated` and `is_validated` stay false until there are 12, or more than half as many as known devices. The gate still runs, on candidates that have passed the policy's check.
+
+**Rejected, by reasoning only.** Counting a trial's reports needs a candidate, which the policy's check delays by hours in every validating fleet. A higher quorum would hold the model forever.
+
+**Cost.** About 11 more ledger records at each activation. With few validators, a version waits for both checks. The count does not fall if validators leave while the gate lasts, and mode `required` is unchanged.
+
+**Test.** `tests/ledger/test_validation_coverage.py`.

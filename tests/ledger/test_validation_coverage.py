@@ -1,0 +1,58 @@
+"""The policy relies on the gate only once the validators represent the fleet."""
+
+import pytest
+
+from fedpace.aggregation.selection import select_updates
+from fedpace.ledger.settings import Settings
+from fedpace.ledger.validation.requests import should_log_request
+from tests.support.validation import GateDriver, create_validators
+
+
+def create_driver(device_count, validator_count):
+    settings = Settings().resolve_defaults()
+    driver = GateDriver(create_validators(device_count), lambda *_: 1.0, settings=settings)
+    for validator in driver.validators[:validator_count]:
+        driver.check_in(validator)
+    return driver
+
+
+def is_policy_checking(driver):
+    """Publish three versions with an update of every device, and inspect the policy's state."""
+    coordinator = driver.coordinator
+    for _ in range(3):
+        version = driver.metadata.version
+        coordinator.upload_updates(*((item.device_id, version, 1.0) for item in driver.validators))
+        coordinator.publish_version()
+        assert coordinator.state.get_current_entry().applied_count == len(driver.validators)
+    return len(coordinator.read_checkpoint().policy.state["serving.served"]) > 0
+
+
+@pytest.mark.parametrize(
+    ("device_count", "validator_count", "expected"),
+    [(40, 1, True), (40, 11, True), (40, 12, False), (5, 2, True), (5, 3, False), (1, 1, False)],
+)
+def test_few_validators_leave_the_check_of_the_policy_on(device_count, validator_count, expected):
+    assert is_policy_checking(create_driver(device_count, validator_count)) == expected
+
+
+def test_policy_relies_on_the_gate_once_more_validators_have_checked_in():
+    driver = create_driver(40, 1)
+    assert is_policy_checking(driver)
+    driver.change_settings(max_reports_per_hour=100)
+    assert not select_updates(driver.coordinator.state, driver.now_seconds).is_gated
+    for validator in driver.validators[:12]:
+        driver.check_in(validator)
+    assert not is_policy_checking(driver)
+
+
+def test_policy_relies_on_a_required_gate():
+    driver = create_driver(40, 1)
+    assert is_policy_checking(driver)
+    driver.change_settings(mode="required")
+    assert not is_policy_checking(driver)
+
+
+def test_only_the_first_check_ins_of_twelve_validators_are_logged():
+    for validator_count, device_id in [(1, "meter-0"), (12, "meter-20")]:
+        driver = create_driver(40, validator_count)
+        assert not should_log_request(driver.metadata, device_id, "", driver.now_seconds)
