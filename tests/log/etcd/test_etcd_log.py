@@ -140,17 +140,21 @@ async def poll_until_trimmed(cluster: EtcdCluster, sequence: int) -> None:
     await poll_until(trim_records)
 
 
+async def recreate_cluster(cluster: EtcdCluster) -> None:
+    cluster.kill_nodes(*cluster.processes)
+    for name in NAMES:
+        cluster.erase_disk(name)
+    cluster.create_nodes(cluster.directory / "new_credentials")
+    await cluster.initialize_log()
+
+
 async def test_log_does_not_use_a_recovered_cluster_at_the_same_addresses(cluster: EtcdCluster):
     old_log, head = cluster.log, await poll_until(cluster.log.read_head)
     async with contextlib.AsyncExitStack() as stack:
         stack.push_async_callback(old_log.close)
         follower = asyncio.create_task(read_records(old_log, head, 1))
-        cluster.kill_nodes(*NAMES)
-        for name in NAMES:
-            cluster.erase_disk(name)
-        cluster.create_nodes(cluster.directory / "new_credentials")
         cluster.log, cluster.acknowledged = cluster.create_log("client"), {}
-        await cluster.initialize_log()
+        await recreate_cluster(cluster)
         await cluster.append_records(head + 1)
         operations = old_log.read_head(), old_log.append_record(b"old")
         results = await asyncio.gather(*operations, return_exceptions=True)
@@ -158,3 +162,13 @@ async def test_log_does_not_use_a_recovered_cluster_at_the_same_addresses(cluste
         assert follower.cancel()
         await asyncio.wait([follower])
     assert b"old" not in await read_records(cluster.log, 0, await poll_until(cluster.log.read_head))
+
+
+async def test_leftover_member_does_not_bind_a_new_log_to_its_cluster(cluster: EtcdCluster):
+    cluster.kill_nodes("node2", "node3")
+    await cluster.log.close()
+    cluster.log, cluster.acknowledged = cluster.create_log("node1"), {}
+    with pytest.raises(UnavailableError):
+        await cluster.log.read_manifest()
+    await recreate_cluster(cluster)
+    await cluster.append_records(1)

@@ -38,7 +38,8 @@ BASE_KEY = b"fedpace/base"
 # Deleting an absent key goes through Raft but stores nothing. etcd's own linearizable reads can be
 # stale after a process pause before 3.4.42 and 3.5.28.
 _BARRIER_KEY = b"fedpace/absent"
-_BARRIER: Request = {"request_delete_range": {"key": _BARRIER_KEY}}
+BARRIER_REQUEST: Request = {"key": _BARRIER_KEY}
+_BARRIER: Request = {"request_delete_range": BARRIER_REQUEST}
 # The head and the manifest, without their values. Only a barrier or a write needs a quorum.
 _READ_VERSIONS: Request = {
     "request_range": {

@@ -1,4 +1,4 @@
-"""A gateway that uses only the etcd cluster that answered it first.
+"""A gateway that uses only the etcd cluster that first committed a request for it.
 
 A recovery creates a new cluster, which can have the old one's certificate authority and addresses.
 A node that was cut off meanwhile must neither read that log nor append to it. A request cannot name
@@ -9,29 +9,41 @@ from collections.abc import Awaitable, Callable
 from typing import Any
 
 import aiohttp
+import msgspec
+import structlog
 from aiohttp.connector import Connection
 from yarl import URL
 
 from fedpace.errors import UnavailableError
 from fedpace.log.etcd.gateway import Gateway, RangeResponse, decode_response
+from fedpace.log.etcd.keyspace import BARRIER_REQUEST
 
-_STATUS_PATH = "/v3/maintenance/status"
+_VERIFICATION_QUERY = "verification"  # etcd ignores it.
+
+_logger = structlog.get_logger()
 
 
 class PinnedGateway(Gateway):
     _cluster_id: int | None = None
+    _refused_cluster_id: int | None = None
 
     def _create_connector(self, **options: Any) -> aiohttp.TCPConnector:
         return _VerifyingConnector(self._verify_cluster, **options)
 
     async def _verify_cluster(self, url: URL) -> None:
-        data = await self.send_request("POST", url.with_path(_STATUS_PATH), b"{}")
+        """It commits a barrier, since a leftover member of the old cluster answers reads too."""
+        url = url.with_path("/v3/kv/deleterange").with_query(_VERIFICATION_QUERY)
+        data = await self.send_request("POST", url, msgspec.json.encode(BARRIER_REQUEST))
         cluster_id = decode_response(data, RangeResponse).header.cluster_id
         if self._cluster_id not in (None, cluster_id):
-            raise UnavailableError(
+            message = (
                 f"etcd at {url.origin()} has cluster_id={cluster_id:x}, expected "
                 f"{self._cluster_id:x}; if the installation was recovered, stop this node"
             )
+            if cluster_id != self._refused_cluster_id:
+                self._refused_cluster_id = cluster_id
+                _logger.error("refusing another etcd cluster", cause=message)
+            raise UnavailableError(message)
         self._cluster_id = cluster_id
 
 
@@ -50,7 +62,7 @@ class _VerifyingConnector(aiohttp.TCPConnector):
                 connection.close()
                 raise aiohttp.ServerDisconnectedError
             certificate = transport.get_extra_info("ssl_object").getpeercert(binary_form=True)
-            if certificate in self._verified_certificates or req.url.path == _STATUS_PATH:
+            if certificate in self._verified_certificates or _VERIFICATION_QUERY in req.url.query:
                 return connection
             connection.release()  # The verification can use it.
             await self._verify_server(req.url)
