@@ -21,3 +21,5 @@
 **Test.** In `tests/server/test_old_copy.py`: `test_wrong_digests_for_offered_versions_stop_no_moved_node`, `test_defective_digests_behind_a_gateway_stop_no_healthy_node` and `test_copy_that_reused_a_version_stops_once_its_witnesses_send_correct_digests`. Its snapshot case and `test_snapshot_that_reused_a_version_is_reported_by_check_ins_alone` are expected to fail.
 
 **The archive is evidence too.** A developer (a model) noticed that the arguments above consider only the node's files and the devices. An archive elsewhere keeps the seals of the lost history. After each start the node now reads the newest archived snapshot after its own last seal, and stops if that has a later version and record since the same import. That costs one listing of the archive for each start. A second copy of the directory that wrote to the same archive also stops the first, until `node confirm-current`. The check runs in the background, so that a hung archive delays no start. It does not help without an archive, or if no lost version was sealed. The test is `test_archive_stops_a_snapshot_that_no_device_reports`.
+
+The first version recognized the node's own snapshots by its last seal. An independent checker (a model) stopped a healthy node with an archive outage and a rollback, which starts a second incarnation in the same process. The writer now remembers the file token of each (`tests/extents/test_archived_state.py`).

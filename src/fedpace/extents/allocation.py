@@ -55,7 +55,7 @@ class FileAllocator:
     ) -> None:
         self.incarnation = incarnation
         self._writer, self._config, self._choose_holders = writer, config, choose_holders
-        self._token = secrets.token_hex(4)
+        self.token = secrets.token_hex(4)
         self._next_number = self._closed_number = 0
         self.minimum_number = self.unused_payload_number = 0
         self.max_closed_number: int = sys.maxsize  # What the node's other processes allow.
@@ -132,7 +132,7 @@ class FileAllocator:
     def _start_file(self, kind: FileKind) -> OpenFile:
         if kind == "payload":
             self.close_payload_files()  # Bounds `_outstanding` where nothing else calls it.
-        name = FileName(kind, self._writer, self.incarnation, self._token, self._next_number)
+        name = FileName(kind, self._writer, self.incarnation, self.token, self._next_number)
         self._next_number += 1
         now = time.monotonic()
         file = OpenFile(str(name), name.number, self._choose_holders(kind), now, now)

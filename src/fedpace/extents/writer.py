@@ -36,6 +36,7 @@ class ExtentWriter:
     def __init__(self, locations: CopyLocations, config: StorageConfig) -> None:
         self._locations, self._config = locations, config
         self.allocator: FileAllocator | None = None
+        self.file_tokens: set[str] = set()  # One for each incarnation of this process.
         self._queues: defaultdict[str, WriteQueue] = defaultdict(WriteQueue)
         self._probe_times: dict[str, float] = {}
         self._tasks: set[_CopyTask] = set()
@@ -44,6 +45,7 @@ class ExtentWriter:
     def start_writing(self, incarnation: int) -> FileAllocator:
         node_name = self._locations.node_name
         self.allocator = FileAllocator(node_name, incarnation, self._config, self._choose_holders)
+        self.file_tokens.add(self.allocator.token)
         return self.allocator
 
     def list_failing_nodes(self) -> list[str]:

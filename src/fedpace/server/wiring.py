@@ -128,7 +128,7 @@ def start_services(
         OldCopyGuard(directory, replica, loaded_sequence) if replica.is_embedded else None
     )
     if old_copy_guard is not None:
-        group.create_task(old_copy_guard.run())
+        group.create_task(old_copy_guard.run(storage.store.writer.file_tokens))
     store, seal_reader = storage.store, SealReader(storage.store.read)
     broadcast = Broadcast(replica, storage.peer_server, storage.peer_client)
     schema, activity = replica.state.schema, front_end.activity

@@ -1,6 +1,7 @@
 """What the archive records about the ledger. A restored disk does not take the archive back."""
 
 import struct
+from collections.abc import Container
 from contextlib import suppress
 
 from fedpace.errors import CorruptionError, InputError
@@ -12,23 +13,24 @@ from fedpace.ledger.state import Metadata
 from fedpace.server.replica.replica import Replica
 
 
-async def read_later_metadata(replica: Replica, start_seal: Seal) -> Metadata | None:
+async def read_later_metadata(
+    replica: Replica, start_seal: Seal, own_tokens: Container[str]
+) -> Metadata | None:
     """Return the newest snapshot that another process has archived after `start_seal`.
 
-    `start_seal` was the last seal when this process started.
+    `start_seal` was the last seal when this process started. `own_tokens` are in its files' names.
     """
     url = replica.state.settings.retention.archive_url
     if not url or (start := parse_file_name(start_seal.snapshot.file_name)) is None:
         return None
     archive = Archive(url)
     file_names = await archive.list_files(lambda _: False)
-    owners, last_seal = list_marked_owners(file_names), replica.state.get_last_seal()
-    if last_seal != start_seal and (own := parse_file_name(last_seal.snapshot.file_name)):
-        owners.pop(own.process_name, None)
+    owners = list_marked_owners(file_names)
     names = [
         name
         for name in filter(None, map(parse_file_name, file_names))
         if name.kind == "snapshot"
+        and name.token not in own_tokens
         and owners.get(name.process_name) == replica.state.metadata.installation_id
         and (name.incarnation, name.number) >= (start.incarnation, start.number)
     ]

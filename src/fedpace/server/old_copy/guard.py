@@ -9,6 +9,7 @@ import os
 import secrets
 import shlex
 import time
+from collections.abc import Container
 from contextlib import suppress
 from functools import partial
 
@@ -137,18 +138,18 @@ class OldCopyGuard:
             return [Problem("old_copy_suspected", description)]
         return []
 
-    async def run(self) -> None:
-        archive_check = asyncio.create_task(self._check_archive())
+    async def run(self, own_tokens: Container[str]) -> None:
+        archive_check = asyncio.create_task(self._check_archive(own_tokens))
         try:
             await self._run_until_stop()
         finally:
             archive_check.cancel()
 
-    async def _check_archive(self) -> None:
+    async def _check_archive(self, own_tokens: Container[str]) -> None:
         """After `confirm-current` it is skipped, since the other history stays in the archive."""
         if self._suspicion.dismissal_count:
             return
-        read_metadata = partial(read_later_metadata, self._replica, self._start_seal)
+        read_metadata = partial(read_later_metadata, self._replica, self._start_seal, own_tokens)
         later = await retry_until_available(read_metadata, _ARCHIVE_RETRY_SECONDS)
         if later is None or later.version <= self._start_version:
             return
