@@ -4,6 +4,7 @@ import asyncio
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from fedpace.aggregation.checkpoint import encode_policy
 from fedpace.aggregation.selection import select_updates
@@ -105,3 +106,23 @@ def test_values_with_updates_below_their_rounding_error_are_exact(sizes, update_
 def test_devices_report_on_the_served_weights_without_rounding():
     entry = publish_unequal_updates((24,), 0.01, learning_rate=1e-20)  # As in a probe.
     assert entry.training.compact is None
+
+
+def test_held_weights_keep_the_rounded_form_that_an_earlier_release_served():
+    schema, generator = ModelSchema((TensorSpec("weight", (16,)),)), np.random.default_rng(0)
+    initial = generator.standard_normal(16).astype(np.float32)
+    coordinator = CompactCoordinator(Settings().resolve_defaults(), schema, initial)
+    state = coordinator.state
+    stored = asyncio.run(write_weights(coordinator, schema, initial, 1.0))
+    state.versions[0] = replace(state.get_current_entry(), inference=stored)
+    rounded, is_held = coordinator.download_weights(stored, {Feature.COMPACT}), []
+    assert (rounded != initial).any()
+    for version in range(60):
+        update = -0.1 * coordinator.read_checkpoint().training
+        coordinator.upload_updates(*((f"meter-{index}", version, update) for index in range(4)))
+        coordinator.publish_version()
+        exported = coordinator.download_weights(state.inference, set())
+        is_held.append(exported.tobytes() == initial.tobytes())
+        installed = coordinator.download_weights(state.inference, {Feature.COMPACT})
+        assert installed.tobytes() == (rounded if is_held[-1] else exported).tobytes()
+    assert is_held[0] and not is_held[-1]
