@@ -45,7 +45,6 @@ On seed 1, with losses, `fedpace-2` peaked at 44, 15 and 4.2 times on the three 
 
 - Training losses cannot show overfitting, and norms are no bound on the loss.
 - On the development suite, 35 of 35 cases met M2, M3 and M4 with losses on seed 1. Without losses, on seed 2, embedding-1 ended at 1.04 times FedBuff's loss, and the other 34 met them.
-- On seed 3, one pretrained autoencoder without losses was served at 1.46 times its start, and ended at 0.65 times FedBuff's loss.
 - The [first decision](bug-first-decision-precedes-slow-devices.md) can precede very slow devices.
 
 **Tests.** `test_fast_devices_do_not_pull_a_trained_model_from_the_slow_ones` and `test_status_names_the_cause_of_a_long_hold` in `tests/policy/properties/test_serving.py`. Expected failures are in `tests/policy/properties/test_known_issues.py`.

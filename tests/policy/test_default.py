@@ -183,14 +183,7 @@ def test_diverging_jobs_damage_the_served_model_only_without_the_guard(name, rep
 
 
 @pytest.mark.parametrize(
-    ("name", "device_count"),
-    [
-        ("fedpace-2", 20),
-        ("fedpace-3", 20),
-        pytest.param(
-            "fedpace-3", 1, marks=expect_failure("one device's reports have no margin of error")
-        ),
-    ],
+    ("name", "device_count"), [("fedpace-2", 20), ("fedpace-3", 20), ("fedpace-3", 1)]
 )
 def test_jobs_that_diverge_on_any_device_do_not_damage_the_served_model(name, device_count):
     """No loss is reported. Each device's mean norm includes diverging and healthy jobs."""
@@ -308,4 +301,26 @@ def test_every_version_has_same_bits_on_every_machine(
         served.add(inference := fleet.result.inference_parameters.tobytes())
         digest.update(fleet.result.parameters.tobytes() + inference)
     assert len(served) > 3
+    assert digest.hexdigest()[:16] == expected
+
+
+@pytest.mark.parametrize(
+    ("device_count", "fault", "expected"),
+    [
+        (10, "divergence", "f8847ed48bb029e0"),
+        (80, "divergence", "0f53cc2c2163cdac"),
+        (80, "targets", "1cd3c9c894f0f848"),
+    ],
+)
+def test_decisions_under_faults_have_same_bits_on_every_machine(device_count, fault, expected):
+    """As above, for the statistics of the norms and of the median device's loss."""
+    fleet = create_cold_fleet(name="fedpace-3", untrained_start=False)
+    fleet.reports_loss, fleet.diverging_count = fault == "targets", int(fault == "divergence")
+    digest = hashlib.sha256()
+    for version in range(400):
+        fleet.slow_shift = 0.02 * max(0, version - 150) * fleet.reports_loss
+        devices = np.roll(np.arange(10), version * fleet.diverging_count) + 10 * version
+        fleet.publish_version(device_index=devices % device_count)
+        for values in (fleet.driver.served, *map(fleet.driver.state.get, ("reports", "serving"))):
+            digest.update(values.astype(np.float32).tobytes())
     assert digest.hexdigest()[:16] == expected

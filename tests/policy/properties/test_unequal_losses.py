@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from fedpace.model.schema import TensorSpec
+from fedpace.simulation.scenario import Drift
 from fedpace.simulation.tasks.interface import Evaluation
 from tests.policy.properties.fleets import PLAIN_FEDBUFF, simulate_fleet
 from tests.policy.properties.quadratic_task import QuadraticTask
@@ -109,3 +110,46 @@ def test_zero_model_ignores_large_updates_with_ordinary_losses(fault):
     task = QuadraticTask(0, "loss", scale=0.0, distance=0.3, change_delta=change_delta)
     losses = simulate_fleet(task, 0, 5, device_count=100).get_losses()
     assert losses[-1] <= 1.05 * task.evaluate(task.optimum).loss
+
+
+def create_wrong_target_task(seed, reporting, task_type=RareGroupTask):
+    """A quarter of the devices have 97% of the loss. The firmware clips every update."""
+
+    def clip_delta(job, delta):
+        return delta / max(1, np.linalg.norm(delta) / 0.3)
+
+    options = {"percent": 25, "shift": [1.5, 0], "scale": 1.0, "change_delta": clip_delta}
+    return task_type(seed, reporting, **options)
+
+
+class LateFaultTask(RareGroupTask):
+    """The group has the others' data until the first drift."""
+
+    def _measure_job(self, job):
+        return super()._measure_job(job if job.drift else job._replace(device_index=99))
+
+
+@pytest.mark.parametrize("reporting", ["validation", "loss"])
+def test_minority_with_most_of_the_loss_cannot_double_that_of_the_others(reporting):
+    for seed in range(2):
+        assert compute_majority_peak_ratio(create_wrong_target_task(seed, reporting), seed) <= 2
+
+
+def test_late_fault_of_a_minority_does_not_multiply_the_loss_of_the_others():
+    task, drifts = create_wrong_target_task(0, "loss", LateFaultTask), (Drift(4 * 3600, 1),)
+    samples = simulate_fleet(task, 0, 10, device_count=100, drifts=drifts).samples
+    losses = [sample.inference.class_losses[0] for sample in samples]
+    assert max(losses) <= 3 * losses[0]
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_no_model_suits_both_a_valid_minority_and_a_faulty_one(seed):
+    """Both send the same reports. M2 bounds the mean loss of one fleet, M3 the other's majority."""
+    task = RareGroupTask(seed, "loss", percent=30, shift=[0.3, 0], loss_scale=2)
+    expected = simulate_fleet(task, seed, 6, device_count=100, coordinator=PLAIN_FEDBUFF)
+    # Both losses have the same curvature, so this segment holds every Pareto-optimal model.
+    results = [task.evaluate(task.optimum + share * task.shift) for share in np.linspace(0, 1, 999)]
+    safe = [
+        item.loss for item in results if item.class_losses[0] <= 1.05 * results[0].class_losses[0]
+    ]
+    assert min(safe) > 1.02 * np.median(expected.get_losses())

@@ -11,15 +11,29 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fedpace.model.arithmetic import Float64Array, compute_dot, sum_values
+from fedpace.model.arithmetic import (
+    Float64Array,
+    compute_dot,
+    compute_exponential,
+    sum_values,
+)
 from fedpace.policy.default.recent import compute_quantiles
-from fedpace.policy.default.reports import LOSS, ReportTable
+from fedpace.policy.default.reports import (
+    INVERSE_NORM,
+    LOSS,
+    NORM,
+    TAIL_SHARE,
+    ReportTable,
+    count_reports,
+)
 
 _STANDARD_ERROR_COUNT = 2.0
 _MAX_STRATUM_COUNT, _MIN_STRATUM_SIZE, _MIN_REPORTING_COUNT = 4, 16, 4
 _OUTLIER_PROBABILITY, _MAX_OUTLIER_RATIO = 0.9, 4.0
 _MAX_PLAUSIBLE_RATIO = 1000.0  # Of a device's loss to the others'. A wrong unit exceeds it.
 _UNCHANGED_LOSS_RATIO = 0.99
+_MAX_WIDENED_RATIO = 1.1  # No margin lets a larger ratio pass.
+_MAX_LOG_VARIANCE = 2.0  # Of a device's norms. It keeps the margin finite.
 
 _Strata = list[NDArray[np.intp]]
 
@@ -45,8 +59,10 @@ def compare_groups(
     stratum_count = min(max(len(table.devices) // _MIN_STRATUM_SIZE, 1), _MAX_STRATUM_COUNT)
     strata = np.array_split(np.argsort(table.staleness, kind="stable"), stratum_count)
     comparison = _compare_clipped_means(means, has_report, strata, _MAX_OUTLIER_RATIO * upper)
-    if not comparison or metric != LOSS:
+    if not comparison or metric == INVERSE_NORM:
         return comparison
+    if metric == NORM:
+        return _adjust_for_norm_noise(table, reference, candidate, comparison)
     lowest = _compute_lowest_losses(table)
     (median,) = compute_quantiles(lowest[table.counts[:, LOSS].any(axis=0)], 0.5)
     if upper > (limit := _MAX_PLAUSIBLE_RATIO * median) > 0 and lowest.max() > limit:
@@ -67,6 +83,31 @@ def compare_groups(
         return _UNKNOWN
     # A fall of their losses stays hidden, since it may be a fit to faulty inputs.
     return unclipped if unclipped.ratio > max(1.0, comparison.ratio) else comparison
+
+
+def _adjust_for_norm_noise(
+    table: ReportTable, reference: int, candidate: int, comparison: Comparison
+) -> Comparison:
+    """Return `comparison` of the mean norms, given how much each device's own norms vary."""
+    comparisons = [comparison]
+    if min(table.large_share, table.jump_share) > TAIL_SHARE:
+        # The mean mostly counts the jobs that diverged. The harmonic mean follows the others.
+        comparisons.append(compare_groups(table, candidate, reference, INVERSE_NORM) or comparison)
+    if len(table.devices) >= _MIN_STRATUM_SIZE:
+        return max(comparisons, key=sum)  # The differences between devices include the variation.
+    log_variance = min(table.log_variance, _MAX_LOG_VARIANCE)
+    first, second = (max(1.0, count_reports(table, group)) for group in (reference, candidate))
+    # The relative variance of a ratio of two means of log-normal values.
+    variance = (float(compute_exponential(log_variance)) - 1) * (1 / first + 1 / second)
+    factor = float(compute_exponential(_STANDARD_ERROR_COUNT * math.sqrt(variance)))
+    return max((_widen_margin(item, factor) for item in comparisons), key=sum)
+
+
+def _widen_margin(comparison: Comparison, factor: float) -> Comparison:
+    ratio, margin = comparison
+    if ratio > _MAX_WIDENED_RATIO:
+        return comparison
+    return Comparison(ratio, max(margin, ratio * (factor - 1)))
 
 
 def _compute_lowest_losses(table: ReportTable) -> Float64Array:

@@ -5,13 +5,13 @@ import numpy as np
 from fedpace.model.arithmetic import Float64Array
 
 # A version adds at most this many values, so a burst of any size cannot replace the others.
-_MAX_COUNT_PER_VERSION = 8
+MAX_COUNT_PER_VERSION = 8
 _MAX_OUTLIER_RATIO = 10.0  # To the median.
 
 
 def append_recent(recent: Float64Array, values: Float64Array, capacity: int) -> Float64Array:
     """Return the last `capacity` values, after evenly spaced ones of `values` have been added."""
-    stride = max(1, -(-len(values) // _MAX_COUNT_PER_VERSION))
+    stride = max(1, -(-len(values) // MAX_COUNT_PER_VERSION))
     return np.concatenate([recent, values[::stride]])[-capacity:]
 
 

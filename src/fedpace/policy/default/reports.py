@@ -6,25 +6,29 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fedpace.model.arithmetic import Float64Array, compute_dot, sum_values
+from fedpace.model.arithmetic import Float64Array, compute_dot, compute_logarithm, sum_values
 from fedpace.model.schema import Vector
-from fedpace.policy.default.recent import append_recent
+from fedpace.policy.default.recent import MAX_COUNT_PER_VERSION, append_recent, compute_quantiles
 from fedpace.policy.interface import UpdateBatch
 
 # The groups. The open window's probes are separate: after a drift they would favor the closed one.
 # ACCEPTED gets no reports of its own, only those of the windows that the served weights average.
 REFERENCE, CLOSED, OPEN, OPEN_PROBES, ACCEPTED, GROUP_COUNT = range(6)
-LOSS, NORM = 0, 1
+LOSS, NORM, INVERSE_NORM, _METRIC_COUNT = range(4)
 # Each sum has the size of the model, so those of OPEN_PROBES go straight to REFERENCE.
 _SUM_ROWS = {REFERENCE: 0, CLOSED: 1, OPEN: 2, ACCEPTED: 3}
 _REPORT_ROWS = {group: group for group in range(GROUP_COUNT)}
 
-_MAX_DEVICE_COUNT, _RECENT_NORM_COUNT = 16_384, 128
+_MAX_DEVICE_COUNT, _RECENT_NORM_COUNT, _MEAN_WINDOW = 16_384, 128, 512
+# Norms have a long tail if this share of them exceeds this multiple of their median.
+TAIL_SHARE, TAIL_RATIO = 0.05, 5.0
+_EXTREME_RATIO, _JUMP_RATIO = 8.0, 3.0
 
 
 class ReportTable(NamedTuple):
     devices: NDArray[np.int64]  # Sorted indexes of the sampled devices.
     staleness: Vector  # Of each device's latest update.
+    latest_norms: Vector
     totals: Vector  # By group, metric and device.
     counts: Vector
     # By `_SUM_ROWS`, of the updates without a loss. There are no columns until one has arrived.
@@ -32,13 +36,22 @@ class ReportTable(NamedTuple):
     update_weights: Float64Array
     recent_norms: Float64Array  # Of single updates.
     device_stride: float = 1.0  # A device is sampled if this divides its index.
+    # The moving shares of the norms above `TAIL_RATIO` and `_EXTREME_RATIO` times their median.
+    large_share: float = 0.0
+    extreme_share: float = 0.0
+    norm_count: float = 0.0
+    # The share above `_JUMP_RATIO` times the device's previous norm, and the variance of the
+    # logarithms of one device's norms.
+    jump_share: float = 0.0
+    log_variance: float = 0.0
+    change_count: float = 0.0
 
 
 def initialize_reports() -> ReportTable:
-    cells = np.zeros((GROUP_COUNT, 2, 0), np.float32)
+    cells = np.zeros((GROUP_COUNT, _METRIC_COUNT, 0), np.float32)
     sums = np.zeros((len(_SUM_ROWS), 0), np.float32)
-    devices, weights = np.zeros(0, np.int64), np.zeros(len(sums))
-    return ReportTable(devices, cells[0, 0], cells, cells, sums, weights, np.zeros(0))
+    devices, row, weights = np.zeros(0, np.int64), cells[0, 0], np.zeros(len(sums))
+    return ReportTable(devices, row, row, cells, cells, sums, weights, np.zeros(0))
 
 
 def record_headers(table: ReportTable, batch: UpdateBatch, masks: NDArray[np.bool_]) -> ReportTable:
@@ -51,13 +64,55 @@ def record_headers(table: ReportTable, batch: UpdateBatch, masks: NDArray[np.boo
     columns = np.searchsorted(devices, batch.device_index)
     table.staleness[columns[is_sampled]] = 0
     np.maximum.at(table.staleness, columns[is_sampled], batch.staleness[is_sampled])
-    values = np.array([batch.training_loss, batch.norm / np.sqrt(batch.work_fraction)])
+    norms = batch.norm / np.sqrt(batch.work_fraction)
+    values = np.array([batch.training_loss, norms, 1 / np.where(norms > 1e-30, norms, np.nan)])
     groups, metrics, updates = np.nonzero((masks & is_sampled)[:, None] & np.isfinite(values))
     cells = groups, metrics, columns[updates]
     np.add.at(table.totals, cells, values[metrics, updates].clip(-1e30, 1e30).astype(np.float32))
     np.add.at(table.counts, cells, np.float32(1))
-    norms = append_recent(table.recent_norms, values[NORM], _RECENT_NORM_COUNT)
-    return table._replace(recent_norms=norms)
+    table = _record_norm_changes(table, columns[is_sampled], norms[is_sampled])
+    return _record_norm_tail(table, norms)
+
+
+def _record_norm_tail(table: ReportTable, norms: Float64Array) -> ReportTable:
+    recent_norms = append_recent(table.recent_norms, norms, _RECENT_NORM_COUNT)
+    ratios = norms / (compute_quantiles(recent_norms, 0.5)[0] or math.inf)
+    large, norm_count = _advance_mean(table.large_share, table.norm_count, ratios > TAIL_RATIO)
+    extreme, _ = _advance_mean(table.extreme_share, table.norm_count, ratios > _EXTREME_RATIO)
+    return table._replace(
+        recent_norms=recent_norms, large_share=large, extreme_share=extreme, norm_count=norm_count
+    )
+
+
+def _record_norm_changes(
+    table: ReportTable, columns: NDArray[np.intp], norms: Float64Array
+) -> ReportTable:
+    """`columns` are those of the updates' devices, and may repeat."""
+    order = np.argsort(columns[norms > 0], kind="stable")
+    columns, norms = columns[norms > 0][order], norms[norms > 0][order].clip(1e-30, 1e30)
+    is_first = np.diff(columns, prepend=-1) != 0
+    previous = np.where(is_first, table.latest_norms[columns], np.roll(norms, 1))
+    latest_norms, is_last = table.latest_norms.copy(), np.roll(is_first, -1)
+    latest_norms[columns[is_last]] = norms[is_last]
+    table = table._replace(latest_norms=latest_norms)
+    if not len(ratios := norms[previous > 0] / previous[previous > 0]):
+        return table
+    logs = compute_logarithm(ratios)
+    jump_share, change_count = _advance_mean(
+        table.jump_share, table.change_count, ratios > _JUMP_RATIO
+    )
+    log_variance, _ = _advance_mean(table.log_variance, table.change_count, logs * logs / 2)
+    return table._replace(
+        jump_share=jump_share, log_variance=log_variance, change_count=change_count
+    )
+
+
+def _advance_mean(mean: float, count: float, values: NDArray[Any]) -> tuple[float, float]:
+    """Return a moving mean and its count after one version's `values`, which are not empty."""
+    added_count = min(len(values), MAX_COUNT_PER_VERSION)
+    count = min(count + added_count, _MEAN_WINDOW)
+    difference = sum_values(values.astype(np.float64)) / len(values) - mean
+    return mean + difference * added_count / count, count
 
 
 def record_sums(table: ReportTable, weights: Float64Array, sums: Vector) -> ReportTable:
@@ -91,7 +146,7 @@ def _select_devices(table: ReportTable, devices: NDArray[np.int64]) -> ReportTab
     """Return a copy with a column for each of `devices`."""
     _, sources, targets = np.intersect1d(table.devices, devices, True, return_indices=True)
     arrays: dict[str, Any] = {}
-    for name in ("staleness", "totals", "counts"):
+    for name in ("staleness", "latest_norms", "totals", "counts"):
         previous = getattr(table, name)
         arrays[name] = np.zeros((*previous.shape[:-1], len(devices)), np.float32)
         arrays[name][..., targets] = previous[..., sources]

@@ -28,6 +28,7 @@ from numpy.typing import NDArray
 from fedpace.model.arithmetic import compute_norm
 from fedpace.model.schema import Vector
 from fedpace.policy.default import verdict
+from fedpace.policy.default.majority import compare_medians
 from fedpace.policy.default.recent import compute_quantiles
 from fedpace.policy.default.reports import (
     ACCEPTED,
@@ -56,6 +57,7 @@ _MIN_ROUND_TRIP_COUNT = 3  # Of an open window that is judged without waiting fo
 # Once the known devices have reported this often, no slower ones are expected.
 _DISCOVERY_REPORTS_PER_DEVICE = 12
 _MAX_ELAPSED_SHARE = 1 / 8  # Of `admitted_delay_seconds`. A longer interval is an idle period.
+_MAX_MEDIAN_RATIO = 2.0  # By which a lower mean loss may raise that of the median device.
 _ALL_PROBES = {REFERENCE: 1.0, OPEN_PROBES: 1.0}
 _NO_WEIGHTS = np.zeros(0, np.float32)
 
@@ -80,6 +82,10 @@ class ServingState(NamedTuple):
     loss_ratio: float = 1.0  # Of the reference to the lowest one, so tolerances cannot add up.
     descent_count: float = 0.0  # Of the consecutive positive slope tests.
     restart_count: float = 0.0  # Of the returns of training to the served weights.
+    median_ratio: float = 1.0  # The rise of the median device's loss that acceptances have caused.
+    is_median_worse: float = (
+        0.0  # 1 once a candidate since the last one clearly exceeded its limit.
+    )
 
 
 def initialize_serving(context: StepContext) -> ServingState:
@@ -209,18 +215,20 @@ def advance_windows(
         return state, table, None
     if not (is_complete and has_waited):
         is_following = is_accepting and not state.probe_period and round_trip <= 1
-        if is_following and verdict.is_open_window_better(table, than_group=CLOSED):
+        if is_following and _is_open_window_better(state, table, CLOSED):
             served = _blend_weights(state.served, current, 1 / averaging_window)
             state = state._replace(served=served, held_seconds=0.0)
         return state, table, None
     if not len(state.closed_average):
         return *_shift_windows(state, table, version, {REFERENCE: _ALL_PROBES}), None
     is_long = length >= _MIN_ROUND_TRIP_COUNT * (1 + round_trip)
-    if is_first and is_long and verdict.is_open_window_better(table, than_group=REFERENCE):
+    if is_first and is_long and _is_open_window_better(state, table, REFERENCE):
         # Every speed class has reported on most of the open window.
+        state = _record_median_ratio(state, table, REFERENCE, OPEN)
         return _serve_open_window(state, table, version, {REFERENCE: 1.0}, probe_period=0)
-    if is_accepting and verdict.is_open_window_better(table, than_group=OPEN_PROBES):
+    if is_accepting and _is_open_window_better(state, table, OPEN_PROBES):
         # The served weights, which passed one window ago, are behind the data already.
+        state = _record_median_ratio(state, table, OPEN_PROBES, OPEN)
         return _serve_open_window(state, table, version, {OPEN: 1.0}, _SHORT_PROBE_PERIOD)
     return _decide_window(state, table, context, averaging_window)
 
@@ -237,6 +245,27 @@ def select_training_weights(
     return state._replace(training=training, probed=probed, probe_versions=versions), probed
 
 
+def _is_open_window_better(state: ServingState, table: ReportTable, reference: int) -> bool:
+    is_better = verdict.is_open_window_better(table, than_group=reference)
+    return is_better and _is_median_acceptable(state, table, reference, OPEN)
+
+
+def _is_median_acceptable(
+    state: ServingState, table: ReportTable, reference: int, candidate: int
+) -> bool:
+    """After a clear excess, a small sample with many faulty devices must not end the hold."""
+    _, estimate, upper = compare_medians(table, reference, candidate)
+    return state.median_ratio * (upper if state.is_median_worse else estimate) <= _MAX_MEDIAN_RATIO
+
+
+def _record_median_ratio(
+    state: ServingState, table: ReportTable, reference: int, candidate: int
+) -> ServingState:
+    """Only a significant rise adds up, or noise would reach the limit."""
+    ratio = state.median_ratio * compare_medians(table, reference, candidate).lower
+    return state._replace(median_ratio=max(1.0, ratio), is_median_worse=0.0)
+
+
 def _decide_window(
     state: ServingState, table: ReportTable, context: StepContext, averaging_window: float
 ) -> tuple[ServingState, ReportTable, verdict.Verdict]:
@@ -245,8 +274,15 @@ def _decide_window(
     result = verdict.judge_closed_window(table, move, state.loss_ratio, state.descent_count)
     if state.hold_reason == HoldReason.WORSE and verdict.is_damage_recurring(table, result):
         result = result._replace(reason=HoldReason.WORSE)
-    if result.reason is HoldReason.NONE:
-        return *_accept_window(state, table, context, result, averaging_window), result
+    if result.reason is HoldReason.NONE and result.group is not None:
+        if _is_median_acceptable(state, table, result.group, CLOSED):
+            return *_accept_window(state, table, context, result, averaging_window), result
+        if (
+            state.median_ratio * compare_medians(table, result.group, CLOSED).lower
+            > _MAX_MEDIAN_RATIO
+        ):
+            state = state._replace(is_median_worse=1.0)
+        result = result._replace(reason=HoldReason.WORSE, is_better=False)
     state = state._replace(
         hold_reason=result.reason,
         probe_period=_PROBE_PERIOD if result.group == REFERENCE else _SHORT_PROBE_PERIOD,
@@ -272,7 +308,10 @@ def _accept_window(
     averaging_window: float,
 ) -> tuple[ServingState, ReportTable]:
     version, size = context.version + 1, len(context.parameters)
+    reference = ACCEPTED if result.group == ACCEPTED else REFERENCE
     is_open_served = verdict.is_open_window_acceptable(table, result)
+    is_open_served = is_open_served and _is_median_acceptable(state, table, reference, OPEN)
+    state = _record_median_ratio(state, table, reference, CLOSED)
     candidate = state.open_average if is_open_served else state.closed_average
     # Without a clear gain, a longer average has less noise.
     length = state.open_version - state.closed_version

@@ -7,6 +7,7 @@ so the mean updates' slopes can accept a candidate too. Neither is a bound on th
 import math
 from typing import NamedTuple
 
+from fedpace.model.arithmetic import compute_norm
 from fedpace.model.schema import Vector
 from fedpace.policy.default.comparison import compare_groups
 from fedpace.policy.default.recent import compute_quantiles
@@ -18,6 +19,8 @@ from fedpace.policy.default.reports import (
     OPEN,
     OPEN_PROBES,
     REFERENCE,
+    TAIL_RATIO,
+    TAIL_SHARE,
     ReportTable,
     list_device_means,
     project_mean_update,
@@ -30,7 +33,8 @@ MAX_LOSS_RATIO, _DAMAGED_LOSS_RATIO = 1.05, 1.15
 _MIN_DESCENT_COUNT, _SLOPE_POSITION = 2, 0.75
 # Training has diverged if this quantile of its losses exceeds a multiple of every probe's loss.
 _DIVERGENCE_PROBABILITY, _DIVERGED_LOSS_RATIO, _MIN_DIVERGENCE_COUNT = 0.1, 4.0, 3
-_TAIL_PROBABILITY, _TAIL_RATIO = 0.95, 5.0
+# Above this `extreme_share`, a slope must exceed this share of the median norm.
+_MAX_EXTREME_SHARE, _MIN_SLOPE_SHARE = 0.005, 0.01
 
 
 class Verdict(NamedTuple):
@@ -59,10 +63,11 @@ def judge_closed_window(
     if verdict.has_losses or verdict.group is None:
         return verdict
     groups = [verdict.group, CLOSED]
-    if not _compute_slope(table, groups, move) > 0:
+    if not (slope := _compute_slope(table, groups, move)) > 0:
         return verdict
     verdict = verdict._replace(descent_count=descent_count + 1)
     is_descending = verdict.descent_count >= _MIN_DESCENT_COUNT
+    is_descending = is_descending and slope > _compute_min_slope(table) * compute_norm(move)
     if verdict.reason is HoldReason.NONE or not is_descending or _has_long_tail(table, groups):
         return verdict
     return verdict._replace(reason=HoldReason.NONE, ratio=1 / loss_ratio, is_better=True)
@@ -126,9 +131,17 @@ def _compute_slope(table: ReportTable, groups: list[int], move: Vector) -> float
     return served_slope + _SLOPE_POSITION * (candidate_slope - served_slope)
 
 
+def _compute_min_slope(table: ReportTable) -> float:
+    """A few diverging jobs in a hundred bias the mean update, which then proves no small slope."""
+    if table.extreme_share <= _MAX_EXTREME_SHARE:
+        return 0.0
+    return _MIN_SLOPE_SHARE * compute_quantiles(table.recent_norms, 0.5)[0]
+
+
 def _has_long_tail(table: ReportTable, groups: list[int]) -> bool:
     """Diverging or faulty jobs give the norms a long tail, and their mean is no gradient."""
     # A device's mean hides the tail if any device's job can diverge.
     norms = [table.recent_norms, *(list_device_means(table, group, NORM) for group in groups)]
-    quantiles = (compute_quantiles(values, 0.5, _TAIL_PROBABILITY) for values in norms)
-    return any(upper > _TAIL_RATIO * median for median, upper in quantiles)
+    quantiles = (compute_quantiles(values, 0.5, 1 - TAIL_SHARE) for values in norms)
+    has_tail = any(upper > TAIL_RATIO * median for median, upper in quantiles)
+    return has_tail or table.large_share > TAIL_SHARE

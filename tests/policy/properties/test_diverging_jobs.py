@@ -1,0 +1,60 @@
+"""M3 where some jobs diverge, and no device reports a loss."""
+
+import numpy as np
+import pytest
+
+from tests.policy.driver import PolicyDriver
+from tests.policy.properties.fleets import simulate_fleet
+from tests.policy.properties.quadratic_task import QuadraticTask
+from tests.policy.properties.test_known_issues import expect_failure
+
+
+def compute_peak_ratios(device_count, diverging_share, hours):
+    """Return the highest served loss over that of an optimal start, for four seeds."""
+
+    def change_delta(job, delta):
+        generator = np.random.default_rng(job.seed)
+        is_diverging = generator.random() < diverging_share
+        return np.float32(-10 * generator.lognormal() * delta) if is_diverging else delta
+
+    ratios = []
+    for seed in range(4):
+        task = QuadraticTask(seed, "nothing", scale=1.0, distance=0.0, change_delta=change_delta)
+        losses = simulate_fleet(task, seed, hours, device_count=device_count).get_losses()
+        ratios.append(losses.max() / losses[0])
+    return ratios
+
+
+@pytest.mark.parametrize("device_count", [1, 2, 5])
+def test_diverging_jobs_of_a_very_small_fleet_are_withheld(device_count):
+    assert np.median(compute_peak_ratios(device_count, 0.4, 48)) <= 1.05
+
+
+def test_window_without_a_diverging_job_does_not_look_better():
+    assert np.mean(compute_peak_ratios(50, 0.15, 12)) <= 2
+
+
+@expect_failure("the norms and slopes of a few dozen updates are no bound on the loss")
+def test_occasional_diverging_jobs_do_not_raise_the_served_loss():
+    assert max(compute_peak_ratios(20, 0.06, 12)) <= 1.05
+
+
+def serve_rising_norms(slope, has_rare_tail):
+    """Return the served models of a fleet whose mean update is `slope` of its doubling norms."""
+    generator = np.random.default_rng(0)
+    driver, served = PolicyDriver("fedpace-3", 100 * generator.normal(size=16)), []
+    for version in range(60):
+        noise = generator.normal(size=(25, 16))
+        deltas = (np.vstack([noise, -noise]) + slope) * (2 if version > 3 else 1)
+        deltas[[version % 25, version % 25 + 25]] *= 20 if has_rare_tail and version % 2 else 1
+        driver.apply_updates(deltas)
+        served.append(driver.served.tobytes())
+    return served
+
+
+@pytest.mark.parametrize(
+    ("slope", "has_rare_tail", "is_accepted"),
+    [(0.003, True, False), (0.003, False, True), (0.1, True, True)],
+)
+def test_rare_diverging_jobs_invalidate_only_a_small_slope(slope, has_rare_tail, is_accepted):
+    assert (len(set(serve_rising_norms(slope, has_rare_tail))) > 1) == is_accepted
