@@ -12,6 +12,15 @@
 
 **Regression.** Another tester (a model) made the bound oscillate with partial jobs that remove 90% of their error, whose weights add up to over 2. Its rate is now divided by that total, and is 1 instead of 1.5. The figures above are from the higher rate.
 
+**Second regression.** A third tester (a model) showed that the lower rate left partial jobs with a small effect at a loss of 4.8, 7.0 and 30 after 12 hours, where FedBuff had 0.01. The bound now grows up to fourfold while the trend keeps its direction: 0.025, 0.015 and 0.039. It also falls with a `learning_rate` below the default, which it had overridden. `tests/policy/test_step_bounds.py` has both.
+
+| Failed attempt | Result |
+|---|---|
+| The scale follows the weights whenever they have doubled | 3.3, 15 and 25: the usual step was near 0 for other reasons |
+| Growth while each mean update agrees with the trend | An oscillation that turns in a plane agrees for ever, and diverged |
+
+**No bug.** The count of restarts never falls. After a fault of three hours with five or six restarts, and a later drift, three runs still ended at 0.99 to 1.00 times FedBuff's loss, with and without its limit on the step.
+
 **Rejected, by reasoning only.** A scale that follows the updates' size would grow with its own oscillation.
 
 **Cost.** Two norms per step. FedBuff still recovers hours sooner.

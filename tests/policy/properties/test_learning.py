@@ -93,6 +93,7 @@ def test_least_step_is_stable_if_partial_jobs_remove_most_of_their_error():
     for version in range(800):
         errors = optimum + shift * (version > 220) - models[-33]
         deltas = 0.9 * (errors + 0.03 * generator.normal(size=(4, 16)))
-        driver.apply_updates(deltas, min(32, version), work_fraction=0.2, device_index=100)
+        devices = np.arange(4) + 4 * (version % 25)
+        driver.apply_updates(deltas, min(32, version), work_fraction=0.2, device_index=devices)
         models.append(driver.parameters)
     assert np.square(models[-100:] - optimum - shift).mean() < 0.25 * np.square(shift).mean()

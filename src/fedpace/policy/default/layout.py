@@ -11,17 +11,22 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fedpace.model.arithmetic import compute_norm
+from fedpace.model.arithmetic import compute_dot, compute_norm
 from fedpace.model.schema import Shape, Vector, split_tensors
 from fedpace.policy.blocks import Block, create_blocks
 from fedpace.policy.default import curvature
 from fedpace.policy.default.eigenbasis import select_basis_sizes
+from fedpace.policy.interface import StepContext
 
 # Of the median non-zero magnitude. That is four standard deviations of a normal distribution.
 _MAX_MAGNITUDE_RATIO = 6.0
 # Of the size of the values to that of their deviations from the medians of their rows and columns.
 _MAX_SPREAD_RATIO = 3.0
 _MIN_MEDIAN_LENGTH = 3  # Of an axis whose median counts as an offset.
+_MAX_FROZEN_SIZE_SHARE = 0.5  # Of the largest root mean square of a tensor's update.
+# Relative to the values: a job's weight decay, and a few dozen roundings in float32.
+_MAX_DECAY, _ROUNDING_ERROR = 1e-3, 2e-6
+_DECAY_ERROR_SHARE = 0.05  # Covers compact transfers.
 
 
 class Layout(NamedTuple):
@@ -36,13 +41,44 @@ def create_layout(shapes: tuple[Shape, ...], is_trained: tuple[bool, ...]) -> La
     trained_shapes = tuple(compress(shapes, is_trained))
     if not trained_shapes:
         return Layout((), (), 0)
-    indexes = np.flatnonzero(np.repeat(is_trained, list(map(math.prod, shapes))))
+    indexes = np.flatnonzero(expand_tensor_flags(shapes, np.array(is_trained)))
     blocks = tuple(indexes[block] for block in create_blocks(trained_shapes))
     return Layout(blocks, select_basis_sizes(trained_shapes), len(indexes))
 
 
-def find_updated_tensors(shapes: tuple[Shape, ...], update: Vector) -> NDArray[np.bool_]:
-    return np.array([tensor.any() for tensor in split_tensors(update, shapes)], np.bool_)
+def expand_tensor_flags(shapes: tuple[Shape, ...], flags: NDArray[np.bool_]) -> NDArray[np.bool_]:
+    """Return one flag per value, given one per tensor."""
+    return np.repeat(flags, list(map(math.prod, shapes)))
+
+
+def find_trained_tensors(
+    context: StepContext, update: Vector, was_trained: NDArray[np.bool_], usual_size: float
+) -> NDArray[np.bool_]:
+    """Add the tensors that `update` trains. `usual_size` is an update's root mean square, or 0.
+
+    Weight decay and rounding also reach frozen tensors. Nothing pulls those back, so a normalized
+    step would move them without limit.
+    """
+    if was_trained.all():
+        return was_trained
+    tensors, deltas = (split_tensors(item, context.shapes) for item in (context.parameters, update))
+    sizes = [compute_norm(delta.ravel()) / math.sqrt(delta.size or 1) for delta in deltas]
+    max_size, is_trained = _MAX_FROZEN_SIZE_SHARE * max(usual_size, *sizes), was_trained.copy()
+    for index in np.flatnonzero(~was_trained):
+        values, delta = tensors[index].ravel(), deltas[index].ravel()
+        is_trained[index] = delta.any() and (
+            sizes[index] > max_size or not _is_decay(values, delta)
+        )
+    return is_trained
+
+
+def _is_decay(values: Vector, delta: Vector) -> bool:
+    """Return whether `delta` only shrinks `values` by a factor, apart from rounding errors."""
+    if not (norm := compute_norm(values)):
+        return False
+    decay = min(max(-compute_dot(delta, values) / (norm * norm), 0.0), _MAX_DECAY)
+    residual_norm = compute_norm(delta + np.float32(decay) * values)
+    return residual_norm <= (_ROUNDING_ERROR + _DECAY_ERROR_SHARE * decay) * norm
 
 
 def initialize_blocks(layout: Layout) -> tuple[curvature.BlockState, ...]:

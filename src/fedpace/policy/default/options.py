@@ -8,10 +8,12 @@ from fedpace.policy import scheduling
 from fedpace.policy.default import pacing
 from fedpace.policy.interface import Pace
 
+DEFAULT_LEARNING_RATE = 0.1
+
 
 class PolicyOptions(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     # The first steps, relative to the weights.
-    learning_rate: Annotated[float, msgspec.Meta(gt=0, le=1)] = 0.1
+    learning_rate: Annotated[float, msgspec.Meta(gt=0, le=1)] = DEFAULT_LEARNING_RATE
     # The pace keeps a job of this length within the staleness bound before any has been seen.
     admitted_delay_seconds: Annotated[float, msgspec.Meta(ge=0, le=1e12)] = 5400.0
     # Check-in admits only as many devices as help, and at most `target_update_count` per version.

@@ -20,6 +20,7 @@ from fedpace.policy.default import (
     reports,
     serving,
     signals,
+    step_ceiling,
     step_floor,
     weighting,
 )
@@ -39,6 +40,7 @@ _MIN_WORK_FRACTION = 1 / 32  # The weight of a smaller job falls with its work.
 class _State:
     optimizer: OptimizerState
     is_tensor_trained: NDArray[np.bool_]
+    floor: step_floor.FloorState
     serving: serving.ServingState
     reports: reports.ReportTable
     backlog: backlog.BacklogState
@@ -48,6 +50,7 @@ class _State:
         return cls(
             OptimizerState.load(state),
             state["is_tensor_trained"],
+            load_part(state, "floor", step_floor.FloorState),
             load_part(state, "serving", serving.ServingState),
             load_part(state, "reports", reports.ReportTable),
             load_part(state, "backlog", backlog.BacklogState),
@@ -57,6 +60,7 @@ class _State:
         return {
             **self.optimizer.store(),
             "is_tensor_trained": self.is_tensor_trained,
+            **store_part("floor", self.floor),
             **store_part("serving", self.serving),
             **store_part("reports", self.reports),
             **store_part("backlog", self.backlog),
@@ -75,6 +79,7 @@ class DefaultPolicy(PolicyOptions, frozen=True):
                 is_untrained=has_full_rate,
             ),
             is_trained,
+            step_floor.initialize_floor(),
             serving.initialize_serving(context),
             reports.initialize_reports(),
             backlog.initialize_backlog(),
@@ -208,7 +213,12 @@ class DefaultPolicy(PolicyOptions, frozen=True):
         if not mean_update.any():
             return replace(saved, optimizer=state), context.parameters, 0.0
         was_trained = saved.is_tensor_trained
-        is_trained = was_trained | layout.find_updated_tensors(context.shapes, mean_update)
+        is_trained = layout.find_trained_tensors(
+            context, mean_update, was_trained, state.rate.update_size
+        )
+        is_decayed = layout.expand_tensor_flags(context.shapes, ~is_trained) & (mean_update != 0)
+        if is_decayed.any():
+            updates = updates._replace(sums=np.where(is_decayed, np.float32(0), updates.sums))
         trained = layout.create_layout(context.shapes, tuple(is_trained))
         if (is_trained != was_trained).any():
             previous = layout.create_layout(context.shapes, tuple(was_trained))
@@ -229,10 +239,27 @@ class DefaultPolicy(PolicyOptions, frozen=True):
                 weight_size=weight_size,
                 learning_rate=self.learning_rate,
             )
-            state, step = step_floor.apply_step_floor(state, updates, step, weight_size)
+            typical_norm = updates.factors.typical_norm
+            step = step_ceiling.apply_step_ceiling(state, trained, step, typical_norm)
+            saved = replace(
+                saved, floor=step_floor.advance_floor(saved.floor, state, batch, updates)
+            )
+            state, step = step_floor.apply_step_floor(
+                state,
+                updates,
+                step,
+                weight_size=weight_size,
+                learning_rate=self.learning_rate,
+                floor=saved.floor,
+            )
             if has_drifted:
                 state = optimizer.restart_after_drift(state)
         state, parameters, share = optimizer.move_model(state, context, updates, step)
+        if is_decayed.any():
+            plain_step = mean_update / np.float32(1 + state.weighting.mean_staleness)
+            parameters = np.where(is_decayed, parameters + plain_step, parameters)
+            average = np.where(is_decayed, parameters, state.model.average)
+            state = replace(state, model=state.model._replace(average=average))
         return replace(saved, optimizer=state, is_tensor_trained=is_trained), parameters, share
 
     def _select_weights(
