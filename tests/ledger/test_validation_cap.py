@@ -1,7 +1,11 @@
 """Validation keeps a device within the data cap."""
 
-import msgspec
+import re
 
+import msgspec
+import pytest
+
+from fedpace.errors import InputError
 from fedpace.ledger.check_in import compute_wait_seconds
 from fedpace.ledger.data_usage import REQUEST_RECEIVED_BYTES, REQUEST_SENT_BYTES
 from fedpace.ledger.scheduling_settings import SchedulingSettings
@@ -10,6 +14,7 @@ from fedpace.ledger.validation.requests import should_ask_device
 from fedpace.model.schema import ModelSchema, TensorSpec
 from fedpace.policy.admission import JobAdmission
 from fedpace.protocol.messages import Feature
+from fedpace.server.settings_check import validate_data_cap
 from tests.support.core import MEAN_POLICY, SCHEMA, MemoryCoordinator
 from tests.support.validation import GateDriver, Validator
 
@@ -83,3 +88,25 @@ def test_device_that_trains_whenever_it_may_can_also_validate():
         driver.upload_update(downloaded_bytes=1)
     assert driver.now_seconds > 5 * DAY_SECONDS  # The cap has limited the device.
     assert asked_count == 10
+
+
+def create_settings(cap_bytes):
+    return Settings(MEAN_POLICY, scheduling=SchedulingSettings(monthly_data_cap_bytes=cap_bytes))
+
+
+@pytest.mark.parametrize("size", [5000, 50_000, 50_100])
+@pytest.mark.parametrize("features", [set(), {Feature.COMPACT, Feature.VALIDATION}])
+def test_minimum_cap_allows_any_device_a_job_on_the_first_day(size, features):
+    schema = ModelSchema((TensorSpec("weights", (size,)),))
+    with pytest.raises(InputError) as caught:
+        validate_data_cap(create_settings(1), schema)
+    settings = create_settings(int(re.search(r"at least (\d+)", str(caught.value))[1]))
+    validate_data_cap(settings, schema)
+    state = MemoryCoordinator(settings, schema).state
+    assert compute_wait_seconds(state, JobAdmission(), None, features, now_seconds=0.0) == 0
+
+
+def test_low_cap_of_an_earlier_release_does_not_block_other_settings():
+    validate_data_cap(create_settings(1), SCHEMA, current_cap_bytes=1)
+    with pytest.raises(InputError):
+        validate_data_cap(create_settings(2), SCHEMA, current_cap_bytes=1)

@@ -12,7 +12,6 @@ from fedpace.ledger.data_usage import compute_minimum_cap
 from fedpace.ledger.records import FORMAT_VERSION
 from fedpace.ledger.settings import Settings
 from fedpace.ledger.state import Metadata
-from fedpace.model.compact import get_upload_encoding
 from fedpace.model.encoding import Encoding, get_payload_length
 from fedpace.model.schema import ModelSchema
 from fedpace.policy.interface import Pace, PolicySpec
@@ -37,14 +36,16 @@ def validate_settings(settings: Settings, format_version: int = FORMAT_VERSION) 
     return pace
 
 
-def validate_data_cap(settings: Settings, schema: ModelSchema) -> None:
-    """Raise InputError for a cap under which the model could not be trained."""
-    cap_bytes, encoding = settings.scheduling.monthly_data_cap_bytes, Encoding.FLOAT32
-    download_bytes = get_payload_length(schema, encoding)  # A version may have no compact form.
-    if settings.scheduling.compact_transfers:
-        encoding = get_upload_encoding(schema, settings.scheduling.upload_encoding)
-    minimum_bytes = compute_minimum_cap(get_payload_length(schema, encoding), download_bytes)
-    if 0 < cap_bytes < minimum_bytes:
+def validate_data_cap(settings: Settings, schema: ModelSchema, current_cap_bytes: int = 0) -> None:
+    """Raise InputError for a new cap under which a device could not train on the first day.
+
+    `current_cap_bytes` may be from release 0.2.0, which had a lower minimum.
+    """
+    cap_bytes = settings.scheduling.monthly_data_cap_bytes
+    length = get_payload_length(schema, Encoding.FLOAT32)  # A device may lack compact transfers.
+    # A validator trains only once the cap also allows it a validation, which is two downloads.
+    minimum_bytes = max(compute_minimum_cap(length, length), compute_minimum_cap(0, 2 * length))
+    if 0 < cap_bytes < minimum_bytes and cap_bytes != current_cap_bytes:
         raise InputError(
             f"scheduling.monthly_data_cap_bytes must be 0 or at least {minimum_bytes} "
             f"for this model, got {cap_bytes}"

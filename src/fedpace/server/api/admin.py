@@ -85,7 +85,8 @@ class AdminApi:
         if isinstance(record, records.SettingsRecord):
             metadata = self._replica.state.metadata
             pace: Pace | None = self._validate_settings(record.settings)
-            validate_data_cap(record.settings, metadata.schema)
+            cap_bytes = metadata.settings.scheduling.monthly_data_cap_bytes
+            validate_data_cap(record.settings, metadata.schema, current_cap_bytes=cap_bytes)
             validate_retired_archives(record.settings, metadata)
             if is_resumable_change(
                 metadata.settings.policy, record.settings.policy, metadata.format_version
