@@ -11,3 +11,5 @@
 **Cost.** Such a version is downloaded as float32. The version that is served at the upgrade keeps its form until the next one.
 
 **Test.** `test_restored_version_of_an_earlier_release_is_served_without_rounding` in `tests/compatibility/test_releases.py`.
+
+**Undone,** with its test. The float32 original can be far worse than the form that devices used; see `bug-upgrade-unrounds-served-model.md`.

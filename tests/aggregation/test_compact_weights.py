@@ -108,13 +108,20 @@ def test_devices_report_on_the_served_weights_without_rounding():
     assert entry.training.compact is None
 
 
-def test_held_weights_keep_the_rounded_form_that_an_earlier_release_served():
-    schema, generator = ModelSchema((TensorSpec("weight", (16,)),)), np.random.default_rng(0)
-    initial = generator.standard_normal(16).astype(np.float32)
+def create_upgraded_coordinator(schema, initial):
+    """Version 0 is served in an inexact compact form, as by release 0.2.0."""
     coordinator = CompactCoordinator(Settings().resolve_defaults(), schema, initial)
     state = coordinator.state
     stored = asyncio.run(write_weights(coordinator, schema, initial, 1.0))
     state.versions[0] = replace(state.get_current_entry(), inference=stored)
+    return coordinator, stored
+
+
+def test_held_weights_keep_the_rounded_form_that_an_earlier_release_served():
+    schema, generator = ModelSchema((TensorSpec("weight", (16,)),)), np.random.default_rng(0)
+    initial = generator.standard_normal(16).astype(np.float32)
+    coordinator, stored = create_upgraded_coordinator(schema, initial)
+    state = coordinator.state
     rounded, is_held = coordinator.download_weights(stored, {Feature.COMPACT}), []
     assert (rounded != initial).any()
     for version in range(60):
@@ -126,3 +133,24 @@ def test_held_weights_keep_the_rounded_form_that_an_earlier_release_served():
         installed = coordinator.download_weights(state.inference, {Feature.COMPACT})
         assert installed.tobytes() == (rounded if is_held[-1] else exported).tobytes()
     assert is_held[0] and not is_held[-1]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the policy's reference is the float32 original"
+)
+def test_first_weights_after_an_upgrade_are_no_worse_than_the_rounded_ones():
+    schema = ModelSchema((TensorSpec("frozen", (16,)), TensorSpec("weight", (16,))))
+    initial = np.random.default_rng(0).standard_normal(32).astype(np.float32)
+    coordinator, stored = create_upgraded_coordinator(schema, initial)
+    state, rounded = coordinator.state, coordinator.download_weights(stored, {Feature.COMPACT})
+
+    def compute_errors(weights):
+        offsets = coordinator.download_weights(weights, {Feature.COMPACT}) - rounded
+        return 1000 * offsets[:16] + offsets[16:]
+
+    for version in range(60):
+        errors = compute_errors(state.get_current_entry().training)
+        update = np.concatenate([np.zeros_like(errors), -0.1 * errors])
+        coordinator.upload_updates(*((f"meter-{index}", version, update) for index in range(4)))
+        coordinator.publish_version()
+        assert np.linalg.norm(compute_errors(state.inference)) < 0.01

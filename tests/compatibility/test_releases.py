@@ -50,21 +50,20 @@ def test_release_opens_with_its_receipts_and_replays(tmp_path, release, source):
     assert report["update_count"] == 1 + sum(item.status == "applied" for _, item in receipts)
 
 
-def test_restored_version_of_an_earlier_release_is_served_without_rounding(tmp_path):
+def test_restored_version_of_an_earlier_release_keeps_its_rounded_form(tmp_path):
     with tarfile.open(RELEASES_DIRECTORY / "0.2.0.tar.xz") as archive:
         archive.extractall(tmp_path, filter="data")
     run_fedpace(
         "import", tmp_path / "export", tmp_path / "new", "--base-port=0", "--next-version=999"
     )
     with LocalCluster(tmp_path / "new") as cluster:
-        connection = cluster.connection
-        assert (
-            call_admin(connection, lambda client: client.get_metadata()).inference.compact is None
-        )
-        run_fedpace("rollback", cluster.directory, 100, "--yes")
-        assert (
-            call_admin(connection, lambda client: client.get_metadata()).inference.compact is None
-        )
+        imported = call_admin(cluster.connection, lambda client: client.get_metadata()).inference
+        assert imported.compact is not None
+        for version in (100, 999):
+            run_fedpace("rollback", cluster.directory, version, "--yes")
+            served = call_admin(cluster.connection, lambda client: client.get_metadata()).inference
+            assert served.compact is not None
+            assert (served.compact == imported.compact) == (version == 999)
         run_fedpace("verify", cluster.directory)
 
 

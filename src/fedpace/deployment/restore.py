@@ -7,7 +7,6 @@ from pathlib import Path
 
 import msgspec
 
-from fedpace.aggregation.rounding import remove_inexact_form
 from fedpace.deployment.connection import Connection, load_connection
 from fedpace.deployment.credentials import merge_token_states
 from fedpace.deployment.installation import create_installation
@@ -35,7 +34,6 @@ from fedpace.ledger.records import (
 )
 from fedpace.ledger.state import LedgerState, Metadata
 from fedpace.ledger.validation.evaluations import is_evaluation_due
-from fedpace.model.encoding import decode_vector
 from fedpace.policy.registry import check_policy_is_allowed
 from fedpace.protocol.tokens import Role, format_readmission_subject, format_subject
 from fedpace.runtime.private_copy import copy_private_tree
@@ -91,10 +89,6 @@ def import_installation(
             f"The export lacks the served version {state.inference_version}, so version "
             f"{next_version} has the weights of version {fallback[0]}."
         )
-    if next_version is not None:  # Release 0.2.0 served rounded weights.
-        version, weights = fallback or (state.inference_version, state.inference)
-        vector = decode_vector(state.schema, asyncio.run(source.read_extent(weights.extent)))
-        fallback = version, remove_inexact_form(state.schema, vector, weights)
     if state.get_current_entry().policy_state and not has_policy_state:
         notices.append("The export lacks the policy's state, so the policy starts afresh.")
     if start_seal is None:

@@ -1,9 +1,7 @@
 """The administration endpoints for a rollback, and for the detection of an old copy."""
 
-from fedpace.aggregation.rounding import remove_inexact_form
 from fedpace.ledger.machine import is_restorable
 from fedpace.ledger.records import RollbackRecord, StoredWeights
-from fedpace.model.encoding import decode_vector
 from fedpace.protocol.admin_messages import (
     RollbackRequest,
     RollbackResult,
@@ -46,9 +44,8 @@ class OperationsApi:
         incarnation = replica.incarnation
         content = await self._services.versions.read_weights(entry.version, entry.inference)
         extent = await self._services.store.append("rollback", [content])
+        # Release 0.2.0 served rounded weights. Without that form, they would be another model.
         weights = StoredWeights(entry.inference.digest, extent, entry.inference.compact)
-        schema = replica.state.schema  # Release 0.2.0 served rounded weights.
-        weights = remove_inexact_form(schema, decode_vector(schema, content), weights)
         await replica.commit_record(
             RollbackRecord(
                 node=replica.node_name,
