@@ -100,8 +100,8 @@ class Archive:
             else:
                 await store.put_async(path, data)
             reach_failpoint("archive.after_upload")
-            stored = await (await store.get_async(path)).bytes_async()
-        if await self._run_blocking(compute_checksum, memoryview(stored)) != checksum:
+            is_intact = await self._is_object_intact(store, path)
+        if not is_intact:
             raise UnavailableError(f"archive_url={self.url} returned other bytes for {path}")
 
     async def write_owner_marker(self, installation_id: str, process_name: str) -> None:
@@ -146,10 +146,17 @@ class Archive:
         return [Span(file_name, start, length, ()) for _, start, length in objects]
 
     async def has_object(self, span: Span) -> bool:
-        """Return whether an object holds exactly this range."""
+        """Return whether an object holds exactly this range, and has the checksum in its name."""
         async with self._open_store() as store:
-            objects = await _list_objects(store, span.file_name)
-        return any((start, length) == (span.offset, span.length) for _, start, length in objects)
+            for path, start, length in await _list_objects(store, span.file_name):
+                is_same_range = (start, length) == (span.offset, span.length)
+                if is_same_range and await self._is_object_intact(store, path):
+                    return True
+        return False
+
+    async def _is_object_intact(self, store: LocalStore | S3Store, path: str) -> bool:
+        data = memoryview(await (await store.get_async(path)).bytes_async())
+        return await self._run_blocking(compute_checksum, data) == int(path.rpartition("-")[2], 16)
 
     async def has_larger_object(self, extent: Extent) -> bool:
         """Return whether an object holds this extent and other bytes."""

@@ -219,3 +219,13 @@ class ExtentReader:
             data[start : start + length] = chunk
             hasher.update(chunk)
         return data if hasher.intdigest() == extent.checksum else None
+
+
+class ArchiveReader(ExtentReader):
+    """Reads only the archives, so that a node's copy cannot hide a corrupt object."""
+
+    def __init__(self, locations: CopyLocations) -> None:
+        super().__init__(locations, lambda _: None)
+
+    def _list_sources(self, extent: ByteRange) -> list[str]:
+        return [name for name in super()._list_sources(extent) if name in self._locations.archives]

@@ -8,6 +8,7 @@ import structlog
 from fedpace.errors import CorruptionError
 from fedpace.extents.bandwidth import BandwidthLimiter
 from fedpace.extents.local import describe_extent
+from fedpace.extents.reader import ArchiveReader
 from fedpace.extents.runs import build_span, split_into_reads
 from fedpace.extents.store import ExtentStore
 from fedpace.history.reader import LedgerView, read_sealed_records
@@ -29,6 +30,7 @@ class ArchiveScrubber:
 
     def __init__(self, store: ExtentStore, ledger: LedgerView) -> None:
         self._store, self._ledger = store, ledger
+        self._archive_reader = ArchiveReader(store.locations)
         self._limiter = BandwidthLimiter(store.config.scrub_bytes_per_second)
 
     async def scrub_archive(self) -> float:
@@ -73,21 +75,35 @@ class ArchiveScrubber:
             if is_loss_limit_reached(self._store) and (seal.sequence, run[0].file_name) in gaps:
                 continue
             await self._limiter.consume_bytes(build_span(run).length)
-            for extent, data in zip(run, await self._store.read_extents(run), strict=True):
-                if data is None:
-                    await commit_gap(self._store, self._ledger, seal, extent)
-                    if is_loss_limit_reached(self._store):
-                        break
+            await self._scrub_run(seal, run)
+
+    async def _scrub_run(self, seal: Seal, run: list[Extent]) -> None:
+        """A gap also makes a node keep its good copy until the publisher has archived it again."""
+        results = await self._archive_reader.read_run(run)
+        failed = [extent for extent in run if not isinstance(results[extent], memoryview)]
+        repairable_extent = None
+        for extent, data in zip(failed, await self._store.read_extents(failed), strict=True):
+            if data is None:
+                await commit_gap(self._store, self._ledger, seal, extent)
+                if is_loss_limit_reached(self._store):
+                    return
+            elif isinstance(results[extent], CorruptionError):
+                repairable_extent = extent
+        if repairable_extent is not None:  # A run is in one file, so it needs one gap.
+            await commit_gap(self._store, self._ledger, seal, repairable_extent, is_lost=False)
 
 
-async def commit_gap(store: ExtentStore, ledger: LedgerView, seal: Seal, extent: Extent) -> bool:
-    """Report an unreadable extent. Return whether it is pruned, or the nodes keep its file."""
+async def commit_gap(
+    store: ExtentStore, ledger: LedgerView, seal: Seal, extent: Extent, *, is_lost: bool = True
+) -> bool:
+    """Log that the archive lacks `extent`. Return whether it is pruned, or its file is kept."""
     gap = seal.sequence, extent.file_name
     await ledger.run_read_barrier()  # Another node may have erased it, or filled the gap.
     metadata = ledger.state.metadata
     if seal.sequence <= metadata.pruned_sequence:
         return True
-    report_loss(store, seal, extent)
+    if is_lost:
+        report_loss(store, seal, extent)
     return gap in metadata.archive_gaps or (
         metadata.format_version >= 3
         and await ledger.commit_record(

@@ -79,7 +79,8 @@ class Archiver:
         if self._is_pending(ALL_NODES, archive, seal):
             await self._check_markers(archive)
             for node_name, extents in shares.items():
-                await self._complete_share(archive, seal, node_name, extents)
+                if not await self._complete_share(archive, seal, node_name, extents):
+                    return 0.0
             await self._ledger.commit_record(ArchiveRecord(ALL_NODES, seal.sequence, url))
             reach_failpoint("archive.after_record")
         return 0.0
@@ -191,11 +192,16 @@ class Archiver:
 
     async def _complete_share(
         self, archive: Archive, seal: Seal, node_name: str, extents: set[Extent]
-    ) -> None:
-        """Upload what went to an earlier URL, which nothing has shown to be shared storage."""
+    ) -> bool:
+        """Upload what was damaged since its upload, or went to an earlier, maybe unshared, URL.
+
+        Return False if the seal stopped being pending first.
+        """
         locations = self._store.locations
         is_peer = node_name != locations.node_name and node_name in locations.placement.members
         for run in _split_into_objects(extents):
+            if not self._is_pending(ALL_NODES, archive, seal):
+                return False
             if await archive.has_object(build_span(run)):
                 continue
             if is_peer and await archive.read_extent(build_marker(archive, node_name)) is None:
@@ -204,6 +210,7 @@ class Archiver:
                     f"archive_url={archive.url} must be the same storage on every node"
                 )
             await self._archive_run(archive, run, partial(self._read_best_copy, seal))
+        return True
 
     async def _write_marker(self, archive: Archive) -> None:
         marker = build_marker(archive, self._store.locations.node_name)
