@@ -187,3 +187,37 @@ def test_command_names_the_models_that_it_changed(clusters, tmp_path):
     result = run_fedpace("rotate-key", second.directory)
     assert f"Changed the models 'second', {first.connection.model_name!r}." in result.stdout
     assert not result.stderr
+
+
+def test_init_takes_the_revocations_of_a_second_operator(start_cluster, tmp_path):
+    first = start_cluster()
+    token = issue_token(first, "meter")
+    shutil.copytree(first.directory / "admin", tmp_path / "operator")
+    run_fedpace("revoke", tmp_path / "operator", "meter", "--yes")
+    run_fedpace("revoke", tmp_path / "operator", "default", "--role=administrator", "--yes")
+    options = ("--base-port=0", "--parameter-count=4", "--credentials-from", first.directory)
+    assert not run_fedpace("init", tmp_path / "second", "--name=second", *options).stderr
+    with LocalCluster(tmp_path / "second") as second:
+        assert get_statuses([first, second], "meter", token) == [401, 401]
+        assert get_statuses([first, second], "meter", issue_token(second, "meter")) == [200, 200]
+
+
+def test_init_warns_if_it_cannot_read_the_revocations(tmp_path):
+    first, options = tmp_path / "first", ("--base-port=0", "--parameter-count=4")
+    run_fedpace("init", first, *options)
+    options += ("--name=second", "--credentials-from", first)
+    assert "fedpace link" in run_fedpace("init", tmp_path / "second", *options).stderr
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="both revocations count from generation 0"
+)
+def test_revocation_covers_a_token_that_was_reissued_while_unlinked(clusters):
+    first, second = clusters
+    run_fedpace("link", first.directory, second.directory, "--remove")
+    run_fedpace("revoke", first.directory, "meter", "--yes")
+    token = issue_token(first, "meter")
+    run_fedpace("revoke", second.directory, "meter", "--yes")
+    run_fedpace("link", first.directory, second.directory)
+    if (statuses := get_statuses(clusters, "meter", token)) != [401, 401]:
+        pytest.fail(f"the revoked token got {statuses=}")

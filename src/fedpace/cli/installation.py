@@ -98,6 +98,12 @@ def initialize_directory(
 
         source_model = load_served_model(weights_from)
         weights, copied_names = copy_matching_tensors(schema, weights, *source_model)
+    refresh_failure = None
+    if credentials_from is not None:
+        from fedpace.deployment.connection import load_connection
+        from fedpace.deployment.revocation import refresh_token_state
+
+        refresh_failure = refresh_token_state(load_connection(credentials_from))
     connection = initialize_installation(
         directory,
         layout=Layout(
@@ -124,6 +130,13 @@ def initialize_directory(
         )
     if credentials_from is not None:
         typer.echo(f"It accepts the tokens of {credentials_from}, and revocations reach both.")
+    if refresh_failure is not None:
+        typer.echo(
+            f"warning: cannot read the ledger of {credentials_from} ({refresh_failure}), so "
+            "revocations from other copies of admin/ may be missing; once both installations run, "
+            f"run `fedpace link {shlex.join([str(credentials_from), str(directory)])}`",
+            err=True,
+        )
     _print_urls(connection.node_urls)
     typer.echo(f"Keep {connection.admin_directory} private, and back it up: it holds every secret.")
     quoted_directory = shlex.quote(str(directory))

@@ -57,6 +57,17 @@ async def synchronize_token_state(
     )
 
 
+def refresh_token_state(connection: Connection) -> str | None:
+    """Synchronize `admin/` with its ledger if a node runs. Otherwise return the cause."""
+    if not connection.is_any_node_listening():
+        return "no node is listening"
+    try:
+        asyncio.run(_synchronize_with_valid_token(connection, connection.issuer.state))
+    except (FedpaceError, OSError) as error:
+        return str(error)
+    return None
+
+
 async def _synchronize_group(
     group: dict[Path, Connection], failures: dict[Path, Exception], state: CredentialsRecord
 ) -> CredentialsRecord:
