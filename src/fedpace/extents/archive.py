@@ -20,7 +20,7 @@ from obstore.store import LocalStore, S3Store
 from fedpace.errors import InputError, UnavailableError
 from fedpace.extents.checksum import compute_checksum
 from fedpace.extents.runs import ByteRange, Span
-from fedpace.ledger.records import Extent
+from fedpace.ledger.records import Extent, Member
 from fedpace.runtime.durability import replace_file, sync_path
 from fedpace.runtime.failpoints import reach_failpoint
 
@@ -109,6 +109,20 @@ class Archive:
         content = memoryview(installation_id.encode())
         await self.write_range(f"owner-{installation_id}-{process_name}", 0, content)
 
+    async def write_incarnation_marker(self, member: Member, incarnation: int) -> None:
+        file_name, content = self._build_incarnation_marker(member, incarnation)
+        await self.write_range(file_name, 0, memoryview(content))
+
+    async def has_incarnation_marker(self, member: Member, incarnation: int) -> bool:
+        """Return whether that incarnation of `member` has written to this storage."""
+        file_name, content = self._build_incarnation_marker(member, incarnation)
+        marker = Extent(file_name, 0, len(content), compute_checksum(content), ())
+        return await self.read_extent(marker) is not None
+
+    def _build_incarnation_marker(self, member: Member, incarnation: int) -> tuple[str, bytes]:
+        """The content has the host, since an import can reuse an incarnation's number."""
+        return f"marker-{member.name}-{incarnation}", f"{member.host} {self.url}".encode()
+
     async def delete_objects(self, file_name: str, is_selected: Callable[[int, int], bool]) -> None:
         """Delete the file's objects for whose start and end offsets `is_selected` holds."""
 
@@ -186,12 +200,16 @@ class Archive:
     async def _read_range(self, extent: ByteRange, verify: _Verifier | None) -> memoryview | None:
         async with self._open_store() as store:
             if self.has_served_file(extent.file_name):
-                with contextlib.suppress(FileNotFoundError):
+                try:
                     objects = self._listings[extent.file_name]
                     if (
                         data := await self._read_objects(store, objects, extent, verify)
                     ) is not None:
                         return data
+                except Exception as error:  # An object may be shorter than its cached length.
+                    self._listings.pop(extent.file_name, None)
+                    if not isinstance(error, FileNotFoundError):
+                        raise
             objects = await _list_objects(store, extent.file_name)
             if len(self._listings) >= _MAX_CACHED_LISTING_COUNT:
                 self._listings.clear()

@@ -6,7 +6,8 @@ members, so a change of members cannot leave an extent in nobody's share.
 
 A directory that the nodes do not share would leave one copy, on one node. So the node that
 completes a seal must see every share, and also another node's marker: it may have uploaded all
-the shares itself.
+the shares itself. The marker must be of that node's current incarnation, since an earlier one may
+have been copied with the directory, or written when that node ran on this host.
 
 An extent that cannot be read does not stop the archive. It is logged as a gap first, so the nodes
 keep its file, and it is archived once a read succeeds or an operator has restored the file.
@@ -33,6 +34,8 @@ from fedpace.runtime.failpoints import reach_failpoint
 _IDLE_SECONDS = 0.5
 _POLL_SECONDS = 0.05
 _GAP_INTERVAL_FACTOR = 20
+# An idle node notices a seal, and writes its marker, up to _IDLE_SECONDS later.
+_MARKER_TIMEOUT_SECONDS = 4 * _IDLE_SECONDS
 _MAX_CACHED_MARKER_COUNT = 1024
 # Bounds memory, apart from a single larger extent.
 _MAX_OBJECT_BYTES = 32 << 20
@@ -45,6 +48,7 @@ class Archiver:
         # Nodes whose previous share this node took over. It does not wait for them again.
         self._absent_nodes: set[str] = set()
         self._owner_markers: set[tuple[str, str]] = set()  # Written: the URL and the name.
+        self._last_marker: tuple[str, int] | None = None  # Written: the URL and the incarnation.
 
     async def archive_next_seal(self) -> float:
         """Return once the oldest unarchived seal is complete, with the seconds until the next."""
@@ -69,6 +73,10 @@ class Archiver:
             if url not in metadata.archive_urls and (
                 metadata.archive_urls or metadata.former_archive_urls
             ):
+                await self._open_archive(url)
+            # The publisher needs another node's marker to fill a gap.
+            incarnation = self._get_incarnation(self._store.locations.node_name)
+            if metadata.list_archive_gaps() and self._last_marker != (url, incarnation):
                 await self._open_archive(url)
             return _IDLE_SECONDS
         archive = await self._open_archive(url)
@@ -213,8 +221,17 @@ class Archiver:
         return True
 
     async def _write_marker(self, archive: Archive) -> None:
-        marker = build_marker(archive, self._store.locations.node_name)
+        locations = self._store.locations
+        marker = build_marker(archive, locations.node_name)
         await archive.write_range(marker.file_name, 0, memoryview(archive.url.encode()))
+        incarnation = self._get_incarnation(locations.node_name)
+        if len(locations.placement.members) > 1:
+            member = locations.get_member(locations.node_name)
+            await archive.write_incarnation_marker(member, incarnation)
+        self._last_marker = archive.url, incarnation
+
+    def _get_incarnation(self, node_name: str) -> int:
+        return self._ledger.state.metadata.incarnations.get(node_name, 0)
 
     async def _write_owner_marker(self, archive: Archive, file_name: str) -> None:
         """Erasure needs it for objects whose records are lost, as in a recovery from an export."""
@@ -228,16 +245,25 @@ class Archiver:
             self._owner_markers.add((archive.url, name.process_name))
 
     async def _check_markers(self, archive: Archive) -> None:
-        locations = self._store.locations
-        other_names = [name for name in locations.placement.members if name != locations.node_name]
-        for name in other_names:
-            if await archive.read_extent(build_marker(archive, name)) is not None:
-                return
-        if other_names:
-            raise UnavailableError(
-                "this node cannot see any other node's marker yet; "
-                f"archive_url={archive.url} must be the same storage on every node"
-            )
+        deadline = time.monotonic() + _MARKER_TIMEOUT_SECONDS
+        while not await self._is_storage_shared(archive):
+            if time.monotonic() >= deadline:
+                raise UnavailableError(
+                    "this node cannot see any other node's marker yet; "
+                    f"archive_url={archive.url} must be the same storage on every node"
+                )
+            await asyncio.sleep(4 * _POLL_SECONDS)
+
+    async def _is_storage_shared(self, archive: Archive) -> bool:
+        members, own_name = self._store.locations.placement.members, self._store.locations.node_name
+        others = [member for name, member in members.items() if name != own_name]
+        for member in others:
+            if self._ledger.state.format_version < 3:  # Earlier releases write only this marker.
+                if await archive.read_extent(build_marker(archive, member.name)) is not None:
+                    return True
+            elif await archive.has_incarnation_marker(member, self._get_incarnation(member.name)):
+                return True
+        return not others
 
     def _is_pending(self, node_name: str, archive: Archive, seal: Seal) -> bool:
         """A change of `archive_url` ends the work too; records with the old one are invalid."""
