@@ -94,6 +94,8 @@ async def open_storage(
     stack.push_async_callback(store.close)
     log = EtcdLog(voters, config.name, tls) if voters else SqliteLog(directory.sqlite_path)
     stack.push_async_callback(log.close)
+    if isinstance(log, EtcdLog):  # Its supervisor would otherwise act on the new cluster's members.
+        group.create_task(log.raise_when_superseded())
     if peer_server is not None and peer_client is not None:
         serve_wall_clock(peer_server)
         await peer_server.start()

@@ -9,14 +9,14 @@ from collections.abc import AsyncGenerator
 import psutil
 import pytest
 
-from fedpace.errors import CorruptionError, UnavailableError
+from fedpace.errors import CorruptionError, FedpaceError, UnavailableError
 from fedpace.ledger.records import Member
 from fedpace.log.etcd import keyspace, membership
 from fedpace.log.etcd.gateway import Gateway, NoSpaceError, WatchResponse
 from fedpace.log.etcd.verification import verify_records
 from fedpace.log.ledger_log import Manifest
 from tests.support.etcd_cluster import NAMES, EtcdCluster, read_records, replace_bytes
-from tests.support.waiting import poll_until, wait_until_async
+from tests.support.waiting import TIMEOUT_SECONDS, poll_until, wait_until_async
 
 
 async def test_clients_leave_paused_leader_and_read_no_stale_head(cluster: EtcdCluster):
@@ -159,6 +159,8 @@ async def test_log_does_not_use_a_recovered_cluster_at_the_same_addresses(cluste
         operations = old_log.read_head(), old_log.append_record(b"old")
         results = await asyncio.gather(*operations, return_exceptions=True)
         assert [type(result) for result in results] == [UnavailableError] * 2
+        with pytest.raises(FedpaceError, match="another etcd cluster"):
+            await asyncio.wait_for(old_log.raise_when_superseded(), TIMEOUT_SECONDS)
         assert follower.cancel()
         await asyncio.wait([follower])
     assert b"old" not in await read_records(cluster.log, 0, await poll_until(cluster.log.read_head))

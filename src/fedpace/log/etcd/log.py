@@ -3,9 +3,9 @@
 import asyncio
 import contextlib
 from collections.abc import AsyncGenerator, Awaitable, Callable, Sequence
-from typing import TypeVar
+from typing import NoReturn, TypeVar
 
-from fedpace.errors import InvariantError, UnavailableError
+from fedpace.errors import FedpaceError, InvariantError, UnavailableError
 from fedpace.ledger.records import Member
 from fedpace.log.etcd import keyspace
 from fedpace.log.etcd.failover import Failover
@@ -77,6 +77,13 @@ class EtcdLog(LedgerLog):
                 )
             await self._run_operation(keyspace.replace_manifest, root, manifest)
         await self._run_operation(keyspace.compact_records, root)
+
+    async def raise_when_superseded(self) -> NoReturn:
+        await self._gateway.superseded.wait()
+        raise FedpaceError(
+            "another etcd cluster runs at two voters' addresses, as after a recovery; "
+            "keep this node of the old installation stopped"
+        )
 
     async def close(self) -> None:
         self._failover.close()

@@ -5,6 +5,8 @@ A node that was cut off meanwhile must neither read that log nor append to it. A
 its cluster, so none is sent to a server until its certificate is known to belong to the right one.
 """
 
+import asyncio
+from collections import defaultdict
 from collections.abc import Awaitable, Callable
 from typing import Any
 
@@ -17,6 +19,7 @@ from yarl import URL
 from fedpace.errors import UnavailableError
 from fedpace.log.etcd.gateway import Gateway, RangeResponse, decode_response
 from fedpace.log.etcd.keyspace import BARRIER_REQUEST
+from fedpace.transport.tls import TlsFiles
 
 _VERIFICATION_QUERY = "verification"  # etcd ignores it.
 
@@ -24,8 +27,12 @@ _logger = structlog.get_logger()
 
 
 class PinnedGateway(Gateway):
-    _cluster_id: int | None = None
-    _refused_cluster_id: int | None = None
+    def __init__(self, tls: TlsFiles, *, verifies_numbering: bool) -> None:
+        super().__init__(tls, verifies_numbering=verifies_numbering)
+        self._cluster_id: int | None = None
+        self._refused_origins: defaultdict[int, set[URL]] = defaultdict(set)  # By cluster_id.
+        # Another cluster has committed at two voters' addresses, so this one has no quorum left.
+        self.superseded = asyncio.Event()
 
     def _create_connector(self, **options: Any) -> aiohttp.TCPConnector:
         return _VerifyingConnector(self._verify_cluster, **options)
@@ -40,9 +47,11 @@ class PinnedGateway(Gateway):
                 f"etcd at {url.origin()} has cluster_id={cluster_id:x}, expected "
                 f"{self._cluster_id:x}; if the installation was recovered, stop this node"
             )
-            if cluster_id != self._refused_cluster_id:
-                self._refused_cluster_id = cluster_id
+            if url.origin() not in (origins := self._refused_origins[cluster_id]):
+                origins.add(url.origin())
                 _logger.error("refusing another etcd cluster", cause=message)
+            if len(origins) >= 2:
+                self.superseded.set()
             raise UnavailableError(message)
         self._cluster_id = cluster_id
 
