@@ -46,6 +46,10 @@ def train_sensitive_tensor():
     return train_second_tensor(compute_deltas)
 
 
+def train_distant_tensor():
+    return train_second_tensor(lambda base, noise: 1e-4 * (1 + 0.1 * noise - base))
+
+
 def follow_late_drift(version_count=260, **options):
     def compute_deltas(version, base, noise):
         return 0.01 * (_START * (version > 220) + 1e-4 * noise - base)
@@ -86,7 +90,7 @@ def test_tensor_with_a_low_learning_rate_stays_at_its_narrow_optimum():
 
 
 def test_tensor_with_small_updates_reaches_a_distant_optimum():
-    models = train_second_tensor(lambda base, noise: 1e-4 * (1 + 0.1 * noise - base))
+    models = train_distant_tensor()
     assert (models[-1, :16] - 1).std() < 0.9 * _START[:16].std()
 
 
@@ -118,10 +122,11 @@ def test_least_step_ignores_the_agreement_of_a_part_of_a_small_fleet():
         (lambda: follow_late_drift(600), "4e30c04a406522fa"),
         (lambda: follow_late_drift(learning_rate=0.01), "f90d5bba93d0a149"),
         (train_on_part_of_fleet, "dde50dbaf0be792c"),
+        (train_distant_tensor, "c099751901260b03"),
         (train_sensitive_tensor, "0a01567c4555a2f7"),
         (lambda: train_second_tensor(lambda base, _: -1e-4 * base), "c75b64a2b7d3c9cf"),
     ],
-    ids=["floor", "low_rate", "part_of_fleet", "ceiling", "decay"],
+    ids=["floor", "low_rate", "part_of_fleet", "growing_ceiling", "ceiling", "decay"],
 )
 def test_bounded_steps_have_same_bits_on_every_machine(train, expected):
     """Published histories replay only while these digests hold."""

@@ -1,5 +1,7 @@
 """M3 where some jobs diverge, and no device reports a loss."""
 
+import hashlib
+
 import numpy as np
 import pytest
 
@@ -58,3 +60,8 @@ def serve_rising_norms(slope, has_rare_tail):
 )
 def test_rare_diverging_jobs_invalidate_only_a_small_slope(slope, has_rare_tail, is_accepted):
     assert (len(set(serve_rising_norms(slope, has_rare_tail))) > 1) == is_accepted
+
+
+def test_slope_decisions_have_same_bits_on_every_machine():
+    served = [b"".join(serve_rising_norms(slope, True)) for slope in (0.007, 0.014)]
+    assert hashlib.sha256(b"".join(served)).hexdigest()[:16] == "6eef3478323c7ecb"
