@@ -8,6 +8,10 @@
 
 **Fix.** Finished calls add up. An abandoned one does not, since devices take one batch for the loss before training. A call after the deadline still yields one batch, because a caller may average each epoch's losses.
 
+**Failed attempt.** The first fix also counted earlier calls towards `minimum_sample_count`. An independent tester (a model) showed a job that trained on 3 rows and reported 32. Each call now reaches the minimum by itself.
+
+**Still open.** A caller that leaves its epoch loop early reports too much work, since the library does not know the planned epochs. That test is expected to fail.
+
 **Cost.** A whole pass of `iterate_batches` that only evaluates counts as work.
 
-**Test.** `test_one_call_per_epoch_reports_the_work_of_all_epochs` in `tests/client/test_features.py`.
+**Test.** `test_one_call_per_epoch_reports_the_work_of_all_epochs` and the two tests after it, in `tests/client/test_features.py`.

@@ -146,6 +146,26 @@ def test_one_call_per_epoch_reports_the_work_of_all_epochs():
     assert (row_count, job.sample_count, job.work_fraction) == (320, 100, 0.64)
 
 
+@pytest.mark.parametrize(("consume_batches", "sample_count"), [(next, 16), (list, 96)])
+def test_earlier_call_does_not_count_towards_the_minimum(consume_batches, sample_count):
+    job = Job({}, 0, minimum_sample_count=16)
+    consume_batches(job.iterate_batches(96, 32))
+    job.deadline_seconds = 0
+    assert (len(list(job.iterate_batches(96, 1))), job.sample_count) == (16, sample_count)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the planned epochs are unknown")
+def test_epoch_loop_that_ends_at_the_deadline_reports_its_share_of_all_epochs():
+    job = Job({}, 0)
+    for epoch_index in range(5):
+        if epoch_index == 1:
+            job.deadline_seconds = 0
+        list(job.iterate_batches(100, 50))
+        if job.should_stop(job.sample_count):
+            break
+    assert job.work_fraction == 0.3
+
+
 async def test_runner_validates_installs_and_trains(nodes, create_client):
     client = create_client(
         format_check_in(deadline_seconds=0, minimum_sample_count=3, **VALIDATION_FIELDS),

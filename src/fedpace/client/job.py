@@ -28,6 +28,7 @@ class Job:
     work_fraction: float = field(default=1.0, init=False)
     # The rows that the finished calls of `iterate_batches` used and planned, as of earlier epochs.
     _finished_counts: tuple[int, int] = field(default=(0, 0), init=False)
+    _finished_sample_count: int = field(default=0, init=False)
     _start_seconds: float = field(default_factory=time.monotonic, init=False)
 
     def should_stop(self, sample_count: int) -> bool:
@@ -47,11 +48,13 @@ class Job:
         used_count, planned_count = 0, planned_count + row_count * epoch_count
         for rows in _shuffle_batches(row_count, batch_size, epoch_count):
             used_count += len(rows)
-            self.sample_count = max(self.sample_count, min(used_count, row_count))
+            sample_count = min(used_count, row_count)
+            self.sample_count = max(self._finished_sample_count, sample_count)
             self.work_fraction = (earlier_count + used_count) / planned_count
             yield rows
-            if self.should_stop(self.sample_count):
+            if self.should_stop(sample_count):  # An earlier call may only have evaluated.
                 break
+        self._finished_sample_count = self.sample_count
         self._finished_counts = earlier_count + used_count, planned_count
 
 
