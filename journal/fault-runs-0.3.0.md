@@ -130,6 +130,22 @@ It had 15 cores of a busy machine. None of its 43 scenarios had a violation.
 
 Runs on two saturated cores, while the source changed, failed `archive` twice (archiving was slower than sealing), `future_clock.cluster` once (check 12) and [`lost_validations`](bug-lost-validation-requests.md) twice. On two cores, `erasure`, `future_clock.embedded`, `node_wait`, `embedded`, `pruning`, `data_cap`, `import` and `small_fleet` passed, and so did two further runs of `future_clock.cluster`. `archive` and `future_clock.cluster` also passed on seven cores, on `b953f8f`.
 
+## After the changes to the gate's timeouts and the log client, seed 1
+
+All had three cores. A "shared" run had a second scenario on them, and at times other tests.
+
+| Scenario | Source | Cores | Violations |
+|---|---|---|---|
+| `start_gate`, `firewalls.ports`, `node_wait` | Before `387224a` | Shared | 0 |
+| `firewalls.coordinator`, twice | Before and after `387224a` | Shared | **2 and 5, of check 12** |
+| `firewalls.coordinator` | After `387224a` | Alone | 0 |
+| `start_gate`, `full_disk_cold_start`, `old_disk_hard_case` | `c274766` | Shared | 0 |
+| `unusable_voters.applied_index`, `unusable_voters.catch_up` | `c274766` | Shared | **2 each, of check 12** |
+| `unusable_voters.damaged_snapshot` | `c274766` | Shared | **2 of check 12, and check 28 found no decision** |
+| `unusable_voters.damaged_snapshot`, `unusable_voters.applied_index` | `d995e3a` | Alone | 0 |
+
+In the second failed `firewalls.coordinator`, the healthy nodes' median latency was about 1.5 s too, which points to saturation. `unusable_voters.catch_up` was not repeated alone. Several runs were stopped without a verdict, to free the cores or to use newer source: among them three of `old_disk_hard_case`, and the only one of `unusable_voters.full_disk`. The etcd fuzzer passed seeds 1 to 20 on `d995e3a`.
+
 ## Leads that did not reproduce
 
 - **etcd damage that passes every check.** The fuzzer passed seeds 1 to 20 twice, the second time after the last change to the health check, and seeds 101 to 120 once. A system without `F_NOTIFY` was not tried.
