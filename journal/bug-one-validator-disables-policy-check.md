@@ -13,3 +13,5 @@
 **Cost.** About 11 more ledger records at each activation. With few validators, a version waits for both checks. The count does not fall if validators leave while the gate lasts, and mode `required` is unchanged.
 
 **Test.** `tests/ledger/test_validation_coverage.py`.
+
+**Still open.** In mode `required`, and once 11 of 12 validators have left, the policy relies on the one that remains. On the ledger and default policy in memory, with scripted losses, that validator got version 23 served while 28 other devices reported that their loss had doubled. With one validator from the start in mode `auto`, the served weights stayed. No fix was attempted, and neither case was run on real processes. A fix needs a count of validators that also falls, and applies in mode `required`; it would reverse `test_policy_relies_on_a_required_gate`. The expected failures are two cases of `test_one_validator_cannot_accept_a_regression_of_the_fleet`.

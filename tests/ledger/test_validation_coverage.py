@@ -1,6 +1,7 @@
 """The policy relies on the gate only once the validators represent the fleet."""
 
 import pytest
+from msgspec.structs import replace
 
 from fedpace.aggregation.selection import select_updates
 from fedpace.ledger.settings import Settings
@@ -56,3 +57,36 @@ def test_only_the_first_check_ins_of_twelve_validators_are_logged():
     for validator_count, device_id in [(1, "meter-0"), (12, "meter-20")]:
         driver = create_driver(40, validator_count)
         assert not should_log_request(driver.metadata, device_id, "", driver.now_seconds)
+
+
+_RELIES_ON_ONE_VALIDATOR = pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="the policy ignores the fleet's losses"
+)
+
+
+@pytest.mark.parametrize(
+    ("mode", "initial_validator_count"),
+    [
+        ("auto", 1),
+        pytest.param("required", 1, marks=_RELIES_ON_ONE_VALIDATOR),
+        pytest.param("auto", 12, marks=_RELIES_ON_ONE_VALIDATOR),
+    ],
+)
+def test_one_validator_cannot_accept_a_regression_of_the_fleet(mode, initial_validator_count):
+    """Each version lowers the loss of the only remaining validator, and raises all the others."""
+    driver = create_driver(40, initial_validator_count)
+    driver.change_settings(mode=mode)
+    coordinator, initial_digest = driver.coordinator, driver.metadata.inference.digest
+    driver.validators, trainers = driver.validators[:1], driver.validators[12:]
+    driver.get_loss = lambda _, version: 0.8**version
+    for version in range(24):
+        segment = coordinator.prepare_segment([(item.device_id, version, 1.0) for item in trainers])
+        headers = [replace(header, training_loss=1 + 0.05 * version) for header in segment.headers]
+        assert driver.apply_record(
+            replace(segment, time_seconds=driver.now_seconds, headers=headers)
+        )
+        coordinator.publish_version()
+        assert coordinator.state.get_current_entry().applied_count == len(trainers)
+        driver.run_fleet(3600, check_in_seconds=60)
+    if driver.metadata.inference.digest != initial_digest:
+        pytest.fail(f"version {driver.metadata.inference_version} is served, and has new weights")
