@@ -6,7 +6,7 @@
 
 **Cause.** A step, a rollback and an import each dropped an inexact compact form, also from weights that were already served in it.
 
-**Fix, partial.** Held and restored weights keep their compact form. This undoes the fix in `bug-restored-version-is-rounded.md`: a rollback must give each device what the named version gave it.
+**Fix, partial.** Held and restored weights keep their compact form. This undoes the fix in `bug-restored-version-is-rounded.md`: a rollback must give each device what the named version gave it. The first fix looked only at the parent version, and an independent tester (a model) showed that it missed weights that a hook had held.
 
 **Still open.** The policy's baseline measures the float32 original, so its first acceptances are better than that and worse than the form in use. The loss peaked at 0.07 to 0.36 before it returned to 0.040.
 

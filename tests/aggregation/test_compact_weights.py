@@ -117,11 +117,15 @@ def create_upgraded_coordinator(schema, initial):
     return coordinator, stored
 
 
-def test_held_weights_keep_the_rounded_form_that_an_earlier_release_served():
+@pytest.mark.parametrize("is_parent_served", [True, False])
+def test_held_weights_keep_the_rounded_form_that_an_earlier_release_served(is_parent_served):
     schema, generator = ModelSchema((TensorSpec("weight", (16,)),)), np.random.default_rng(0)
     initial = generator.standard_normal(16).astype(np.float32)
     coordinator, stored = create_upgraded_coordinator(schema, initial)
     state = coordinator.state
+    if not is_parent_served:  # As after a hook withheld the parent.
+        state.metadata.inference, parent = stored, state.get_current_entry()
+        state.versions[0] = replace(parent, inference=replace(stored, compact=None))
     rounded, is_held = coordinator.download_weights(stored, {Feature.COMPACT}), []
     assert (rounded != initial).any()
     for version in range(60):

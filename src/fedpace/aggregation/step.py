@@ -115,9 +115,10 @@ class Publication:
         """Return the record to append once the checkpoint is durable at the given extents."""
         selection, applied_count = self.selection, len(self.applied_weights)
         inference = remove_inexact_form(selection.schema, self.checkpoint.inference, inference)
-        if (held := selection.parent.inference).compact and held.digest == inference.digest:
-            # Release 0.2.0 served rounded weights. Without that form, they would be another model.
-            inference = StoredWeights(inference.digest, inference.extent, held.compact)
+        # Release 0.2.0 served rounded weights. Without that form, they would be another model.
+        for held in (selection.served, selection.parent.inference):
+            if held is not None and held.compact and held.digest == inference.digest:
+                inference = StoredWeights(inference.digest, inference.extent, held.compact)
         entry = VersionEntry(
             version=selection.parent.version + 1,
             time_seconds=selection.time_seconds,
