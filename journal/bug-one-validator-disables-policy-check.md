@@ -8,6 +8,10 @@
 
 **Fix.** The ledger counts the first validators. `is_gated` and `is_validated` stay false until there are 12, or more than half as many as known devices. The gate still runs, on candidates that have passed the policy's check.
 
+**Failed attempt.** The first fix kept its result once the validators were a majority. An independent tester (a model) connected one validator before 99 other devices, and the served loss rose 3.5 times. The count now goes on until it reaches 12.
+
+**Still open.** That case still rises 1.31 to 1.36 times. The check resumes from the newest candidate, which only the first validator then judges. That test is expected to fail.
+
 **Rejected, by reasoning only.** Counting a trial's reports needs a candidate, which the policy's check delays by hours in every validating fleet. A higher quorum would hold the model forever.
 
 **Cost.** About 11 more ledger records at each activation. With few validators, a version waits for both checks. The count does not fall if validators leave while the gate lasts, and mode `required` is unchanged.

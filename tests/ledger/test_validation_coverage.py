@@ -46,6 +46,30 @@ def test_policy_relies_on_the_gate_once_more_validators_have_checked_in():
     assert not is_policy_checking(driver)
 
 
+@pytest.mark.parametrize(("validator_count", "expected"), [(1, True), (12, False)])
+def test_validators_are_counted_again_when_the_fleet_grows(validator_count, expected):
+    driver = create_driver(1, 1)
+    assert not is_policy_checking(driver)
+    driver.change_settings(max_reports_per_hour=100)
+    assert select_updates(driver.coordinator.state, driver.now_seconds).is_gated
+    driver.validators = create_validators(40)
+    for validator in driver.validators[:validator_count]:
+        driver.check_in(validator)
+    assert is_policy_checking(driver) == expected
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the check starts from the newest candidate"
+)
+def test_check_of_a_grown_fleet_starts_from_the_served_weights():
+    driver = create_driver(1, 1)
+    is_policy_checking(driver)
+    driver.validators = create_validators(40)
+    is_policy_checking(driver)
+    held = driver.coordinator.state.get_current_entry().inference
+    assert held.digest == driver.metadata.inference.digest
+
+
 def test_policy_relies_on_a_required_gate():
     driver = create_driver(40, 1)
     assert is_policy_checking(driver)

@@ -76,13 +76,11 @@ def _update_step_inputs(metadata: Metadata) -> None:
 
 
 def _update_coverage(metadata: Metadata, device_count: int) -> None:
-    """Decide whether the validators represent the fleet. That then lasts until the gate ends."""
-    gate = metadata.validation
+    """Decide whether the validators represent the fleet, until they suffice for any size of it."""
+    gate, is_counting = metadata.validation, requests.is_counting_validators(metadata)
     required_count = min(MINIMUM_REPORT_COUNT, device_count // 2 + 1)
-    gate.has_few_validators = (
-        requests.is_counting_validators(metadata) and len(gate.first_validators) < required_count
-    )
-    if not gate.has_few_validators:
+    gate.has_few_validators = is_counting and len(gate.first_validators) < required_count
+    if not is_counting or len(gate.first_validators) >= MINIMUM_REPORT_COUNT:
         gate.first_validators = []
 
 
@@ -140,7 +138,8 @@ def apply_settings(metadata: Metadata, previous: ValidationSettings) -> None:
         _reset_accepted_changes(gate)
     _release_candidates(metadata)
     _restart_age(gate)
-    gate.has_few_validators = requests.is_counting_validators(metadata)
+    if not requests.is_policy_relying_on_gate(gate):
+        gate.has_few_validators = requests.is_counting_validators(metadata)
     _update_step_inputs(metadata)
 
 

@@ -69,14 +69,18 @@ def should_log_request(metadata: Metadata, device_id: str, cohort: str, now_seco
 
 
 def is_counting_validators(metadata: Metadata) -> bool:
-    """Return whether mode "auto" gates, and the policy has not yet been told to rely on that."""
+    """Return whether mode "auto" gates, and its validators could still be too few."""
     gate = metadata.validation
     return (
         metadata.format_version >= 3
         and metadata.settings.validation.mode == "auto"
         and gate.is_active
-        and (gate.has_few_validators or not (gate.is_gated or gate.is_validated))
+        and (bool(gate.first_validators) or not is_policy_relying_on_gate(gate))
     )
+
+
+def is_policy_relying_on_gate(gate: Gate) -> bool:
+    return (gate.is_gated or gate.is_validated) and not gate.has_few_validators
 
 
 def is_uncounted_validator(metadata: Metadata, device_id: str) -> bool:
