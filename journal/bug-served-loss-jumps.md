@@ -20,7 +20,7 @@ Changes of over 3 times between versions of 50 reports, out of 237, with random 
 
 **Failed attempt.** For held weights, the transition alone left 18, 27 and 14 at the first three shares.
 
-**Remainder.** The held weights' loss still drops while none of their 200 reports is from the group. Taking the group's losses from other weights would blame the served model for what the policy withholds. In a fleet's first few hundred reports each high loss can still triple the estimate, so the former expected-failure test, which had only 400 reports, now has 1,200 and seven shares.
+**Remainder.** The held weights' loss still drops while none of their 200 reports is from the group. Taking the group's losses from other weights would blame the served model for what the policy withholds. In a fleet's first few hundred reports each high loss can still triple the estimate, so the original test, with 400 reports, is still expected to fail. The fix had replaced it with one of 1,200, and an independent tester (a model) found that less strict.
 
 **Cost.** Defective losses in 1 to 2% of the reports now count in part. A new group of under 5% counts in full only after up to 2,000 reports.
 

@@ -178,6 +178,18 @@ def test_noise_estimate_survives_a_settings_record_and_a_new_publisher(interrupt
     assert 1.01 < max(served) < 1.05 + 2 * 0.02
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="equal scores do not rule out discrete noise"
+)
+def test_hook_that_is_corrected_under_the_same_name_serves_better_versions():
+    driver, generator = HookDriver(), np.random.default_rng(0)
+    driver.compute_loss = lambda value: value * generator.uniform(0.95, 1.05)
+    for value in 0.9 ** np.arange(10):
+        driver.is_value_served(value)
+    driver.compute_loss = lambda value: 1.15 * value
+    assert any(map(driver.is_value_served, 0.9**9 * 0.999 ** np.arange(1, 20)))
+
+
 def test_served_loss_is_the_hooks_after_its_evaluation_has_left_the_state(monkeypatch):
     monkeypatch.setattr(evaluations, "MAX_EVALUATION_COUNT", 5)
     driver = HookDriver()

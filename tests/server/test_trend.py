@@ -278,6 +278,17 @@ def test_one_more_high_loss_does_not_double_the_served_loss(usual_count):
     assert estimates[-1] < 2 * estimates[-2]
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="few reports leave a rare group's share uncertain"
+)
+def test_one_more_high_loss_does_not_double_the_served_loss_of_the_first_reports():
+    driver, estimates = TimelineDriver(), []
+    for high_count in (4, 5):
+        driver.publish_version([1.0] * (200 - high_count) + [1000.0] * high_count)
+        estimates.append(assess_quality(driver.state)[0].served.loss)
+    assert estimates[1] < 2 * estimates[0]
+
+
 @pytest.mark.parametrize("share", [0.01, 0.015, 0.02, 0.03, 0.08])
 def test_served_loss_is_steady_while_a_random_share_of_the_losses_is_high(share):
     driver, generator, estimates = TimelineDriver(), np.random.default_rng(0), []
