@@ -87,7 +87,7 @@ class ArchiveScrubber:
                 await commit_gap(self._store, self._ledger, seal, extent)
                 if is_loss_limit_reached(self._store):
                     return
-            elif isinstance(results[extent], CorruptionError):
+            else:  # A bad sector gives the same error as an outage.
                 repairable_extent = extent
         if repairable_extent is not None:  # A run is in one file, so it needs one gap.
             await commit_gap(self._store, self._ledger, seal, repairable_extent, is_lost=False)

@@ -34,6 +34,7 @@ from fedpace.runtime.failpoints import reach_failpoint
 _IDLE_SECONDS = 0.5
 _POLL_SECONDS = 0.05
 _GAP_INTERVAL_FACTOR = 20
+_MARKER_SECONDS = 60.0  # An archive with a gap may have lost the markers too.
 # An idle node notices a seal, and writes its marker, up to _IDLE_SECONDS later.
 _MARKER_TIMEOUT_SECONDS = 4 * _IDLE_SECONDS
 _MAX_CACHED_MARKER_COUNT = 1024
@@ -49,6 +50,7 @@ class Archiver:
         self._absent_nodes: set[str] = set()
         self._owner_markers: set[tuple[str, str]] = set()  # Written: the URL and the name.
         self._last_marker: tuple[str, int] | None = None  # Written: the URL and the incarnation.
+        self._marker_expiry_time = 0.0
 
     async def archive_next_seal(self) -> float:
         """Return once the oldest unarchived seal is complete, with the seconds until the next."""
@@ -76,7 +78,10 @@ class Archiver:
                 await self._open_archive(url)
             # The publisher needs another node's marker to fill a gap.
             incarnation = self._get_incarnation(self._store.locations.node_name)
-            if metadata.list_archive_gaps() and self._last_marker != (url, incarnation):
+            if metadata.list_archive_gaps() and (
+                self._last_marker != (url, incarnation)
+                or time.monotonic() > self._marker_expiry_time
+            ):
                 await self._open_archive(url)
             return _IDLE_SECONDS
         archive = await self._open_archive(url)
@@ -229,6 +234,7 @@ class Archiver:
             member = locations.get_member(locations.node_name)
             await archive.write_incarnation_marker(member, incarnation)
         self._last_marker = archive.url, incarnation
+        self._marker_expiry_time = time.monotonic() + _MARKER_SECONDS
 
     def _get_incarnation(self, node_name: str) -> int:
         return self._ledger.state.metadata.incarnations.get(node_name, 0)
