@@ -39,3 +39,7 @@ Six of the eight checked the arithmetic of the household models, and need no rea
 
 - `test_damaged_key_is_found_before_joining_member_inherits_it` now polls again after `MinorityError`. It still passes only on a `CorruptionError` that names the damaged key, so a check that missed the key would time out. As strict.
 - `test_failing_seal_writes_one_set_of_files` now compares the sealed state with the seal's own sequence number, which must be at least that before the test. It gives up only that no maintenance record comes between, which was never promised. The bound on the written ranges is unchanged. As strict.
+
+## A crash during a trigger
+
+A crash is dated from its failpoint only for as long as the server was down. The first version of that rule logged no downtime if the trigger had restarted the server, so `embedded` failed guarantee 12 for five seconds in which the harness had killed the only node. That interval is now the event `server_down`, from the failpoint to the next start.

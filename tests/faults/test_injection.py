@@ -45,7 +45,9 @@ def test_crash_during_a_trigger_starts_when_the_node_went_down(
         assert crash_at_failpoint(cluster, "point", reach_failpoint)
     finally:
         node.stop()
-    [event] = cluster.run.events
+    *outages, event = cluster.run.events
+    assert len(outages) == (crashed_process == "restarted_server")
+    assert all(times[0] < item.start < times[1] < item.end < times[2] - 0.1 for item in outages)
     if crashed_process == "server":
         assert times[0] < event.start < times[1]
     else:

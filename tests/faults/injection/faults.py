@@ -181,6 +181,10 @@ def crash_at_failpoint(
     if node := cluster.wait_for_failpoint(name, signal.SIGKILL, trigger, timeout_seconds):
         # The node has run since if only a child died, or if `trigger` has restarted it.
         is_down = node.process is not None and node.process.pid == cluster.failpoint_pid
+        if not is_down and cluster.failpoint_pid in node.start_times:
+            start = cluster.failpoint_time
+            end = min(value for value in node.start_times.values() if value > start)
+            cluster.run.events.append(Event("server_down", start, end, [node.index]))
         event = restart_nodes(cluster, f"crash_at:{name}", [node])
         if is_down or event.start - cluster.failpoint_time < _DETECTION_SECONDS:
             event.start = cluster.failpoint_time

@@ -42,6 +42,7 @@ class Node:
         self.log_path = control_directory.parent / f"node{index + 1}.log"
         self.disk: Disk | None = None
         self.process: subprocess.Popen[bytes] | None = None
+        self.start_times: dict[int, float] = {}  # By the server's process ID.
         self._clock_path = control_directory / f"clock.{index}"
         self._disk_delay_path = control_directory / f"disk_delay.{index}"
         for path in (self._clock_path, self._disk_delay_path):
@@ -68,6 +69,7 @@ class Node:
                 stdout=log,
                 stderr=log,
             )
+        self.start_times[self.process.pid] = time.monotonic()
 
     def write_log(self, message: str) -> None:
         with self.log_path.open("a") as log:
