@@ -12,4 +12,4 @@
 
 **Cost.** A second operator gets the warning even if there is only one model.
 
-**Test.** `test_command_names_the_models_that_it_changed` in `tests/deployment/test_second_model.py`.
+**Test.** `test_command_names_the_models_that_it_changed` in `tests/deployment/test_second_model.py`. The test before it is expected to fail.

@@ -166,12 +166,23 @@ def test_proxy_example_routes_by_model_name(clusters, tmp_path):
             assert device.submit_update(create_payload(1, value_count))["length"] == 4 * value_count
 
 
+def copy_operator_files(cluster, directory):
+    (copy := directory / "operator").mkdir()
+    for name in ("connection.toml", "ca.pem", "admin.token"):
+        shutil.copy(cluster.directory / "admin" / name, copy)
+    return copy
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only admin/ records the links")
+def test_revocation_by_a_second_operator_reaches_the_linked_model(clusters, tmp_path):
+    token = issue_token(clusters[0], "meter")
+    run_fedpace("revoke", copy_operator_files(clusters[0], tmp_path), "meter", "--yes")
+    assert get_statuses(clusters, "meter", token) == [401, 401]
+
+
 def test_command_names_the_models_that_it_changed(clusters, tmp_path):
     first, second = clusters
-    (copy := tmp_path / "operator").mkdir()
-    for name in ("connection.toml", "ca.pem", "admin.token"):
-        shutil.copy(first.directory / "admin" / name, copy)
-    token = issue_token(first, "meter")
+    copy, token = copy_operator_files(first, tmp_path), issue_token(first, "meter")
     for command, *options in (
         ("revoke", "meter", "--yes"),
         ("readmit", "meter"),
