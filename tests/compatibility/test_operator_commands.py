@@ -1,5 +1,6 @@
 """This release's commands and retention, after those of an earlier release."""
 
+import asyncio
 import dataclasses
 from unittest.mock import Mock
 
@@ -67,7 +68,7 @@ def test_numbers_that_an_earlier_import_skipped_are_no_versions(
 
 
 @pytest.mark.xfail(strict=True, raises=InputError, reason="the scan is requested only once")
-async def test_wait_reaches_an_upgraded_node_through_a_balancing_proxy(tmp_path, monkeypatch):
+def test_wait_reaches_an_upgraded_node_through_a_balancing_proxy(tmp_path, monkeypatch):
     create_test_installation(tmp_path)
     connection = LocalCluster(tmp_path).connection
     connection = dataclasses.replace(connection, node_urls={"proxy": connection.urls[0]})
@@ -80,4 +81,4 @@ async def test_wait_reaches_an_upgraded_node_through_a_balancing_proxy(tmp_path,
         return {name: Mock(sequence=1, storage=storage) for name in ("node1", "node2")}, []
 
     monkeypatch.setattr(readiness._RedundancyCheck, "_query_nodes", query_nodes)
-    assert await readiness.find_problems(connection) == []
+    assert asyncio.run(readiness.find_problems(connection)) == []
