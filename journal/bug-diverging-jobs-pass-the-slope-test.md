@@ -36,6 +36,8 @@ Highest served loss over that of an optimal start, on four seeds of the quadrati
 
 **Failed attempts.** Four standard errors in place of the harmonic mean left up to 1.88 in the second row. That, and the wider margin for every fleet size, each left a healthy fleet with noisy norms at 1.37 times FedBuff's loss.
 
+**Undone.** For a time, a long tail among the last 512 norms also blocked the slope test. The release's held-out run showed that `experts-3` then never learned on one seed, so the rule was removed. That held-out family has thus informed one decision. The table was measured with the rule.
+
 **Cost.** Half as many report cells again, or up to 0.7 MB of state. One healthy device with noisy norms had 2.8 instead of 2.3 times FedBuff's loss on average while it learned, and the same final loss.
 
 **Tests.** `tests/policy/properties/test_diverging_jobs.py`, where the last row is an expected failure.

@@ -309,7 +309,7 @@ def test_every_version_has_same_bits_on_every_machine(
     [
         (10, "divergence", "f8847ed48bb029e0"),
         (80, "divergence", "0f53cc2c2163cdac"),
-        (80, "targets", "1cd3c9c894f0f848"),
+        (80, "targets", "da5d73537ac306a8"),
     ],
 )
 def test_decisions_under_faults_have_same_bits_on_every_machine(device_count, fault, expected):
@@ -318,7 +318,7 @@ def test_decisions_under_faults_have_same_bits_on_every_machine(device_count, fa
     fleet.reports_loss, fleet.diverging_count = fault == "targets", int(fault == "divergence")
     digest = hashlib.sha256()
     for version in range(400):
-        fleet.slow_shift = 0.02 * max(0, version - 150) * fleet.reports_loss
+        fleet.slow_shift = 5.0 * (version > 150) * fleet.reports_loss
         devices = np.roll(np.arange(10), version * fleet.diverging_count) + 10 * version
         fleet.publish_version(device_index=devices % device_count)
         for values in (fleet.driver.served, *map(fleet.driver.state.get, ("reports", "serving"))):

@@ -80,6 +80,14 @@ def test_tensor_that_only_decays_gets_a_plain_step():
     assert (np.abs(models[-1] / _START - 0.996)[:16] < 0.002).all()
 
 
+def test_values_of_one_magnitude_are_trained_to_shrink():
+    def compute_deltas(version, base, noise):
+        return np.repeat([1e-4, 0.1], 16) * (0.6 + 0.01 * noise - base)
+
+    models = train_model(compute_deltas, 600, start=np.r_[np.ones(16), _START[16:]])
+    assert np.abs(models[-1, :16] - 0.6).max() < 0.2
+
+
 def test_rounding_errors_of_a_frozen_tensor_are_not_amplified():
     models = train_second_tensor(lambda base, _: np.nextafter(base, np.float32(np.inf)) - base)
     np.testing.assert_allclose(models[-1, :16], _START[:16], rtol=1e-4)

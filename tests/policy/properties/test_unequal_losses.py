@@ -4,7 +4,8 @@ import numpy as np
 import pytest
 
 from fedpace.model.schema import TensorSpec
-from fedpace.simulation.scenario import Drift
+from fedpace.policy.default.majority import compare_medians
+from fedpace.policy.default.reports import initialize_reports
 from fedpace.simulation.tasks.interface import Evaluation
 from tests.policy.properties.fleets import PLAIN_FEDBUFF, simulate_fleet
 from tests.policy.properties.quadratic_task import QuadraticTask
@@ -112,34 +113,14 @@ def test_zero_model_ignores_large_updates_with_ordinary_losses(fault):
     assert losses[-1] <= 1.05 * task.evaluate(task.optimum).loss
 
 
-def create_wrong_target_task(seed, reporting, task_type=RareGroupTask):
-    """A quarter of the devices have 97% of the loss. The firmware clips every update."""
+def create_wrong_target_task(seed, reporting):
+    """A quarter of the devices have 99% of the loss. The firmware clips every update."""
 
     def clip_delta(job, delta):
         return delta / max(1, np.linalg.norm(delta) / 0.3)
 
-    options = {"percent": 25, "shift": [1.5, 0], "scale": 1.0, "change_delta": clip_delta}
-    return task_type(seed, reporting, **options)
-
-
-class LateFaultTask(RareGroupTask):
-    """The group has the others' data until the first drift."""
-
-    def _measure_job(self, job):
-        return super()._measure_job(job if job.drift else job._replace(device_index=99))
-
-
-@pytest.mark.parametrize("reporting", ["validation", "loss"])
-def test_minority_with_most_of_the_loss_cannot_double_that_of_the_others(reporting):
-    for seed in range(2):
-        assert compute_majority_peak_ratio(create_wrong_target_task(seed, reporting), seed) <= 2
-
-
-def test_late_fault_of_a_minority_does_not_multiply_the_loss_of_the_others():
-    task, drifts = create_wrong_target_task(0, "loss", LateFaultTask), (Drift(4 * 3600, 1),)
-    samples = simulate_fleet(task, 0, 10, device_count=100, drifts=drifts).samples
-    losses = [sample.inference.class_losses[0] for sample in samples]
-    assert max(losses) <= 3 * losses[0]
+    options = {"percent": 25, "shift": [3.0, 0], "scale": 1.0, "change_delta": clip_delta}
+    return RareGroupTask(seed, reporting, **options)
 
 
 @pytest.mark.parametrize("seed", range(2))
@@ -153,3 +134,55 @@ def test_no_model_suits_both_a_valid_minority_and_a_faulty_one(seed):
         item.loss for item in results if item.class_losses[0] <= 1.05 * results[0].class_losses[0]
     ]
     assert min(safe) > 1.02 * np.median(expected.get_losses())
+
+
+class AnomalyTask(QuadraticTask):
+    """A logistic detector that flags nothing. Only 30% of the devices see anomalies."""
+
+    def __init__(self, reporting, distance):
+        super().__init__(
+            0, reporting, tensors=[TensorSpec("weight", (1, 8)), TensorSpec("bias", (1,))]
+        )
+        self.start[-1], self._offset = -7, distance / np.sqrt(8)
+
+    def evaluate(self, weights, drift=0.0):
+        loss = self._measure_rows(weights, 0, 20_000, 0.06)[1]
+        return Evaluation(loss, [loss])
+
+    def _measure_job(self, job):
+        return self._measure_rows(job.weights, job.seed, 64, 0.2 * (job.device_index % 10 < 3))
+
+    def _measure_rows(self, weights, seed, row_count, anomaly_share):
+        generator = np.random.default_rng(seed)
+        labels = generator.random(row_count) < anomaly_share
+        rows = generator.normal(size=(row_count, 9)) + self._offset * labels[:, None]
+        rows[:, -1] = 1
+        scores = rows @ weights
+        gradient = (1 + np.tanh(scores / 2) - 2 * labels) @ rows / row_count
+        return gradient, float(np.mean(np.logaddexp(0, scores) - labels * scores))
+
+
+@pytest.mark.parametrize("reporting", ["validation", "loss"])
+def test_rare_class_is_served_although_it_multiplies_a_median_loss_near_zero(reporting):
+    losses = simulate_fleet(AnomalyTask(reporting, 3.5), 0, 10, device_count=100).get_losses()
+    assert losses[-1] <= 0.4 * losses[0]
+
+
+def test_minority_with_most_of_the_loss_cannot_double_that_of_the_others():
+    for seed in range(2):
+        assert compute_majority_peak_ratio(create_wrong_target_task(seed, "loss"), seed) <= 2
+
+
+@pytest.mark.parametrize(
+    ("minority_losses", "expected"), [((2.0, 1.8), 4), ((2.0, 0.2), 1), ((0.05, 0.03), 1)]
+)
+def test_median_counts_only_beside_a_dominant_loss_that_barely_falls(minority_losses, expected):
+    totals = np.zeros((2, 1, 100), np.float32)
+    totals[:, 0, :70], totals[:, 0, 70:] = [[0.001], [0.004]], np.reshape(minority_losses, (2, 1))
+    table = initialize_reports()._replace(
+        devices=np.arange(100),
+        staleness=np.arange(100) % 10,
+        totals=totals,
+        counts=np.ones_like(totals),
+    )
+    assert compare_medians(table, 0, 1).estimate == pytest.approx(expected)

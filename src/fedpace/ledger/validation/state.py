@@ -71,7 +71,6 @@ class Estimate(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fiel
     served_loss: float
     candidate_loss: float
     standard_error: float  # Of `difference`.
-    # From format 3 on, a positive one is at least the median relative change of `served_loss`.
     median_difference: float
     worse_count: int  # Reports in which the candidate is not better.
 

@@ -64,20 +64,12 @@ def estimate_losses(pairs: Sequence[_Pair], format_version: int = 3) -> Estimate
     differences = [candidate - served for served, candidate in pairs]
     difference, standard_error = compute_mean_and_error(differences)
     served_loss = math.fsum([served for served, _ in pairs]) / len(pairs)
-    median_difference = _get_quantile(differences, 0.5)
-    if format_version >= 3 and median_difference > 0:
-        # A minority with large losses inflates `served_loss`, and with it every tolerance.
-        changes = [
-            (after - before) / (abs(before) or abs(served_loss) or 1.0) for before, after in pairs
-        ]
-        change = min(_get_quantile(changes, 0.5), _ABSURD_RATIO)
-        median_difference = max(median_difference, change * abs(served_loss))
     return Estimate(
         report_count=len(pairs),
         served_loss=served_loss,
         candidate_loss=served_loss + difference,
         standard_error=standard_error,
-        median_difference=median_difference,
+        median_difference=_get_quantile(differences, 0.5),
         worse_count=sum(value >= 0 for value in differences),
     )
 

@@ -11,7 +11,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fedpace.model.arithmetic import compute_dot, compute_norm
+from fedpace.model.arithmetic import compute_dot, compute_norm, sum_values
 from fedpace.model.schema import Shape, Vector, split_tensors
 from fedpace.policy.blocks import Block, create_blocks
 from fedpace.policy.default import curvature
@@ -76,7 +76,11 @@ def _is_decay(values: Vector, delta: Vector) -> bool:
     """Return whether `delta` only shrinks `values` by a factor, apart from rounding errors."""
     if not (norm := compute_norm(values)):
         return False
-    decay = min(max(-compute_dot(delta, values) / (norm * norm), 0.0), _MAX_DECAY)
+    magnitudes = np.abs(values, dtype=np.float64)
+    spread = compute_norm(magnitudes - sum_values(magnitudes) / len(values))
+    # Ordinary training also shrinks a scalar, or values of one magnitude, by a common factor.
+    max_decay = _MAX_DECAY if spread > 2 * _DECAY_ERROR_SHARE * norm else 0.0
+    decay = min(max(-compute_dot(delta, values) / (norm * norm), 0.0), max_decay)
     residual_norm = compute_norm(delta + np.float32(decay) * values)
     return residual_norm <= (_ROUNDING_ERROR + _DECAY_ERROR_SHARE * decay) * norm
 

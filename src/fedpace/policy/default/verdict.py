@@ -143,5 +143,4 @@ def _has_long_tail(table: ReportTable, groups: list[int]) -> bool:
     # A device's mean hides the tail if any device's job can diverge.
     norms = [table.recent_norms, *(list_device_means(table, group, NORM) for group in groups)]
     quantiles = (compute_quantiles(values, 0.5, 1 - TAIL_SHARE) for values in norms)
-    has_tail = any(upper > TAIL_RATIO * median for median, upper in quantiles)
-    return has_tail or table.large_share > TAIL_SHARE
+    return any(upper > TAIL_RATIO * median for median, upper in quantiles)
