@@ -28,15 +28,15 @@ Highest served loss over that of an optimal start, on four seeds of the quadrati
 
 | Diverging jobs | 1 device | 5 | 20 | 100 |
 |---|---|---|---|---|
-| 40% | 74, 1.00 | 168, 1.00 | 1.34, 1.00 | 1.00, 1.00 |
-| 15% | 1.33, 1.03 | 5.1, 1.18 | 6.1, 1.00 | 10.5, 1.00 |
+| 40% | 74, 1.02 | 168, 1.00 | 1.34, 1.00 | 1.00, 1.00 |
+| 15% | 1.33, 1.24 | 5.1, 1.42 | 6.1, 1.00 | 10.5, 1.00 |
 | 6% | 1.20, 1.16 | 1.10, 1.10 | 1.80, 1.79 | 1.25, 1.23 |
 
-**Open.** The last row, mostly through the slope of a dozen updates. Those runs ended within 7% of their start.
+**Open.** The smallest fleets in the second row, and the last row, mostly through the slope of a dozen updates. That row's runs ended within 7% of their start.
 
 **Failed attempts.** Four standard errors in place of the harmonic mean left up to 1.88 in the second row. That, and the wider margin for every fleet size, each left a healthy fleet with noisy norms at 1.37 times FedBuff's loss.
 
-**Undone.** For a time, a long tail among the last 512 norms also blocked the slope test. The release's held-out run showed that `experts-3` then never learned on one seed, so the rule was removed. That held-out family has thus informed one decision. The table was measured with the rule.
+**Undone.** For a time, a long tail among the last 512 norms also blocked the slope test. The release's held-out run showed that `experts-3` then never learned on one seed, so the rule was removed. That held-out family has thus informed one decision.
 
 **Cost.** Half as many report cells again, or up to 0.7 MB of state. One healthy device with noisy norms had 2.8 instead of 2.3 times FedBuff's loss on average while it learned, and the same final loss.
 
