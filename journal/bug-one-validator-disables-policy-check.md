@@ -8,7 +8,7 @@
 
 **Fix.** The ledger counts the first validators. `is_gated` and `is_validated` stay false until there are 12, or more than half as many as known devices. The gate still runs, on candidates that have passed the policy's check.
 
-**Failed attempt.** The first fix kept its result once the validators were a majority. An independent tester (a model) connected one validator before 99 other devices, and the served loss rose 3.5 times. The count now goes on until it reaches 12.
+**Failed attempt.** The first fix kept its result once the validators were a majority. An independent tester (a model) connected one validator before 99 other devices, and the served loss rose 3.5 times. The count now goes on until it reaches 12. Another tester (a model) showed that it never began after an upgrade or a change from mode `required`, because an empty count meant a finished one. A flag now says that.
 
 **Still open.** That case still rises 1.31 to 1.36 times. The check resumes from the newest candidate, which only the first validator then judges. That test is expected to fail.
 

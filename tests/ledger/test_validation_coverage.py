@@ -77,6 +77,17 @@ def test_policy_relies_on_a_required_gate():
     assert not is_policy_checking(driver)
 
 
+@pytest.mark.parametrize(("validator_count", "expected"), [(1, True), (12, False)])
+def test_validators_are_counted_when_a_required_gate_becomes_automatic(validator_count, expected):
+    driver = create_driver(40, 1)
+    driver.change_settings(mode="required")
+    assert not is_policy_checking(driver)
+    driver.change_settings(mode="auto")
+    for validator in driver.validators[:validator_count]:
+        driver.check_in(validator)
+    assert is_policy_checking(driver) == expected
+
+
 def test_only_the_first_check_ins_of_twelve_validators_are_logged():
     for validator_count, device_id in [(1, "meter-0"), (12, "meter-20")]:
         driver = create_driver(40, validator_count)

@@ -80,7 +80,9 @@ def _update_coverage(metadata: Metadata, device_count: int) -> None:
     gate, is_counting = metadata.validation, requests.is_counting_validators(metadata)
     required_count = min(MINIMUM_REPORT_COUNT, device_count // 2 + 1)
     gate.has_few_validators = is_counting and len(gate.first_validators) < required_count
-    if not is_counting or len(gate.first_validators) >= MINIMUM_REPORT_COUNT:
+    if is_counting:
+        gate.has_enough_validators = len(gate.first_validators) >= MINIMUM_REPORT_COUNT
+    if not is_counting or gate.has_enough_validators:
         gate.first_validators = []
 
 
@@ -156,7 +158,7 @@ def _reschedule_trials(metadata: Metadata, previous: ValidationSettings) -> None
 
 def _deactivate_gate(gate: Gate) -> None:
     gate.is_active, gate.has_reports, gate.silence_start_seconds = False, False, None
-    gate.first_request_seconds = None
+    gate.first_request_seconds, gate.has_enough_validators = None, False
 
 
 def _release_candidates(metadata: Metadata) -> None:

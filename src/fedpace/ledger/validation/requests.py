@@ -75,7 +75,7 @@ def is_counting_validators(metadata: Metadata) -> bool:
         metadata.format_version >= 3
         and metadata.settings.validation.mode == "auto"
         and gate.is_active
-        and (bool(gate.first_validators) or not is_policy_relying_on_gate(gate))
+        and not gate.has_enough_validators
     )
 
 

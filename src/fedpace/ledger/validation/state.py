@@ -139,6 +139,7 @@ class Gate(_State):
     stale_count: int = 0  # For StepContext; updated with `is_validated`.
     has_few_validators: bool = False  # Likewise. The policy must not rely on the gate.
     first_validators: list[str] = []  # Their device_ids, until they represent the fleet.
+    has_enough_validators: bool = False  # For a fleet of any size, so counting has ended.
 
     def get_open_trial(self) -> Trial | None:
         return self.trials[-1] if self.trials and self.trials[-1].decision is None else None
