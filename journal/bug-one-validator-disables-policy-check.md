@@ -14,7 +14,7 @@
 
 **Rejected, by reasoning only.** Counting a trial's reports needs a candidate, which the policy's check delays by hours in every validating fleet. A higher quorum would hold the model forever.
 
-**Cost.** About 11 more ledger records at each activation. With few validators, a version waits for both checks. The count does not fall if validators leave while the gate lasts, and mode `required` is unchanged.
+**Cost.** About 11 more ledger records at each activation. With few validators, a version waits for both checks: when 8 validators' fleet grew to 100 devices, a drift took 3 hours to reach the served model, instead of 1 to 1.5. The count does not fall if validators leave while the gate lasts, and mode `required` is unchanged.
 
 **Test.** `tests/ledger/test_validation_coverage.py`.
 

@@ -8,7 +8,7 @@
 
 **Fix.** A tensor counts as trained only once a mean update is more than a small shrinkage or a rounding error. Until then it gets a plain step. A block whose updates are under 2% of the largest block's starts with about FedBuff's step, which grows with its distance from the start. The tester's cases reach their optimum in four of four and five of five variants, and frozen values move by at most 2.2e-6.
 
-**Regression.** Another tester (a model) showed that a scalar that had to shrink at a low rate counted as decay for good, and ended at 16 times its optimal loss. Decay now needs values of unequal magnitude. A frozen scalar's decay is therefore amplified, as before.
+**Regression.** Another tester (a model) showed that a scalar that had to shrink at a low rate counted as decay for good, and ended at 16 times its optimal loss. Decay now needs values of unequal magnitude. The decay of a frozen scalar, or of equal values, is therefore amplified, as before: a third tester (a model) measured 1.5 times the optimal loss. `test_weight_decay_of_equal_frozen_values_is_not_amplified` is expected to fail.
 
 **Why both.** The second rule alone lets a steady error grow exponentially. That is still **open** for an error that is neither decay nor rounding: it looks like the gradient of a distant optimum.
 

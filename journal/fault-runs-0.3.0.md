@@ -146,6 +146,13 @@ All had three cores. A "shared" run had a second scenario on them, and at times 
 
 In the second failed `firewalls.coordinator`, the healthy nodes' median latency was about 1.5 s too, which points to saturation. `unusable_voters.catch_up` was not repeated alone. Several runs were stopped without a verdict, to free the cores or to use newer source: among them three of `old_disk_hard_case`, and the only one of `unusable_voters.full_disk`. The etcd fuzzer passed seeds 1 to 20 on `d995e3a`.
 
+## The whole suite on `b0d0257`, seed 1
+
+On 12 cores of a busy machine, 41 of 43 scenarios passed, with 472 faults and 884,918 acknowledged updates. Both others failed check 12:
+
+- `embedded`, because the harness [did not log a downtime](weakened-fault-tests.md#a-crash-during-a-trigger).
+- `unusable_voters.full_disk`: 105 of 8,678 check-ins failed, all in the first four seconds and before any fault. Four scenarios were starting at once. The cause was not established.
+
 ## Leads that did not reproduce
 
 - **etcd damage that passes every check.** The fuzzer passed seeds 1 to 20 twice, the second time after the last change to the health check, and seeds 101 to 120 once. A system without `F_NOTIFY` was not tried.

@@ -27,13 +27,13 @@ def train_model(compute_deltas, version_count, *, select_devices=None, start=_ST
     return np.array(models)
 
 
-def train_second_tensor(compute_first_deltas):
+def train_second_tensor(compute_first_deltas, start=_START):
     def compute_deltas(version, base, noise):
         deltas = 0.1 * (0.5 * _START + 0.1 * noise - base)
         deltas[:, :16] = compute_first_deltas(base[:16], noise[:, :16])
         return deltas
 
-    models = train_model(compute_deltas, 300, untrained_start=True)
+    models = train_model(compute_deltas, 300, start=start, untrained_start=True)
     assert (models[-1] - 0.5 * _START)[16:].std() < 0.1
     return models
 
@@ -86,6 +86,12 @@ def test_values_of_one_magnitude_are_trained_to_shrink():
 
     models = train_model(compute_deltas, 600, start=np.r_[np.ones(16), _START[16:]])
     assert np.abs(models[-1, :16] - 0.6).max() < 0.2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like slow training")
+def test_weight_decay_of_equal_frozen_values_is_not_amplified():
+    models = train_second_tensor(lambda base, _: -1e-4 * base, np.r_[np.ones(16), _START[16:]])
+    assert (np.abs(models[-1, :16] - 0.996) < 0.002).all()
 
 
 def test_rounding_errors_of_a_frozen_tensor_are_not_amplified():
