@@ -1,13 +1,17 @@
-"""The fault log must have the times at which the faults took effect."""
+"""A fault must have taken effect when its injection returns, and be logged at that time."""
 
+import signal
 import sys
+import threading
 import time
 from pathlib import Path
 
 import pytest
 
+from fedpace.log.etcd.process import has_terminated
 from tests.faults.injection.faults import crash_at_failpoint
 from tests.faults.scenario import Scenario, create_cluster
+from tests.support.waiting import wait_until
 
 _SERVER_CODE = """
 import os, signal, sys
@@ -18,6 +22,22 @@ if sys.argv[1] != "child" or os.fork() == 0:
         os._exit(0)
 signal.pause()
 """
+
+
+def test_stop_waits_for_a_child_that_outlives_the_killed_server(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    [node] = create_cluster(Scenario(faults=[], node_count=1), tmp_path, seed=1).nodes
+    code = "import os, time; os.fork(); time.sleep(120)"
+    monkeypatch.setattr(node, "_command", [sys.executable, "-c", code])
+    node.start()
+    wait_until(lambda: len(node.get_processes()) == 2)
+    server, child = node.get_processes()
+    node.send_signal(signal.SIGKILL, "server")
+    wait_until(lambda: has_terminated(server))
+    threading.Timer(0.5, child.kill).start()  # As if an fsync delayed its exit.
+    node.stop()
+    assert has_terminated(child)
 
 
 @pytest.mark.parametrize("crashed_process", ["server", "restarted_server", "child"])

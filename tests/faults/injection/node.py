@@ -43,6 +43,7 @@ class Node:
         self.disk: Disk | None = None
         self.process: subprocess.Popen[bytes] | None = None
         self.start_times: dict[int, float] = {}  # By the server's process ID.
+        self._known_processes: set[psutil.Process] = set()  # Since the last `stop`.
         self._clock_path = control_directory / f"clock.{index}"
         self._disk_delay_path = control_directory / f"disk_delay.{index}"
         for path in (self._clock_path, self._disk_delay_path):
@@ -88,14 +89,16 @@ class Node:
         return [server] if part == "server" else [server, *children]
 
     def send_signal(self, signal_number: signal.Signals, part: Part = "all") -> None:
+        # Once the server has exited, `get_processes` cannot find its children.
+        self._known_processes.update(self.get_processes())
         for process in self.get_processes(part):
             with contextlib.suppress(psutil.NoSuchProcess):
                 process.send_signal(signal_number)
 
     def stop(self, signal_number: signal.Signals = signal.SIGKILL, part: Part = "all") -> None:
         """Signal `part`, and wait until all the node's processes have exited."""
-        processes = self.get_processes()
         self.send_signal(signal_number, part)
+        processes, self._known_processes = self._known_processes, set()
         if self.process:
             self.process.wait(timeout=60)
         self.process = None
