@@ -8,12 +8,16 @@ The harness logged a crash when its trigger returned, not when the node died. `c
 
 The first run's history is gone, so this is inferred for it. The same happened in a run of `every_failpoint.cleanup`: 62 of 7,583 check-ins failed at once, all on a node that had crashed, and within 1 s before the next logged fault.
 
+## Failed attempts
+
+The fault was first dated from the failpoint. A review (a model) found that this could exempt seconds in which the node still ran: when only a child had died, or the trigger had restarted the node. It was then backdated only for a dead server, or by under 50 ms. A second review (a model) found that still looser than before, since a fault exempts the healthy nodes too.
+
 ## Fix
 
-The crash is logged at the time of the rename with which the process reports its failpoint. No limit, workload or seed changed. The harness also waits until a process that reported a SIGSTOP failpoint has stopped: a SIGCONT before that would have left it paused for good. That race was found by reading.
+The fault starts when the harness notices the crash, as it did originally. The dying process reports its id and time, from which the harness logs a separate `Downtime`. Check 12 omits only the unanswered requests to that node that overlap it. For a child's crash it is a single instant. No other check reads it, and no limit, workload or seed changed.
 
-A later review (a model) found that this could exempt seconds in which the node still ran: when only a child had died, or the trigger had restarted the node. The dying process now reports its id and time. A crash is backdated only if that process is the node's current server, or by under 50 ms, in which a dead worker's requests fail before the harness notices.
+The harness also waits until a process that reported a SIGSTOP failpoint has stopped: a SIGCONT before that would have left it paused for good. That race was found by reading.
 
 ## Test
 
-`tests/faults/test_injection.py`
+`tests/faults/test_injection.py`, and `test_downtime_excuses_only_the_unanswered_requests_of_its_node` in `tests/faults/test_checks.py`.

@@ -42,4 +42,6 @@ Six of the eight checked the arithmetic of the household models, and need no rea
 
 ## A crash during a trigger
 
-A crash is dated from its failpoint only for as long as the server was down. The first version of that rule logged no downtime if the trigger had restarted the server, so `embedded` failed guarantee 12 for five seconds in which the harness had killed the only node. That interval is now the event `server_down`, from the failpoint to the next start.
+For a while a crash was dated from its failpoint. That exempted every node, and the deadlines too, for longer than release 0.2.0's harness did. One version of the rule logged no downtime if the trigger had restarted the server, so `embedded` failed guarantee 12 for five seconds in which the harness had killed the only node.
+
+A fault again starts when the harness notices it. [One exemption remains](bug-failpoint-crash-time.md): the requests that the dead process could not answer.

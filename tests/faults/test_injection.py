@@ -41,7 +41,7 @@ def test_stop_waits_for_a_child_that_outlives_the_killed_server(
 
 
 @pytest.mark.parametrize("crashed_process", ["server", "restarted_server", "child"])
-def test_crash_during_a_trigger_starts_when_the_node_went_down(
+def test_crash_during_a_trigger_is_downtime_until_it_is_noticed(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, crashed_process: str
 ) -> None:
     cluster, times = create_cluster(Scenario(faults=[], node_count=1), tmp_path, seed=1), []
@@ -65,10 +65,11 @@ def test_crash_during_a_trigger_starts_when_the_node_went_down(
         assert crash_at_failpoint(cluster, "point", reach_failpoint)
     finally:
         node.stop()
-    *outages, event = cluster.run.events
-    assert len(outages) == (crashed_process == "restarted_server")
-    assert all(times[0] < item.start < times[1] < item.end < times[2] - 0.1 for item in outages)
+    [event], [downtime] = cluster.run.events, cluster.run.downtimes
+    assert times[0] < downtime.start < times[1] < times[2] <= event.start
     if crashed_process == "server":
-        assert times[0] < event.start < times[1]
+        assert times[2] <= downtime.end <= event.start
+    elif crashed_process == "restarted_server":
+        assert times[1] < downtime.end < times[2] - 0.1
     else:
-        assert event.start >= times[2]
+        assert downtime.end == downtime.start

@@ -9,7 +9,7 @@ from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
-from tests.faults.history import Event, Run
+from tests.faults.history import Downtime, Event, Run
 from tests.faults.injection.isolation import Network
 from tests.faults.injection.node import Node
 from tests.faults.injection.operator import Operator
@@ -32,8 +32,6 @@ class Cluster:
         self.nodes = [self.create_node() for _ in range(run.node_count)]
         # No fault starts after this time.
         self.deadline = math.inf
-        # When the last failpoint of `wait_for_failpoint` was reached, and by which process.
-        self.failpoint_time, self.failpoint_pid = 0.0, 0
         self.voters = self.nodes[:3]
         # Nodes whose disk fails writes. They may stop, but must recover afterwards.
         self.failing_nodes: set[Node] = set()
@@ -116,12 +114,13 @@ class Cluster:
             time.sleep(0.01)
         armed_path.unlink(missing_ok=True)
         for path in self._control_directory.glob("fired.*"):
-            node_index, self.failpoint_pid, nanoseconds = map(int, path.name.split(".")[1:])
-            self.failpoint_time = nanoseconds / 1e9
+            node_index, process_id, nanoseconds = map(int, path.name.split(".")[1:])
             path.unlink()
             node = self.nodes[node_index]
             if signal_number == signal.SIGSTOP:
                 node.wait_for_stopped_process()
+            else:
+                self.run.downtimes.append(_measure_downtime(node, process_id, nanoseconds / 1e9))
             return node
         return None
 
@@ -161,6 +160,13 @@ class Cluster:
                         f"node {node.index} exited with code {code} at {time.monotonic():.2f}"
                     )
                 node.start()
+
+
+def _measure_downtime(node: Node, process_id: int, crash_time: float) -> Downtime:
+    if process_id not in node.start_times:  # A child's crash loses only the open requests.
+        return Downtime(node.index, crash_time, crash_time)
+    restart_times = (value for value in node.start_times.values() if value > crash_time)
+    return Downtime(node.index, crash_time, min(restart_times, default=time.monotonic()))
 
 
 def _is_restored(status: dict[str, Any] | None) -> bool:

@@ -7,7 +7,6 @@ from collections.abc import Callable
 from pathlib import Path
 
 import fedpace
-from tests.faults.history import Event
 from tests.faults.injection.cluster import Cluster
 from tests.faults.injection.node import Node, Part
 
@@ -15,15 +14,13 @@ Fault = Callable[[Cluster], None]
 _CLOCK_OFFSETS_SECONDS = (-86_400 * 400, -3600, -5, 5, 7200, 86_400 * 400)
 # Longer than a failover, and than the operator's pause of uploads.
 _MINIMUM_PARTITION_SECONDS = 4.0
-# A dead worker's requests fail before the harness next polls for the failpoint.
-_DETECTION_SECONDS = 0.05
 
 
 def restart_nodes(
     cluster: Cluster, kind: str, nodes: list[Node], change: Callable[[Node], None] | None = None
-) -> Event:
+) -> None:
     """Kill `nodes` at once, apply `change` to the first, and start them at random intervals."""
-    with cluster.record_fault(kind, *nodes) as event:
+    with cluster.record_fault(kind, *nodes):
         for node in nodes:
             node.send_signal(signal.SIGKILL)
         for node in nodes:
@@ -33,7 +30,6 @@ def restart_nodes(
         for node in nodes:
             cluster.supervise_nodes(0, 2 / len(nodes))
             node.start()
-    return event
 
 
 def kill_node(cluster: Cluster) -> None:
@@ -179,15 +175,7 @@ def crash_at_failpoint(
     timeout_seconds: float = 20.0,
 ) -> bool:
     if node := cluster.wait_for_failpoint(name, signal.SIGKILL, trigger, timeout_seconds):
-        # The node has run since if only a child died, or if `trigger` has restarted it.
-        is_down = node.process is not None and node.process.pid == cluster.failpoint_pid
-        if not is_down and cluster.failpoint_pid in node.start_times:
-            start = cluster.failpoint_time
-            end = min(value for value in node.start_times.values() if value > start)
-            cluster.run.events.append(Event("server_down", start, end, [node.index]))
-        event = restart_nodes(cluster, f"crash_at:{name}", [node])
-        if is_down or event.start - cluster.failpoint_time < _DETECTION_SECONDS:
-            event.start = cluster.failpoint_time
+        restart_nodes(cluster, f"crash_at:{name}", [node])
     return node is not None
 
 

@@ -48,9 +48,8 @@ def keep_worker_paused(cluster: Cluster) -> None:
 def crash_worker_at_failpoint(cluster: Cluster, name: str) -> None:
     """Unlike `crash_at_failpoint`, leave the node's other processes running."""
     if node := cluster.wait_for_failpoint(name, signal.SIGKILL):
-        with cluster.record_fault(f"crash_worker_at:{name}", node) as event:
-            event.start = cluster.failpoint_time
-            time.sleep(max(event.start + 1 - time.monotonic(), 0))
+        with cluster.record_fault(f"crash_worker_at:{name}", node):
+            time.sleep(1)
             if not node.get_processes():  # The ledger process has reached the failpoint.
                 restart_nodes(cluster, f"crash_at:{name}", [node])
 
