@@ -28,4 +28,4 @@ A node that has just started reads its data twice. A request for a scan needs an
 
 `tests/deployment/test_readiness.py`, the first test in `tests/compatibility/test_operator_commands.py`, and the last five tests and `test_sequence_is_verified_only_after_its_missed_copies_are_fetched` in `tests/extents/test_replica_scan.py`.
 
-**Still open.** In a mixed cluster, a round-robin proxy can pass the one request for a scan to an old node, and the command then fails: 6 of 9 calls of an independent tester (a model). A retry was not tried, since later statuses through that proxy can come from an old node too. `test_wait_reaches_an_upgraded_node_through_a_balancing_proxy` is expected to fail.
+A balancing proxy in a mixed cluster was [a further case](bug-node-wait-through-proxy.md).

@@ -1,16 +1,12 @@
 """This release's commands and retention, after those of an earlier release."""
 
-import asyncio
 import dataclasses
-from unittest.mock import Mock
 
 import pytest
 
-from fedpace.deployment import readiness
 from fedpace.deployment.launcher import LocalCluster
-from fedpace.errors import InputError
 from fedpace.server.publication.upgrader import MAX_FORMAT_VARIABLE
-from tests.support.installations import create_test_installation, run_fedpace
+from tests.support.installations import run_fedpace
 from tests.support.ports import reserve_base_port
 from tests.support.raw_device import get_admin_json
 from tests.support.traffic import FAST_SETTINGS, call_admin, upload_and_resolve
@@ -65,20 +61,3 @@ def test_numbers_that_an_earlier_import_skipped_are_no_versions(
         wait_until(lambda: get_pruned_version() == sealed_version)
     finally:
         cluster.stop_nodes(timeout_seconds=0)
-
-
-@pytest.mark.xfail(strict=True, raises=InputError, reason="the scan is requested only once")
-def test_wait_reaches_an_upgraded_node_through_a_balancing_proxy(tmp_path, monkeypatch):
-    create_test_installation(tmp_path)
-    connection = LocalCluster(tmp_path).connection
-    connection = dataclasses.replace(connection, node_urls={"proxy": connection.urls[0]})
-    scan_scopes = []
-
-    async def query_nodes(self, connection, scan_scope):
-        """The proxy passes the first request for a scan to a node of release 0.2.0."""
-        scan_scopes.extend(filter(None, [scan_scope]))
-        storage = Mock(verified_sequence=1 if scan_scopes[1:] else None, is_repairing=False)
-        return {name: Mock(sequence=1, storage=storage) for name in ("node1", "node2")}, []
-
-    monkeypatch.setattr(readiness._RedundancyCheck, "_query_nodes", query_nodes)
-    assert asyncio.run(readiness.find_problems(connection)) == []

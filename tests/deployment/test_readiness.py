@@ -1,5 +1,6 @@
 """What `fedpace node wait` concludes from the statuses of a cluster."""
 
+import itertools
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
 from pathlib import Path
@@ -125,6 +126,34 @@ async def test_request_for_a_scan_reaches_an_upgraded_node(node, scan_scopes, mo
     assert await check.list_problems() == ["node3 is restoring its copies"]
     node.is_voting = False  # The old node does not relay this.
     assert "node3 does not vote" in "".join(await check.list_problems())
+
+
+async def test_only_an_upgraded_node_counts_behind_a_balancing_proxy(
+    node, scan_scopes, monkeypatch
+):
+    old_node = msgspec.structs.replace(node, storage=StorageStatus(is_repairing=False))
+    relayed_statuses = itertools.cycle([old_node, old_node, node])
+
+    @asynccontextmanager
+    async def create_client(_):
+        async def get_status(*, scan_scope):
+            if (status := next(relayed_statuses)) is node and scan_scope:
+                scan_scopes.append(scan_scope)
+            return SimpleNamespace(nodes={"node1": old_node, "node3": status})
+
+        yield SimpleNamespace(get_status=get_status)
+
+    monkeypatch.setattr(readiness, "create_admin_client", create_client)
+    monkeypatch.setattr(readiness, "_OLD_NODE_DELAY_SECONDS", 0)
+    connection = Connection(Path("admin"), "model", {"proxy": "any"})
+    check = readiness._RedundancyCheck(connection, None, allows_lost_data=False, scan_scope="all")
+    node.storage.verified_sequence = 9
+    for _ in range(3):
+        assert await check.list_problems() == ["node3 is restoring its copies"]
+    node.storage.verified_sequence = 10
+    assert (await check.list_problems(), scan_scopes) == ([], ["all"])
+    relayed_statuses = itertools.repeat(old_node)
+    assert await check.list_problems() == ["only nodes before release 0.3.0 answer"]
 
 
 @pytest.mark.parametrize("damage", ["deleted", "changed"])

@@ -15,6 +15,8 @@ _POLL_INTERVAL_SECONDS = 0.2
 # A node before release 0.3.0 counts a missing copy 1.2 s after it has applied the record.
 _OLD_NODE_DELAY_SECONDS = 2.5
 _VERIFICATION_TIMEOUT_SECONDS = 90.0
+# A random balancer misses one upgraded node of five this often with a probability of 1e-4.
+_PROXY_ATTEMPT_COUNT = 40
 
 
 class _RedundancyCheck:
@@ -29,7 +31,8 @@ class _RedundancyCheck:
         scan_scope: ScanScope,
     ) -> None:
         self._connection, self._ignored_name = connection, ignored_name
-        self._scan_connection = connection  # Through which the last scan was requested.
+        # In a mixed cluster, the one through which an upgraded node got the last scan request.
+        self._scan_connection: Connection | None = None
         self._allows_lost_data = allows_lost_data
         self._scan_scope: ScanScope = scan_scope
         # By node, its position before the scan was requested. Empty unless all have served since.
@@ -38,8 +41,12 @@ class _RedundancyCheck:
 
     async def list_problems(self) -> list[str]:
         targets, self.target_sequences = self.target_sequences, {}
-        connection = self._scan_connection if targets else self._connection
-        nodes, problems = await self._query_nodes(connection, None)
+        if targets and self._scan_connection is not None:
+            nodes, problems = await self._query_upgraded_node(self._scan_connection, None)
+            if not problems and not _is_from_upgraded_node(nodes):
+                problems = ["only nodes before release 0.3.0 answer"]
+        else:
+            nodes, problems = await self._query_nodes(self._connection, None)
         if not problems and targets.keys() != nodes.keys():
             # Each node ran a read barrier for this status.
             targets, self._applied_times = {name: item.sequence for name, item in nodes.items()}, {}
@@ -59,7 +66,7 @@ class _RedundancyCheck:
         self, nodes: dict[str, NodeStatus]
     ) -> tuple[dict[str, NodeStatus], list[str]]:
         """A node before release 0.3.0 ignores the request, and relays no `verified_sequence`."""
-        self._scan_connection = self._connection
+        self._scan_connection = None
         if all(node.storage.verified_sequence is not None for node in nodes.values()):
             return await self._query_nodes(self._connection, self._scan_scope)
         listed_names = self._connection.node_urls.keys()
@@ -71,10 +78,9 @@ class _RedundancyCheck:
                 continue
             urls = {name: self._connection.node_urls[name]}
             connection = dataclasses.replace(self._connection, node_urls=urls)
-            nodes, problems = await self._query_nodes(connection, self._scan_scope)
-            if problems or any(
-                item.storage.verified_sequence is not None for item in nodes.values()
-            ):
+            query_nodes = self._query_upgraded_node if name in other_names else self._query_nodes
+            nodes, problems = await query_nodes(connection, self._scan_scope)
+            if problems or _is_from_upgraded_node(nodes):
                 self._scan_connection = connection
                 return nodes, problems
         if unlisted_names:
@@ -84,6 +90,16 @@ class _RedundancyCheck:
                 "verify their copies; add them to its [nodes] table, on a host that reaches them"
             )
         return nodes, []
+
+    async def _query_upgraded_node(
+        self, connection: Connection, scan_scope: ScanScope | None
+    ) -> tuple[dict[str, NodeStatus], list[str]]:
+        """Repeat `_query_nodes`, since a balancing proxy may pass it to an earlier release."""
+        for _ in range(_PROXY_ATTEMPT_COUNT):
+            nodes, problems = await self._query_nodes(connection, scan_scope)
+            if problems or _is_from_upgraded_node(nodes):
+                break
+        return nodes, problems
 
     async def _query_nodes(
         self, connection: Connection, scan_scope: ScanScope | None
@@ -128,6 +144,10 @@ class _RedundancyCheck:
             and now >= self._applied_times.setdefault(name, now) + _OLD_NODE_DELAY_SECONDS
             and not node.storage.missing_count
         )
+
+
+def _is_from_upgraded_node(nodes: dict[str, NodeStatus]) -> bool:
+    return any(node.storage.verified_sequence is not None for node in nodes.values())
 
 
 async def find_problems(connection: Connection, ignored_name: str | None = None) -> list[str]:
