@@ -6,8 +6,8 @@
 
 **Cause.** A start trusts the saved time over a wall clock that is behind it, and the file had no checksum.
 
-**Fix.** Its numbers have a CRC-32. A file that fails it counts as missing.
+**Fix.** Its numbers have a CRC-32. A file that fails it is ignored.
 
-**Cost.** Such a start follows the wall clock at once, as a first start does.
+**Cost.** Such a start at first followed the wall clock at once, which was [another bug](bug-damaged-clock-file-probation.md).
 
 **Test.** `test_damaged_saved_time_is_ignored` in `tests/extents/test_clock_jumps.py`.

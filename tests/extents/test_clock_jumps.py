@@ -171,6 +171,24 @@ async def test_damaged_saved_time_is_ignored(machine, name, change):
     assert machine.get_lead_days() == 0
 
 
+@pytest.mark.parametrize("is_corrected", [False, True])
+async def test_damaged_saved_time_does_not_skip_the_probation(machine, monkeypatch, is_corrected):
+    await machine.set_erasure_days(7)
+    await machine.upload_update()
+    machine.path = machine.path.with_name("damaged.json")
+    machine.path.write_bytes(b"{")
+    await machine.restart_node(40)
+    upload_time = await machine.upload_update()
+    assert (machine.get_lead_days(), machine.list_problem_codes()) == (0, ["clock_mismatch"])
+    if is_corrected:
+        machine.offset_days = 0
+    else:
+        monkeypatch.setattr(timekeeper, "PROBATION_SECONDS", 0.0)
+    await wait_until_async(lambda: not machine.list_problem_codes())
+    assert machine.get_lead_days() == machine.offset_days
+    assert not await machine.check_expiry(upload_time)
+
+
 async def test_second_outage_before_the_jump_is_age_once_confirmed(machine, monkeypatch):
     await machine.set_erasure_days(2)
     await machine.restart_node(0.02, boot_id="second")

@@ -9,6 +9,7 @@ A suspension stops the monotonic clock. If the kernel has measured it, ledger ti
 
 import asyncio
 import math
+import os
 import time
 import zlib
 from collections.abc import Awaitable, Callable
@@ -99,7 +100,7 @@ class Timekeeper:
             clock.set_time(max(wall_seconds, latest_seconds))
         else:
             clock.set_time(known_seconds)
-            if reading is None and not has_open_lag(state.metadata.clock_lags):
+            if not os.path.exists(self._path) and not has_open_lag(state.metadata.clock_lags):
                 # Nothing tells for how long the ledger was idle.
                 await retry_until_available(lambda: self._jump_to(wall_seconds), RETRY_SECONDS)
         self._measure_kernel_time()
