@@ -19,7 +19,13 @@ from fedpace.server.old_copy.admin_state import build_position
 from fedpace.server.old_copy.suspicion import SUSPICION_SECONDS, Suspicion
 from tests.support.core import MemoryCoordinator
 from tests.support.installations import copy_admin_directory, run_fedpace
-from tests.support.raw_device import RawDevice, assert_refusal, create_payload, get_admin_json
+from tests.support.raw_device import (
+    RawDevice,
+    assert_refusal,
+    change_settings,
+    create_payload,
+    get_admin_json,
+)
 from tests.support.traffic import call_admin
 from tests.support.waiting import wait_until
 
@@ -340,6 +346,31 @@ def lose_pending_update(start_cluster, tmp_path, names):
         shutil.rmtree(cluster.directory / name)
         shutil.copytree(tmp_path / name, cluster.directory / name)
     return cluster
+
+
+def test_upload_on_a_republished_version_hides_no_witness(start_cluster, tmp_path):
+    cluster = start_cluster(settings=[*_SETTINGS[:2], "minimum_interval_seconds=3600"])
+    first_base = (gateway := RawDevice(cluster.connection)).submit_update(create_payload())
+    cluster.stop_nodes()
+    for name in ("node1", "admin"):
+        shutil.copytree(cluster.directory / name, tmp_path / name)
+
+    def publish_versions(payload):
+        start_node(cluster)
+        change_settings(cluster.connection, _SETTINGS[2])
+        gateway.wait_for_outcome(first_base)
+        return gateway.publish_update(payload), gateway.check_in()
+
+    republished_base, lost_base = publish_versions(create_payload())
+    cluster.stop_nodes()
+    for name in ("node1", "admin"):
+        shutil.rmtree(cluster.directory / name)
+        shutil.copytree(tmp_path / name, cluster.directory / name)
+    publish_versions(create_payload(2))
+    for name in "abc":  # The gateway sends its stored uploads again, in order.
+        assert upload_base(cluster, name, republished_base) == 200
+    assert [upload_base(cluster, name, lost_base) for name in "abc"].count(422) == 2
+    assert "device 'c' holds a version=2" in read_stop_message(cluster)
 
 
 def test_lost_pending_update_refuses_every_start_until_confirmed(start_cluster, tmp_path):

@@ -65,7 +65,8 @@ class OldCopyGuard:
             with suppress(OSError):  # It is stored, because each refused start appends a record.
                 _save_state(directory, self._state)
             raise self._create_stop_error()
-        self._offers, self._start_seal = OfferFilter(metadata.version), metadata.get_last_seal()
+        self._start_seal = metadata.get_last_seal()
+        self._reset_offers()
         now = time.time()
         self._suspicion.add_downtime(metadata, now - metadata.time_seconds, now)
         self._suspicion.is_copy |= self._state.marker_identity not in (None, self._read_identity())
@@ -91,7 +92,7 @@ class OldCopyGuard:
         elif entry is not None and digest == entry.training.digest:
             if self._offers.has_device(device_id):  # Otherwise it has only corrected its request.
                 suspicion.add_correct_digest(device_id, now)
-            elif is_foreign and device_id not in suspicion.foreign_bases:
+            elif version > self._last_shared_version and device_id not in suspicion.foreign_bases:
                 self._offers.add_device(device_id, 0)  # A gateway relays this ledger's versions.
         elif entry is not None and sorted(digest) != sorted(entry.training.digest):  # Byte order.
             if is_foreign or (suspicion.is_copy and not self._offers.has_device(device_id)):
@@ -169,12 +170,18 @@ class OldCopyGuard:
                 if (jump_seconds := clock_offset - previous_offset) > _MINIMUM_CLOCK_JUMP_SECONDS:
                     metadata = self._replica.state.metadata
                     self._suspicion.add_downtime(metadata, jump_seconds, time.time())
-                    self._offers = OfferFilter(metadata.version)
+                    self._reset_offers()
         finally:
             self._record_version()
             with suppress(OSError):
                 _save_state(self._directory, self._state)
         raise self._create_stop_error()
+
+    def _reset_offers(self) -> None:
+        state = self._replica.state
+        self._offers = OfferFilter(state.version)
+        # From the same pending updates, an old copy can publish a lost version's digest again.
+        self._last_shared_version = state.version + bool(state.updates.pending_count)
 
     def _is_unknown(self, digest: bytes) -> bool:
         """Return whether `digest` can be the SHA-256 of weights that this ledger lacks."""
