@@ -223,6 +223,7 @@ async def test_lost_earlier_archive_does_not_stop_garbage_collection(start_maint
     (cluster.stores.root / "node1" / seal.snapshot.file_name).unlink()
     await cluster.start_node("node1")
     await cluster.wait_for_archive(last_seal, str(tmp_path / "new"))
+    await cluster.wait_for_copies([payload], [])
     with pytest.raises(FedpaceError):
         await cluster.collect_garbage()
     assert [cluster.stores.list_copies(item) for item in (payload, pending)] == [[], ["node1"]]

@@ -4,9 +4,9 @@ Contiguous extents are merged, so a seal has about one span per file. The walk a
 garbage collection read these instead of decoding every record.
 """
 
-from fedpace.errors import FedpaceError
-from fedpace.extents.runs import Span, build_span, split_into_contiguous_runs
-from fedpace.history.reader import EncodedRecords, decode_records
+from fedpace.errors import CorruptionError, FedpaceError
+from fedpace.extents.runs import ByteRange, Span, build_span, split_into_contiguous_runs
+from fedpace.history.reader import EncodedRecords, decode_records, read_sealed_records
 from fedpace.history.retention import iterate_history_extents
 from fedpace.history.seal_index import ReadExtentFunction
 from fedpace.ledger.records import Extent, Seal, decode_value, encode_value
@@ -25,3 +25,28 @@ async def read_spans(read_extent: ReadExtentFunction, seal: Seal) -> list[Span] 
         return decode_value(await read_extent(seal.spans), list[Span])
     except FedpaceError:
         return None
+
+
+async def read_prunable_extents(read_extent: ReadExtentFunction, seal: Seal) -> set[Extent]:
+    """Return the seal's payloads, models and snapshot."""
+    extents = _get_snapshot_extents(seal)
+    async for batch in iterate_history_extents(await read_sealed_records(read_extent, seal)):
+        extents.update(batch)
+    return extents
+
+
+async def read_prunable_ranges(read_extent: ReadExtentFunction, seal: Seal) -> list[ByteRange]:
+    """Return ranges that cover `read_prunable_extents`, if possible without reading the records.
+
+    A seal that has lost both its spans and its records must not block the others.
+    """
+    if (spans := await read_spans(read_extent, seal)) is not None:
+        return [*_get_snapshot_extents(seal), *spans]
+    try:
+        return [*await read_prunable_extents(read_extent, seal)]
+    except CorruptionError:
+        return [*_get_snapshot_extents(seal)]
+
+
+def _get_snapshot_extents(seal: Seal) -> set[Extent]:
+    return set(seal.get_extents()).difference(seal.get_ledger_extents())

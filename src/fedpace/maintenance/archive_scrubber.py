@@ -11,9 +11,9 @@ from fedpace.extents.local import describe_extent
 from fedpace.extents.reader import ArchiveReader
 from fedpace.extents.runs import build_span, split_into_reads
 from fedpace.extents.store import ExtentStore
-from fedpace.history.reader import LedgerView, read_sealed_records
-from fedpace.history.retention import iterate_history_extents
+from fedpace.history.reader import LedgerView
 from fedpace.history.seal_index import open_intact_seal_index
+from fedpace.history.seal_spans import read_prunable_extents
 from fedpace.ledger.records import ALL_NODES, ArchiveGapRecord, Extent, Seal
 from fedpace.maintenance.replica_checker import compute_scrub_interval
 
@@ -62,14 +62,12 @@ class ArchiveScrubber:
 
     async def _scrub_seal(self, seal: Seal) -> None:
         try:
-            records = await read_sealed_records(self._store.read, seal)
+            extents = await read_prunable_extents(self._store.read, seal)
         except CorruptionError:
             return  # The voters hold and report sealed records.
-        extents = {item async for batch in iterate_history_extents(records) for item in batch}
-        extents.update(set(seal.get_extents()).difference(seal.get_ledger_extents()))
         for run in split_into_reads(extents):
             gaps = self._ledger.state.metadata.list_archive_gaps()
-            if self._is_pruned(seal.sequence) or len(gaps) >= _MAX_GAP_COUNT:
+            if self._is_pruned(seal.sequence) or is_gap_limit_reached(self._ledger):
                 return
             # Each file needs its gap, or the nodes would delete a backup that an operator restores.
             if is_loss_limit_reached(self._store) and (seal.sequence, run[0].file_name) in gaps:
@@ -110,6 +108,11 @@ async def commit_gap(
             ArchiveGapRecord(*gap, metadata.settings.retention.archive_url)
         )
     )
+
+
+def is_gap_limit_reached(ledger: LedgerView) -> bool:
+    """Return whether the remaining gaps are reserved for the archiver."""
+    return len(ledger.state.metadata.list_archive_gaps()) >= _MAX_GAP_COUNT
 
 
 def is_loss_limit_reached(store: ExtentStore) -> bool:

@@ -122,7 +122,7 @@ class Archiver:
         runs = [
             run
             for share in (await self._read_shares(seal)).values()
-            for run in _split_into_objects({item for item in share if item.file_name == file_name})
+            for run in split_into_objects({item for item in share if item.file_name == file_name})
         ]
         for run in runs:
             contents = zip(run, await self._store.read_extents(run), strict=True)
@@ -162,7 +162,7 @@ class Archiver:
             if time.monotonic() < start_time + self._get_delay_seconds(node_name):
                 await asyncio.sleep(_POLL_SECONDS)
                 continue
-            for run in _split_into_objects(shares[node_name]):
+            for run in split_into_objects(shares[node_name]):
                 if not self._is_pending(node_name, archive, seal):
                     break
                 await self._archive_run(archive, run, partial(self._read_best_copy, seal))
@@ -212,7 +212,7 @@ class Archiver:
         """
         locations = self._store.locations
         is_peer = node_name != locations.node_name and node_name in locations.placement.members
-        for run in _split_into_objects(extents):
+        for run in split_into_objects(extents):
             if not self._is_pending(ALL_NODES, archive, seal):
                 return False
             if await archive.has_object(build_span(run)):
@@ -292,5 +292,5 @@ class Archiver:
         )
 
 
-def _split_into_objects(extents: set[Extent]) -> Iterator[list[Extent]]:
+def split_into_objects(extents: set[Extent]) -> Iterator[list[Extent]]:
     return group_into_runs(extents, max_run_bytes=_MAX_OBJECT_BYTES, max_gap_bytes=_MAX_GAP_BYTES)

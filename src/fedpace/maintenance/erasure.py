@@ -23,11 +23,11 @@ from fedpace.extents.archive import Archive, MissingArchiveError, list_marked_ow
 from fedpace.extents.names import has_kind, has_weights, parse_file_name
 from fedpace.extents.runs import ByteRange, Span
 from fedpace.extents.store import ExtentStore
-from fedpace.history.reader import LedgerView, capture_history, decode_records, read_sealed_records
+from fedpace.history.reader import LedgerView, capture_history, decode_records
 from fedpace.history.retention import iterate_history_extents, list_live_extents
 from fedpace.history.seal_index import open_intact_seal_index
 from fedpace.history.seal_reader import SealReader
-from fedpace.history.seal_spans import read_spans
+from fedpace.history.seal_spans import read_prunable_ranges
 from fedpace.ledger.erasure_clock import get_erasure_interval
 from fedpace.ledger.machine import has_reached_age, is_erasable, is_expired
 from fedpace.ledger.records import (
@@ -206,7 +206,7 @@ class Eraser:
         seals = [seal async for seal in self._iterate_seals(previous.sequence, sequence)]
         ranges: list[ByteRange] = [Span(*item, 1, ()) for item in previous.deferred_objects]
         for seal in seals:
-            ranges += await self._list_erasable_ranges(seal)
+            ranges += await read_prunable_ranges(self._store.read, seal)
             sequence = seal.sequence
         deferred_objects = await self._delete_objects(archive, ranges)
         await self._ledger.commit_record(
@@ -221,7 +221,7 @@ class Eraser:
         await self._ledger.run_read_barrier()
         owners, sealed_lengths = list_marked_owners(files), dict[str, int]()
         async for seal in self._iterate_seals(0, math.inf, math.inf):
-            seal_ranges = await self._list_erasable_ranges(seal)
+            seal_ranges = await read_prunable_ranges(self._store.read, seal)
             if seal.sequence <= erased_sequence:
                 ranges += [item for item in seal_ranges if item.file_name in files]
             # Releases before 0.3.0 wrote no owner markers.
@@ -326,19 +326,8 @@ class Eraser:
                 yield extent
         erased_sequence = self._ledger.state.metadata.erased_sequence
         async for seal in self._iterate_seals(erased_sequence, math.inf, math.inf):
-            for item in await self._list_erasable_ranges(seal):
+            for item in await read_prunable_ranges(self._store.read, seal):
                 yield item
-
-    async def _list_erasable_ranges(self, seal: Seal) -> list[ByteRange]:
-        """A seal that has lost both its spans and its records must not block the others."""
-        ranges: list[ByteRange] = [*set(seal.get_extents()).difference(seal.get_ledger_extents())]
-        if (spans := await read_spans(self._store.read, seal)) is not None:
-            return ranges + spans
-        try:
-            records = await read_sealed_records(self._store.read, seal)
-        except CorruptionError:
-            return ranges
-        return ranges + [item async for batch in iterate_history_extents(records) for item in batch]
 
     async def _list_needed_extents(self) -> list[Extent]:
         """Return what replay needs from before its first seal. Only an archive may have it."""

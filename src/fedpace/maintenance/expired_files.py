@@ -13,7 +13,7 @@ from fedpace.extents.store import ExtentStore
 from fedpace.history.reader import LedgerView
 from fedpace.history.retention import get_retention_start_sequence
 from fedpace.history.seal_index import open_intact_seal_index
-from fedpace.history.seal_spans import read_spans
+from fedpace.history.seal_spans import read_prunable_ranges
 from fedpace.ledger.erasure_clock import get_erasure_interval
 from fedpace.ledger.machine import has_reached_age
 from fedpace.ledger.records import StartRecord
@@ -74,7 +74,7 @@ class ExpiredFileEraser:
         async for seal in index.iterate_seals_after(metadata.pruned_sequence):
             if seal.sequence > get_retention_start_sequence(metadata):
                 break
-            for span in await read_spans(self._read_extent, seal) or ():
+            for span in await read_prunable_ranges(self._read_extent, seal):
                 if span.file_name == file.name:
                     kept_ranges.append(span)
                     first_sequence = min(first_sequence, seal.sequence)

@@ -2,6 +2,7 @@
 
 One rule covers data that was never committed, pruned data and archived data. A node decides from
 its own applied state, which is a prefix of the ledger, so a lagging node only deletes later.
+Archived data must also have been read back; see `fedpace.maintenance.archived_files`.
 
 No future record can refer to a file once one of these is applied:
 
@@ -25,6 +26,7 @@ from fedpace.history.retention import RetainedSet, Retention, iterate_extents
 from fedpace.history.seal_spans import read_spans
 from fedpace.ledger.records import Extent, Record, Seal, SealEntry
 from fedpace.ledger.seal_pages import list_kept_extents
+from fedpace.maintenance.archived_files import ArchivedFile, ArchivedFiles
 from fedpace.maintenance.references import FileReferences
 
 # A pass lists the directory, so passes are further apart on a node with many files.
@@ -100,6 +102,8 @@ class GarbageCollector:
         # As of the last pass, which had indexed every record through `RetainedSet.sequence`.
         self._last_pass: tuple[RetainedSet, dict[str, set[Extent]]] | None = None
         self.pinned_files: list[PinnedFile] = []  # Of the last pass that finished.
+        self._archived_files = ArchivedFiles(store)
+        self.unverified_files: list[ArchivedFile] = []  # The garbage that the same pass kept.
 
     def is_garbage(self, file_name: str) -> bool:
         """Return False while a pass is in progress or has failed."""
@@ -147,14 +151,20 @@ class GarbageCollector:
         for extent in [*retained.live_extents, *replay_extents]:
             live_extents[extent.file_name].add(extent)
         self._last_pass, file_count, pinned_files = (retained, live_extents), 0, []
+        unverified_files = []
         async for file_names in disk.iterate_file_names():
             file_count += len(file_names)
             for file in filter(None, map(self._find_unreferenced_file, file_names)):
                 if self.is_garbage(file.name):
-                    await disk.delete_file(file.name)
+                    archived = await self._archived_files.find_file(file.name, retained)
+                    if archived is None or archived.is_deletable(retained.history.pruned_sequence):
+                        await disk.delete_file(file.name)
+                        self._archived_files.remove_file(file.name)
+                    else:
+                        unverified_files.append(archived)
                 elif not has_kind(file.name, "ledger"):
                     pinned_files.append(file)
-        self.pinned_files = pinned_files
+        self.pinned_files, self.unverified_files = pinned_files, unverified_files
         if replay_error is not None:
             raise replay_error
         return _compute_interval_seconds(file_count)

@@ -12,6 +12,7 @@ from fedpace.history.retention import Retention
 from fedpace.ledger.records import CloseRecord
 from fedpace.maintenance.archive_scrubber import ArchiveScrubber
 from fedpace.maintenance.archiver import Archiver
+from fedpace.maintenance.deletion_verifier import DeletionVerifier
 from fedpace.maintenance.erasure import Eraser
 from fedpace.maintenance.expired_files import ExpiredFileEraser
 from fedpace.maintenance.garbage import GarbageCollector, PolicyStateCollector
@@ -52,6 +53,7 @@ async def run_maintenance(store: ExtentStore, ledger: LedgerView) -> None:
         "archive_gaps": archiver.fill_gaps,
         "archive_scrub": archive_scrubber.scrub_archive,
         "archive_recheck": archive_scrubber.recheck_lost_extents,
+        "archive_verification": DeletionVerifier(store, ledger, collector).verify_files,
         "erasure": eraser.erase_expired_seals,
         "erasure_deadline": eraser.check_deadline,
         "file_erasure": ExpiredFileEraser(store, ledger, collector).erase_expired_files,
