@@ -8,10 +8,8 @@
 
 **Fix.** The scrubber reads the archives alone. If they lack an extent that a node has, it logs a gap, so the nodes keep the file and the publisher archives it again. The node that completes a seal verifies each object's checksum, and uploads a corrupt one again. A failed read discards the cached listing.
 
-**What it does not do.** Deletion does not read the archive again. An object that is damaged after its seal is complete is replaced only if the scrubber reaches it while a node has the file, and only from format 3 on.
-
 **Cost.** Each object is read at least once more, by one node for a whole seal. The effect on the archive's throughput was not measured.
 
 **Tests.** `test_corrupt_object_is_replaced_while_a_node_has_a_copy`, `test_object_that_is_damaged_before_its_seal_is_complete_is_archived_again` and `test_truncated_object_is_not_a_permanent_outage` in `tests/extents/test_archive.py`.
 
-**Still open.** With the archive's scrubber disabled, a pending update's object was deleted or zeroed after its seal was complete. Once the update was applied, the store deleted its intact file, and the payload was lost. The guarantees depend on the archive's durability, but here a good copy still existed. No fix was attempted. Verifying a file's objects just before its deletion would cost another read of each. The expected failures are two cases of `test_deletion_of_an_archived_file_leaves_an_intact_copy` in `tests/extents/test_archive_faults.py`.
+Damage after the seal is complete has [its own fix](bug-deletion-trusts-old-archive-record.md).

@@ -8,10 +8,8 @@
 
 **Fix.** From format 3 on, the proof is a marker with another node's current incarnation and host. The check waits two seconds for it. An idle node writes one while a gap is open. A marker for each seal was rejected, since they would accumulate in a bucket that allows no deletion.
 
-**What it does not do.** Storage that is replaced by copies under running nodes is noticed only after they restart.
-
 **Cost.** One small object for each start of a node. After a restart, archiving needs a second node that can write to the archive.
 
 **Tests.** `test_directory_that_the_nodes_do_not_share_is_not_trusted` and `test_gap_is_filled_without_a_seal_after_every_node_has_restarted` in `tests/extents/test_archive.py`.
 
-**Still open.** A copy that is made under running nodes has their current markers. With three stores in one process, the next seal counted as archived, and all three deleted a payload that only one private directory had. No fix was attempted beyond the rejected marker for each seal, which was not built. The expected failure is `test_directory_that_is_copied_under_running_nodes_is_not_trusted` in `tests/extents/test_archive_faults.py`.
+A copy that is made under running nodes has [its own fix](bug-archive-copied-under-running-nodes.md), which also replaced the idle nodes' markers.

@@ -1,11 +1,18 @@
 """The nodes keep their copies if the archive fails after it has passed their checks."""
 
 import asyncio
+import errno
+import os
 import shutil
+from contextlib import ExitStack
+from functools import partialmethod
 
 import pytest
+from obstore.store import LocalStore
 
 from fedpace.extents.archive import Archive
+from fedpace.ledger.records import ArchiveGapRecord, ArchiveRecord
+from fedpace.ledger.settings import RetentionSettings
 from fedpace.maintenance.archive_scrubber import ArchiveScrubber
 from tests.support.extent_cluster import VOTERS
 from tests.support.waiting import TIMEOUT_SECONDS, wait_until_async
@@ -17,6 +24,27 @@ def without_scrubber(monkeypatch):
         """The scrubber's next pass can be a day later."""
 
     monkeypatch.setattr(ArchiveScrubber, "_scrub_seal", skip_seal)
+
+
+@pytest.fixture
+def make_unreadable(monkeypatch):
+    """Return a function that makes reads of an object fail with EIO until it is replaced."""
+    descriptors = {}
+
+    async def read_object(store, path, read, **options):
+        if path in descriptors and os.fstat(descriptors[path]).st_nlink:
+            raise OSError(errno.EIO, "bad sector")
+        return await read(store, path, **options)
+
+    def add_object(path):
+        descriptors[f"{path.parent.name}/{path.name}"] = stack.enter_context(path.open()).fileno()
+
+    for name in ("get_async", "get_range_async"):
+        method = partialmethod(read_object, read=getattr(LocalStore, name))
+        monkeypatch.setattr(LocalStore, name, method)
+    with ExitStack() as stack:
+        yield add_object
+        descriptors.clear()
 
 
 async def archive_pending_update(cluster, directory):
@@ -33,8 +61,10 @@ def get_verification_error(cluster, node_name="node1"):
     return cluster.stores[node_name].status.errors.get("archive_verification", "")
 
 
+@pytest.mark.usefixtures("without_scrubber")
+@pytest.mark.parametrize("writers", [VOTERS, ["node1"]])
 async def test_directory_that_is_copied_under_running_nodes_is_not_trusted(
-    start_maintained, tmp_path
+    start_maintained, tmp_path, writers
 ):
     (directory := tmp_path / "archive").mkdir()
     cluster, url = await start_maintained(archive_takeover_seconds=TIMEOUT_SECONDS), str(directory)
@@ -47,19 +77,22 @@ async def test_directory_that_is_copied_under_running_nodes_is_not_trusted(
         await archive.read_extent(cluster.metadata.inference.extent)  # Opens the node's copy.
         archive.url = url
         cluster.stores[name].locations.archives[url] = archive
-    extent = await cluster.upload_update()
+    extent, *_ = [await cluster.upload_update(name) for name in writers]
     await cluster.wait_for_copies([extent], VOTERS)
     await cluster.publish_version()
     await cluster.seal_history()
 
-    def has_decided(name):
-        is_deleted = name not in cluster.stores.list_copies(extent)
-        return is_deleted or "same storage" in get_verification_error(cluster, name)
+    def is_reported():
+        errors = [text for name in VOTERS for text in cluster.stores[name].status.errors.values()]
+        return any("same storage" in text for text in errors)
 
-    await wait_until_async(lambda: all(map(has_decided, VOTERS)))
+    await wait_until_async(lambda: is_reported() or not cluster.stores.list_copies(extent))
     await cluster.collect_garbage()
-    for name in set(VOTERS).difference(cluster.stores.list_copies(extent)):
-        assert await Archive(f"{url}-{name}").read_extent(extent) is not None
+    assert {"node2", "node3"} <= set(cluster.stores.list_copies(extent))
+    for name in VOTERS:
+        cluster.stores[name].locations.archives[url] = Archive(url)
+    await cluster.wait_for_copies([extent], [])
+    assert await Archive(url).read_extent(extent) is not None
 
 
 @pytest.mark.usefixtures("without_scrubber")
@@ -145,3 +178,56 @@ async def test_file_of_a_hung_earlier_archive_moves_to_the_current_one(
     await cluster.publish_version()
     await cluster.wait_for_copies([extent], [])
     assert await Archive(str(directory)).read_extent(extent) is not None
+
+
+async def test_unreadable_object_blocks_neither_the_scrub_nor_other_gaps(
+    start_maintained, tmp_path, make_unreadable
+):
+    cluster, directory = await start_maintained(1, max_scrub_interval_seconds=0.1), tmp_path / "a"
+    weights = (await cluster.publish_version()).training.extent  # Scrubbed before any payload.
+    await cluster.publish_version()
+    extent, path = await archive_pending_update(cluster, directory)
+    await cluster.wait_for_copies([weights], [])
+    (weights_path,) = (directory / weights.file_name).iterdir()
+    make_unreadable(weights_path)
+    sequence, errors = cluster.metadata.seals[-1].sequence, cluster.stores["node1"].status.errors
+    assert await cluster.commit_record(
+        ArchiveGapRecord(sequence, weights.file_name, str(directory))
+    )
+    path.unlink()
+    await wait_until_async(
+        lambda: path.exists() and "bad sector" in errors.get("archive_recheck", "")
+    )
+    archive = Archive(str(directory))
+    assert await archive.read_extent(extent) is not None
+    await archive.write_range(weights.file_name, 0, memoryview(weights_path.read_bytes()))
+    await wait_until_async(lambda: not errors and not cluster.metadata.archive_gaps)
+
+
+async def test_object_that_is_unreadable_before_its_seal_is_complete_is_replaced(
+    start_maintained, tmp_path, make_unreadable
+):
+    (directory := tmp_path / "unmounted").mkdir()
+    cluster, url = await start_maintained(1), str(tmp_path / "archive")
+    extent = await cluster.upload_update()
+    seal, data = await cluster.seal_history(), await cluster.stores["node1"].read(extent)
+    await cluster.set_retention(RetentionSettings(url))
+    await Archive(str(directory)).write_range(extent.file_name, extent.offset, data)
+    assert await cluster.commit_record(ArchiveRecord("node1", seal.sequence, url))
+    make_unreadable(next((directory / extent.file_name).iterdir()))
+    directory.rename(url)
+    await cluster.wait_for_archive(seal, url)
+    assert await Archive(url).read_extent(extent) == data
+
+
+@pytest.mark.parametrize("object_index", [0, 1])
+async def test_read_uses_another_object_with_the_same_bytes(
+    start_stores, tmp_path, make_unreadable, object_index
+):
+    (directory := tmp_path / "archive").mkdir()
+    cluster, archive = await start_stores(1), Archive(str(directory))
+    extent = await cluster.append_to_all_holders("node1", "payload", [b"data"])
+    for content in (b"data", b"data and a later extent"):
+        await archive.write_range(extent.file_name, 0, memoryview(content))
+    make_unreadable(sorted((directory / extent.file_name).iterdir())[object_index])
+    assert await archive.read_extent(extent) == b"data"

@@ -1,5 +1,6 @@
 """Stale state, skewed modification times and changed settings erase nothing early."""
 
+import shutil
 from contextlib import suppress
 
 import pytest
@@ -76,8 +77,9 @@ async def test_new_file_does_not_expire_while_ledger_time_is_ahead(
     assert cluster.stores.list_copies(extent) == []
 
 
+@pytest.mark.parametrize("has_lost_spans", [False, True])
 async def test_expired_file_keeps_an_archived_version_until_it_is_erased(
-    start_maintained, tmp_path
+    start_maintained, tmp_path, has_lost_spans
 ):
     """A read of that version would take zeros for a corrupt copy."""
     (directory := tmp_path / "archive").mkdir()
@@ -87,6 +89,9 @@ async def test_expired_file_keeps_an_archived_version_until_it_is_erased(
     retained = (await cluster.publish_version()).training.extent
     _, second_seal = await publish_at_age(cluster, 20)
     await cluster.wait_for_archive(second_seal, url)
+    if has_lost_spans:
+        shutil.rmtree(directory / second_seal.spans.file_name)
+        cluster.stores.corrupt_copy("node1", second_seal.spans)
     await erase_through(cluster, first_seal, 30, url)
     set_file_age(cluster, erased, 40)
     store, replica = cluster.stores["node1"], cluster.get_replica()

@@ -8,6 +8,7 @@ import asyncio
 import contextlib
 import os
 import re
+import secrets
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from datetime import timedelta
@@ -123,6 +124,22 @@ class Archive:
         """The content has the host, since an import can reuse an incarnation's number."""
         return f"marker-{member.name}-{incarnation}", f"{member.host} {self.url}".encode()
 
+    @contextlib.asynccontextmanager
+    async def write_probe(self) -> AsyncIterator[Extent]:
+        """Yield a temporary object, which no earlier copy of this storage can have."""
+        file_name, content = f"probe-{secrets.token_hex(8)}", memoryview(b"probe")
+        try:
+            await self.write_range(file_name, 0, content)
+            yield Extent(file_name, 0, len(content), compute_checksum(content), ())
+        except UnavailableError:
+            await self._delete_probe(file_name)
+            raise
+        await self._delete_probe(file_name)  # Not after a cancellation, which must not wait.
+
+    async def _delete_probe(self, file_name: str) -> None:
+        with contextlib.suppress(UnavailableError):  # A bucket may allow no deletion.
+            await self.delete_objects(file_name, lambda _start, _end: True)
+
     async def delete_objects(self, file_name: str, is_selected: Callable[[int, int], bool]) -> None:
         """Delete the file's objects for whose start and end offsets `is_selected` holds."""
 
@@ -164,8 +181,10 @@ class Archive:
         async with self._open_store() as store:
             for path, start, length in await _list_objects(store, span.file_name):
                 is_same_range = (start, length) == (span.offset, span.length)
-                if is_same_range and await self._is_object_intact(store, path):
-                    return True
+                # The listing worked, so an error may be a bad sector, which an upload replaces.
+                with contextlib.suppress(Exception):
+                    if is_same_range and await self._is_object_intact(store, path):
+                        return True
         return False
 
     async def _is_object_intact(self, store: LocalStore | S3Store, path: str) -> bool:
@@ -225,14 +244,19 @@ class Archive:
         extent: ByteRange,
         verify: _Verifier | None,
     ) -> memoryview | None:
+        failure = None
         for path, object_start, object_length in objects:
             start = extent.offset - object_start
             if start >= 0 and start + extent.length <= object_length:
-                data = memoryview(
-                    await store.get_range_async(path, start=start, length=extent.length)
-                )
-                if verify is None or await verify(data):
-                    return data
+                try:
+                    data = await store.get_range_async(path, start=start, length=extent.length)
+                except Exception as error:  # Another object may have the same bytes.
+                    failure = error
+                    continue
+                if verify is None or await verify(memoryview(data)):
+                    return memoryview(data)
+        if failure is not None:
+            raise failure
         return None
 
     def _run_blocking(

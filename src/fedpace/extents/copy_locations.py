@@ -47,6 +47,11 @@ class CopyLocations:
                     return True
         return False
 
+    async def check_current_archive(self, file_name: str) -> None:
+        """Raise in an outage, but not if only the file's objects are missing or unreadable."""
+        if (archive := self.archives.get(self.current_archive_url)) is not None:
+            await archive.list_spans(file_name)
+
     def add_archive(self, url: str) -> Archive:
         if url not in self.archives:
             self.archives[url] = Archive(url)

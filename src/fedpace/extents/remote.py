@@ -1,11 +1,12 @@
 """Both ends of the calls with which nodes write, read and verify each other's copies."""
 
 import struct
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Mapping
 
 import msgspec
 
 from fedpace.errors import CorruptionError, UnavailableError
+from fedpace.extents.archive import Archive
 from fedpace.extents.disk import LocalDisk
 from fedpace.extents.runs import Span
 from fedpace.ledger.records import Extent, Member, decode_value, encode_value
@@ -23,6 +24,7 @@ _MINIMUM_BYTES_PER_SECOND = 1 << 20
 # The calls that carry blocks have raw bodies, which need no copy.
 _VERIFY = Call[Extent, None]("extent.verify", Extent, None)
 _PROBE = Call[None, None]("extent.probe", None, None)
+_FIND_ARCHIVED = Call[tuple[str, Extent], bool]("extent.find_archived", tuple[str, Extent], bool)
 
 
 class _ReadRequest(msgspec.Struct, array_like=True):
@@ -74,6 +76,11 @@ class RemoteDisks:
     async def check_writable(self, member: Member) -> None:
         await send_call(self._get_client(member), member, _PROBE, None, _BASE_TIMEOUT_SECONDS)
 
+    async def has_archived_extent(self, member: Member, url: str, extent: Extent) -> bool:
+        """Return whether the member can read it from that archive. From format 3 on."""
+        client, timeout_seconds = self._get_client(member), compute_timeout_seconds(extent.length)
+        return await send_call(client, member, _FIND_ARCHIVED, (url, extent), timeout_seconds)
+
     async def _call_member(
         self, member: Member, name: str, parts: list[ByteBuffer], byte_count: int
     ) -> memoryview:
@@ -95,6 +102,7 @@ def add_handlers(
     read_local: Callable[[Extent], memoryview | None],
     read_any_copy: Callable[[Extent], Awaitable[memoryview]],
     verify_copy: Callable[[Extent], Awaitable[None]],
+    archives: Mapping[str, Archive],
 ) -> None:
     async def handle_write(body: memoryview) -> bytes:
         offset, length = _TRAILER_FORMAT.unpack(body[-_TRAILER_FORMAT.size :])
@@ -127,9 +135,14 @@ def add_handlers(
     async def handle_probe(_: None) -> None:
         disk.space.check_free_space()
 
+    async def handle_find_archived(request: tuple[str, Extent]) -> bool:
+        url, extent = request
+        return url in archives and await archives[url].read_extent(extent) is not None
+
     server.add_buffer_handler("extent.write", handle_write)
     server.add_buffer_handler("extent.read", handle_read)
     server.add_buffer_handler("extent.span", handle_span)
     server.add_buffer_handler("extent.relay", handle_relay)
     serve_call(server, _VERIFY, verify_copy)
     serve_call(server, _PROBE, handle_probe)
+    serve_call(server, _FIND_ARCHIVED, handle_find_archived)

@@ -71,6 +71,7 @@ class ExtentStore:
                 read_local=self._read_copy,
                 read_any_copy=self.read,
                 verify_copy=self.repairer.verify_copy,
+                archives=self.locations.archives,
             )
 
     def set_members(self, members: Mapping[str, Member]) -> None:

@@ -5,7 +5,7 @@ import time
 
 import structlog
 
-from fedpace.errors import CorruptionError
+from fedpace.errors import CorruptionError, UnavailableError
 from fedpace.extents.bandwidth import BandwidthLimiter
 from fedpace.extents.local import describe_extent
 from fedpace.extents.reader import ArchiveReader
@@ -21,6 +21,7 @@ _logger = structlog.get_logger()
 
 _MAX_TRACKED_COUNT = 1000
 _MAX_GAP_COUNT = 1000  # Below the ledger's limit, at which the archiver would stop.
+_MAX_UNREADABLE_RUN_COUNT = 256  # More end the pass: an earlier archive is probably down.
 _RECHECK_SECONDS = 5.0
 _RECHECK_COUNT = 16
 
@@ -32,6 +33,8 @@ class ArchiveScrubber:
         self._store, self._ledger = store, ledger
         self._archive_reader = ArchiveReader(store.locations)
         self._limiter = BandwidthLimiter(store.config.scrub_bytes_per_second)
+        # By the first extent: runs that failed although the archive answers, with their seal.
+        self._unreadable_runs: dict[Extent, tuple[Seal, list[Extent]]] = {}
 
     async def scrub_archive(self) -> float:
         metadata, start_time = self._ledger.state.metadata, time.monotonic()
@@ -48,13 +51,17 @@ class ArchiveScrubber:
         return compute_scrub_interval(self._store.config, time.monotonic() - start_time)
 
     async def recheck_lost_extents(self) -> float:
-        """Stop reporting what was pruned or restored."""
+        """Stop reporting what was pruned or restored. Raise while an object is unreadable."""
         lost = self._store.lost_archived_extents
         for extent in [key for key, sequence in lost.items() if self._is_pruned(sequence)]:
             del lost[extent]
         for extent in random.sample(list(lost), min(len(lost), _RECHECK_COUNT)):
             if (await self._store.read_extents([extent]))[0] is not None:
                 lost.pop(extent, None)
+        for extent, (seal, run) in list(self._unreadable_runs.items()):
+            if not self._is_pruned(seal.sequence):
+                await self._scrub_run(seal, run)
+            del self._unreadable_runs[extent]
         return min(_RECHECK_SECONDS, self._store.config.max_scrub_interval_seconds)
 
     def _is_pruned(self, sequence: int) -> bool:
@@ -73,7 +80,13 @@ class ArchiveScrubber:
             if is_loss_limit_reached(self._store) and (seal.sequence, run[0].file_name) in gaps:
                 continue
             await self._limiter.consume_bytes(build_span(run).length)
-            await self._scrub_run(seal, run)
+            try:
+                await self._scrub_run(seal, run)
+            except UnavailableError:
+                await self._store.locations.check_current_archive(run[0].file_name)
+                if len(self._unreadable_runs) >= _MAX_UNREADABLE_RUN_COUNT:
+                    raise
+                self._unreadable_runs[run[0]] = seal, run
 
     async def _scrub_run(self, seal: Seal, run: list[Extent]) -> None:
         """A gap also makes a node keep its good copy until the publisher has archived it again."""

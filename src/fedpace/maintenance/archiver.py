@@ -7,7 +7,8 @@ members, so a change of members cannot leave an extent in nobody's share.
 A directory that the nodes do not share would leave one copy, on one node. So the node that
 completes a seal must see every share, and also another node's marker: it may have uploaded all
 the shares itself. The marker must be of that node's current incarnation, since an earlier one may
-have been copied with the directory, or written when that node ran on this host.
+have been copied with the directory, or written when that node ran on this host. A copy under
+running nodes has current markers, so a missing object is replaced only after a peer reads a probe.
 
 An extent that cannot be read does not stop the archive. It is logged as a gap first, so the nodes
 keep its file, and it is archived once a read succeeds or an operator has restored the file.
@@ -17,6 +18,7 @@ import asyncio
 import time
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterator
+from contextlib import suppress
 from functools import partial
 
 from fedpace.errors import CorruptionError, UnavailableError
@@ -27,14 +29,13 @@ from fedpace.extents.store import ExtentStore
 from fedpace.history.reader import LedgerView, read_sealed_records
 from fedpace.history.retention import get_retention_start_sequence, iterate_history_extents
 from fedpace.history.seal_index import open_seal_index
-from fedpace.ledger.records import ALL_NODES, ArchiveGapRecord, ArchiveRecord, Extent, Seal
+from fedpace.ledger.records import ALL_NODES, ArchiveGapRecord, ArchiveRecord, Extent, Member, Seal
 from fedpace.maintenance.archive_scrubber import commit_gap, is_loss_limit_reached, report_loss
 from fedpace.runtime.failpoints import reach_failpoint
 
 _IDLE_SECONDS = 0.5
 _POLL_SECONDS = 0.05
 _GAP_INTERVAL_FACTOR = 20
-_MARKER_SECONDS = 60.0  # An archive with a gap may have lost the markers too.
 # An idle node notices a seal, and writes its marker, up to _IDLE_SECONDS later.
 _MARKER_TIMEOUT_SECONDS = 4 * _IDLE_SECONDS
 _MAX_CACHED_MARKER_COUNT = 1024
@@ -49,8 +50,6 @@ class Archiver:
         # Nodes whose previous share this node took over. It does not wait for them again.
         self._absent_nodes: set[str] = set()
         self._owner_markers: set[tuple[str, str]] = set()  # Written: the URL and the name.
-        self._last_marker: tuple[str, int] | None = None  # Written: the URL and the incarnation.
-        self._marker_expiry_time = 0.0
 
     async def archive_next_seal(self) -> float:
         """Return once the oldest unarchived seal is complete, with the seconds until the next."""
@@ -74,13 +73,6 @@ class Archiver:
             # An operator may copy an earlier archive into this one before a seal is due.
             if url not in metadata.archive_urls and (
                 metadata.archive_urls or metadata.former_archive_urls
-            ):
-                await self._open_archive(url)
-            # The publisher needs another node's marker to fill a gap.
-            incarnation = self._get_incarnation(self._store.locations.node_name)
-            if metadata.list_archive_gaps() and (
-                self._last_marker != (url, incarnation)
-                or time.monotonic() > self._marker_expiry_time
             ):
                 await self._open_archive(url)
             return _IDLE_SECONDS
@@ -109,38 +101,46 @@ class Archiver:
     async def fill_gaps(self) -> float:
         """Only the publisher does this. It also reports what is still lost, after a restart."""
         metadata, start_time = self._ledger.state.metadata, time.monotonic()
+        failure = None
         if metadata.publisher in (None, self._store.locations.node_name):
             for sequence, file_name in metadata.list_archive_gaps():
-                await self._fill_gap(sequence, file_name)
+                failure = await self._fill_gap(sequence, file_name) or failure
+        if failure is not None:
+            raise failure
         return max(_IDLE_SECONDS, _GAP_INTERVAL_FACTOR * (time.monotonic() - start_time))
 
-    async def _fill_gap(self, sequence: int, file_name: str) -> None:
+    async def _fill_gap(self, sequence: int, file_name: str) -> UnavailableError | None:
+        """Return the error of a read, since an unreadable object must not block the other gaps."""
         metadata, lost_extents = self._ledger.state.metadata, list[Extent]()
         index = open_seal_index(metadata.seals, self._store.read)
         if (seal := await index.find_first_seal(lambda entry: entry.sequence >= sequence)) is None:
-            return
+            return None
         runs = [
             run
             for share in (await self._read_shares(seal)).values()
             for run in split_into_objects({item for item in share if item.file_name == file_name})
         ]
         for run in runs:
-            contents = zip(run, await self._store.read_extents(run), strict=True)
+            try:
+                contents = zip(run, await self._store.read_extents(run), strict=True)
+            except UnavailableError as error:
+                return error
             lost_extents += [extent for extent, data in contents if data is None]
             if lost_extents and is_loss_limit_reached(self._store):
-                return
+                return None
         for extent in lost_extents:
             report_loss(self._store, seal, extent)
         if (
             lost_extents
             or (url := metadata.settings.retention.archive_url) not in metadata.archive_urls
         ):
-            return
+            return None
         archive = self._store.locations.add_archive(url)
-        await self._check_markers(archive)
+        await self._probe_storage(archive)
         for run in runs:
             await self._archive_run(archive, run, self._store.read)
         await self._ledger.commit_record(ArchiveGapRecord(sequence, file_name, url, is_filled=True))
+        return None
 
     async def _read_shares(self, seal: Seal) -> dict[str, set[Extent]]:
         extents = seal.get_extents()
@@ -212,6 +212,7 @@ class Archiver:
         """
         locations = self._store.locations
         is_peer = node_name != locations.node_name and node_name in locations.placement.members
+        needs_probe = self._ledger.state.format_version >= 3
         for run in split_into_objects(extents):
             if not self._is_pending(ALL_NODES, archive, seal):
                 return False
@@ -222,8 +223,30 @@ class Archiver:
                     f"this node cannot see what was archived for node={node_name}; "
                     f"archive_url={archive.url} must be the same storage on every node"
                 )
+            if needs_probe:
+                await self._probe_storage(archive)
+                needs_probe = False
             await self._archive_run(archive, run, partial(self._read_best_copy, seal))
         return True
+
+    async def _probe_storage(self, archive: Archive) -> None:
+        """Raise unless another node, if there is one, reads what this node writes now."""
+        if not (others := self._list_other_members()):
+            return
+        async with archive.write_probe() as probe:
+            for member in others:
+                with suppress(UnavailableError):
+                    peers = self._store.locations.peers
+                    if await peers.has_archived_extent(member, archive.url, probe):
+                        return
+        raise UnavailableError(
+            "no other node can read what this node has just archived; "
+            f"archive_url={archive.url} must be the same storage on every node"
+        )
+
+    def _list_other_members(self) -> list[Member]:
+        members, own_name = self._store.locations.placement.members, self._store.locations.node_name
+        return [member for name, member in members.items() if name != own_name]
 
     async def _write_marker(self, archive: Archive) -> None:
         locations = self._store.locations
@@ -233,8 +256,6 @@ class Archiver:
         if len(locations.placement.members) > 1:
             member = locations.get_member(locations.node_name)
             await archive.write_incarnation_marker(member, incarnation)
-        self._last_marker = archive.url, incarnation
-        self._marker_expiry_time = time.monotonic() + _MARKER_SECONDS
 
     def _get_incarnation(self, node_name: str) -> int:
         return self._ledger.state.metadata.incarnations.get(node_name, 0)
@@ -261,8 +282,7 @@ class Archiver:
             await asyncio.sleep(4 * _POLL_SECONDS)
 
     async def _is_storage_shared(self, archive: Archive) -> bool:
-        members, own_name = self._store.locations.placement.members, self._store.locations.node_name
-        others = [member for name, member in members.items() if name != own_name]
+        others = self._list_other_members()
         for member in others:
             if self._ledger.state.format_version < 3:  # Earlier releases write only this marker.
                 if await archive.read_extent(build_marker(archive, member.name)) is not None:

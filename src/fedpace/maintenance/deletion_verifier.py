@@ -67,7 +67,7 @@ class DeletionVerifier:
     async def _verify_group(self, files: list[ArchivedFile]) -> None:
         if not files:
             return
-        await self._check_reachable(files[0].name)
+        await self._store.locations.check_current_archive(files[0].name)
         extents: dict[str, _SealExtents] = {file.name: {} for file in files}
         causes: dict[str, str] = {}
         for seal in {seal for file in files for seal in file.seals}:
@@ -93,7 +93,8 @@ class DeletionVerifier:
         for seal, seal_extents in extents.items():
             if (extent := await self._find_unreadable_extent(seal_extents)) is None:
                 continue
-            await self._check_reachable(file.name)
+            # An outage is no reason to upload the file again.
+            await self._store.locations.check_current_archive(file.name)
             failed_extent = extent
             has_gap &= not is_gap_limit_reached(self._ledger) and await commit_gap(
                 self._store, self._ledger, seal, extent, is_lost=False
@@ -121,12 +122,6 @@ class DeletionVerifier:
                     if not isinstance(result, memoryview):
                         return extent
         return None
-
-    async def _check_reachable(self, file_name: str) -> None:
-        """Raise in an outage of the current archive, which is no reason to upload a file again."""
-        locations = self._store.locations
-        if (archive := locations.archives.get(locations.current_archive_url)) is not None:
-            await archive.list_spans(file_name)
 
     def _record_failure(self, file: ArchivedFile, cause: str, *, has_gap: bool) -> None:
         """The publisher fills a gap, so the first one of a file needs no operator."""
