@@ -6,10 +6,14 @@
 
 **Cause.** Only `admin/linked.json` records a link, and that copy lacks it.
 
-**Fix.** `revoke`, `readmit` and `rotate-key` name the models that they changed. Without the root secret they also say that no other model has the change, and how to finish.
+**Failed attempt.** A warning for every directory without the root secret. The command still exited with status 0, the warning also appeared with one model, and a complete but outdated copy got none.
 
-**What it does not do.** The command still cannot reach the other installation: the directory has no address for it. Logging links in the ledger was rejected, since `init --credentials-from` and `link --remove` work without running nodes, and existing links would be absent.
+**Fix.** Each ledger names its linked models, as counters among the generations that are odd while linked. `connection.toml` names them too, since `init` needs no running node. A command that has no directory for one of them applies the change where it can, and fails with that model's name and the `link` command that finishes it. Directories without the root secret can be linked if they have the same administrator token, and then reach every model. An import clears the links.
 
-**Cost.** A second operator gets the warning even if there is only one model.
+Logging the other installation's URLs was rejected: a copy for a drill would revoke real tokens, and a loopback URL would send the token to the wrong machine.
 
-**Test.** `test_command_names_the_models_that_it_changed` in `tests/deployment/test_second_model.py`. The test before it is expected to fail.
+**Cost.** A link and its removal are events. A ledger that missed a removal fails these commands until `link DIR MODEL_NAME --remove`. Release 0.2.0 refuses a linked installation's `connection.toml`.
+
+**Still open.** If the first installation is down during `init`, and the `link` that `init` then asks for is not run, a copy from before `init` knows of no link. Any credential command from the original directory ends that.
+
+**Tests.** `test_revocation_by_a_second_operator_reaches_the_linked_model` and the three after it, in `tests/deployment/test_second_model.py`. The remainder is a case of `test_second_operator_detects_a_link_to_a_stopped_installation`, expected to fail.

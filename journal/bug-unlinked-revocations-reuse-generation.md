@@ -1,4 +1,4 @@
-# Revocations on unlinked installations reuse a generation (open)
+# Revocations on unlinked installations reused a generation
 
 **Found by:** a lead of an independent tester (a model), operator's tools; reproduced on real processes by a developer (a model).
 
@@ -6,6 +6,10 @@
 
 **Cause.** Each counted from generation 0 to 1, and `link` takes the maximum.
 
-**Why it is open.** Revoking on both and then issuing gives the same token and counters, and that token must stay valid. Generations from a clock would distinguish the two orders, but factories derive tokens by the documented rule of one generation for each revocation. A second `revoke` after `link` invalidates the token.
+**Fix.** Each revocation also logs a random identifier, in the same record as its generation. A ledger that receives an identifier that it lacks, without a higher generation, goes to the next generation, and so does its group. The command lists those names. Generations from a clock were rejected: factories derive tokens from small counters, and a wrong clock would reverse the order.
 
-**Test.** The expected failure `test_revocation_covers_a_token_that_was_reissued_while_unlinked` in `tests/deployment/test_second_model.py`.
+**Elsewhere.** `import --credentials-from` merged an export in the same way, and a readmission also survived the other's revocation. Both are fixed. Separate key rotations still share key identifiers: advancing a retirement would refuse the whole fleet.
+
+**Cost.** Revoking on both, reissuing and then linking gives the same state, so that token is revoked too. Each revocation keeps one more entry per name in the ledger and in `admin/`. Revocations before format 3 have no identifier, since earlier releases would count it in their events.
+
+**Tests.** The last two in `tests/deployment/test_second_model.py`.

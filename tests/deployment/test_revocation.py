@@ -78,7 +78,10 @@ def test_bulk_revocation_of_long_names_spans_records(start_cluster):
     names = [f"{index:0128}" for index in range(12_000)]  # More than one record may hold.
     asyncio.run(revoke_tokens(connection, Role.DEVICE, names))
     metadata = call_admin(connection, lambda client: client.get_metadata())
-    assert metadata.minimum_generations == {f"device:{name}": 1 for name in names}
+    prefix = max(metadata.minimum_generations).partition("device:")[0]
+    assert prefix.startswith("revocation:")
+    expected = {f"{start}device:{name}": 1 for name in names for start in ("", prefix)}
+    assert metadata.minimum_generations == expected
 
 
 def test_refresh_merges_the_ledger_and_the_admin_directory(start_cluster):

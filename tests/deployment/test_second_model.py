@@ -167,37 +167,63 @@ def test_proxy_example_routes_by_model_name(clusters, tmp_path):
 
 
 def copy_operator_files(cluster, directory):
-    (copy := directory / "operator").mkdir()
+    (copy := directory / f"operator_{cluster.connection.model_name}").mkdir()
     for name in ("connection.toml", "ca.pem", "admin.token"):
         shutil.copy(cluster.directory / "admin" / name, copy)
     return copy
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only admin/ records the links")
 def test_revocation_by_a_second_operator_reaches_the_linked_model(clusters, tmp_path):
     token = issue_token(clusters[0], "meter")
-    run_fedpace("revoke", copy_operator_files(clusters[0], tmp_path), "meter", "--yes")
+    copies = [copy_operator_files(cluster, tmp_path) for cluster in clusters]
+    result = run_fedpace("revoke", copies[1], "meter", "--yes", expected_status=1)
+    assert "the linked model 'default' does not" in result.stderr
+    assert get_statuses(clusters, "meter", token) == [200, 401]
+    run_fedpace("link", *copies)
     assert get_statuses(clusters, "meter", token) == [401, 401]
+    run_fedpace("revoke", copies[0], "other", "--yes")
+    assert get_statuses(clusters, "other", issue_token(clusters[0], "other")) == [401, 401]
 
 
-def test_command_names_the_models_that_it_changed(clusters, tmp_path):
+def test_command_fails_unless_it_changes_every_linked_model(clusters, tmp_path):
     first, second = clusters
     copy, token = copy_operator_files(first, tmp_path), issue_token(first, "meter")
+    replace(load_connection(copy), linked_models=frozenset()).save_file()  # As before the link.
     for command, *options in (
         ("revoke", "meter", "--yes"),
         ("readmit", "meter"),
         ("rotate-key",),
         ("rotate-key", "--retire", "--yes"),
     ):
-        result = run_fedpace(command, copy, *options)
-        assert f"Changed only the model {first.connection.model_name!r}." in result.stdout
-        assert "a model that shares these credentials does not have the change" in result.stderr
+        result = run_fedpace(command, copy, *options, expected_status=1)
+        assert "has the change, but the linked model 'second' does not" in result.stderr
     assert get_statuses(clusters, "meter", token) == [401, 200]
     run_fedpace("link", first.directory, second.directory)
     assert get_statuses(clusters, "meter", token) == [401, 401]
     result = run_fedpace("rotate-key", second.directory)
     assert f"Changed the models 'second', {first.connection.model_name!r}." in result.stdout
     assert not result.stderr
+
+
+def test_second_operator_follows_the_removal_and_return_of_a_link(clusters, tmp_path):
+    directories = [cluster.directory for cluster in clusters]
+    copies = [copy_operator_files(cluster, tmp_path) for cluster in clusters]
+    for options, expected_status in ((["--remove"], 0), ([], 1)):
+        assert not run_fedpace("link", *directories, *options).stderr
+        for copy in copies:
+            run_fedpace("rotate-key", copy, expected_status=expected_status)
+
+
+def test_link_that_was_removed_without_its_directory_is_removed_by_model_name(clusters, tmp_path):
+    first, second = clusters
+    copy = copy_operator_files(second, tmp_path)
+    (second.directory / "admin").rename(tmp_path / "moved")
+    run_fedpace("link", first.directory, second.directory, "--remove")
+    run_fedpace("rotate-key", first.directory)
+    assert "default --remove" in run_fedpace("rotate-key", copy, expected_status=1).stderr
+    assert "['default']" in run_fedpace("link", copy, "x", "--remove", expected_status=1).stderr
+    run_fedpace("link", copy, "default", "--remove")
+    run_fedpace("rotate-key", copy)
 
 
 def test_init_takes_the_revocations_of_a_second_operator(start_cluster, tmp_path):
@@ -220,15 +246,58 @@ def test_init_warns_if_it_cannot_read_the_revocations(tmp_path):
     assert "fedpace link" in run_fedpace("init", tmp_path / "second", *options).stderr
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="both revocations count from generation 0"
+UNRECORDED_LINK = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="neither the copy nor the ledger has the link"
 )
-def test_revocation_covers_a_token_that_was_reissued_while_unlinked(clusters):
+
+
+@pytest.mark.parametrize("is_copied_first", [False, pytest.param(True, marks=UNRECORDED_LINK)])
+def test_second_operator_detects_a_link_to_a_stopped_installation(
+    start_cluster, tmp_path, is_copied_first
+):
+    first = start_cluster()
+    first.stop_nodes()
+    copy = is_copied_first and copy_operator_files(first, tmp_path)
+    options = ("--base-port=0", "--parameter-count=4", "--credentials-from", first.directory)
+    run_fedpace("init", tmp_path / "second", "--name=second", *options)
+    with LocalCluster(first.directory):
+        copy = copy or copy_operator_files(first, tmp_path)
+        result = run_fedpace("revoke", copy, "meter", "--yes", expected_status=1)
+    assert "the linked model 'second' does not" in result.stderr
+
+
+@pytest.mark.parametrize("revocation_count", [1, 2])
+def test_revocation_covers_a_token_that_was_reissued_while_unlinked(clusters, revocation_count):
     first, second = clusters
     run_fedpace("link", first.directory, second.directory, "--remove")
-    run_fedpace("revoke", first.directory, "meter", "--yes")
-    token = issue_token(first, "meter")
+    for _ in range(revocation_count):
+        run_fedpace("revoke", first.directory, "meter", "other", "--yes")
+    run_fedpace("readmit", first.directory, "meter")
+    tokens = {name: issue_token(first, name) for name in ("meter", "other", "early")}
     run_fedpace("revoke", second.directory, "meter", "--yes")
-    run_fedpace("link", first.directory, second.directory)
-    if (statuses := get_statuses(clusters, "meter", token)) != [401, 401]:
-        pytest.fail(f"the revoked token got {statuses=}")
+    result = run_fedpace("link", second.directory, first.directory)
+    assert get_statuses(clusters, "meter", tokens["meter"]) == [401, 401]
+    assert get_statuses(clusters, "meter", first.connection.gateway_token) == [403, 403]
+    assert result.stderr.count("Issue new ones for 'device:meter'.") == 1
+    tokens["meter"] = issue_token(second, "meter")
+    assert not run_fedpace("link", first.directory, second.directory).stderr
+    for name, token in tokens.items():
+        assert get_statuses(clusters, name, token) == [200, 200]
+
+
+def test_import_merges_separate_revocations_and_is_not_linked(clusters, tmp_path):
+    first, second = clusters
+    copy = copy_operator_files(first, tmp_path)
+    run_fedpace("revoke", copy, "meter", "--yes", expected_status=1)
+    run_fedpace("export", first.directory, tmp_path / "export")
+    run_fedpace("link", first.directory, second.directory, "--remove")
+    run_fedpace("revoke", second.directory, "meter", "--yes")
+    options = "--base-port=0", "--next-version=9", "--credentials-from", second.directory
+    result = run_fedpace("import", tmp_path / "export", tmp_path / "new", *options)
+    assert "Issue new ones for 'device:meter'." in result.stdout
+    with LocalCluster(tmp_path / "new") as new:
+        assert get_statuses([new], "meter", issue_token(second, "meter")) == [401]
+        assert get_statuses([new], "meter", issue_token(new, "meter")) == [200]
+        assert get_statuses([new], "early", issue_token(second, "early")) == [200]
+        run_fedpace("rotate-key", new.directory)
+        run_fedpace("verify", new.directory)

@@ -157,20 +157,24 @@ def rotate_fleet_key(
 def link_credentials(
     directory: InstallationArgument,
     other: Annotated[Path, typer.Argument(help="An installation with the same credentials.")],
-    remove: Annotated[bool, typer.Option("--remove", help="Unlink OTHER instead.")] = False,
+    remove: Annotated[
+        bool, typer.Option("--remove", help="Unlink OTHER, a directory or a model name.")
+    ] = False,
 ) -> None:
     """Give two installations each other's revocations and key rotations, now and from now on."""
     from fedpace.deployment.connection import load_connection
-    from fedpace.deployment.links import link_installations, unlink_installation
+    from fedpace.deployment.link_records import remove_link
+    from fedpace.deployment.links import link_installations
     from fedpace.deployment.revocation import synchronize_token_state
 
     connection = load_connection(directory)
     if remove:
-        unlink_installation(connection, other)
+        for message in asyncio.run(remove_link(connection, other)):
+            _print_warning(message)
         typer.echo(f"Unlinked {other}. Its secrets can still issue tokens for {directory}.")
     else:
         link_installations(connection, load_connection(other))
-        asyncio.run(synchronize_token_state(connection))
+        asyncio.run(synchronize_token_state(connection, restore_links=True))
         typer.echo(f"{directory} and {other} have the same revocations and keys.")
 
 
@@ -186,17 +190,10 @@ def _load_issuer(directory: Path, refresh: bool) -> "TokenIssuer":
 
 
 def _print_changed_models(connection: "Connection") -> None:
-    """Only `admin/` records the links, so a partial or outdated copy of it misses some."""
     from fedpace.deployment.links import load_group
 
     names = [repr(member.model_name) for member in load_group(connection)]
     typer.echo(f"Changed {'the models' if names[1:] else 'only the model'} {', '.join(names)}.")
-    if connection.find_issuer() is None:
-        _print_warning(
-            f"{connection.admin_directory} has no root.key and no links, so a model that shares "
-            "these credentials does not have the change; if there is one, repeat the command with "
-            "its directory, or run `fedpace link` on both complete admin/ directories"
-        )
 
 
 def _print_warning(message: str) -> None:

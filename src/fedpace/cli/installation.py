@@ -1,5 +1,6 @@
 """`fedpace init`, `serve` and `cluster up`."""
 
+import asyncio
 import shlex
 import time
 from pathlib import Path
@@ -129,11 +130,17 @@ def initialize_directory(
             f"not copied: {', '.join(other_names) or 'none'}"
         )
     if credentials_from is not None:
+        from fedpace.deployment.link_records import try_commit_links
+        from fedpace.deployment.links import load_group
+
+        for member in load_group(connection)[1:]:
+            failure = asyncio.run(try_commit_links(member, [name], is_linked=True))
+            refresh_failure = refresh_failure or failure
         typer.echo(f"It accepts the tokens of {credentials_from}, and revocations reach both.")
     if refresh_failure is not None:
         typer.echo(
-            f"warning: cannot read the ledger of {credentials_from} ({refresh_failure}), so "
-            "revocations from other copies of admin/ may be missing; once both installations run, "
+            f"warning: cannot reach a linked installation ({refresh_failure}), so revocations from "
+            f"earlier copies of its admin/ may miss {directory}; once all installations run, "
             f"run `fedpace link {shlex.join([str(credentials_from), str(directory)])}`",
             err=True,
         )

@@ -35,6 +35,7 @@ _Url = Annotated[str, msgspec.Meta(pattern=r"^https?://[^\s/@?#]+$")]
 class _ConnectionFile(msgspec.Struct, forbid_unknown_fields=True):
     model_name: str
     nodes: Annotated[dict[str, _Url], msgspec.Meta(min_length=1)]
+    linked_models: frozenset[str] = frozenset()
 
 
 @dataclass(frozen=True)
@@ -44,6 +45,8 @@ class Connection:
     admin_directory: Path
     model_name: str
     node_urls: dict[str, str]
+    # A ledger lacks the links that were created while its nodes were down.
+    linked_models: frozenset[str] = frozenset()
 
     @property
     def urls(self) -> list[str]:
@@ -127,7 +130,9 @@ class Connection:
         return any(is_port_listening(*address) for address in self.list_addresses())
 
     def save_file(self) -> None:
-        content = {"model_name": self.model_name, "nodes": self.node_urls}
+        content: dict[str, object] = {"model_name": self.model_name, "nodes": self.node_urls}
+        if self.linked_models:
+            content["linked_models"] = sorted(self.linked_models)
         write_private_file(self.admin_directory / _CONNECTION_FILE_NAME, tomli_w.dumps(content))
 
     def _read_token(self, role: Role) -> str:
@@ -143,7 +148,9 @@ def load_connection(directory: Path) -> Connection:
     for admin_directory in (directory / ADMIN_DIRECTORY_NAME, directory):
         if (path := admin_directory / _CONNECTION_FILE_NAME).is_file():
             content = read_toml(path, _ConnectionFile)
-            return Connection(admin_directory, content.model_name, content.nodes)
+            return Connection(
+                admin_directory, content.model_name, content.nodes, content.linked_models
+            )
     raise create_directory_error(directory, f"{ADMIN_DIRECTORY_NAME}/{_CONNECTION_FILE_NAME}")
 
 

@@ -15,6 +15,8 @@ from fedpace.ledger.state import Metadata
 from fedpace.protocol.messages import validate_device_id
 from fedpace.protocol.reasons import RefusedError
 from fedpace.protocol.tokens import (
+    LINK_PREFIX,
+    REVOCATION_PREFIX,
     ROOT_SECRET_BYTES,
     Claims,
     Role,
@@ -110,15 +112,44 @@ class TokenIssuer:
 
 
 def merge_token_states(states: Sequence[CredentialsRecord | Metadata]) -> CredentialsRecord:
-    """Return the maximum of each key identifier and generation."""
+    """Return the maximum of each key identifier and generation. Links stay in their ledger."""
     generations: dict[str, int] = {}
     for state in states:
         for subject, generation in state.minimum_generations.items():
-            generations[subject] = max(generations.get(subject, 0), generation)
+            if not subject.startswith(LINK_PREFIX):
+                generations[subject] = max(generations.get(subject, 0), generation)
     return CredentialsRecord(
         max(state.current_key_id for state in states),
         max(state.minimum_key_id for state in states),
         generations,
+    )
+
+
+def get_revoked_subject(key: str) -> str:
+    """Return the subject in the key of a revocation's identifier, or any other key unchanged."""
+    return key.split(":", 2)[-1] if key.startswith(REVOCATION_PREFIX) else key
+
+
+def build_conflict_revocation(
+    own: CredentialsRecord, other: CredentialsRecord
+) -> CredentialsRecord:
+    """Revoke again each subject whose tokens of `own` would survive a revocation new to `own`.
+
+    Installations that revoke one subject separately count from the same generation.
+    """
+    own_generations, other_generations = own.minimum_generations, other.minimum_generations
+    generations = {}
+    for key in other_generations.keys() - own_generations.keys():
+        subject = get_revoked_subject(key)
+        if (generation := own_generations.get(subject, 0)) >= other_generations.get(subject, 0) > 0:
+            generations[subject] = generation + 1
+    return CredentialsRecord(minimum_generations=generations)
+
+
+def describe_conflicts(revocation: CredentialsRecord) -> str:
+    return (
+        "Separate revocations of the same names were merged, so their reissued tokens are revoked "
+        f"too. Issue new ones for {', '.join(map(repr, sorted(revocation.minimum_generations)))}."
     )
 
 

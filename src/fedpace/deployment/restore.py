@@ -8,9 +8,14 @@ from pathlib import Path
 import msgspec
 
 from fedpace.deployment.connection import Connection, load_connection
-from fedpace.deployment.credentials import merge_token_states
+from fedpace.deployment.credentials import (
+    build_conflict_revocation,
+    describe_conflicts,
+    merge_token_states,
+)
 from fedpace.deployment.installation import create_installation
 from fedpace.deployment.layout import Layout
+from fedpace.deployment.link_records import build_link_record, get_logged_links
 from fedpace.deployment.links import list_linked_directories
 from fedpace.errors import CorruptionError, InputError, InvariantError
 from fedpace.history.export import FILES_DIRECTORY_NAME, open_export
@@ -150,6 +155,19 @@ def import_installation(
             issuer.save_state(CredentialsRecord(minimum_generations=revocations))
             append_record(CredentialsRecord(event_time_seconds=import_time))
         else:
+            exported = merge_token_states([state.metadata])
+            conflicts = merge_token_states(
+                [
+                    build_conflict_revocation(exported, issuer.state),
+                    build_conflict_revocation(issuer.state, exported),
+                ]
+            )
+            if conflicts.minimum_generations:
+                issuer.save_state(conflicts)
+                notices.append(describe_conflicts(conflicts))
+            links = get_logged_links(state.metadata)
+            if removal := build_link_record(state.metadata, links, is_linked=False):
+                append_record(msgspec.structs.replace(removal, event_time_seconds=import_time))
             if changes := _find_credential_changes(state.metadata, issuer.state, import_time):
                 append_record(changes)
             issuer.save_state(merge_token_states([state.metadata]))

@@ -1,60 +1,117 @@
 """Revokes tokens and rotates the fleet key through the ledger, and mirrors both in `admin/`."""
 
 import asyncio
+import itertools
 import secrets
 import shlex
-from collections.abc import Callable, Sequence
+import sys
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass, field
 from pathlib import Path
 
 from fedpace.deployment.connection import Connection
-from fedpace.deployment.credentials import DEFAULT_NAME, merge_token_states, validate_name
+from fedpace.deployment.credentials import (
+    DEFAULT_NAME,
+    build_conflict_revocation,
+    describe_conflicts,
+    get_revoked_subject,
+    merge_token_states,
+    validate_name,
+)
+from fedpace.deployment.link_records import build_link_record, get_linked_models, get_logged_links
 from fedpace.deployment.links import list_linked_directories, load_linked_connection
 from fedpace.deployment.sources import create_admin_client
 from fedpace.deployment.version_check import check_node_position
 from fedpace.errors import FedpaceError, InputError, UnavailableError
 from fedpace.ledger.records import CredentialsRecord
 from fedpace.protocol.reasons import Reason, RefusedError
-from fedpace.protocol.tokens import Role, format_readmission_subject, format_subject
+from fedpace.protocol.tokens import (
+    REVOCATION_PREFIX,
+    Role,
+    format_readmission_subject,
+    format_subject,
+)
 
 # Keeps a record of the longest names under the ledger's size limit.
 _SUBJECTS_PER_RECORD = 2000
 
 
+@dataclass
+class _Group:
+    """The installations that one command has directories for, and what it has learned of them."""
+
+    members: dict[Path, Connection]
+    restore_links: bool = False
+    failures: dict[Path, Exception] = field(default_factory=dict)
+    # Each linked model, and the directory of a member that lists it.
+    linked_models: dict[str, Path] = field(default_factory=dict)
+    # Before format 3, an event would count a revocation's identifier as another revoked name.
+    has_earlier_format: bool = False
+
+    @property
+    def model_names(self) -> set[str]:
+        return {member.model_name for member in self.members.values()}
+
+
 async def synchronize_token_state(
     connection: Connection,
     build_change: Callable[[CredentialsRecord], CredentialsRecord] | None = None,
+    *,
+    restore_links: bool = False,
 ) -> CredentialsRecord:
     """Raise this installation and each linked one to the maximum of all, and apply a change.
 
     `build_change` receives that maximum. An installation that fails keeps the change from no other,
-    and is reported at the end.
+    and is reported at the end. So is a linked model that `connection` has no directory for.
+    Without `restore_links`, a link that a ledger has removed stays removed there, since
+    `connection` may be an outdated copy.
     """
     own_directory = connection.admin_directory.resolve()
-    group, failures = {own_directory: connection}, dict[Path, Exception]()
+    group = _Group({own_directory: connection}, restore_links)
     for path in list_linked_directories(own_directory):
         try:
-            group[path] = load_linked_connection(connection, path)
+            group.members[path] = load_linked_connection(connection, path)
         except (FedpaceError, OSError) as error:
-            failures[path] = error
+            group.failures[path] = error
     # Even if its nodes are down, an installation may have issued tokens of these generations.
-    issuers = filter(None, (member.find_issuer() for member in group.values()))
+    issuers = filter(None, (member.find_issuer() for member in group.members.values()))
     state = merge_token_states([CredentialsRecord(), *(issuer.state for issuer in issuers)])
-    state = await _synchronize_group(group, failures, state)
-    if build_change is not None and group.keys() - failures.keys():
-        state = merge_token_states([state, build_change(state)])
-        state = await _synchronize_group(group, failures, state)
-    if not failures:
-        return state
-    if (current := next((path for path in group if path not in failures), None)) is None:
-        raise failures[own_directory]
-    raise UnavailableError(
-        f"{current} has the change, but "
-        + "; ".join(
-            f"the linked {path} may not ({error}): finish with `fedpace link "
-            f"{shlex.join([str(current), str(path)])}`, or add --remove if that one is retired"
-            for path, error in failures.items()
-        )
-    )
+    state = await _synchronize_group(group, state)
+    if build_change is not None and group.members.keys() - group.failures.keys():
+        change = build_change(state)
+        if group.has_earlier_format:
+            change = _remove_revocation_identifiers(change)
+        state = await _synchronize_group(group, merge_token_states([state, change]))
+    current = next((path for path in group.members if path not in group.failures), None)
+    if current is None:
+        raise group.failures[own_directory]
+    omissions = [
+        f"the linked {path} may not ({error}): finish with `fedpace link "
+        f"{shlex.join([str(current), str(path)])}`, or add --remove if that one is retired"
+        for path, error in group.failures.items()
+    ]
+    if build_change is not None:
+        omissions += [
+            f"the linked model {name!r} does not, since no directory of it is linked here: do not "
+            f"repeat the command, but finish with `fedpace link {shlex.quote(str(current))} "
+            "OTHER`, where OTHER is a directory of that model, or with `fedpace link` on the "
+            "original admin/ directories; if that model is retired, run `fedpace link "
+            f"{shlex.join([str(path), name])} --remove`"
+            for name, path in sorted(group.linked_models.items())
+            if name not in group.model_names
+        ]
+    if omissions:
+        raise UnavailableError(f"{current} has the change, but {'; '.join(omissions)}")
+    return state
+
+
+def _remove_revocation_identifiers(change: CredentialsRecord) -> CredentialsRecord:
+    generations = {
+        key: generation
+        for key, generation in change.minimum_generations.items()
+        if not key.startswith(REVOCATION_PREFIX)
+    }
+    return CredentialsRecord(change.current_key_id, change.minimum_key_id, generations)
 
 
 def refresh_token_state(connection: Connection) -> str | None:
@@ -62,43 +119,41 @@ def refresh_token_state(connection: Connection) -> str | None:
     if not connection.is_any_node_listening():
         return "no node is listening"
     try:
-        asyncio.run(_synchronize_with_valid_token(connection, connection.issuer.state))
+        asyncio.run(_synchronize_with_valid_token(_Group({}), connection, connection.issuer.state))
     except (FedpaceError, OSError) as error:
         return str(error)
     return None
 
 
-async def _synchronize_group(
-    group: dict[Path, Connection], failures: dict[Path, Exception], state: CredentialsRecord
-) -> CredentialsRecord:
-    """Return the state that every member of `group` has, except those added to `failures`."""
+async def _synchronize_group(group: _Group, state: CredentialsRecord) -> CredentialsRecord:
+    """Return the state that every member has, except those added to `group.failures`."""
     while True:
         previous_state = state
-        for path, member in group.items():
-            if path not in failures:
+        for path, member in group.members.items():
+            if path not in group.failures:
                 try:
-                    state = await _synchronize_with_valid_token(member, state)
+                    state = await _synchronize_with_valid_token(group, member, state)
                 except (FedpaceError, OSError) as error:
-                    failures[path] = error
+                    group.failures[path] = error
         if state == previous_state:
             return state
 
 
 async def _synchronize_with_valid_token(
-    connection: Connection, change: CredentialsRecord
+    group: _Group, connection: Connection, change: CredentialsRecord
 ) -> CredentialsRecord:
     """If another operator has revoked `admin.token`, the root secret issues one for this call."""
     try:
-        return await _synchronize_installation(connection, change, None)
+        return await _synchronize_installation(group, connection, change, None)
     except RefusedError as error:
         if error.reason != Reason.UNAUTHENTICATED or (issuer := connection.find_issuer()) is None:
             raise
     token = issuer.issue_token(Role.ADMINISTRATOR, f"refresh-{secrets.token_hex(8)}")
-    return await _synchronize_installation(connection, change, token)
+    return await _synchronize_installation(group, connection, change, token)
 
 
 async def _synchronize_installation(
-    connection: Connection, change: CredentialsRecord, token: str | None
+    group: _Group, connection: Connection, change: CredentialsRecord, token: str | None
 ) -> CredentialsRecord:
     """Raise the ledger and then `admin/` to the maximum of both and of `change`, and return it.
 
@@ -113,18 +168,24 @@ async def _synchronize_installation(
         # token first leaves no step at which a crash locks the operator out.
         issuer.save_token_file(Role.ADMINISTRATOR, generation)
     async with create_admin_client(connection, token=token) as client:
-        logged = merge_token_states([await client.get_metadata()])
-        state = merge_token_states([logged, change])
-        raised = [
-            item
-            for item in state.minimum_generations.items()
-            if item[1] != logged.minimum_generations.get(item[0])
-        ]
-        for start in range(0, max(len(raised), state != logged), _SUBJECTS_PER_RECORD):
-            generations = dict(raised[start : start + _SUBJECTS_PER_RECORD])
-            await client.commit_record(
-                CredentialsRecord(state.current_key_id, state.minimum_key_id, generations)
-            )
+        metadata = await client.get_metadata()
+        group.linked_models |= dict.fromkeys(
+            get_linked_models(connection, metadata), connection.admin_directory
+        )
+        group.has_earlier_format |= metadata.format_version < 3
+        new_models = group.model_names
+        if not group.restore_links:
+            new_models -= get_logged_links(metadata).keys()
+        if link_record := build_link_record(metadata, new_models, is_linked=True):
+            await client.commit_record(link_record)
+        logged = merge_token_states([metadata])
+        conflicts = build_conflict_revocation(logged, change)
+        if conflicts.minimum_generations:  # First, since a commit that fails may take effect.
+            print(describe_conflicts(conflicts), file=sys.stderr)
+        state = merge_token_states([logged, change, conflicts])
+        if state != logged:
+            for record in _build_records(logged, state):
+                await client.commit_record(record)
     if issuer and state != issuer.state:
         issuer.save_state(state)
     if state != logged and len(connection.urls) == 1:
@@ -132,15 +193,33 @@ async def _synchronize_installation(
     return state
 
 
+def _build_records(
+    logged: CredentialsRecord, state: CredentialsRecord
+) -> Iterator[CredentialsRecord]:
+    """Conflict detection needs a subject and its revocations' identifiers in one record."""
+    raised = dict(state.minimum_generations.items() - logged.minimum_generations.items())
+    generations: dict[str, int] = {}
+    # Administrators come last, since the command's own token may be among them.
+    keys = sorted(raised, key=get_revoked_subject, reverse=True)
+    for _, subject_keys in itertools.groupby(keys, get_revoked_subject):
+        if len(generations) >= _SUBJECTS_PER_RECORD:
+            yield CredentialsRecord(state.current_key_id, state.minimum_key_id, generations)
+            generations = {}
+        generations |= {key: raised[key] for key in subject_keys}
+    yield CredentialsRecord(state.current_key_id, state.minimum_key_id, generations)
+
+
 async def revoke_tokens(connection: Connection, role: Role, names: Sequence[str]) -> None:
     """Invalidate every token issued so far for `names`. Tokens issued afterwards are valid."""
     for name in names:
         validate_name(name)
     subjects = [format_subject(role, name) for name in names]
+    prefix = f"{REVOCATION_PREFIX}{secrets.token_hex(6)}:"
 
     def build_change(state: CredentialsRecord) -> CredentialsRecord:
         generations = {item: state.minimum_generations.get(item, 0) + 1 for item in subjects}
-        return CredentialsRecord(minimum_generations=generations)
+        identifiers = {prefix + subject: value for subject, value in generations.items()}
+        return CredentialsRecord(minimum_generations=generations | identifiers)
 
     await synchronize_token_state(connection, build_change)
 

@@ -16,6 +16,11 @@ from typing import NamedTuple
 
 ROOT_SECRET_BYTES = 32
 _SIGNATURE_BYTES = 16
+# Keys of the ledger's `minimum_generations` that are no credential's subject.
+# "revocation:{random identifier}:{subject}" tells apart two revocations of the same generation.
+REVOCATION_PREFIX = "revocation:"
+# "link:{model name}" is odd while that model's installation is linked to this ledger's.
+LINK_PREFIX = "link:"
 
 
 class Role(enum.StrEnum):

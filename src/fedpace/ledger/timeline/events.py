@@ -8,7 +8,7 @@ import msgspec
 from fedpace.ledger import records
 from fedpace.ledger.settings import Settings
 from fedpace.ledger.timeline.state import Event, EventKind, Timeline
-from fedpace.protocol.tokens import format_readmission_subject
+from fedpace.protocol.tokens import LINK_PREFIX, REVOCATION_PREFIX, format_readmission_subject
 
 # For each kind, so that a node that keeps restarting cannot displace the rollbacks.
 MAX_EVENT_COUNT = 50
@@ -41,13 +41,19 @@ def describe_record(
             change = f"is a member at {member.host}" if member else "was removed"
             return EventKind.MEMBER, f"{name} {change}"
         case records.CredentialsRecord(minimum_generations=generations) if generations:
-            prefix = format_readmission_subject("")
-            count = sum(subject.startswith(prefix) for subject in generations)
-            if format_version >= 3 and count == len(generations):
-                return EventKind.CREDENTIALS, f"Devices were readmitted: {count}"
-            return EventKind.CREDENTIALS, f"Tokens were revoked: {len(generations)}"
+            return EventKind.CREDENTIALS, _describe_subjects(list(generations), format_version)
         case _:
             return EventKind.CREDENTIALS, "The keys of the tokens changed"
+
+
+def _describe_subjects(subjects: list[str], format_version: int) -> str:
+    if format_version >= 3:
+        if all(subject.startswith(LINK_PREFIX) for subject in subjects):
+            return "The linked models changed"
+        if all(subject.startswith(format_readmission_subject("")) for subject in subjects):
+            return f"Devices were readmitted: {len(subjects)}"
+        subjects = [subject for subject in subjects if not subject.startswith(REVOCATION_PREFIX)]
+    return f"Tokens were revoked: {len(subjects)}"
 
 
 def append_event(events: list[Event], event: Event) -> None:
