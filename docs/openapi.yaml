@@ -268,6 +268,7 @@ components:
         length: {type: integer, minimum: 4}
         inference_version: {$ref: "#/components/schemas/Version"}
         inference_digest: {$ref: "#/components/schemas/Digest"}
+        retry_interval_seconds: {type: number, minimum: 0}
         deadline_seconds: {type: number, exclusiveMinimum: 0}
         minimum_sample_count: {type: integer, minimum: 1}
         upload_encoding: {$ref: "#/components/schemas/Encoding"}

@@ -8,10 +8,8 @@
 
 **Fix.** Under a cap, the refusal adds three times the pause's duration so far, from a twentieth of a check-in's wait up to all of it. Without that floor, the first retries exceed a small cap's reserve, and the tester's script, which speeds up only the device, still failed. The full wait from the start would delay every update by 3 hours after a pause of a minute, at a cap of 10 MB.
 
-**Elsewhere.** `unavailable`, `overloaded` and `disk_full` keep their short waits, because another node may succeed. Retries during a long outage are bounded only by the client's `maximum_backoff_seconds`.
+**Elsewhere.** `unavailable`, `overloaded` and `disk_full` keep their short waits, because another node may succeed. The [clients bound those](bug-outage-exhausts-data-cap.md).
 
 **Cost.** Under a cap, an update can arrive up to three times the pause's duration after its end, or 10 minutes at a cap of 10 MB.
 
 **Test.** `tests/server/test_paused_uploads.py`.
-
-**Still open.** A real node with a cap of 10 MB refused an upload as `disk_full`. With the Python client's default delays summed, 239 attempts exceeded the month's reserve for retries after 64 minutes, at the estimated 4.2 KB each and without their bodies. That omits the restart of the backoff after each call's deadline, and the runner's pauses between calls, which double from 1 s to an hour. `unavailable`, `overloaded` and the C client were not run. No fix was attempted. The expected failure is in `tests/server/test_outage_retries.py`.

@@ -64,7 +64,7 @@ def run_call(program_directory, tmp_path):
         installed_version=0,
         stored=b"",
     ):
-        (tmp_path / "storage.bin").write_bytes(PAYLOAD if call == "upload" else stored)
+        (tmp_path / "storage.bin").write_bytes(PAYLOAD if call in ("upload", "outage") else stored)
         arguments = [call, device_id, piece_bytes, attempt_count, installed_version]
         arguments += [BASE_VERSION, DIGEST, len(PAYLOAD), len(stored)]
         command = [program_directory / "driver", *map(str, arguments)]
@@ -378,6 +378,17 @@ def test_retry_after_date_falls_back_to_the_backoff(run_call):
         return list(result["sleeps"])
 
     assert get_sleeps("Retry-After: Fri, 31 Dec 2100 23:59:59 GMT") == get_sleeps()
+
+
+@pytest.mark.parametrize("interval_seconds", [0, 11250, 10**7])
+def test_data_cap_lengthens_retries_across_calls(run_call, interval_seconds):
+    fields = {"retry_interval_seconds": interval_seconds} if interval_seconds else {}
+    failure = format_response(502, "")
+    responses = [*[failure] * 32, format_progress(1), failure, format_vector("pending")]
+    script = format_vector("train", **fields) + DISCONNECT + DISCONNECT.join(responses)
+    result = run_call("outage", script, attempt_count=12)
+    delays = [1000 * min(16 * 2**index, interval_seconds, 86400) for index in range(16)]
+    assert (result["result"], result["sleeps"]) == ("ok", [*[0] * 16, *delays, 0, delays[-1]])
 
 
 def test_long_retry_after_is_left_to_the_firmware(run_call):

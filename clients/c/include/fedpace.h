@@ -89,7 +89,7 @@ typedef struct {
     uint32_t chunk_bytes;
     /* A call returns FEDPACE_UNAVAILABLE after this many failed attempts without progress. */
     uint32_t maximum_attempt_count;
-    /* The longest sleep. For a longer Retry-After, the call returns FEDPACE_UNAVAILABLE. */
+    /* The longest sleep. For a longer delay, the call returns FEDPACE_UNAVAILABLE. */
     uint32_t maximum_backoff_milliseconds;
     uint32_t features; /* What the firmware supports. */
     /* NULL, or a group for which validation must not find a worse model, such as "tariff-2". */
@@ -183,6 +183,9 @@ typedef struct {
     uint64_t installed_versions[2];
     /* Valid after FEDPACE_REFUSED or FEDPACE_UNAVAILABLE. */
     fedpace_refusal refusal;
+    /* Each check-in sets it: the delay that retries grow to under a data cap, or 0 without one.
+     * Restore it after a reboot, so that it also applies before the next check-in succeeds. */
+    uint32_t retry_interval_milliseconds;
 
     /* Private. */
     const fedpace_config *config;
@@ -191,12 +194,16 @@ typedef struct {
     uint32_t downloaded_bytes; /* Since the last acknowledged upload. */
     uint32_t host_index;
     uint32_t failure_count;
+    /* Attempts without progress since a call got its answer. Check-ins can succeed alone. */
+    uint32_t check_in_failure_count;
+    uint32_t transfer_failure_count;
     size_t buffer_start;
     size_t buffer_end;
     /* The inference downloads after which a rollback has reached the firmware. */
     uint8_t rollback_download_count;
     bool is_connected;
     bool has_failed;
+    bool has_progressed; /* In the current attempt. */
     uint8_t buffer[FEDPACE_BUFFER_BYTES];
 } fedpace_client;
 

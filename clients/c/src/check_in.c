@@ -98,6 +98,7 @@ static fedpace_status attempt_check_in(fedpace_client *client, fedpace_offer *of
         }
     }
     convert_offer(&message, offer);
+    client->retry_interval_milliseconds = GET_MILLISECONDS(&message, RETRY_INTERVAL_SECONDS);
     if (client->rollback_download_count || client->installed_versions[FEDPACE_INFERENCE] <
                                                message.integers[FIELD_MINIMUM_INFERENCE_VERSION]) {
         /* A download for a validation may pass through spare flash without being installed. */
@@ -112,6 +113,6 @@ static fedpace_status attempt_check_in(fedpace_client *client, fedpace_offer *of
 fedpace_status fedpace_check_in(fedpace_client *client, fedpace_offer *offer) {
     fedpace_status status;
     do status = attempt_check_in(client, offer);
-    while (fedpace_continue_call(client, status));
+    while (fedpace_continue_check_in(client, status));
     return status;
 }

@@ -2,6 +2,12 @@
 #include "internal.h"
 
 #define INITIAL_BACKOFF_MILLISECONDS 250
+/* The data cap does not delay these failures, which outlast a failover or a restart. */
+#define EXEMPT_FAILURES_PER_HOST 8
+#define MAX_EXEMPT_HOST_COUNT 3
+#define INITIAL_CAP_DELAY_MILLISECONDS UINT32_C(16000)
+#define MAX_CAP_DELAY_MILLISECONDS UINT32_C(86400000)
+#define MAX_CAP_DOUBLING_COUNT 13
 #define MAX_DEVICE_ID_BYTES 128
 #define MAX_COHORT_BYTES 32
 
@@ -31,7 +37,20 @@ fedpace_status fedpace_initialize(fedpace_client *client, const fedpace_config *
     return FEDPACE_OK;
 }
 
-bool fedpace_continue_call(fedpace_client *client, fedpace_status status) {
+/* Returns the least delay of a retry under a data cap, after `failure_count` earlier failures. */
+static uint32_t compute_cap_delay(const fedpace_client *client, uint32_t failure_count) {
+    const uint32_t exempt_count =
+        EXEMPT_FAILURES_PER_HOST * get_minimum(client->config->host_count, MAX_EXEMPT_HOST_COUNT);
+    if (failure_count < exempt_count) return 0;
+    const uint32_t shift = get_minimum(failure_count - exempt_count, MAX_CAP_DOUBLING_COUNT);
+    const uint32_t maximum =
+        get_minimum(client->retry_interval_milliseconds, MAX_CAP_DELAY_MILLISECONDS);
+    return get_minimum(INITIAL_CAP_DELAY_MILLISECONDS << shift, maximum);
+}
+
+static bool prepare_retry(fedpace_client *client, fedpace_status status, uint32_t *outage_count) {
+    const bool has_progressed = client->has_progressed;
+    client->has_progressed = false;
     const fedpace_config *config = client->config;
     const fedpace_platform *platform = client->platform;
     fedpace_disconnect(client);
@@ -42,6 +61,9 @@ bool fedpace_continue_call(fedpace_client *client, fedpace_status status) {
             get_minimum((uint32_t)INITIAL_BACKOFF_MILLISECONDS << doubling_count, maximum);
         const uint32_t jitter = platform->get_random(platform->context) % (backoff + 1);
         uint32_t *delay = &client->refusal.retry_after_milliseconds;
+        /* Progress does not reset the count, since each call can repeat the same progress. */
+        const uint32_t minimum = has_progressed ? 0 : compute_cap_delay(client, (*outage_count)++);
+        if (*delay < minimum) *delay = minimum > maximum ? minimum + jitter : minimum;
         const bool is_short_delay = *delay <= maximum;
         if (is_short_delay) *delay += get_minimum(jitter, maximum - *delay);
         client->host_index = (client->host_index + 1) % config->host_count;
@@ -49,14 +71,25 @@ bool fedpace_continue_call(fedpace_client *client, fedpace_status status) {
             platform->sleep(platform->context, *delay);
             return true;
         }
+    } else {
+        *outage_count = 0;
     }
     client->failure_count = 0;
     return false;
 }
 
+bool fedpace_continue_call(fedpace_client *client, fedpace_status status) {
+    return prepare_retry(client, status, &client->transfer_failure_count);
+}
+
+bool fedpace_continue_check_in(fedpace_client *client, fedpace_status status) {
+    return prepare_retry(client, status, &client->check_in_failure_count);
+}
+
 void fedpace_record_progress(fedpace_client *client, uint32_t offset, uint32_t *highest_offset) {
     if (offset <= *highest_offset) return;
     *highest_offset = offset;
+    client->has_progressed = true;
     client->failure_count = 0;
 }
 

@@ -86,12 +86,13 @@ typedef enum {
     FIELD_RETRY_AFTER_SECONDS, /* Durations. */
     FIELD_DEADLINE_SECONDS,
     FIELD_INFERENCE_INTERVAL_SECONDS,
+    FIELD_RETRY_INTERVAL_SECONDS,
     FIELD_WEIGHT, /* One of each other type. */
     FIELD_STATUS,
     FIELD_ACTION,
     FIELD_NEXT_ACTION,
     FIELD_REASON,
-    FIELD_COUNT
+    FIELD_COUNT /* At most 32, the bits of field_mask. */
 } fedpace_field;
 
 #define FIELD_BIT(name) (UINT32_C(1) << FIELD_##name)
@@ -125,6 +126,7 @@ bool fedpace_read_message(fedpace_client *client, fedpace_response *response,
 
 /* Returns true, after a backoff and with the next node selected, if the call should retry. */
 bool fedpace_continue_call(fedpace_client *client, fedpace_status status);
+bool fedpace_continue_check_in(fedpace_client *client, fedpace_status status);
 /* Only a new maximum resets failure_count, so a transfer that keeps restarting terminates. */
 void fedpace_record_progress(fedpace_client *client, uint32_t offset, uint32_t *highest_offset);
 bool fedpace_is_same_digest(const uint8_t *left, const uint8_t *right);

@@ -32,6 +32,7 @@ static const char *const FIELD_NAMES[FIELD_COUNT] = {
     [FIELD_RETRY_AFTER_SECONDS] = "retry_after_seconds",
     [FIELD_DEADLINE_SECONDS] = "deadline_seconds",
     [FIELD_INFERENCE_INTERVAL_SECONDS] = "inference_interval_seconds",
+    [FIELD_RETRY_INTERVAL_SECONDS] = "retry_interval_seconds",
     [FIELD_WEIGHT] = "weight",
     [FIELD_STATUS] = "status",
     [FIELD_ACTION] = "action",

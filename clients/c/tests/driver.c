@@ -8,7 +8,8 @@
  * Responses come from stdin, PIECE_BYTES at a time; the n-th connection stops at the n-th 0x1E
  * separator. An upload resumes if OFFSET is not 0. Requests go to requests.bin, and storage.bin is
  * the flash. The result is JSON. The call "cycle" announces every feature, and then downloads,
- * validates and uploads as the offer says. The call "inference" downloads OFFSET times.
+ * validates and uploads as the offer says. The call "inference" downloads OFFSET times. The call
+ * "outage" checks in, and then repeats an upload until it is answered, at most 100 times.
  */
 #include <inttypes.h>
 #include <math.h>
@@ -151,6 +152,18 @@ static fedpace_status download_between_check_ins(fedpace_client *client,
     return status ? status : fedpace_check_in(client, offer);
 }
 
+static fedpace_status repeat_upload(fedpace_client *client, const fedpace_update *update,
+                                    const fedpace_storage *storage, fedpace_receipt *receipt) {
+    fedpace_offer offer;
+    fedpace_status status = fedpace_check_in(client, &offer);
+    for (int count = 0; count < 100; count++) {
+        status = fedpace_upload(client, update, storage, true, receipt);
+        if (status != FEDPACE_UNAVAILABLE) break;
+        record_sleep(NULL, client->refusal.retry_after_milliseconds);
+    }
+    return status;
+}
+
 int main(int argument_count, char **arguments) {
     static const char *const hosts[] = {"node1:80", "node2:80"};
     static const char *const statuses[] = {"ok",       "refused",       "unavailable",
@@ -199,6 +212,7 @@ int main(int argument_count, char **arguments) {
         const char *call = arguments[1];
         status = is_cycle                    ? run_cycle(&client, &storage, &offer, &receipt)
                  : !strcmp(call, "check-in") ? fedpace_check_in(&client, &offer)
+                 : !strcmp(call, "outage")   ? repeat_upload(&client, &update, &storage, &receipt)
                  : !strcmp(call, "inference")
                      ? download_between_check_ins(&client, &storage, &offer, offset)
                  : !strcmp(call, "download")

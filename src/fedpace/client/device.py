@@ -159,7 +159,9 @@ class AsyncDeviceClient:
             headers[messages.FEATURES_HEADER] = ",".join(feature_names)
         if self._cohort is not None:
             headers[validation.COHORT_HEADER] = self._cohort
-        return await self._transport.run_with_retries(partial(self._attempt_check_in, headers))
+        return await self._transport.run_with_retries(
+            partial(self._attempt_check_in, headers), is_check_in=True
+        )
 
     async def _attempt_check_in(self, headers: dict[str, str], url: str) -> CheckIn:
         # It shows a node that was restored from an old copy of its directory what it has lost.
@@ -178,6 +180,7 @@ class AsyncDeviceClient:
             if version < known_version:
                 raise TransientError(f"{kind} version {version} is older than {known_version}")
         self._offered_versions = versions
+        self._transport.retry_interval_seconds = check_in.retry_interval_seconds or 0.0
         return check_in
 
     async def download_model(self, check_in: CheckIn) -> Model:

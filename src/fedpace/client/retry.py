@@ -8,6 +8,10 @@ from fedpace.protocol.reasons import Reason
 
 # Another node would give the same answer, or would only take over the excess load.
 _CLUSTER_WIDE_REASONS = frozenset({Reason.PAUSED, Reason.OVERLOADED, Reason.RATE_LIMITED})
+MAX_RETRY_AFTER_SECONDS = 86400.0  # A wrong value must not silence a device for ever.
+# The data cap does not delay these failures, which outlast a failover or a restart.
+_EXEMPT_FAILURES_PER_NODE, _MAX_EXEMPT_FAILURES = 8, 24
+_INITIAL_CAP_DELAY_SECONDS = 16.0
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -40,6 +44,24 @@ class TransientError(Exception):
         self.reason, self.retry_after_seconds = reason, retry_after_seconds
 
 
+class DataCapBackoff:
+    """The least delay of a retry under a data cap. It spans calls, until one gets its answer."""
+
+    def __init__(self, policy: RetryPolicy, node_count: int) -> None:
+        self._exempt_count = min(_EXEMPT_FAILURES_PER_NODE * node_count, _MAX_EXEMPT_FAILURES)
+        self._initial_seconds = min(_INITIAL_CAP_DELAY_SECONDS, policy.maximum_backoff_seconds)
+        self.failure_count = 0
+
+    def record_failure(self, interval_seconds: float) -> float:
+        """Return a delay that doubles up to the check-in's `retry_interval_seconds`."""
+        doubling_count = min(self.failure_count - self._exempt_count, 64)
+        self.failure_count += 1
+        if doubling_count < 0:
+            return 0.0
+        delay_seconds = self._initial_seconds * 2.0**doubling_count
+        return min(delay_seconds, interval_seconds, MAX_RETRY_AFTER_SECONDS)
+
+
 class RetrySchedule:
     """The attempts of one call. Nodes take turns, and none is tried before its Retry-After."""
 
@@ -50,7 +72,11 @@ class RetrySchedule:
         self.failure_count = 0
 
     def schedule_retry(
-        self, node_index: int, error: TransientError, now_seconds: float
+        self,
+        node_index: int,
+        error: TransientError,
+        now_seconds: float,
+        minimum_delay_seconds: float = 0.0,
     ) -> tuple[int, float]:
         """Record a failure of `node_index`; return the next node's index and the delay."""
         earliest, node_count = self._earliest_seconds, len(self._earliest_seconds)
@@ -64,4 +90,5 @@ class RetrySchedule:
             )
         # Strict rotation: preferring nodes without a Retry-After would pin the call to a dead one.
         next_index = (node_index + 1) % node_count
-        return next_index, max(earliest[next_index] - now_seconds, 0.0) + jitter_seconds
+        delay_seconds = max(earliest[next_index] - now_seconds, minimum_delay_seconds, 0.0)
+        return next_index, delay_seconds + jitter_seconds

@@ -23,7 +23,13 @@ from fedpace.client.connections import (
     select_proxy,
 )
 from fedpace.client.request_body import RequestBody
-from fedpace.client.retry import RetryPolicy, RetrySchedule, TransientError
+from fedpace.client.retry import (
+    MAX_RETRY_AFTER_SECONDS,
+    DataCapBackoff,
+    RetryPolicy,
+    RetrySchedule,
+    TransientError,
+)
 from fedpace.errors import FedpaceError, InputError, UnavailableError
 from fedpace.model.encoding import ByteBuffer
 from fedpace.protocol.messages import Refusal
@@ -32,7 +38,6 @@ from fedpace.protocol.reasons import RETRYABLE_STATUSES, RefusedError
 _Result = TypeVar("_Result")
 
 _POLL_COUNT = 8  # The times that a body's send queue is read within the failover time.
-_MAX_RETRY_AFTER_SECONDS = 86400.0  # A wrong header must not silence a device for ever.
 _NO_TIMEOUT = aiohttp.ClientTimeout()
 # OpenSSL's X509_V_ERR_CERT_NOT_YET_VALID and X509_V_ERR_CERT_HAS_EXPIRED.
 _CERTIFICATE_TIME_CODES = (9, 10)
@@ -119,6 +124,10 @@ class Transport:
         self._failover_seconds = self._policy.failover_seconds
         # Set once a coordinator has answered at these URLs; see `is_outage`.
         self.has_reached_coordinator = False
+        self.retry_interval_seconds = 0.0  # From the latest check-in. 0: there is no data cap.
+        # Separate, since check-ins can succeed while transfers fail.
+        self._check_in_backoff = DataCapBackoff(self._policy, len(self._urls))
+        self._transfer_backoff = DataCapBackoff(self._policy, len(self._urls))
         self._on_retry = on_retry
         self._node_index = random.randrange(len(self._urls))
 
@@ -158,6 +167,8 @@ class Transport:
         self,
         attempt: Callable[[str], Awaitable[_Result]],
         get_offset: Callable[[], int] = lambda: 0,
+        *,
+        is_check_in: bool = False,
     ) -> _Result:
         """Call `attempt` with node URLs until it does not raise TransientError.
 
@@ -167,10 +178,16 @@ class Transport:
         """
         start_seconds, node_index = time.monotonic(), self._node_index
         schedule, highest_offset, unusable_urls = None, 0, set()
+        cap_backoff = self._check_in_backoff if is_check_in else self._transfer_backoff
         while True:
             url = self._urls[node_index]
             try:
-                return await attempt(url)
+                result = await attempt(url)
+                cap_backoff.failure_count = 0
+                return result
+            except RefusedError:
+                cap_backoff.failure_count = 0
+                raise
             except (TransientError, ProtocolError, _CertificateError) as failure:
                 if isinstance(failure, TransientError):
                     error = failure
@@ -179,12 +196,15 @@ class Transport:
                     if unusable_urls == set(self._urls):
                         raise
                     error = TransientError(str(failure))
+                minimum_seconds = 0.0
                 if (offset := get_offset()) > highest_offset:
                     schedule, highest_offset, start_seconds = None, offset, time.monotonic()
+                else:  # Progress does not reset it, since each call can repeat the same progress.
+                    minimum_seconds = cap_backoff.record_failure(self.retry_interval_seconds)
                 schedule = schedule or RetrySchedule(self._policy, len(self._urls), random.Random())
                 elapsed_seconds = time.monotonic() - start_seconds
                 node_index, delay_seconds = schedule.schedule_retry(
-                    node_index, error, elapsed_seconds
+                    node_index, error, elapsed_seconds, minimum_seconds
                 )
                 self._node_index = node_index
                 if elapsed_seconds + delay_seconds >= self._policy.deadline_seconds:
@@ -193,7 +213,7 @@ class Transport:
                         f"; attempt {schedule.failure_count}, to {self._describe_route(url)}, "
                         f"failed with: {error}"
                     )
-                    unavailable.retry_after_seconds = min(delay_seconds, _MAX_RETRY_AFTER_SECONDS)
+                    unavailable.retry_after_seconds = min(delay_seconds, MAX_RETRY_AFTER_SECONDS)
                     raise unavailable from error
                 if self._on_retry is not None:
                     self._on_retry(error)

@@ -185,6 +185,9 @@ def build_check_in(
     """
     metadata, training = state.metadata, state.get_current_entry().training
     fields: dict[str, Any] = {}
+    if cap_bytes := metadata.settings.scheduling.monthly_data_cap_bytes:
+        interval_seconds = data_usage.compute_minimum_wait(cap_bytes)
+        fields["retry_interval_seconds"] = _round_duration(interval_seconds)
     if Feature.COMPACT in features and metadata.format_version >= 2:
         fields["inference_interval_seconds"] = (
             0.0 if is_rollback_new else get_inference_interval(metadata, features)

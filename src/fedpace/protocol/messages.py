@@ -72,6 +72,8 @@ class CheckIn(msgspec.Struct, frozen=True, omit_defaults=True):
     length: int
     inference_version: int
     inference_digest: str
+    # Under a data cap: the time between retries that a device reaches during a long outage.
+    retry_interval_seconds: float | None = None
     # Feature.DEADLINE, with "train". The device stops training after `deadline_seconds`, but not
     # before it has used `minimum_sample_count` samples or has finished its usual job.
     deadline_seconds: float | None = None

@@ -1,0 +1,15 @@
+# Retries during an outage exceeded the data cap
+
+**Found by** a developer (a model), while fixing [the same for a pause](bug-pause-exhausts-data-cap.md).
+
+**Symptom.** A real node with a cap of 10 MB refused an upload as `disk_full`. With the Python client's default delays summed, 239 attempts exceeded the month's reserve after 64 minutes, at the estimated 4.2 KB each.
+
+**Cause.** The clients did not know the cap, their backoff ended at 30 s, and each call started it again. A node cannot ask for more: another node may succeed, and in an outage a proxy answers.
+
+**Fix.** Under a cap, a check-in names the interval that keeps requests within the check-ins' share. Both clients count failed attempts across calls. After 8 for each node, at most 24, the least delay doubles from 16 s to that interval. Check-ins count separately, since they can succeed while transfers fail. An attempt with progress is exempt but resets nothing, since a resumed upload reports the same progress in every call.
+
+A first delay in proportion to the interval was rejected: at a small cap, a restart of the cluster would silence the fleet for minutes.
+
+**Cost.** Under a cap, a device returns up to the outage's duration late, and at most one interval for each node that it tries. The interval is at most a day, and the first 20 to 40 attempts come sooner, which exceeds the shares of a cap below about 1.5 MB. Released clients, and restarted ones before their first check-in, retry as before.
+
+**Tests.** `tests/server/test_outage_retries.py`, and `test_data_cap_lengthens_retries_across_calls` in `tests/client/test_c_client.py`.
