@@ -10,7 +10,7 @@
 
 **Failed attempt.** The first fix also counted earlier calls towards `minimum_sample_count`. An independent tester (a model) showed a job that trained on 3 rows and reported 32. Each call now reaches the minimum by itself.
 
-**Still open.** A caller that leaves its epoch loop early reports too much work, since the library does not know the planned epochs. That test is expected to fail.
+**Still open.** A caller that leaves its epoch loop early reports too much work, since the library does not know the planned epochs. Loops of two and of five epochs that end in the second make identical calls, so no fix is possible without `epoch_count`. That test is expected to fail.
 
 **Cost.** A whole pass of `iterate_batches` that only evaluates counts as work.
 

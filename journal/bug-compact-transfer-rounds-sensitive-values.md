@@ -17,6 +17,8 @@
 
 **Remainder.** Sensitive values that share a tensor with ordinary ones are still rounded for training. One version's sum cannot show a single value's typical update, since some of thousands are always near 0. Such a model needs `scheduling.compact_transfers=false`.
 
+**Failed attempt.** A limit on the share of values that fail the tensors' test individually. In `correlated` with 300 devices, that share has a median of 21% for the autoencoder and 20% for the forecaster, and reaches 47% and 57%. The tester's sensitive values are a third of that model, and would be far fewer in a larger one, so no limit separates them.
+
 **Cost.** In `correlated` with 300 validating devices, 0.6% of the autoencoder's versions and none of the forecaster's lose their compact form. Without validation, the baseline and the probes of the served weights are float32. A model with one tensor that barely trains downloads float32.
 
 **Tests.** The last two in `tests/aggregation/test_compact_weights.py`; the remainder is an expected failure.
