@@ -132,6 +132,7 @@ class GarbageCollector:
     async def collect_garbage(self) -> float:
         """Run one pass, and return the seconds until the next. A failure deletes less."""
         disk, self._last_pass = self._store.locations.disk, None
+        self.unverified_files = []  # While passes fail, reading them back is of no use.
         retained = self._retention.capture_retained_set()
         replay_extents, replay_error = list[Extent](), None
         try:
