@@ -104,12 +104,14 @@ def test_revocation_during_a_pause_holds_for_a_cached_download(start_cluster):
         assert_refusal(device.upload_payload(base, create_payload()), "unauthenticated")
 
 
-def test_pruning_deletes_the_files_of_every_worker_including_an_idle_one(start_cluster):
+@pytest.mark.parametrize("file_limit", ["max_file_age_seconds=0.05", "max_file_bytes=8192"])
+def test_pruning_deletes_the_files_of_every_worker_including_an_idle_one(start_cluster, file_limit):
+    """With the limit in bytes, the idle worker's file is only half full."""
     cluster, workers = start_nodes(
         start_cluster,
         "retention.prune_after_versions=1",
         "seal_bytes=1024",
-        node_assignments=["storage.max_file_age_seconds=0.05"],
+        node_assignments=[f"storage.{file_limit}"],
     )
     for worker in workers:
         with pause_process(worker):

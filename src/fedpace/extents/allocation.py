@@ -93,6 +93,16 @@ class FileAllocator:
         self.minimum_number = max(self.minimum_number, minimum_number)
         self._next_number = max(self._next_number, minimum_number)
 
+    def finish_lagging_file(self, worker_count: int) -> None:
+        """Finish the open payload file once the node has started over `worker_count` later ones.
+
+        It would keep them all from being closed. With a lower limit, the processes would finish
+        each other's files endlessly.
+        """
+        file = self._open_files.get("payload")
+        if file is not None and self.minimum_number - (file.number + 1) > worker_count:
+            del self._open_files["payload"]
+
     def set_erasure_age(self, erase_after_seconds: float) -> None:
         """Finish files sooner if erasure, which deletes whole files, needs it. 0: it is off."""
         limit_seconds = erase_after_seconds / 4 or math.inf

@@ -198,6 +198,7 @@ class WorkerSupervisor:
         current = [item for item in reports if item and item.incarnation == allocator.incarnation]
         numbers = (report.unused_file_number for report in current)
         allocator.skip_numbers(max([allocator.unused_payload_number, *numbers]))
+        allocator.finish_lagging_file(len(reports))
         is_complete = len(current) == len(reports)
         allocator.max_closed_number = (
             min(report.closed_file_number for report in current) if is_complete else 0

@@ -193,6 +193,7 @@ class _Worker:
         store, activity, allocator = self._store, self._activity, self._store.writer.allocator
         if allocator is not None and allocator.incarnation == poll[0]:
             allocator.skip_numbers(poll[1])
+            allocator.finish_lagging_file(self._config.worker_count)
         store.writer.probe_failing_nodes()
         report = calls.WorkerReport(
             incarnation=allocator.incarnation if allocator else 0,
