@@ -8,6 +8,6 @@
 
 **Fix.** Each evaluation logs a non-zero estimate as the score `loss_noise_ratio`, and the next one starts from it. Scores are not recomputed in a replay, so no format changes.
 
-**Cost.** One number per evaluation of a noisy hook. A hook that is corrected under the same name keeps the old estimate until it decays, and a rise of its loss within twice that withholds versions. A rollback, or removing the hook and setting it again, discards the estimate. An independent tester (a model) showed 20 better versions withheld in this way. A faster decay was rejected without a trial, since a discrete hook also gives equal scores for long, and a hold that status reports is safer than a silent regression. That test is expected to fail.
+**Cost.** One number per evaluation of a noisy hook. At first, a [corrected hook withheld better versions](bug-corrected-hook-withholds-versions.md).
 
 **Test.** `test_noise_estimate_survives_a_settings_record_and_a_new_publisher` in `tests/server/test_evaluator.py`.

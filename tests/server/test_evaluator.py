@@ -1,6 +1,7 @@
 """The evaluation hook's decisions, against the state machine and an in-memory hook."""
 
 import asyncio
+import itertools
 from types import SimpleNamespace
 
 import msgspec
@@ -178,16 +179,33 @@ def test_noise_estimate_survives_a_settings_record_and_a_new_publisher(interrupt
     assert 1.01 < max(served) < 1.05 + 2 * 0.02
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="equal scores do not rule out discrete noise"
-)
 def test_hook_that_is_corrected_under_the_same_name_serves_better_versions():
     driver, generator = HookDriver(), np.random.default_rng(0)
     driver.compute_loss = lambda value: value * generator.uniform(0.95, 1.05)
     for value in 0.9 ** np.arange(10):
         driver.is_value_served(value)
     driver.compute_loss = lambda value: 1.15 * value
-    assert any(map(driver.is_value_served, 0.9**9 * 0.999 ** np.arange(1, 20)))
+    assert all(map(driver.is_value_served, 0.9**9 * 0.999 ** np.arange(1, 20)))
+    assert not driver.is_value_served(1.05 * 0.9**9)
+
+
+def test_noisy_hook_does_not_replace_a_candidate_with_a_worse_one():
+    driver = HookDriver(validation=ValidationSettings("required"))
+    generator = np.random.default_rng(0)
+    driver.compute_loss = lambda value: value * generator.uniform(0.99, 1.01)
+    asyncio.run(driver.evaluator.evaluate_if_due())
+    for value in (0.2, 0.5):
+        driver.is_value_served(value)
+    assert driver.state.evaluations[-1].scores["loss_noise_ratio"]
+    assert driver.state.validation.candidate.version == 1
+
+
+@pytest.mark.parametrize("batch_count", [2, 3, 4])
+def test_hook_that_cycles_through_batches_does_not_let_regressions_add_up(batch_count):
+    driver, factors = HookDriver(), itertools.cycle(np.linspace(0.96, 1, batch_count).tolist())
+    driver.compute_loss = lambda value: value * next(factors)
+    served = [value for value in 1.002 ** np.arange(150) if driver.is_value_served(value)]
+    assert 1.0 < max(served) < 1.05 / 0.96
 
 
 def test_served_loss_is_the_hooks_after_its_evaluation_has_left_the_state(monkeypatch):

@@ -3,6 +3,7 @@
 The hook always gets the newest version; those published while it runs are skipped.
 """
 
+import math
 from functools import partial
 
 import structlog
@@ -18,6 +19,7 @@ from fedpace.server.publication.hook_baseline import (
     BEST_LOSS_NAME,
     NOISE_RATIO_NAME,
     compute_best_loss,
+    is_always_better,
     load_hook_noise,
 )
 from fedpace.server.publication.hook_process import HookError, HookProcess
@@ -76,15 +78,18 @@ class Evaluator:
             return scores | {BEST_LOSS_NAME: loss}, True
         served_content = await self._versions.read_weights(state.inference_version, state.inference)
         noise = load_hook_noise(state.evaluations if served_scores else [], hook)
+        score_served = partial(score_weights, served_content)
+        score_candidate = partial(score_weights, content)
         best_loss = await compute_best_loss(
-            partial(score_weights, served_content),
-            partial(score_weights, content),
-            served_scores,
-            candidate_scores,
-            noise,
+            score_served, score_candidate, served_scores, candidate_scores, noise
         )
         if noise.ratio:
             scores[NOISE_RATIO_NAME] = noise.ratio
         ratio = self._replica.state.settings.evaluation.max_regression_ratio
         best_loss = min(best_loss, loss)
-        return scores | {BEST_LOSS_NAME: best_loss}, loss <= best_loss + ratio * abs(best_loss)
+        is_accepted = loss <= best_loss + ratio * abs(best_loss)
+        is_lowest = all(loss < item.get(LOSS_NAME, math.inf) for item in candidate_scores)
+        if noise.ratio and is_lowest and not is_accepted:
+            # A change of the data that was taken for noise can leave `best_loss` unattainable.
+            is_accepted = await is_always_better(score_served, score_candidate, loss)
+        return scores | {BEST_LOSS_NAME: best_loss}, is_accepted

@@ -22,6 +22,8 @@ _ROUNDING_TOLERANCE = 1e-9
 # A noisy hook's data has changed if its logged loss is this many deviations from new samples.
 _DEVIATION_COUNT, _SAMPLE_COUNT = 10.0, 6
 _ATTEMPT_COUNT = 3
+# Independent noise separates two such samples of equal losses with a probability below 4e-7.
+_COMPARISON_COUNT = 12
 _MAX_NOISE_RATIO, _NOISE_DECAY = 0.1, 0.999  # The decay is per evaluation.
 
 
@@ -70,6 +72,25 @@ async def compute_best_loss(
     # The served version keeps its distance from the best, or each change would allow a regression.
     excess = logged_loss - served_scores.get(BEST_LOSS_NAME, logged_loss)
     return loss - excess * abs(loss / logged_loss) if logged_loss else loss
+
+
+async def is_always_better(
+    score_served: _ScoreFunction, score_candidate: _ScoreFunction, candidate_loss: float
+) -> bool:
+    """Return whether every repeated loss of the candidate is below every served loss.
+
+    The calls do not alternate, because the hook may alternate between batches. `candidate_loss`
+    precedes them, so a trend of the data cannot favour the candidate either.
+    """
+    served_loss = math.inf
+    for _ in range(_COMPARISON_COUNT):
+        served_loss = min(served_loss, (await score_served())[LOSS_NAME])
+        if candidate_loss >= served_loss:
+            return False
+    for _ in range(_COMPARISON_COUNT - 1):
+        if (await score_candidate())[LOSS_NAME] >= served_loss:
+            return False
+    return True
 
 
 async def _find_changed_loss(
