@@ -10,12 +10,29 @@
 
 **Failed attempt.** The first fix kept its result once the validators were a majority. An independent tester (a model) connected one validator before 99 other devices, and the served loss rose 3.5 times. The count now goes on until it reaches 12. Another tester (a model) showed that it never began after an upgrade or a change from mode `required`, because an empty count meant a finished one. A flag now says that.
 
-**Still open.** That case still rises 1.31 to 1.36 times. The check resumes from the newest candidate, which only the first validator then judges. That test is expected to fail.
-
 **Rejected, by reasoning only.** Counting a trial's reports needs a candidate, which the policy's check delays by hours in every validating fleet. A higher quorum would hold the model forever.
 
-**Cost.** About 11 more ledger records at each activation. With few validators, a version waits for both checks: when 8 validators' fleet grew to 100 devices, a drift took 3 hours to reach the served model, instead of 1 to 1.5. The count does not fall if validators leave while the gate lasts, and mode `required` is unchanged.
+**Cost.** About 11 more ledger records at each activation. With few validators, a version waits for both checks: when 8 validators' fleet grew to 100 devices, a drift took 3 hours to reach the served model, instead of 1 to 1.5.
 
 **Test.** `tests/ledger/test_validation_coverage.py`.
 
-**Still open.** In mode `required`, and once 11 of 12 validators have left, the policy relies on the one that remains. On the ledger and default policy in memory, with scripted losses, that validator got version 23 served while 28 other devices reported that their loss had doubled. With one validator from the start in mode `auto`, the served weights stayed. No fix was attempted, and neither case was run on real processes. A fix needs a count of validators that also falls, and applies in mode `required`; it would reverse `test_policy_relies_on_a_required_gate`. The expected failures are two cases of `test_one_validator_cannot_accept_a_regression_of_the_fleet`.
+## Three remaining cases
+
+A developer (a model) showed that the policy still relied on one validator in mode `required`, and after the others had left. And when a fleet outgrew its validators, the check resumed from the newest candidate, which it had never seen.
+
+**Fix.**
+
+- The count applies in both modes, and a check-in counts for `validator_timeout_seconds`.
+- While the policy relies on the gate, a trial's quorum includes validators that no trial has asked.
+- When the check begins, the unchecked candidates are discarded, and the step reads the served weights. Without a candidate, no trial can change those during the step, so a replay agrees.
+
+| Peak served loss over its start; embedded node, 100 devices, one run each | Before | After |
+|---|---|---|
+| Mode `required`, one validator | 3.37 | 1.00 |
+| The validator was the only device for 30 minutes | 1.26 | 1.00 |
+
+**Failed attempt.** At first only a publication began the check. An existing test showed that a change from `fedbuff` to the default policy then treated withheld weights as checked. A change of policy and the removal of a hook now begin it too.
+
+**Rejected, by reasoning only.** Restarting the count after a trial with few devices reacts sooner, but a fleet with three frequent validators and many rare ones could cancel every trial.
+
+**Cost.** Mode `required` with few validators now waits for both checks: a drift reached the served model after 4 hours instead of 2.5. Its first version repeats the initial weights, as in mode `auto`. When 8 validators' untrained fleet grew to 100 devices, the served model began to improve after 4 hours instead of 1 to 2, and then was better. About 12 more records per half of `validator_timeout_seconds`, unless trials ask that many devices. Three validators that remain still decide alone until that timeout. `test_policy_relies_on_a_required_gate` asserted the old rule, and was reversed.

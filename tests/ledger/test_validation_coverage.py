@@ -4,8 +4,12 @@ import pytest
 from msgspec.structs import replace
 
 from fedpace.aggregation.selection import select_updates
-from fedpace.ledger.settings import Settings
+from fedpace.ledger.records import DecisionReason, SettingsRecord
+from fedpace.ledger.settings import EvaluationSettings, Settings
 from fedpace.ledger.validation.requests import should_log_request
+from fedpace.policy.interface import PolicySpec
+from fedpace.server.monitoring.gate import explain_gate
+from tests.support.core import MEAN_POLICY
 from tests.support.validation import GateDriver, create_validators
 
 
@@ -58,9 +62,6 @@ def test_validators_are_counted_again_when_the_fleet_grows(validator_count, expe
     assert is_policy_checking(driver) == expected
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the check starts from the newest candidate"
-)
 def test_check_of_a_grown_fleet_starts_from_the_served_weights():
     driver = create_driver(1, 1)
     is_policy_checking(driver)
@@ -70,22 +71,66 @@ def test_check_of_a_grown_fleet_starts_from_the_served_weights():
     assert held.digest == driver.metadata.inference.digest
 
 
-def test_policy_relies_on_a_required_gate():
-    driver = create_driver(40, 1)
-    assert is_policy_checking(driver)
-    driver.change_settings(mode="required")
-    assert not is_policy_checking(driver)
+def test_unchecked_trial_is_cancelled_when_the_fleet_outgrows_its_validators():
+    driver = create_driver(1, 1)
+    is_policy_checking(driver)
+    assert driver.check_in(driver.validators[0])
+    driver.validators = create_validators(40)
+    is_policy_checking(driver)
+    assert driver.gate.decisions[-1].reason == DecisionReason.CANCELLED
+    assert driver.gate.list_candidates() == []
 
 
-@pytest.mark.parametrize(("validator_count", "expected"), [(1, True), (12, False)])
-def test_validators_are_counted_when_a_required_gate_becomes_automatic(validator_count, expected):
+def test_status_names_the_hold_of_the_policy_under_a_gate():
+    is_policy_checking(driver := create_driver(40, 1))
+    assert "the policy has held" in explain_gate(driver.coordinator.state, [])
+
+
+@pytest.mark.parametrize(
+    "sections",
+    [
+        {"policy": MEAN_POLICY},
+        {"policy": PolicySpec("fedpace", {"divergence_guard": False})},
+        {"evaluation": EvaluationSettings("holdout:score")},
+    ],
+)
+def test_check_that_a_setting_enables_starts_from_the_served_weights(sections):
     driver = create_driver(40, 1)
-    driver.change_settings(mode="required")
-    assert not is_policy_checking(driver)
-    driver.change_settings(mode="auto")
+    settings, served_digest = driver.metadata.settings, driver.metadata.inference.digest
+    is_policy_checking(driver)
+    for item in (replace(settings, **sections).resolve_defaults(), settings):
+        for _ in range(2):  # The second record must not undo the first.
+            assert driver.apply_record(SettingsRecord(driver.metadata.control_epoch, item))
+        for _ in range(3):
+            driver.publish_version()
+        digest = driver.coordinator.state.get_current_entry().inference.digest
+        assert (digest == served_digest) == (item is settings)
+    assert driver.gate.list_candidates() == []
+
+
+@pytest.mark.parametrize("modes", [["required"], ["required", "auto"], ["off", "required"]])
+@pytest.mark.parametrize(("validator_count", "expected"), [(0, True), (1, True), (12, False)])
+def test_validators_are_counted_after_a_change_of_mode(modes, validator_count, expected):
+    driver = create_driver(40, 1)
+    for mode in modes:
+        driver.change_settings(mode=mode)
+        assert is_policy_checking(driver)
     for validator in driver.validators[:validator_count]:
         driver.check_in(validator)
     assert is_policy_checking(driver) == expected
+
+
+@pytest.mark.parametrize(("remaining_count", "expected"), [(1, True), (11, True), (12, False)])
+def test_validators_that_have_left_stop_counting(remaining_count, expected):
+    driver, states = create_driver(40, 40), []
+    driver.change_settings(mode="required")
+    assert not is_policy_checking(driver)
+    for _ in range(30):
+        driver.now_seconds += driver.metadata.settings.validation.validator_timeout_seconds / 10
+        for validator in driver.validators[-remaining_count:]:
+            driver.check_in(validator)
+        states.append(is_policy_checking(driver))
+    assert states == [False] * 10 + [expected] * 20
 
 
 def test_only_the_first_check_ins_of_twelve_validators_are_logged():
@@ -94,23 +139,16 @@ def test_only_the_first_check_ins_of_twelve_validators_are_logged():
         assert not should_log_request(driver.metadata, device_id, "", driver.now_seconds)
 
 
-_RELIES_ON_ONE_VALIDATOR = pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="the policy ignores the fleet's losses"
-)
-
-
+@pytest.mark.parametrize("mode", ["auto", "required"])
 @pytest.mark.parametrize(
-    ("mode", "initial_validator_count"),
-    [
-        ("auto", 1),
-        pytest.param("required", 1, marks=_RELIES_ON_ONE_VALIDATOR),
-        pytest.param("auto", 12, marks=_RELIES_ON_ONE_VALIDATOR),
-    ],
+    ("initial_validator_count", "timeout_hours"), [(1, 168), (12, 168), (12, 6)]
 )
-def test_one_validator_cannot_accept_a_regression_of_the_fleet(mode, initial_validator_count):
+def test_one_validator_cannot_accept_a_regression_of_the_fleet(
+    mode, initial_validator_count, timeout_hours
+):
     """Each version lowers the loss of the only remaining validator, and raises all the others."""
     driver = create_driver(40, initial_validator_count)
-    driver.change_settings(mode=mode)
+    driver.change_settings(mode=mode, validator_timeout_seconds=3600 * timeout_hours)
     coordinator, initial_digest = driver.coordinator, driver.metadata.inference.digest
     driver.validators, trainers = driver.validators[:1], driver.validators[12:]
     driver.get_loss = lambda _, version: 0.8**version

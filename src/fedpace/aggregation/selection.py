@@ -37,7 +37,7 @@ class Selection:
     is_gated: bool
     stale_count: int
     # None before format 3, and while a hook or the gate can change them during the step.
-    # Under a gate with few validators: the parent's inference weights.
+    # Under a gate with few validators: the parent's inference weights, if the policy checked them.
     served: StoredWeights | None
 
     def get_applied_rows(self) -> Rows:
@@ -62,10 +62,11 @@ def select_updates(
         numbers = state.updates.get_pending_numbers()[:MAX_UPDATES_PER_VERSION]
     rows = state.updates.copy_rows(numbers)
     is_stale = metadata.version - rows["base_version"] > metadata.settings.max_staleness
-    is_gated = gate.is_gated or metadata.settings.validation.mode == "required"
-    is_protected = is_gated or bool(metadata.settings.evaluation.hook)
+    is_protected = gate.is_gated or bool(metadata.settings.evaluation.hook)
     served = None if is_protected or metadata.format_version < 3 else metadata.inference
-    if gate.has_few_validators and not metadata.settings.evaluation.hook:
+    if gate.is_check_starting:
+        served = metadata.inference
+    elif gate.has_few_validators and not metadata.settings.evaluation.hook:
         served = state.get_current_entry().inference  # The policy checks the gate's candidates.
     return Selection(
         schema=metadata.schema,
@@ -81,7 +82,7 @@ def select_updates(
         decisions=tuple(list_decisions(gate, first_decision, stop_decision)),
         trials=list_trial_results(gate, stop_decision),
         is_validated=gate.is_validated and not gate.has_few_validators,
-        is_gated=is_gated and not gate.has_few_validators,
+        is_gated=gate.is_gated and not gate.has_few_validators,
         stale_count=gate.stale_count,
         served=served,
     )

@@ -247,7 +247,7 @@ def _apply_control_record(
             _raise_minimum_base_version(metadata)
             _release_erased_upload(metadata)
             evaluations.apply_settings(metadata, previous_settings.evaluation)
-            validation.apply_settings(metadata, previous_settings.validation)
+            validation.apply_settings(metadata, previous_settings)
         case records.PauseRecord():
             metadata.is_paused = record.is_paused
         case records.MemberRecord(member=member) if member is not None:

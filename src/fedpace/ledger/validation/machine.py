@@ -11,7 +11,7 @@ from fedpace.ledger.records import (
     ValidationReportRecord,
     ValidationRequestRecord,
 )
-from fedpace.ledger.settings import ValidationSettings
+from fedpace.ledger.settings import Settings, ValidationSettings
 from fedpace.ledger.state import LedgerState, Metadata
 from fedpace.ledger.validation import expiry, hypotheses, requests, usage
 from fedpace.ledger.validation.history import MAX_DECISION_COUNT, summarize_trial
@@ -35,6 +35,7 @@ from fedpace.ledger.validation.state import (
     get_request_key,
 )
 from fedpace.ledger.validation.statistics import compute_relative_change, estimate_trial, limit_loss
+from fedpace.policy.registry import DEFAULT_NAMES
 
 MAX_SUMMARY_COUNT = 200
 _TREND_LENGTH = 16
@@ -76,21 +77,32 @@ def _update_step_inputs(metadata: Metadata) -> None:
 
 
 def _update_coverage(metadata: Metadata, device_count: int) -> None:
-    """Decide whether the validators represent the fleet, until they suffice for any size of it."""
-    gate, is_counting = metadata.validation, requests.is_counting_validators(metadata)
+    """Decide whether the validators represent the fleet, so that the policy may rely on them."""
+    gate, settings = metadata.validation, metadata.settings.validation
+    was_relying = requests.is_policy_relying_on_gate(gate)
+    start_seconds = metadata.time_seconds - settings.validator_timeout_seconds
+    count = len(requests.find_validators(gate, start_seconds))
     required_count = min(MINIMUM_REPORT_COUNT, device_count // 2 + 1)
-    gate.has_few_validators = is_counting and len(gate.first_validators) < required_count
-    if is_counting:
-        gate.has_enough_validators = len(gate.first_validators) >= MINIMUM_REPORT_COUNT
-    if not is_counting or gate.has_enough_validators:
-        gate.first_validators = []
+    gate.required_validator_count = required_count if is_gating(metadata) else 0
+    gate.has_few_validators = count < gate.required_validator_count
+    _prepare_policy_check(metadata, is_unchecked=was_relying)
+
+
+def _prepare_policy_check(metadata: Metadata, *, is_unchecked: bool) -> None:
+    """Keep few validators from accepting weights that the default policy has not checked."""
+    gate, settings = metadata.validation, metadata.settings
+    has_check = settings.policy.name == DEFAULT_NAMES[3] and not settings.evaluation.hook
+    gate.is_check_starting = is_unchecked and gate.has_few_validators and has_check
+    if gate.is_check_starting:
+        cancel_trial(metadata)
 
 
 def apply_publication(metadata: Metadata, record: PublicationRecord, device_count: int) -> None:
     metadata.validation.logged_decision_count += len(record.decisions)
     if not metadata.settings.evaluation.hook:
         offer_candidate(metadata, Candidate(record.entry.version, record.entry.inference))
-    _update_coverage(metadata, device_count)
+    if metadata.format_version >= 3:
+        _update_coverage(metadata, device_count)
     _update_step_inputs(metadata)
 
 
@@ -130,8 +142,8 @@ def offer_candidate(metadata: Metadata, candidate: Candidate) -> None:
     _review_open_trial(metadata)
 
 
-def apply_settings(metadata: Metadata, previous: ValidationSettings) -> None:
-    gate = metadata.validation
+def apply_settings(metadata: Metadata, previous_settings: Settings) -> None:
+    gate, previous = metadata.validation, previous_settings.validation
     if metadata.format_version >= 3:
         _reschedule_trials(metadata, previous)
     if metadata.settings.validation.mode == "off":
@@ -141,8 +153,18 @@ def apply_settings(metadata: Metadata, previous: ValidationSettings) -> None:
     _release_candidates(metadata)
     _restart_age(gate)
     if not requests.is_policy_relying_on_gate(gate):
-        gate.has_few_validators = requests.is_counting_validators(metadata)
+        gate.has_few_validators = metadata.format_version >= 3 and is_gating(metadata)
+    _prepare_policy_check(metadata, is_unchecked=_may_be_unchecked(metadata, previous_settings))
     _update_step_inputs(metadata)
+
+
+def _may_be_unchecked(metadata: Metadata, previous: Settings) -> bool:
+    """Return whether the latest version can have bypassed the policy's check under `previous`."""
+    gate, settings = metadata.validation, metadata.settings
+    if not gate.is_gated:  # In mode "auto", this is an upgrade, which must keep the training.
+        return settings.validation.mode == "required"
+    has_changed = settings.policy != previous.policy or bool(previous.evaluation.hook)
+    return gate.is_check_starting or has_changed
 
 
 def _reschedule_trials(metadata: Metadata, previous: ValidationSettings) -> None:
@@ -158,7 +180,7 @@ def _reschedule_trials(metadata: Metadata, previous: ValidationSettings) -> None
 
 def _deactivate_gate(gate: Gate) -> None:
     gate.is_active, gate.has_reports, gate.silence_start_seconds = False, False, None
-    gate.first_request_seconds, gate.has_enough_validators = None, False
+    gate.first_request_seconds, gate.validator_times = None, {}
 
 
 def _release_candidates(metadata: Metadata) -> None:
@@ -203,8 +225,8 @@ def apply_request(state: LedgerState, record: ValidationRequestRecord) -> bool:
     ):
         return False
     metadata.time_seconds, gate.is_active = now_seconds, True
-    if requests.is_uncounted_validator(metadata, device_id):
-        gate.first_validators = [*gate.first_validators, device_id]
+    if metadata.format_version >= 3:
+        _record_validator(gate.validator_times, device_id, now_seconds)
     if (trial := gate.get_open_trial()) and requests.is_counted_repeat(trial, device_id):
         _count_repeat(trial, trial.requests[device_id], now_seconds)
     _review_open_trial(metadata)
@@ -215,6 +237,13 @@ def apply_request(state: LedgerState, record: ValidationRequestRecord) -> bool:
         _add_request(metadata, trial, record)
         usage.count_validation(state, device_id)
     return True
+
+
+def _record_validator(times: dict[str, float], device_id: str, now_seconds: float) -> None:
+    times.pop(device_id, None)
+    times[device_id] = now_seconds
+    if len(times) > _RECENT_VALIDATOR_COUNT:
+        del times[next(iter(times))]
 
 
 def _count_repeat(trial: Trial, request: Request, now_seconds: float) -> None:
@@ -322,10 +351,7 @@ def _add_request(metadata: Metadata, trial: Trial, record: ValidationRequestReco
     trial.requests[record.device_id] = Request(record.time_seconds, group)
     if metadata.format_version >= 3 and gate.first_request_seconds is None:
         gate.first_request_seconds = now_seconds
-    gate.recent_validators.pop(record.device_id, None)
-    gate.recent_validators[record.device_id] = now_seconds
-    if len(gate.recent_validators) > _RECENT_VALIDATOR_COUNT:
-        del gate.recent_validators[next(iter(gate.recent_validators))]
+    _record_validator(gate.recent_validators, record.device_id, now_seconds)
     if trial.request_limit == MAX_REQUEST_COUNT:
         gate.next_trial_seconds += gate.get_age_seconds(now_seconds) / _REQUESTS_PER_AGE
     # Unused requests accumulate for an hour.

@@ -55,12 +55,10 @@ def should_log_request(metadata: Metadata, device_id: str, cohort: str, now_seco
     gate = metadata.validation
     if not is_accepting_validation(metadata) or now_seconds < gate.next_activation_seconds:
         return False
+    if is_uncounted_validator(metadata, device_id, now_seconds):
+        return True
     if (trial := gate.get_open_trial()) is None:
-        return (
-            not gate.is_active
-            or is_uncounted_validator(metadata, device_id)
-            or can_start_trial(metadata, now_seconds)
-        )
+        return not gate.is_active or can_start_trial(metadata, now_seconds)
     return (
         now_seconds >= trial.review_time_seconds
         or is_counted_repeat(trial, device_id)
@@ -68,28 +66,23 @@ def should_log_request(metadata: Metadata, device_id: str, cohort: str, now_seco
     )
 
 
-def is_counting_validators(metadata: Metadata) -> bool:
-    """Return whether mode "auto" gates, and its validators could still be too few."""
-    gate = metadata.validation
-    return (
-        metadata.format_version >= 3
-        and metadata.settings.validation.mode == "auto"
-        and gate.is_active
-        and not gate.has_enough_validators
-    )
-
-
 def is_policy_relying_on_gate(gate: Gate) -> bool:
     return (gate.is_gated or gate.is_validated) and not gate.has_few_validators
 
 
-def is_uncounted_validator(metadata: Metadata, device_id: str) -> bool:
-    device_ids = metadata.validation.first_validators
-    return (
-        is_counting_validators(metadata)
-        and len(device_ids) < MINIMUM_REPORT_COUNT
-        and device_id not in device_ids
-    )
+def find_validators(gate: Gate, start_seconds: float) -> set[str]:
+    """Return the device_ids that are known to have checked in from `start_seconds` on."""
+    times = gate.recent_validators | gate.validator_times
+    return {device_id for device_id, seconds in times.items() if seconds >= start_seconds}
+
+
+def is_uncounted_validator(metadata: Metadata, device_id: str, now_seconds: float) -> bool:
+    """A check-in counts for `validator_timeout_seconds`, and is renewed after half of that."""
+    if metadata.format_version < 3:
+        return False
+    start_seconds = now_seconds - metadata.settings.validation.validator_timeout_seconds / 2
+    device_ids = find_validators(metadata.validation, start_seconds)
+    return len(device_ids) < MINIMUM_REPORT_COUNT and device_id not in device_ids
 
 
 def find_requested_trial(gate: Gate, device_id: str, time_seconds: float) -> Trial | None:

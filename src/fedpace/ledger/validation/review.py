@@ -137,10 +137,9 @@ class _Reviewer:
         if overall is None or overall.report_count < MINIMUM_REPORT_COUNT:
             if not is_complete or has_stragglers:
                 return Review(overall, is_sampling=is_resampling or not is_complete)
-            quorum = min(_QUORUM_COUNT, len(self._gate.recent_validators))
             if (
                 overall is None
-                or self._trial.report_count < quorum
+                or self._trial.report_count < self._compute_quorum()
                 or not hypotheses.is_representative(
                     overall, self._gate.decisions, self._trial.served_version
                 )
@@ -164,6 +163,12 @@ class _Reviewer:
         # The gain may lie with the devices that report late.
         reason = None if has_stragglers else DecisionReason.NOT_BETTER
         return Review(overall, reason, is_sampling=is_resampling)
+
+    def _compute_quorum(self) -> int:
+        """Validators that the policy relies on count even if no trial has asked them."""
+        gate = self._gate
+        count = 0 if gate.has_few_validators else gate.required_validator_count
+        return min(_QUORUM_COUNT, max(count, len(gate.recent_validators)))
 
     def _has_stragglers(self, outstanding: list[Request], margin_count: float = 0.0) -> bool:
         count = sum(item.time_seconds >= self._lost_before_seconds for item in outstanding)

@@ -138,8 +138,10 @@ class Gate(_State):
     unreported_validations: dict[str, tuple[float, int]] = {}
     stale_count: int = 0  # For StepContext; updated with `is_validated`.
     has_few_validators: bool = False  # Likewise. The policy must not rely on the gate.
-    first_validators: list[str] = []  # Their device_ids, until they represent the fleet.
-    has_enough_validators: bool = False  # For a fleet of any size, so counting has ended.
+    # Likewise. The next step starts the policy's check, and no candidate exists until it has.
+    is_check_starting: bool = False
+    validator_times: dict[str, float] = {}  # The last few validators' latest logged check-ins.
+    required_validator_count: int = 0  # To represent the fleet of the latest publication.
 
     def get_open_trial(self) -> Trial | None:
         return self.trials[-1] if self.trials and self.trials[-1].decision is None else None

@@ -56,6 +56,8 @@ def explain_gate(state: LedgerState, summaries: Sequence[TrialSummary]) -> str:
         )
     elif (candidate := state.validation.candidate) is not None:
         parts.append(f"version {candidate.version} waits for a trial")
+    if hold := explain_hold(state.get_current_entry().pace):
+        parts.append(f"few devices validate, and {hold}")
     return "; ".join(parts)
 
 
