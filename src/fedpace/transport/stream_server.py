@@ -17,6 +17,7 @@ from fedpace.runtime.handler_errors import report_handler_error
 from fedpace.runtime.tasks import start_supervised_task
 from fedpace.transport.connection_queue import ConnectionQueue
 from fedpace.transport.held_requests import refuse_abandoned_requests
+from fedpace.transport.resolver import resolve_host
 from fedpace.transport.socket_stream import SocketStream
 
 # A reconnect burst opens 15,000 connections at once. The kernel caps this at net.core.somaxconn.
@@ -62,14 +63,14 @@ def create_listener(host: str, port: int, port_name: str = "port") -> socket.soc
 async def open_tls_stream(host: str, port: int, context: ssl.SSLContext) -> SocketStream:
     """Connect to the first address of `host` that accepts, or raise the last OSError."""
     loop = asyncio.get_running_loop()
-    addresses = await loop.getaddrinfo(host, port, type=socket.SOCK_STREAM)
-    for index, (family, _, _, _, address) in enumerate(addresses, 1):
+    addresses = await resolve_host(host)
+    for index, (family, address) in enumerate(addresses, 1):
         try:
             with ExitStack() as stack:
                 stream_socket = socket.socket(family)
                 stream = stack.enter_context(closing(SocketStream(stream_socket)))
                 _set_options(stream_socket)
-                await loop.sock_connect(stream_socket, address)
+                await loop.sock_connect(stream_socket, (address, port))
                 await stream.start_tls(context, host)
                 await stream.finish_handshake(loop.time() + _HANDSHAKE_TIMEOUT_SECONDS)
                 stack.pop_all()

@@ -16,6 +16,7 @@ from yarl import URL
 
 from fedpace.errors import UnavailableError
 from fedpace.ledger.records import Member
+from fedpace.transport.resolver import NodeResolver
 from fedpace.transport.tls import TlsFiles
 
 Request = dict[str, Any]
@@ -164,10 +165,11 @@ class Gateway:
 
     async def is_refusing_connections(self, url: URL, timeout_seconds: float) -> bool:
         """Return whether a new connection is refused or unanswered. Other errors are local."""
+        connector = aiohttp.TCPConnector(resolver=NodeResolver())
         try:
             async with (
                 asyncio.timeout(timeout_seconds),
-                aiohttp.ClientSession() as session,
+                aiohttp.ClientSession(connector=connector) as session,
                 session.get(url / "version", ssl=self._context) as response,
             ):
                 await response.read()
@@ -205,7 +207,10 @@ class Gateway:
         if self._session is None:
             self._session = aiohttp.ClientSession(
                 connector=self._create_connector(
-                    ssl=self._context, limit=0, keepalive_timeout=_KEEPALIVE_SECONDS
+                    ssl=self._context,
+                    limit=0,
+                    keepalive_timeout=_KEEPALIVE_SECONDS,
+                    resolver=NodeResolver(),
                 ),
                 timeout=aiohttp.ClientTimeout(),
                 cookie_jar=aiohttp.DummyCookieJar(),

@@ -13,6 +13,7 @@ from fedpace.log.etcd.gate_client import GateClient
 from fedpace.log.etcd.gateway import Gateway, get_client_url, get_peer_url
 from fedpace.log.etcd.member import LocalMember
 from fedpace.log.etcd.threads import run_to_completion
+from fedpace.transport.resolver import resolve_host
 
 _logger = structlog.get_logger()
 
@@ -174,6 +175,8 @@ class HealthMonitor:
 async def _can_connect(url: URL) -> bool:
     with contextlib.suppress(OSError):
         async with asyncio.timeout(_CONNECTION_TIMEOUT_SECONDS):
-            (await asyncio.open_connection(url.host, url.port))[1].close()
-        return True
+            for _, address in await resolve_host(url.host or ""):
+                with contextlib.suppress(OSError):
+                    (await asyncio.open_connection(address, url.port))[1].close()
+                    return True
     return False
