@@ -58,6 +58,24 @@ def test_move_does_not_lower_the_inference_version(
     run_fedpace("import", tmp_path / "late", *arguments)
 
 
+def test_move_refuses_an_export_from_before_a_change_of_hook(start_cluster, tmp_path):
+    source = start_cluster(settings=[*FAST_SETTINGS, "evaluation.hook=math:sqrt"])
+    upload_and_resolve(source.connection, "meter")
+    wait_until(lambda: run_json("versions", source.directory)[0].get("is_accepted") is False)
+    run_fedpace("pause", source.directory, "--yes")
+    run_fedpace("export", source.directory, early_export := tmp_path / "early")
+    options = "--base-port=0", "--keep-version", "--credentials-from", source.directory
+    run_fedpace("config", "set", source.directory, "max_staleness=999", "--yes")
+    run_fedpace("import", early_export, tmp_path / "unaffected", *options)
+
+    run_fedpace("config", "set", source.directory, "evaluation.hook=builtins:len", "--yes")
+    wait_until(lambda: RawDevice(source.connection).check_in()["inference_version"] == 1)
+    result = run_fedpace("import", early_export, tmp_path / "moved", *options, expected_status=1)
+    assert "validation settings after the export" in result.stderr
+    run_fedpace("export", source.directory, tmp_path / "late")
+    run_fedpace("import", tmp_path / "late", tmp_path / "moved", *options)
+
+
 def test_token_revoked_after_the_export_stays_revoked(start_cluster, tmp_path):
     source, export, restored = start_cluster(), tmp_path / "export", tmp_path / "restored"
     stolen_token = source.connection.get_device_token("stolen")

@@ -84,8 +84,10 @@ def set_settings(
     is_confirmed: YesOption = False,
 ) -> None:
     """Change settings on every node at once. The ledger records the change."""
+    from fedpace.deployment.connection import load_connection
     from fedpace.deployment.overrides import override_settings
     from fedpace.deployment.sources import call_admin_api
+    from fedpace.server.old_copy.admin_state import record_serving_change
 
     def apply_change(settings: "Settings") -> "Settings":
         return override_settings(settings, assignments)
@@ -94,6 +96,9 @@ def set_settings(
     current, changed = metadata.settings, apply_change(metadata.settings)
     for consequence in current.list_irreversible_effects(changed, metadata.format_version):
         confirm_action(f"{consequence} Continue?", is_confirmed)
+    if (changed.evaluation, changed.validation) != (current.evaluation, current.validation):
+        # First, since the change may take effect although the command fails.
+        record_serving_change(load_connection(directory).admin_directory, metadata)
     call_admin_api(directory, lambda client: client.change_settings(apply_change))
     typer.echo(f"In force: {' '.join(assignments)}")
 

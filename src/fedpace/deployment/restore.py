@@ -45,6 +45,8 @@ from fedpace.runtime.private_copy import copy_private_tree
 from fedpace.server.bootstrap import open_offline_store, write_bootstrap
 from fedpace.server.old_copy.admin_state import (
     HIGHEST_VERSION_NAME,
+    SERVING_CHANGE_NAME,
+    has_later_serving_change,
     raise_highest_version,
     read_highest_version,
 )
@@ -75,6 +77,8 @@ def import_installation(
     if credentials_from is not None:  # First, since its error suggests the higher version.
         _check_recorded_version(state, next_version, load_connection(credentials_from))
     _check_next_version(state, next_version, keep_version)
+    if keep_version and credentials_from is not None:
+        _check_serving_change(state, load_connection(credentials_from).admin_directory)
     if len(state.members) > 1 and layout.node_count is None and not layout.hosts:
         raise InputError(
             f"the export is from a cluster of {len(state.members)} nodes; pass --hosts, "
@@ -303,6 +307,18 @@ def _check_recorded_version(state: LedgerState, next_version: int | None, old: C
         raise InputError(
             f"{old.admin_directory / HIGHEST_VERSION_NAME} records that version={version} was "
             f"published, so --next-version must be above it" + _suggest_next_version(state, version)
+        )
+
+
+def _check_serving_change(state: LedgerState, admin_directory: Path) -> None:
+    """Raise if the old installation may have served a version that the export withholds."""
+    is_withheld = state.version > state.inference_version
+    if is_withheld and has_later_serving_change(admin_directory, state.metadata):
+        raise InputError(
+            f"{admin_directory / SERVING_CHANGE_NAME} records a change of the evaluation or "
+            "validation settings after the export, so devices may hold later inference weights; "
+            "run `fedpace pause` and `fedpace export` again, or set --next-version above "
+            f"{state.version}"
         )
 
 

@@ -19,6 +19,7 @@ ADMIN_DIRECTORY_NAME = "admin"
 TOKEN_STATE_NAME = "token_state.json"
 HIGHEST_VERSION_NAME = "highest_version"
 POSITION_NAME = "ledger_position.json"
+SERVING_CHANGE_NAME = "serving_change.json"
 _POSITION_BYTES = 512
 # Under this name, commands check in with an administrator token and the recorded version.
 CHECK_DEVICE_ID = "fedpace-version-check"
@@ -76,6 +77,21 @@ def raise_highest_version(admin_directory: Path, version: int) -> None:
     if version > read_highest_version(admin_directory):
         with suppress(OSError):
             replace_file(admin_directory / HIGHEST_VERSION_NAME, f"{version}\n".encode())
+
+
+def record_serving_change(admin_directory: Path, metadata: Metadata) -> None:
+    """Record that a change of settings after `metadata` may raise the inference version."""
+    content = msgspec.json.encode((metadata.installation_id, metadata.control_epoch))
+    with suppress(OSError):
+        replace_file(admin_directory / SERVING_CHANGE_NAME, content)
+
+
+def has_later_serving_change(admin_directory: Path, metadata: Metadata) -> bool:
+    with suppress(OSError, ValueError, msgspec.DecodeError):
+        content = (admin_directory / SERVING_CHANGE_NAME).read_bytes()
+        installation_id, epoch = msgspec.json.decode(content, type=tuple[str, int])
+        return installation_id == metadata.installation_id and epoch >= metadata.control_epoch
+    return False
 
 
 def build_position(
