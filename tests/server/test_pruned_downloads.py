@@ -1,5 +1,14 @@
 """A pruned version is refused, whatever a cache or a file still holds."""
 
+from unittest.mock import AsyncMock, Mock
+
+import pytest
+
+from fedpace.protocol.reasons import Reason, RefusedError
+from fedpace.server.config import Limits
+from fedpace.server.workers.calls import ForwardedResponse
+from fedpace.server.workers.download_cache import DownloadCache
+from fedpace.transport.http.messages import Request
 from tests.support.installations import send_request
 from tests.support.traffic import FAST_SETTINGS, call_admin, upload_and_resolve
 from tests.support.waiting import wait_until
@@ -24,3 +33,35 @@ def test_cached_version_is_refused_once_it_is_pruned(start_cluster):
         upload_and_resolve(connection, f"meter-{index}")
     wait_until(lambda: get_pruned_version() > 1)
     assert list_statuses() == {410}
+
+
+@pytest.mark.parametrize("is_pruned_during_fetch", [False, True])
+@pytest.mark.parametrize("release_number", [None, 7])
+async def test_unfinished_download_does_not_keep_a_pruned_version_available(
+    release_number, is_pruned_during_fetch
+):
+    """The ledger process gives only an old version a `release_number`."""
+
+    def prune_version():
+        ledger.call.side_effect = RefusedError(Reason.PRUNED, "version=1 was pruned")
+        cache.clear()
+
+    def answer_fetch(*_):
+        if is_pruned_during_fetch:
+            prune_version()
+        headers = [("etag", f'"{bytes(32).hex()}"'), ("cache-control", "public")]
+        return ForwardedResponse(200, headers, memoryview(b"weights"), release_number)
+
+    ledger = Mock(call=AsyncMock(side_effect=answer_fetch))
+    cache = DownloadCache(Mock(authorize_device=lambda *_: ""), AsyncMock(), ledger, Limits(), 1)
+    request = Request("GET", "/v1/models/default/versions/1/training", "", {}, None)
+    response = await cache.handle_download(request)
+    assert bytes(response.body) == b"weights"
+    if not is_pruned_during_fetch:
+        (await cache.handle_download(request)).release_body()
+        assert ledger.call.await_count == 1
+        prune_version()
+    with pytest.raises(RefusedError, match="was pruned"):
+        await cache.handle_download(request)
+    response.release_body()
+    assert ledger.notify.call_count == (0 if release_number is None else 1)

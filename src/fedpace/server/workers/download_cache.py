@@ -38,6 +38,7 @@ class _Entry:
     cache_control: tuple[str, str]
     release_number: int | None
     response_count: int = 0
+    view_number: int = -1  # Of the last view in which the ledger process was asked for it.
 
     @property
     def byte_count(self) -> int:
@@ -67,10 +68,12 @@ class DownloadCache:
         self._entries: OrderedDict[str, _Entry] = OrderedDict()
         self._retained: dict[str, _Entry] = {}  # Old versions that are being sent.
         self._fetches: dict[str, asyncio.Event] = {}
+        self._view_number = 0
 
     def clear(self) -> None:
         """The view has changed, so a cached version may have been pruned."""
         self._entries.clear()
+        self._view_number += 1
 
     async def handle_download(self, request: Request, *path_groups: str) -> Response:
         path, header = request.path, request.headers.get("authorization", "")
@@ -96,14 +99,16 @@ class DownloadCache:
         return Response(status, headers, body, partial(self._release_entry, path, entry))
 
     def _find_entry(self, path: str) -> _Entry | None:
-        if (entry := self._entries.get(path)) is None:
-            return self._retained.get(path)
-        self._entries.move_to_end(path)
-        return entry
+        if (entry := self._entries.get(path)) is not None:
+            self._entries.move_to_end(path)
+        elif (entry := self._retained.get(path)) is None:
+            return None
+        return entry if entry.view_number == self._view_number else None
 
     async def _fetch_entry(self, path: str, header: str) -> _Entry:
         """A refusal concerns one request, so each request that waited for it fetches again."""
         fetch = self._fetches.setdefault(path, asyncio.Event())
+        view_number = self._view_number
         try:
             message = ForwardedRequest("GET", path, "", {"authorization": header}, None)
             response = await self._ledger.call(calls.CALL_ENDPOINT, message)
@@ -119,8 +124,12 @@ class DownloadCache:
         if entry.release_number is not None:
             if self._retained.setdefault(path, entry) is not entry:
                 self._ledger.notify(calls.RELEASE_DOWNLOAD, entry.release_number)
+            self._retained[path].view_number = view_number
             return self._retained[path]
+        if view_number != self._view_number:
+            return entry
         entry = entries.setdefault(path, entry)
+        entry.view_number = view_number
         byte_count = sum(item.byte_count for item in entries.values())
         while (
             len(entries) > _MINIMUM_CACHED_COUNT and byte_count * self._worker_count > _CACHE_BYTES
