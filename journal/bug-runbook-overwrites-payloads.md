@@ -8,6 +8,6 @@
 
 **Fix.** The runbook writes the backup over the file without truncating it or copying holes, and first saves the damaged file.
 
-**Cost.** Damage in a block that should hold only zeros is not repaired that way. `export --offline --files-from` merges by checksum, but needs an import.
+**Cost.** Damage in a block that should hold only zeros needs [a second command](bug-runbook-skips-zero-blocks.md). `export --offline --files-from` merges by checksum, but needs an import.
 
 **Test.** `test_runbook_restores_a_file_without_losing_its_later_payloads` in `tests/server/test_lost_data.py` runs the runbook's command.

@@ -53,6 +53,18 @@ def test_import_names_a_lost_policy_state(start_cluster, tmp_path):
     assert "lacks the policy's state" in result.stdout
 
 
+def run_runbook_command(cluster, command_index, **replacements):
+    """Run one `dd` command on the stopped node, and start the node."""
+    runbooks = (REPOSITORY_DIRECTORY / "docs/runbooks.md").read_text(encoding="utf-8")
+    arguments = [
+        re.sub("[A-Z]+", lambda match: replacements[match[0]], argument)
+        for argument in re.findall(r"`(dd [^`]+)`", runbooks)[command_index].split()
+    ]
+    subprocess.run(arguments, cwd=cluster.directory / "node1", check=True)
+    cluster.start_nodes()
+    cluster.wait_until_ready()
+
+
 def test_runbook_restores_a_file_without_losing_its_later_payloads(start_cluster, tmp_path):
     cluster = start_cluster(settings=FAST_SETTINGS, node_assignments=["worker_count=0"])
     upload_and_resolve(cluster.connection, "exported")
@@ -61,10 +73,37 @@ def test_runbook_restores_a_file_without_losing_its_later_payloads(start_cluster
     cluster.stop_nodes()
     (path,) = (cluster.directory / "node1/data/files").glob("payload-*")
     damage_files(cluster, path.name)
-    runbooks = (REPOSITORY_DIRECTORY / "docs/runbooks.md").read_text(encoding="utf-8")
-    command = re.search(r"`(dd [^`]+)`", runbooks)[1].replace("FILE", path.name)
-    arguments = [item.replace("BACKUP", str(tmp_path / "export")) for item in command.split()]
-    subprocess.run(arguments, cwd=cluster.directory / "node1", check=True)
-    cluster.start_nodes()
-    cluster.wait_until_ready()
+    run_runbook_command(cluster, 0, BACKUP=str(tmp_path / "export"), FILE=path.name)
     assert run_json("verify", cluster.directory)["update_count"] == 2
+
+
+def test_runbook_restores_damage_in_blocks_of_zeros(start_cluster, tmp_path):
+    cluster = start_cluster(settings=FAST_SETTINGS, node_assignments=["worker_count=0"])
+    for index in range(3):
+        upload_and_resolve(cluster.connection, f"exported-{index}", 0.0)
+    run_fedpace("export", cluster.directory, tmp_path / "export")
+    upload_and_resolve(cluster.connection, "later")
+    cluster.stop_nodes()
+    (path,) = (cluster.directory / "node1/data/files").glob("payload-*")
+    content = bytearray(expected := path.read_bytes())
+    content[0] = content[8192] = 1
+    path.write_bytes(content)
+    cluster.start_nodes()
+
+    def list_logged_ranges():
+        pattern = rf"file={path.name} offset=(\d+) length=(\d+).*no good copy"
+        return set(re.findall(pattern, cluster.get_log_path("node1").read_text()))
+
+    wait_until(lambda: len(list_logged_ranges()) == 2)
+    for offset, length in list_logged_ranges():
+        cluster.stop_nodes()
+        run_runbook_command(
+            cluster,
+            1,
+            OFFSET=offset,
+            LENGTH=length,
+            FILE=path.name,
+            BACKUP=str(tmp_path / "export"),
+        )
+    assert path.read_bytes() == expected
+    assert run_json("verify", cluster.directory)["update_count"] == 4

@@ -9,6 +9,7 @@ again, as the scrubber does slowly.
 
 import math
 import time
+from itertools import islice
 
 import structlog
 
@@ -17,7 +18,7 @@ from fedpace.extents.bandwidth import BandwidthLimiter
 from fedpace.extents.config import StorageConfig
 from fedpace.extents.local import MAX_CHECK_BYTES, describe_extent
 from fedpace.extents.names import has_kind
-from fedpace.extents.runs import build_span, split_into_reads
+from fedpace.extents.runs import build_span, split_into_contiguous_runs, split_into_reads
 from fedpace.extents.store import ExtentStore
 from fedpace.history.reader import LedgerView
 from fedpace.history.retention import Retention
@@ -31,6 +32,7 @@ _POLL_SECONDS = 0.2
 _QUEUE_BATCH_SIZE = 128
 _MAX_RETRY_SECONDS = 60.0
 _MAX_TRACKED_FAILURE_COUNT = 10_000
+_MAX_LOGGED_RANGE_COUNT = 100  # An operator restores these from a backup.
 # A smaller read costs about as much as one of this size.
 _MINIMUM_READ_BYTES = 64 << 10
 _MINIMUM_SCRUB_INTERVAL_SECONDS = 15.0
@@ -183,10 +185,11 @@ class ReplicaChecker:
         else:
             self._set_verified_prefix(prefix)
             self._is_walk_complete = True
-        example = next((key for key, is_lost in failures.items() if is_lost), None)
-        if example is not None and lost_count > self._store.status.lost_count:
-            description = describe_extent(example)
-            _logger.error("extents have no good copy", count=lost_count, example=description)
+        if lost_count > self._store.status.lost_count:
+            runs = split_into_contiguous_runs(key for key, is_lost in failures.items() if is_lost)
+            for run in islice(runs, _MAX_LOGGED_RANGE_COUNT):
+                description = describe_extent(build_span(run))
+                _logger.error("extents have no good copy", count=lost_count, example=description)
         # What could not be read is usually among the failures, unless this node is not its holder.
         skipped = {
             key: is_lost for key, is_lost in walk.skipped_parts.items() if key not in failures
