@@ -49,3 +49,20 @@ def test_refill_and_backlog_after_a_restart_are_no_trend(monkeypatch: pytest.Mon
         disk_space.written_bytes += 10_000
         forecasts.append(disk_space.compute_days_until_full())
     assert forecasts == [None] * 3 + [pytest.approx(1.0)] * 5
+
+
+async def test_reserve_has_room_for_a_seal_and_the_next_version(start_maintained, monkeypatch):
+    cluster = await start_maintained(1)
+    checkpoint_bytes = sum(item.length for item in (await cluster.publish_version()).get_extents())
+    monkeypatch.setattr(space, "_REFRESH_SECONDS", 0)
+
+    def has_free_space(free_bytes):
+        with monkeypatch.context() as patch:
+            patch.setattr("shutil.disk_usage", lambda _: (free_bytes, 0, free_bytes))
+            return cluster.stores["node1"].has_free_space()
+
+    for _ in range(2):  # The second time, the node has only loaded a snapshot.
+        assert [has_free_space(count * checkpoint_bytes) for count in (3, 4)] == [False, True]
+        await cluster.seal_history()
+        await cluster.stop_node("node1")
+        await cluster.start_node("node1")

@@ -1,12 +1,14 @@
 """When a seal is due, and what happens if a version overtakes it."""
 
+from contextlib import suppress
 from types import SimpleNamespace
 
+import msgspec
 import pytest
 
 from fedpace.errors import CorruptionError
 from fedpace.ledger.records import Seal, encode_value
-from fedpace.ledger.settings import Settings
+from fedpace.ledger.settings import RetentionSettings, Settings
 from fedpace.server.publication.sealer import Sealer, compute_seal_threshold
 from tests.support.core import MemoryCoordinator
 
@@ -91,3 +93,29 @@ async def test_version_is_sealed_within_a_day_while_erasure_is_off():
     node.unsealed_bytes, node.clock.get_time = 1, lambda: node.state.time_seconds + 86400
     with pytest.raises(CorruptionError):
         await Sealer(node, node, None).seal_if_due()
+
+
+@pytest.mark.parametrize(
+    ("state_bytes", "archive_url", "is_pending", "is_due"),
+    [
+        (1, "", True, True),
+        (MIB, "", False, False),
+        (MIB, "/a", True, False),
+        (MIB, "/a", False, True),
+    ],
+)
+async def test_early_seal_needs_more_payloads_than_its_policy_state(
+    state_bytes, archive_url, is_pending, is_due
+):
+    node = DeletedPolicyState()
+    node.unsealed_bytes, node.is_disk_space_low = 1, lambda _: True
+    if not is_pending:
+        node.coordinator.publish_version()
+    metadata, extent = node.state.metadata, node.coordinator.store_bytes(bytes(state_bytes))
+    metadata.settings = Settings(retention=RetentionSettings(archive_url))
+    metadata.versions[metadata.version] = msgspec.structs.replace(
+        node.state.get_current_entry(), policy_state=extent
+    )
+    with suppress(CorruptionError):
+        await Sealer(node, node, None).seal_if_due()
+    assert node.read_count == int(is_due)

@@ -15,6 +15,8 @@ _SAMPLE_SECONDS = 60.0
 _SAMPLE_COUNT = 1440
 # The backlog that devices send after a restart then falls into the earlier half of the samples.
 _MINIMUM_SAMPLE_COUNT = 5
+# For a seal, the next version, and a superseded policy state that is not deleted yet.
+_RESERVED_CHECKPOINT_COUNT = 3
 
 
 class DiskFullError(UnavailableError):
@@ -34,11 +36,16 @@ class DiskSpace:
     """
 
     def __init__(self, directory: Path, reserved_bytes: int) -> None:
-        self._directory, self._reserved_bytes = directory, reserved_bytes
+        self._directory, self._configured_bytes = directory, reserved_bytes
         self.written_bytes = self.deleted_bytes = self.free_bytes = self.used_bytes = 0
         self.restored_bytes = 0
+        self.checkpoint_bytes = 0  # The current version's weights and policy state.
         self._refresh_time, self._peak_bytes = -math.inf, 0
         self._samples = deque([_Sample(time.monotonic(), 0, 0)], _SAMPLE_COUNT)
+
+    @property
+    def _reserved_bytes(self) -> int:
+        return max(self._configured_bytes, _RESERVED_CHECKPOINT_COUNT * self.checkpoint_bytes)
 
     def has_free_space(self) -> bool:
         now = time.monotonic()

@@ -68,6 +68,16 @@ def compute_seal_threshold(state: LedgerState) -> int:
     )
 
 
+def _can_free_space(state: LedgerState, payload_bytes: int) -> bool:
+    """A seal copies the policy state. With an archive, it then replaces the previous copy."""
+    policy_state = state.get_current_entry().policy_state
+    return (
+        policy_state is None
+        or payload_bytes >= policy_state.length
+        or bool(state.settings.retention.archive_url and not state.metadata.segments)
+    )
+
+
 class _Draft(NamedTuple):
     incarnation: int
     contents: SealContents
@@ -182,7 +192,8 @@ class Sealer:
                 return True
         # Only sealed payloads can be archived or pruned, and a full disk brings no more records.
         resolved_count = state.count_sealable_updates()
-        if self._store.is_disk_space_low(resolved_count * get_max_payload_length(state.schema)):
+        payload_bytes = resolved_count * get_max_payload_length(state.schema)
+        if self._store.is_disk_space_low(payload_bytes) and _can_free_space(state, payload_bytes):
             return True
         if resolved_count >= _MAX_UPDATE_COUNT:
             return True

@@ -306,6 +306,7 @@ class Replica:
         self.unsealed_bytes += len(data)
         if self.state.version != previous_version:
             self.version_observer.observe_version(self.state.get_current_entry().time_seconds)
+            self._reserve_disk_space()
         match record:
             case records.PublicationRecord(entry=entry):
                 if self.incarnation:  # Before that, this node replays old records.
@@ -329,8 +330,13 @@ class Replica:
                 self.on_configuration_change()
         self._store.observe_extents(record.get_extents())
 
+    def _reserve_disk_space(self) -> None:
+        extents = self.state.get_current_entry().get_extents()
+        self._store.locations.disk.space.checkpoint_bytes = sum(item.length for item in extents)
+
     def _configure_store(self) -> None:
         state = self.state
+        self._reserve_disk_space()
         self._store.set_members(dict(state.members))
         for url in [*state.archive_urls, state.settings.retention.archive_url]:
             self._store.set_archive(url)

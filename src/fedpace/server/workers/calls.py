@@ -67,8 +67,10 @@ STOP_NODE = Call[str, None]("stop_node", str, None)
 READ_BODY = Call[tuple[int, int, float], tuple[bytes, bool]](
     "read_body", tuple[int, int, float], tuple[bytes, bool]
 )
-# Takes an incarnation, and the number below which the worker must start no more of its files.
-POLL_WORKER = Call[tuple[int, int], WorkerReport]("poll_worker", tuple[int, int], WorkerReport)
+# Takes an incarnation, the number below which the worker must start no more of its files, and
+# `DiskSpace.checkpoint_bytes`.
+Poll = tuple[int, int, int]
+POLL_WORKER = Call[Poll, WorkerReport]("poll_worker", Poll, WorkerReport)
 # Returns once the requests in progress have been answered.
 DRAIN_WORKER = Call[None, None]("drain_worker", None, None)
 # Returns once the responses and copies that are being sent have had a moment to finish.

@@ -160,7 +160,8 @@ class WorkerSupervisor:
 
     async def _poll_worker(self, worker: _Worker) -> None:
         allocator = self._store.writer.allocator
-        poll = (allocator.incarnation, allocator.minimum_number) if allocator else (0, 0)
+        numbers = (allocator.incarnation, allocator.minimum_number) if allocator else (0, 0)
+        poll = *numbers, self._store.locations.disk.space.checkpoint_bytes
         call = asyncio.create_task(worker.channel.call(calls.POLL_WORKER, poll))
         cpu_seconds, idle_count = None, 0
         try:

@@ -188,12 +188,13 @@ class _Worker:
                 routes.append(Route(name, pattern, {"GET": self._downloads.handle_download}))
             self._router.open_routes(routes, lambda: self._reader.shared.is_limiting_requests)
 
-    async def _build_report(self, poll: tuple[int, int]) -> calls.WorkerReport:
+    async def _build_report(self, poll: calls.Poll) -> calls.WorkerReport:
         await self._reader.read_view()
         store, activity, allocator = self._store, self._activity, self._store.writer.allocator
         if allocator is not None and allocator.incarnation == poll[0]:
             allocator.skip_numbers(poll[1])
             allocator.finish_lagging_file(self._config.worker_count)
+        store.locations.disk.space.checkpoint_bytes = poll[2]
         store.writer.probe_failing_nodes()
         report = calls.WorkerReport(
             incarnation=allocator.incarnation if allocator else 0,
