@@ -1,6 +1,7 @@
 """A burst of downloads of old versions is bounded, and does not delay the recent ones."""
 
 import asyncio
+from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
@@ -13,6 +14,7 @@ from fedpace.runtime import slots
 from fedpace.server.replica import versions
 from fedpace.server.replica.versions import VersionCatalog
 from tests.support.maintained_cluster import StartMaintained
+from tests.support.waiting import wait_until_async
 
 
 @pytest.fixture(autouse=True)
@@ -40,29 +42,41 @@ async def test_lookups_of_sealed_versions_are_bounded(start_maintained: StartMai
     assert await lookup == entries[1]
 
 
-async def test_stalled_read_of_a_sealed_version_delays_only_sealed_versions(
-    start_maintained: StartMaintained, monkeypatch: pytest.MonkeyPatch
+async def test_stalled_read_of_an_archived_version_delays_only_those_without_a_local_copy(
+    start_maintained: StartMaintained, monkeypatch: pytest.MonkeyPatch, tmp_path: Path
 ) -> None:
     monkeypatch.setattr(versions, "_CACHED_VERSION_RANGE", (1, 1))
     monkeypatch.setattr(checkpoints, "compute_digest", lambda _: bytes(32))
+    (directory := tmp_path / "archive").mkdir()
     cluster = await start_maintained(1)
-    stalled, sealed, current = [await cluster.publish_version() for _ in range(3)]
+    initial = cluster.metadata.versions[0]  # Replay starts here, so the node keeps it.
+    stalled, archived, _ = [await cluster.publish_version() for _ in range(3)]
+    await cluster.wait_for_archive(await cluster.seal_history(), str(directory))
+    await cluster.wait_for_copies([stalled.training.extent, archived.training.extent], [])
+    sealed = await cluster.publish_version()
+    directory.rename(tmp_path / "unmounted")
     await cluster.seal_history()
-    store, is_archive_working = cluster.stores["node1"], asyncio.Event()
+    unsealed, current = [await cluster.publish_version() for _ in range(2)]
+    store, has_started, is_archive_working = (
+        cluster.stores["node1"],
+        asyncio.Event(),
+        asyncio.Event(),
+    )
 
     async def read_extent(extent: Extent) -> memoryview:
-        if extent == stalled.training.extent:
-            await is_archive_working.wait()
-        return await store.read(extent)
+        if extent != stalled.training.extent:
+            return await store.read(extent)
+        has_started.set()
+        await is_archive_working.wait()
+        return memoryview(b"weights")
 
-    reader = SealReader(store.read)
-    catalog = VersionCatalog(cluster.get_replica(), SimpleNamespace(read=read_extent), reader)
+    stalling_store = SimpleNamespace(read=read_extent, locations=store.locations)
+    catalog = VersionCatalog(cluster.get_replica(), stalling_store, SealReader(store.read))
     read = asyncio.create_task(catalog.read_weights(stalled.version, stalled.training))
-    await asyncio.sleep(0)
-    with pytest.raises(UnavailableError, match="no read of a sealed version could start"):
-        await catalog.read_weights(sealed.version, sealed.training)
-    assert await catalog.read_weights(current.version, current.training)
-    unsealed, _ = [await cluster.publish_version() for _ in range(2)]
-    assert await catalog.read_weights(unsealed.version, unsealed.training)
+    await wait_until_async(has_started.is_set)
+    for entry in (initial, sealed, unsealed, current):
+        assert await catalog.read_weights(entry.version, entry.training)
+    with pytest.raises(UnavailableError, match="no read of an archived version could start"):
+        await catalog.read_weights(archived.version, archived.training)
     is_archive_working.set()
-    assert await read
+    assert await read == b"weights"

@@ -16,7 +16,7 @@ from fedpace.errors import CorruptionError, UnavailableError
 from fedpace.extents.store import ExtentStore
 from fedpace.history.checkpoints import encode_compact_form, read_weights
 from fedpace.history.seal_reader import SealReader
-from fedpace.ledger.records import StoredWeights, VersionEntry
+from fedpace.ledger.records import ALL_NODES, StoredWeights, VersionEntry
 from fedpace.protocol.reasons import Reason, RefusedError
 from fedpace.runtime.slots import ReadSlots
 from fedpace.server.replica.replica import Replica
@@ -54,9 +54,9 @@ class VersionCatalog:
         self._get_old_weights = alru_cache(self._cached_count, ttl=_OLD_WEIGHTS_SECONDS)(
             self._read_old_weights
         )
-        # Only a sealed version can be in an archive, whose outage would occupy every slot.
-        self._sealed_slots = ReadSlots("read of a sealed version")
-        self._unsealed_slots = ReadSlots("read of an old version")
+        # Separate, since a hung archive would occupy every slot.
+        self._archive_slots = ReadSlots("read of an archived version")
+        self._disk_slots = ReadSlots("read of an old version")
         self._retained: dict[_Form, _RetainedWeights] = {}
 
     async def get_entry(self, version: int) -> VersionEntry:
@@ -96,7 +96,7 @@ class VersionCatalog:
         last_weights, content = self._last_reads[is_compact]
         if weights is last_weights:  # Almost every download, at a tenth of the cache's cost.
             return content
-        state, form = self._replica.state, _Form(weights, is_compact)
+        form = _Form(weights, is_compact)
         try:
             if self._is_recent(version):
                 content = await self._recent_caches[is_compact](form)
@@ -104,7 +104,7 @@ class VersionCatalog:
                 return content
             if (retained := self._retained.get(form)) is not None:
                 return retained.content
-            return await self._get_old_weights(form, version <= state.get_last_seal().version)
+            return await self._get_old_weights(form, self._may_be_archived(version))
         except (CorruptionError, UnavailableError):
             self.check_not_pruned(version, weights)
             raise
@@ -140,8 +140,20 @@ class VersionCatalog:
             version > state.version - self._cached_count or version in state.list_live_inference()
         )
 
-    async def _read_old_weights(self, form: _Form, is_sealed: bool) -> bytes:
-        async with (self._sealed_slots if is_sealed else self._unsealed_slots).hold_slot():
+    def _may_be_archived(self, version: int) -> bool:
+        """It is also True for the rest of a page of seals that is partly archived."""
+        metadata = self._replica.state.metadata
+        sequence = metadata.archived_sequences.get(ALL_NODES, 0)
+        return sequence > 0 and all(
+            version <= entry.version for entry in metadata.seals if entry.sequence >= sequence
+        )
+
+    async def _read_old_weights(self, form: _Form, may_be_archived: bool) -> bytes:
+        disk, extents = self._store.locations.disk, [form.weights.extent]
+        needs_archive = may_be_archived and bool(
+            await disk.run_read(lambda: disk.files.find_incomplete_ranges(extents))
+        )
+        async with (self._archive_slots if needs_archive else self._disk_slots).hold_slot():
             if len(self._retained) >= _RETAINED_COUNT_FACTOR * self._cached_count:
                 raise UnavailableError(f"this node is sending {len(self._retained)} old versions")
             return await self._read_form(form)
