@@ -97,12 +97,22 @@ def test_gain_of_the_majority_does_not_hide_the_mean_of_high_losses(final_loss, 
     assert "far above the median (8% of the reports)" in quality.explanation
 
 
-@pytest.mark.parametrize(("final_loss", "expected"), [(0.016, "unknown"), (0.05, "rising")])
-def test_gain_of_high_losses_excuses_only_a_small_rise_of_the_others(final_loss, expected):
+@pytest.mark.parametrize("final_loss", [0.016, 0.05])
+def test_gain_of_high_losses_does_not_excuse_a_rise_of_the_others(final_loss):
     driver = TimelineDriver()
     for common, rare in np.geomspace([0.01, 90.0], [final_loss, 3.0], 80).tolist():
         driver.publish_version([common] * 21 + [rare] * 4)
-    assert assess_quality(driver.state)[0].trend == expected
+    quality, problems = assess_quality(driver.state)
+    assert (quality.trend, list(problems)) == ("unknown", ["majority_regressed"])
+
+
+@pytest.mark.parametrize("first_loss", [0.01, 0.1])
+def test_mean_that_rises_after_the_gain_of_high_losses_is_rising(first_loss):
+    driver = TimelineDriver()
+    for common, rare in [(first_loss, 90.0)] * 10 + [(0.02, 0.03)] * 50 + [(0.2, 0.3)] * 20:
+        driver.publish_version([common] * 21 + [rare] * 4)
+    quality, problems = assess_quality(driver.state)
+    assert (quality.trend, list(problems)) == ("rising", ["training_stalled"])
 
 
 @pytest.mark.parametrize(("high_count", "expected"), [(8, 0.92 + 8), (1, 0.99 + 0.1)])
@@ -342,3 +352,17 @@ def test_growing_share_of_an_improving_group_is_no_regression_of_the_majority():
         driver.publish_version([0.01] * (25 - high_count) + [loss] * high_count)
     quality, problems = assess_quality(driver.state)
     assert (quality.trend, problems) == ("unknown", {})
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the group's share of few reports moves the cut mean"
+)
+@pytest.mark.parametrize("high_count", [48, 90])
+def test_improving_group_raises_no_problem_while_the_others_are_constant(high_count):
+    driver, generator = TimelineDriver(), np.random.default_rng(0)
+    sizes = generator.lognormal(0, 1, 300)
+    for loss in np.geomspace(500, 30, 50):
+        indexes = generator.choice(300, 25, replace=False)
+        losses = sizes[indexes] * np.where(indexes < high_count, loss, 1)
+        driver.publish_version((losses * generator.lognormal(0, 0.3, 25)).tolist())
+        assert not assess_quality(driver.state)[1]

@@ -39,6 +39,7 @@ _LEARNED_GAIN, _RECENT_GAIN, _HIDDEN_GAIN = 0.02, 0.01, 0.1
 # Rises over an earlier level: the least that is reported, and the least that is a problem while the
 # loss is below its start. Devices' data varies with the time of day.
 _RISE_RATIO, _RELAPSE_RATIO = 1.25, 2.0
+_LEVEL_COUNT, _MINIMUM_LEVEL_REPORT_COUNT = 8, 100  # Parts of the history that are such levels.
 _START_RATIO = 1.05  # A loss this far above its start has not improved.
 _ARRIVAL_RATIO = 3  # A slow group's share of the reports settles within this many round trips.
 # A loss below this share of the first one is no problem, however much it fluctuates.
@@ -155,7 +156,7 @@ def apply_cut_losses(progress: Progress, periods: Sequence[Period], device_count
             is_arriving = _ARRIVAL_RATIO * count_losses(periods[:index]) > count_losses(periods)
             if is_arriving and progress.trend == "rising":
                 progress = Progress("unknown", progress.explanation)
-    progress = _apply_uncut_mean(progress, first, latest)
+    progress = _apply_uncut_mean(progress, first, latest, periods[periods.index(baseline[0]) :])
     if progress.trend == "converged" and _is_uncut_mean_falling(periods):
         progress = progress._replace(trend="improving")
     first_share, share = compute_discarded_share([first]), compute_discarded_share([latest])
@@ -191,7 +192,9 @@ def _is_uncut_mean_falling(periods: Sequence[Period]) -> bool:
     return compare_uncut_losses(earlier, merge_periods(last)).has_fallen(_HIDDEN_GAIN)
 
 
-def _apply_uncut_mean(progress: Progress, first: Period, latest: Period) -> Progress:
+def _apply_uncut_mean(
+    progress: Progress, first: Period, latest: Period, periods: Sequence[Period]
+) -> Progress:
     if not (share := _compute_cut_share(latest) or _compute_cut_share(first)):
         return progress
     change = compare_uncut_losses(first, latest)
@@ -203,11 +206,15 @@ def _apply_uncut_mean(progress: Progress, first: Period, latest: Period) -> Prog
         return Progress("improving", explanation)
     if change.has_risen(_RISE_RATIO):
         return Progress("rising", explanation)
-    # Learning such a group disturbs the others a little. A larger rise stays a problem.
+    # Learning such a group disturbs the others. A larger rise is a problem with either trend.
     is_disturbed = (
         progress.trend == "rising"
         and change.gain > max(_HIDDEN_GAIN, 2 * change.error)
-        and not compare_losses("training", [first], [latest]).has_risen(_RELAPSE_RATIO)
+        and (
+            not compare_losses("training", [first], [latest]).has_risen(_RELAPSE_RATIO)
+            or _has_majority_loss_risen(first, latest)
+        )
+        and not _has_uncut_mean_risen(periods, latest)
     )
     is_contradicted = (progress.trend == "flat" and abs(change.gain) > 1 - 1 / _RISE_RATIO) or (
         progress.trend in ("improving", "converged") and change.gain < 0
@@ -216,6 +223,16 @@ def _apply_uncut_mean(progress: Progress, first: Period, latest: Period) -> Prog
         is_worse = is_disturbed and _has_majority_loss_risen(first, latest)
         return Progress("unknown", explanation, is_majority_worse=is_worse)
     return progress._replace(explanation=explanation)
+
+
+def _has_uncut_mean_risen(periods: Sequence[Period], latest: Period) -> bool:
+    """Return whether the mean of the full values is significantly above any earlier level."""
+    parts = split_periods(periods, _LEVEL_COUNT, lambda period: period.applied_count)
+    return any(
+        compare_uncut_losses(merge_periods(part), latest).has_risen(_RISE_RATIO)
+        for part in parts
+        if count_losses(part) >= _MINIMUM_LEVEL_REPORT_COUNT
+    )
 
 
 def _has_majority_loss_risen(first: Period, latest: Period) -> bool:
