@@ -169,6 +169,23 @@ async def test_returned_peer_is_used_when_the_other_one_dies(start_stores: Start
         assert cluster.list_copies(extent) == ["node1", "node3"]
 
 
+@pytest.mark.parametrize("failed_names", [("node2", "node3"), ("node1", "node3")])
+async def test_refused_payloads_do_not_fill_the_last_working_disk(
+    start_stores: StartStores, inject_fault: InjectFault, failed_names: tuple[str, str]
+) -> None:
+    cluster = await start_stores()
+    failing_names = inject_fault("pwrite", *failed_names)
+    (working_name,) = set(VOTERS) - failing_names
+    for _ in range(10):
+        with pytest.raises(UnavailableError, match="required_count=2"):
+            await cluster["node1"].append("payload", [_DATA])
+    failing_names.remove("node3")
+    extent = await cluster["node1"].append("payload", [b"acknowledged"])
+    assert cluster.list_copies(extent) == [working_name, "node3"]
+    paths = (cluster.root / working_name).glob("payload-*")
+    assert sum(path.read_bytes().count(_DATA) for path in paths) <= 1
+
+
 async def test_paused_peer_delays_nothing_and_holds_bounded_memory(
     start_stores: StartStores, monkeypatch: pytest.MonkeyPatch
 ) -> None:

@@ -16,7 +16,7 @@ from fedpace.extents.allocation import FileAllocator, OpenFile, Reservation
 from fedpace.extents.checksum import create_hasher
 from fedpace.extents.config import StorageConfig
 from fedpace.extents.copy_locations import CopyLocations
-from fedpace.extents.names import FileKind
+from fedpace.extents.names import FileKind, has_kind
 from fedpace.extents.remote import compute_timeout_seconds
 from fedpace.extents.space import DiskFullError
 from fedpace.extents.write_queue import WriteQueue
@@ -109,10 +109,12 @@ class ExtentWriter:
         for chunk in split_into_chunks(views) if views else ():
             blocks = copy_to_blocks(chunk)
             hasher.update(blocks[: sum(map(len, chunk))])
-            queued_holders = set(copies)
+            queued_holders, is_stored = set(copies), asyncio.Event()
             tasks = {
                 holder: self._start_task(
-                    self._write_copy(holder, file, offset, blocks, queued_holders, previous)
+                    self._write_copy(
+                        holder, file, offset, blocks, queued_holders, previous, is_stored
+                    )
                 )
                 for holder, previous in copies.items()
             }
@@ -133,8 +135,12 @@ class ExtentWriter:
         blocks: memoryview,
         queued_holders: set[str],
         previous: _CopyTask | None,
+        is_stored: asyncio.Event,
     ) -> FedpaceError | None:
+        """`is_stored` is set once any holder has stored this chunk."""
         queue, locations = self._queues[holder], self._locations
+        if self._is_last_working_holder(holder, file):
+            await is_stored.wait()  # Otherwise the retries of refused uploads would fill its disk.
         try:
             async with queue.admit_write(len(blocks)):
                 queued_holders.remove(holder)
@@ -151,8 +157,19 @@ class ExtentWriter:
                     raise
         except UnavailableError as error:
             return error
+        is_stored.set()
         del blocks
         return None if previous is None else await previous
+
+    def _is_last_working_holder(self, holder: str, file: OpenFile) -> bool:
+        """Only for payloads, since the retry of any other append overwrites its earlier range."""
+        others = [name for name in file.holders if name != holder]
+        return (
+            self._locations.quorum_count > 1
+            and all(self._queues[name].has_failed for name in others)
+            and not self._queues[holder].has_failed
+            and has_kind(file.name, "payload")
+        )
 
     def _choose_holders(self, kind: FileKind) -> tuple[str, ...]:
         locations = self._locations
