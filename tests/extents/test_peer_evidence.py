@@ -1,6 +1,7 @@
 """The publisher's decisions that need what other nodes can reach or store."""
 
 import asyncio
+from unittest.mock import Mock
 
 import msgspec
 import pytest
@@ -45,3 +46,18 @@ async def test_full_disk_of_another_node_makes_a_seal_due(
     finally:
         task.cancel()
         await asyncio.wait([task])
+
+
+async def test_segment_is_lost_only_after_it_was_unreadable_for_the_whole_deadline(
+    start_maintained: StartMaintained, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    cluster, clock = await start_maintained(1), Mock(monotonic=Mock(return_value=0.0))
+    monkeypatch.setattr("fedpace.server.publication.missing_segments.time", clock)
+    cluster.stores.corrupt_copy("node1", await cluster.upload_update())
+    missing = MissingSegments(cluster.get_replica(), cluster.stores["node1"])
+    missing.add_sequences(sequences := set(cluster.metadata.segments))
+    deadline_seconds = cluster.metadata.settings.payload_deadline_seconds
+    for seconds, expected in ((deadline_seconds - 1, set()), (deadline_seconds, sequences)):
+        clock.monotonic.return_value = seconds
+        await missing.search_segments()
+        assert missing.get_lost_sequences() == expected

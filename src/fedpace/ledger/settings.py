@@ -74,7 +74,7 @@ class Settings(_Section, frozen=True):
     # Bounds on the interval between versions, whatever the policy asks for.
     minimum_interval_seconds: _NonNegative = 1.0
     maximum_interval_seconds: _Positive = 3600.0
-    # An update whose payload no node can read is rejected this long after its arrival.
+    # An update is rejected once the publisher has found no copy of its payload for this long.
     payload_deadline_seconds: _Positive = 3600.0
     # Records are sealed and trimmed from the log at this size, or earlier in a small fleet.
     seal_bytes: Annotated[int, msgspec.Meta(ge=1024, le=256 << 20)] = 8 << 20

@@ -2,7 +2,7 @@
 
 Publication continues without them, while a background search asks every node and the archive,
 also through the other voters. An update is rejected as PAYLOAD_UNAVAILABLE only after that search
-has kept failing, so a brief outage after a long downtime rejects nothing.
+has kept failing for `payload_deadline_seconds`, however long the update had been pending before.
 """
 
 import asyncio
@@ -15,7 +15,6 @@ from fedpace.server.replica.replica import Replica
 
 _CONCURRENT_SEARCH_COUNT = 8
 _SEARCH_INTERVAL_SECONDS = 0.5
-_MAX_GRACE_SECONDS = 30.0
 
 
 class MissingSegments:
@@ -52,7 +51,7 @@ class MissingSegments:
             del self._missing_times[sequence]
         self._lost_sequences.intersection_update(self._missing_times)
         self._found_sequences.intersection_update(segments)
-        grace_seconds = min(_MAX_GRACE_SECONDS, state.settings.payload_deadline_seconds / 2)
+        deadline_seconds = state.settings.payload_deadline_seconds
         remaining = iter(list(self._missing_times.items()))
 
         async def search_remaining() -> None:
@@ -60,7 +59,7 @@ class MissingSegments:
                 if await self._store.search_extent(segments[sequence]) is not None:
                     del self._missing_times[sequence]
                     self._found_sequences.add(sequence)
-                elif time.monotonic() - missing_time >= grace_seconds:
+                elif time.monotonic() - missing_time >= deadline_seconds:
                     self._lost_sequences.add(sequence)
 
         if self._missing_times:
