@@ -8,10 +8,12 @@
 
 **Fix.** A tensor counts as trained only once a mean update is more than a small shrinkage or a rounding error. Until then it gets a plain step. A block whose updates are under 2% of the largest block's starts with about FedBuff's step, which grows with its distance from the start. The tester's cases reach their optimum in four of four and five of five variants, and frozen values move by at most 2.2e-6.
 
-**Regression.** Another tester (a model) showed that a scalar that had to shrink at a low rate counted as decay for good, and ended at 16 times its optimal loss. Decay now needs values of unequal magnitude. The decay of a frozen scalar, or of equal values, is therefore amplified, as before: a third tester (a model) measured 1.5 times the optimal loss. `test_weight_decay_of_equal_frozen_values_is_not_amplified` is expected to fail.
+**Regression.** Another tester (a model) showed that a scalar that had to shrink at a low rate counted as decay for good, and ended at 16 times its optimal loss. Decay then needed values of unequal magnitude.
+
+**Second regression.** That amplified the decay of equal values again, such as a default LayerNorm gain: a third tester (a model) measured 1.5 times the optimal loss. Eight or more equal values now count as decayed while their updates are equal bit for bit, which no noisy gradient achieves. That case reaches its optimum on two seeds, and so does the shrinking gain with one or eight values. Exempting only scalars would, by the rule's 5% tolerance, count a gain with precise gradients as decay. The cost: eight equal values that get only the signs of their gradients, at a low rate, have plain steps until one sign differs. Still **open** are fewer than eight equal values, and nearly equal ones.
 
 **Why both.** The second rule alone lets a steady error grow exponentially. That is still **open** for an error that is neither decay nor rounding: it looks like the gradient of a distant optimum.
 
 **Cost.** A block with small updates and a distant optimum starts more slowly. Each step takes the norm of every tensor's update while any tensor is frozen.
 
-**Tests.** `tests/policy/test_step_bounds.py`, where the open case is an expected failure.
+**Tests.** `tests/policy/test_step_bounds.py`, where the open cases are expected failures.

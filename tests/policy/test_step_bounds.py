@@ -88,10 +88,21 @@ def test_values_of_one_magnitude_are_trained_to_shrink():
     assert np.abs(models[-1, :16] - 0.6).max() < 0.2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like slow training")
-def test_weight_decay_of_equal_frozen_values_is_not_amplified():
-    models = train_second_tensor(lambda base, _: -1e-4 * base, np.r_[np.ones(16), _START[16:]])
-    assert (np.abs(models[-1, :16] - 0.996) < 0.002).all()
+def test_equal_values_with_sign_updates_are_trained_to_shrink():
+    def compute_deltas(version, base, noise):
+        return np.repeat([1e-4, 0.01], 16) * np.sign(0.6 + 0.15 * noise - base)
+
+    models = train_model(compute_deltas, 600, start=np.r_[np.ones(16), _START[16:]])
+    assert np.abs(models[-1, :16] - 0.6).max() < 0.2
+
+
+@pytest.mark.parametrize(
+    "spread", [0, pytest.param(0.01, marks=expect_failure("it looks like slow training"))]
+)
+def test_weight_decay_of_equal_frozen_values_is_not_amplified(spread):
+    start = np.r_[1 + spread * _START[:16], _START[16:]]
+    models = train_second_tensor(lambda base, _: -1e-4 * base, start)
+    assert (np.abs(models[-1] / start - 0.996)[:16] < 0.002).all()
 
 
 def test_rounding_errors_of_a_frozen_tensor_are_not_amplified():
