@@ -14,6 +14,7 @@ from fedpace.policy.default import active_timing as timing
 from fedpace.policy.default import (
     backlog,
     layout,
+    majority,
     optimizer,
     progress,
     rate,
@@ -279,6 +280,8 @@ class DefaultPolicy(PolicyOptions, frozen=True):
         is_restored = verdict is not None and verdict.is_training_damaged
         if verdict and verdict.is_better:
             state = replace(state, progress=state.progress._replace(has_improved=1.0))
+            if rate.is_annealed(state.rate) and majority.has_served_loss_jumped(saved.reports):
+                state = replace(state, rate=rate.restart_rate(state.rate))
         elif is_restored:
             # Training returns to the served weights, with the small steps of a trained model.
             parameters = gate.served[: len(parameters)]

@@ -62,6 +62,11 @@ def is_scale_fixed(state: RateState) -> bool:
     return state.age > _MAX_SCALING_AGE
 
 
+def is_annealed(state: RateState) -> bool:
+    """Return whether the rate is too low to follow a drift without `restart_rate`."""
+    return state.age > _MIN_DRIFT_AGE
+
+
 def advance_warm_up(state: RateState) -> RateState:
     """Count a version without a step. Half of the warm-up remains for the curvature's estimate."""
     return state._replace(age=state.age + (state.age + 1 <= _WARM_UP_COUNT / 2))
@@ -72,7 +77,7 @@ def detect_drift(state: RateState, trend_power: float, value_count: int) -> tupl
     settled = state.settled_trend_power
     # The mean of few values is noisy.
     ratio = _DRIFT_RATIO * (1 + 8 / math.sqrt(value_count))
-    if state.age > _MIN_DRIFT_AGE and trend_power > ratio * settled > 0:
+    if is_annealed(state) and trend_power > ratio * settled > 0:
         return state._replace(settled_trend_power=trend_power), True
     settled += (trend_power - settled) / min(max(state.age / 2, 1), _SETTLED_WINDOW)
     return state._replace(settled_trend_power=settled), False
