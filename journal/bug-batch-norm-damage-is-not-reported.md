@@ -19,4 +19,14 @@
 
 A threshold on the gain would hardly separate the cases: the loss in training mode fell by 5% in the harmful run, and by 7.5% in the one whose true loss fell by 69%.
 
+Two more were built on a later source, whose default has lower peaks. One run each:
+
+| Design | Peak with losses in training mode, 100 devices | 400 devices | Without losses, 100 devices |
+|---|---|---|---|
+| The default | 1.56 | 1.23 | 1.34 |
+| Accepting only a significant gain | 1.04 | 1.21 | 1.34 |
+| Keeping the starting statistics | 3.77 | Not run | 4.10 |
+
+With 400 devices, the second design ended at its peak of 1.21, where the default recovered to 0.93. It was not kept.
+
 **Test.** `test_batch_norm_model_is_protected_by_losses_in_training_mode` in `tests/policy/properties/test_known_issues.py` is expected to fail.

@@ -11,6 +11,8 @@
 | The default | 1.20 | 1.38 | 1.00 | 1.00 |
 | Always wait | 1.00 | 1.00 | 1.63 | 9.89 |
 | Decide early only if the loss has halved | 1.00 | 1.38 | 1.63 | 1.00 |
+| Wait for 36 reports per device; peak within 75 minutes | 1.20 | Not run | Not run | 1.00 |
+| Wait for 108 | 1.00 | Not run | Not run | 9.89 |
 
 Each trades one promise for the other. Logging the check-ins of devices without an upload would separate the two fleets; that was not built.
 

@@ -24,6 +24,8 @@ The first four now match `fedpace-2`.
 
 **Failed attempt.** Releasing a batch within its staleness, at no more than half of each step, lowered that row only to 1.57 and 1.25. It would also take weight from a group whose jobs are much shorter than its period.
 
+**Second attempt.** Requiring two earlier batches, half of the staleness apart, removed the rise of 1.36. But a third burst then rose to 1.23, against 1.20 before. A simulated hourly gateway's weight did not change at all, so the rule did not even delay its first batches, which have the headers of repeated outages. It was not kept.
+
 **Cost.** A gateway's first batches, about two, count little.
 
 **Tests.** That one, and `test_burst_with_an_admitted_delay_does_not_undo_progress`, in `tests/policy/test_default.py`. The open case is an expected failure.
