@@ -155,6 +155,20 @@ def test_old_machine_of_a_moved_node_does_not_fence_the_replacement(start_cluste
     shutil.rmtree(old_directory)
 
 
+def test_removed_node_does_not_fence_its_successor_on_the_same_host(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=3, settings=SETTINGS)
+    directory, old_directory = cluster.directory, tmp_path / "old"
+    run_fedpace("node", "add", directory, "node4", "--base-port", 0)
+    run_fedpace("node", "remove", directory, "node4", "--force", "--yes")
+    (directory / "node4").rename(old_directory)
+    run_fedpace("node", "add", directory, "node4", "--base-port", 0)
+    cluster.start_node("node4")
+    wait_for_nodes(cluster)
+    expected = get_metadata(cluster).incarnations["node4"]
+    assert "node4 was replaced" in run_fedpace("serve", old_directory, expected_status=1).stderr
+    assert get_metadata(cluster).incarnations["node4"] == expected
+
+
 def test_running_node_exits_when_its_name_moves(start_cluster):
     """`node replace` cannot tell a node behind a partition from a stopped one."""
     cluster = start_cluster(node_count=3, settings=SETTINGS)

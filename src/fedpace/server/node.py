@@ -60,7 +60,7 @@ def run_node(directory: NodeDirectory, config: NodeConfig) -> None:
         # The etcd gate runs before the ledger is readable, and would disturb a cold start.
         if directory.replaced_path.exists():
             raise FedpaceError(
-                f"{config.name} was replaced on another host; disable the node on this machine. "
+                f"{config.name} was replaced elsewhere; disable the node on this machine. "
                 f"If it has moved back here, delete {directory.replaced_path}"
             )
         check_bootstrap(directory)
@@ -211,15 +211,19 @@ async def _serve_node(
 
 
 def _check_not_replaced(directory: NodeDirectory, config: NodeConfig, replica: Replica) -> None:
-    """Raise if this node's name has moved to another host. `replica` must have caught up.
+    """Raise if this node's name has moved to another address. `replica` must have caught up.
 
     The old machine would otherwise fence its replacement, count its own disk as the replacement's
     copy of an upload, and take over the etcd member whenever the replacement restarts.
     """
-    member, host = replica.state.members.get(config.name), config.get_own_member().host
-    if not replica.is_embedded and member is not None and member.host != host:
-        directory.replaced_path.touch()
-        raise FedpaceError(
-            f"{config.name} was replaced: the ledger has host={member.host!r}, but node.toml has "
-            f"host={host!r}; disable the node on this machine"
-        )
+    member, own_member = replica.state.members.get(config.name), config.get_own_member()
+    if replica.is_embedded or member is None:
+        return
+    # A voter keeps its ports, but another node can be removed and then added with new ones.
+    for key in ["host"] if member.is_voter else ["host", "peer_port"]:
+        if (logged_value := getattr(member, key)) != (own_value := getattr(own_member, key)):
+            directory.replaced_path.touch()
+            raise FedpaceError(
+                f"{config.name} was replaced: the ledger has {key}={logged_value!r}, but node.toml "
+                f"has {key}={own_value!r}; disable the node on this machine"
+            )
