@@ -29,6 +29,7 @@ A developer (a model) showed that the policy still relied on one validator in mo
 | Peak served loss over its start; embedded node, 100 devices, one run each | Before | After |
 |---|---|---|
 | Mode `required`, one validator | 3.37 | 1.00 |
+| 99 of 100 validators leave; timeout of 4 hours, a trial every hour | 3.39 | 1.00 |
 | The validator was the only device for 30 minutes | 1.26 | 1.00 |
 
 **Failed attempt.** At first only a publication began the check. An existing test showed that a change from `fedbuff` to the default policy then treated withheld weights as checked. A change of policy and the removal of a hook now begin it too.

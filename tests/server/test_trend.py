@@ -310,12 +310,7 @@ def test_served_loss_is_steady_while_a_random_share_of_the_losses_is_high(share)
         assert np.mean(estimates[40:]) == pytest.approx(1 + 999 * share, rel=0.2)
 
 
-NO_HIGH_LOSS = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="no kept report on these weights is from the group"
-)
-
-
-@pytest.mark.parametrize("high_counts", [[2, 7], pytest.param([0, 9], marks=NO_HIGH_LOSS)])
+@pytest.mark.parametrize("high_counts", [[2, 7], [0, 9]])
 def test_loss_of_held_weights_does_not_follow_the_count_of_a_rare_group(high_counts):
     driver, estimates = TimelineDriver(), []
     for index, high_count in enumerate(high_counts * 8):
@@ -324,6 +319,15 @@ def test_loss_of_held_weights_does_not_follow_the_count_of_a_rare_group(high_cou
         estimates.append(assess_quality(driver.state)[0].served.loss)
     assert driver.state.timeline.held_losses
     assert estimates[11:] == pytest.approx([23.5] * 5, rel=0.1)
+
+
+@pytest.mark.parametrize("high_count", [32, 200])
+def test_loss_of_held_weights_forgets_the_high_losses_of_a_large_group(high_count):
+    driver = TimelineDriver()
+    for index, count in enumerate([high_count] * 14 + [0]):
+        losses = [1.0] * (200 - count) + [1000.0] * count
+        driver.publish_version(losses, held_seconds=max(index - 9, 0), is_probe=True)
+    assert assess_quality(driver.state)[0].served.loss == pytest.approx(1.0)
 
 
 @pytest.mark.parametrize(("before", "after"), [(1.0, 1000.0), (1000.0, 1.0)])

@@ -19,7 +19,7 @@ from fedpace.ledger.validation.statistics import limit_loss
 from fedpace.protocol.reasons import Reason
 
 HARMFUL_REASONS = (DecisionReason.WORSE, DecisionReason.GROUP_WORSE)
-_HELD_LOSS_COUNT = 200
+_HELD_LOSS_COUNT = 600
 
 
 def start_timeline(metadata: Metadata) -> None:

@@ -64,13 +64,22 @@ def find_latest_group(periods: Sequence[Period]) -> HighLossGroup:
     return HighLossGroup(weight, share, recent, _take_first_reports(longer, count))
 
 
+def _is_consistent(high_count: int, expected_count: float) -> bool:
+    return abs(high_count - expected_count) <= 3 * math.sqrt(expected_count)
+
+
+def lacks_group_by_chance(losses: Float64Array, limit: float, group: HighLossGroup) -> bool:
+    """Return whether none of `losses` exceeds `limit`, and `group` is rare enough for that."""
+    is_absent = group.weight > 0 and not np.any(np.abs(losses) > limit)
+    return is_absent and _is_consistent(0, group.share * len(losses))
+
+
 def estimate_sample_mean(losses: Float64Array, limit: float, group: HighLossGroup) -> float:
     """`losses` are too few to show the share above `limit`, unless they contradict `group`."""
     cut = losses.clip(-limit, limit)
     high_count, expected_count = int(np.count_nonzero(cut != losses)), group.share * len(losses)
     excess = float(np.mean(losses - cut))
-    is_consistent = abs(high_count - expected_count) <= 3 * math.sqrt(expected_count)
-    if is_consistent and 0 < high_count < _AVERAGED_HIGH_COUNT:
+    if _is_consistent(high_count, expected_count) and 0 < high_count < _AVERAGED_HIGH_COUNT:
         excess *= expected_count / high_count
     weight = max(_compute_group_weight(high_count, _RECENT_SHARE_RATIO * len(losses)), group.weight)
     return interpolate_means(float(cut.mean()), float(cut.mean()) + excess, weight)

@@ -18,6 +18,7 @@ from fedpace.server.monitoring.high_losses import (
     estimate_sample_mean,
     find_latest_group,
     interpolate_means,
+    lacks_group_by_chance,
 )
 
 # A training loss averages a tenth of the reports since the start, within these bounds.
@@ -106,16 +107,20 @@ def estimate_weights_loss(state: LedgerState, weights_version: int) -> LossEstim
 
 def _estimate_held_loss(timeline: Timeline, version: int) -> LossEstimate | None:
     """Return the mean of the latest reports on the weights that the policy holds at `version`."""
-    if len(losses := np.array(timeline.held_losses)) < _MINIMUM_HELD_COUNT:
+    kept_losses = np.array(timeline.held_losses)
+    if len(losses := kept_losses[-_SMOOTHING_COUNT_RANGE[1] :]) < _MINIMUM_HELD_COUNT:
         return None
     medians = [
         get_lower_median(np.abs(part)) for part in (losses[:_LATEST_COUNT], losses[-_LATEST_COUNT:])
     ]
     if max(medians) > _DRIFT_RATIO * min(medians):
-        losses = losses[-_LATEST_COUNT:]
+        losses = kept_losses = losses[-_LATEST_COUNT:]
     median = get_lower_median(np.abs(losses))
-    losses = losses[np.abs(losses) <= FORMAT_3_ABSURD_LOSS_RATIO * median]
     group = find_latest_group(list_current_periods(timeline))
+    has_fallen = get_lower_median(np.abs(kept_losses[:_LATEST_COUNT])) > _DRIFT_RATIO * median
+    if not has_fallen and lacks_group_by_chance(losses, MAX_LOSS_RATIO * median, group):
+        losses = kept_losses
+    losses = losses[np.abs(losses) <= FORMAT_3_ABSURD_LOSS_RATIO * median]
     loss = estimate_sample_mean(losses, MAX_LOSS_RATIO * median, group)
     return LossEstimate("training", loss, len(losses), version)
 
