@@ -133,6 +133,21 @@ def test_offline_export_reads_the_archive(start_cluster, tmp_path, is_moved):
     assert "no intact copy" in run_fedpace(*arguments, expected_status=1).stderr
 
 
+def test_import_that_keeps_the_archive_reads_the_earlier_one(start_cluster, tmp_path):
+    source = start_archived_node(start_cluster, archive := tmp_path / "archive")
+    (current := tmp_path / "current").mkdir()
+    assignments = "seal_bytes=1000000", f"retention.archive_url={current}"
+    run_fedpace("config", "set", source.directory, *assignments, "--yes")
+    source.stop_nodes()
+    unmounted = archive.rename(tmp_path / "unmounted")
+    run_fedpace("export", "--offline", source.directory, tmp_path / "export", expected_status=1)
+    unmounted.rename(archive)
+    options = "--base-port=0", "--next-version=99", "--keep-archive"
+    run_fedpace("import", tmp_path / "export", tmp_path / "new", *options)
+    with LocalCluster(tmp_path / "new"):
+        assert run_json("verify", tmp_path / "new")["update_count"] == 6
+
+
 def test_retired_archive_is_not_read_offline_and_the_import_names_it(start_cluster, tmp_path):
     source = start_archived_node(start_cluster, archive := tmp_path / "archive")
     assignments = "retention.archive_url=", f"retention.retired_archive_urls=['{archive}']"

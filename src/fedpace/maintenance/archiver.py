@@ -61,7 +61,7 @@ class Archiver:
         index = open_seal_index(metadata.seals, self._store.read)
         status.archived_sequence = metadata.archived_sequences.get(ALL_NODES, 0)
         archives = self._store.locations.archives
-        for unused_url in archives.keys() - {url, *metadata.archive_urls}:
+        for unused_url in archives.keys() - metadata.list_used_archive_urls():
             del archives[unused_url]  # Such as a mistyped one, which would fail reads forever.
         status.unarchived_seal_count = (
             await index.count_seals_after(retention_start_sequence) if url else 0

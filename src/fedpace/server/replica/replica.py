@@ -338,7 +338,7 @@ class Replica:
         state = self.state
         self._reserve_disk_space()
         self._store.set_members(dict(state.members))
-        for url in [*state.archive_urls, state.settings.retention.archive_url]:
+        for url in [*state.metadata.list_used_archive_urls(), state.settings.retention.archive_url]:
             self._store.set_archive(url)
         for url in state.settings.retention.retired_archive_urls:
             self._store.locations.archives.pop(url, None)
