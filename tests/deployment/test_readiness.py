@@ -78,6 +78,13 @@ async def test_voter_whose_etcd_does_not_commit_is_not_ready(node: NodeStatus):
         await readiness.wait_for_redundancy(_CONNECTION, 0)
 
 
+async def test_voter_that_cannot_reach_another_is_not_ready(node: NodeStatus):
+    node.unreachable_voters = ["node2"]
+    with pytest.raises(UnavailableError, match="node3 cannot reach node2"):
+        await readiness.wait_for_redundancy(_CONNECTION, 0)
+    assert await readiness.find_problems(_CONNECTION, "node2") == []
+
+
 async def test_lost_data_fails_the_wait_unless_it_is_allowed(node: NodeStatus):
     node.storage.lost_count = 1
     with pytest.raises(UnavailableError, match="node3 finds no intact copy"):

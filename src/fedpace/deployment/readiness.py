@@ -111,10 +111,18 @@ class _RedundancyCheck:
         except UnavailableError as error:
             return {}, [str(error)]
         members = {name: node for name, node in status.nodes.items() if name != self._ignored_name}
-        return {name: node for name, node in members.items() if node is not None}, [
+        nodes = {name: node for name, node in members.items() if node is not None}
+        problems = [
             f"{name} {problem}"
             for name, node in members.items()
             if (problem := self._find_problem(node))
+        ]
+        # Two voters that commit only through the third have no quorum once it stops.
+        return nodes, problems or [
+            f"{name} cannot reach {other_name}"
+            for name, node in nodes.items()
+            for other_name in node.unreachable_voters
+            if other_name != self._ignored_name
         ]
 
     def _find_problem(self, node: NodeStatus | None) -> str | None:

@@ -9,6 +9,7 @@ import msgspec
 import psutil
 import pytest
 
+from fedpace.deployment.ports import find_free_ports
 from fedpace.errors import UnavailableError
 from fedpace.log.etcd.cold_start import ColdStartCoordinator
 from fedpace.log.etcd.gate_client import GateClient
@@ -41,6 +42,20 @@ class WaitingCoordinator(GateClient):
     async def stop_member(self, name):
         self.stopped_names.append(name)
         raise UnavailableError("the test stops no member")
+
+
+@pytest.mark.parametrize("port_name", ["peer_port", "etcd_peer_port"])
+async def test_voter_with_one_unreachable_port_is_listed(cluster: EtcdCluster, port_name):
+    voters = cluster.voters | {
+        "node2": msgspec.structs.replace(
+            cluster.voters["node2"], **{port_name: find_free_ports(1)[0]}
+        )
+    }
+    async with contextlib.AsyncExitStack() as stack:
+        stack.push_async_callback((peer_client := PeerClient(cluster.tls)).close)
+        client = GateClient("node1", list(voters.values()), peer_client, {})
+        monitor = HealthMonitor(SimpleNamespace(voter=voters["node1"]), cluster.gateway, client)
+        assert await monitor.list_unreachable_voters(30) == ["node2"]
 
 
 @pytest.mark.parametrize("has_barrier_call", [True, False])

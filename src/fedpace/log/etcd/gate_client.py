@@ -56,10 +56,10 @@ class GateClient:
     def get_other_voters(self) -> list[Member]:
         return [voter for name, voter in self.voters.items() if name != self.node_name]
 
-    async def read_status(self, name: str) -> SupervisorStatus:
-        return await self._call_voter(
-            name, STATUS_CALL, None, SupervisorStatus, _STATUS_TIMEOUT_SECONDS
-        )
+    async def read_status(
+        self, name: str, timeout_seconds: float = _STATUS_TIMEOUT_SECONDS
+    ) -> SupervisorStatus:
+        return await self._call_voter(name, STATUS_CALL, None, SupervisorStatus, timeout_seconds)
 
     async def read_statuses(self) -> dict[str, SupervisorStatus]:
         """Return the status of each voter that answers."""

@@ -8,6 +8,7 @@ import structlog
 from yarl import URL
 
 from fedpace.errors import UnavailableError
+from fedpace.ledger.records import Member
 from fedpace.log.etcd import anchors, keyspace, membership
 from fedpace.log.etcd.gate_client import GateClient
 from fedpace.log.etcd.gateway import Gateway, get_client_url, get_peer_url
@@ -32,6 +33,9 @@ class HealthMonitor:
         self._gateway = gateway
         self._client, self._get_others = client, client.get_other_voters
         self.database_bytes = 0
+        self.has_failed_check = (
+            False  # The latest one, whether the member or the network is at fault.
+        )
 
     async def monitor_member(self) -> None:
         """Raise when the member is hung or corrupt.
@@ -45,10 +49,11 @@ class HealthMonitor:
                 # Listing the alarms goes through Raft, so it checks the member too.
                 alarms = await membership.list_alarms(self._gateway, self._voter)
             except UnavailableError:
+                self.has_failed_check = True
                 await self._end_stalled_leadership()
                 failed_count = failed_count + 1 if await self._is_hung() else 0
             else:
-                failed_count = 0
+                failed_count, self.has_failed_check = 0, False
                 await self._check_listeners()
                 with contextlib.suppress(UnavailableError):
                     await self._reclaim_space([item for item in alarms if item.alarm == "NOSPACE"])
@@ -78,6 +83,22 @@ class HealthMonitor:
                 or await _can_connect(get_peer_url(other))
             )
         ]
+
+    async def list_unreachable_voters(self, timeout_seconds: float) -> list[str]:
+        """Return the other voters whose supervisor or etcd does not answer this node."""
+
+        async def is_unreachable(other: Member) -> bool:
+            url = get_peer_url(other) / "version"
+            results = await asyncio.gather(
+                self._client.read_status(other.name, timeout_seconds),
+                self._gateway.send_request("GET", url, timeout_seconds=timeout_seconds),
+                return_exceptions=True,
+            )
+            return any(isinstance(result, BaseException) for result in results)
+
+        others = self._get_others()
+        flags = await asyncio.gather(*map(is_unreachable, others))
+        return [other.name for other in itertools.compress(others, flags)]
 
     async def _end_stalled_leadership(self) -> None:
         """Pause a member that stays the leader but commits nothing, so that the others elect one.

@@ -161,6 +161,13 @@ class EtcdSupervisor:
         """Return whether this node's member applies a new Raft entry now."""
         return bool(await keyspace.select_committing_voters(self._gateway, [self._member.voter]))
 
+    async def is_member_stalled(self) -> bool:
+        """Return whether the member failed its latest health check, and still commits nothing."""
+        return self._health.has_failed_check and not await self.check_member_commits()
+
+    async def list_unreachable_voters(self, timeout_seconds: float) -> list[str]:
+        return await self._health.list_unreachable_voters(timeout_seconds)
+
     async def run(self) -> None:
         """Supervise etcd until cancelled. InputError means that it is missing or has no port."""
         find_etcd()

@@ -60,6 +60,8 @@ class StatusApi:
         if supervisor is not None and not supervisor.get_status().is_running:
             # The node can already serve through the other voters, but they must not stop yet.
             raise UnavailableError("this voter's etcd member has not rejoined yet")
+        if supervisor is not None and await supervisor.is_member_stalled():
+            raise UnavailableError("this voter's etcd member does not commit")
         await self._replica.run_read_barrier()
         return build_json_response({"status": "ok"})
 

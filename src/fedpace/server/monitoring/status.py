@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from contextlib import suppress
 
 import numpy as np
@@ -26,10 +26,20 @@ from fedpace.server.services import Services
 # A follower's barrier can wait for the previous one: five round trips, of up to 0.4 s each.
 _QUORUM_TIMEOUT_SECONDS = 2.5
 _QUERY_TIMEOUT_SECONDS = 3.5
+_LINK_TIMEOUT_SECONDS = 2.0
 
 
-def _describe_down_node(name: str) -> Problem:
-    return Problem("node_down", f"{name} is down, cut off or catching up")
+def _find_down_nodes(nodes: Mapping[str, NodeStatus | None]) -> Iterator[Problem]:
+    """Yield each lack of redundancy that no node's own problems explain."""
+    voting_names = {name for name, node in nodes.items() if node and node.is_voting is not False}
+    for name, node in nodes.items():
+        if node is None:
+            yield Problem("node_down", f"{name} is down, cut off or catching up")
+        elif name in voting_names:
+            for other_name in sorted(voting_names.intersection(node.unreachable_voters)):
+                yield Problem("node_down", f"{name} cannot reach {other_name}")
+        elif node.has_quorum and all(item.code != "etcd_waiting" for item in node.problems):
+            yield Problem("node_down", f"{name} does not vote: its etcd member does not commit")
 
 
 class StatusCollector:
@@ -66,6 +76,10 @@ class StatusCollector:
                     supervisor.get_status().is_running and await supervisor.check_member_commits()
                 )
         return False
+
+    async def _list_unreachable_voters(self) -> list[str]:
+        supervisor = self._services.supervisor
+        return await supervisor.list_unreachable_voters(_LINK_TIMEOUT_SECONDS) if supervisor else []
 
     def _build_node_status(self, *, has_quorum: bool) -> NodeStatus:
         services, state = self._services, self._replica.state
@@ -110,8 +124,7 @@ class StatusCollector:
         return node, [*node.problems, *self._find_ledger_problems()]
 
     async def find_down_nodes(self) -> list[Problem]:
-        nodes = await self._query_nodes(None)
-        return [_describe_down_node(name) for name, node in nodes.items() if node is None]
+        return list(_find_down_nodes(await self._query_nodes(None)))
 
     async def collect_cluster_status(self, *, scan_scope: ScanScope | None = None) -> ClusterStatus:
         """A node that missed the request for a scan counts as down, unless it predates 0.3.0."""
@@ -123,11 +136,9 @@ class StatusCollector:
             if node and node.storage.verified_sequence is not None and not scans.get(name, True):
                 nodes[name] = None
         state, own_status = self._replica.state, nodes.get(self._replica.node_name)
-        problems = [*self._find_ledger_problems(), *quality_problems]
+        problems = [*self._find_ledger_problems(), *quality_problems, *_find_down_nodes(nodes)]
         for name, node in nodes.items():
-            if node is None:
-                problems.append(_describe_down_node(name))
-            else:
+            if node is not None:
                 problems += [
                     Problem(item.code, f"{name}: {item.message}") for item in node.problems
                 ]
@@ -172,7 +183,9 @@ class StatusCollector:
         return StalenessSummary(*map(int, np.percentile(staleness, [50, 99, 100])))
 
     async def _answer_query(self, _: None) -> NodeStatus:
-        has_quorum, is_voting = await asyncio.gather(self._check_quorum(), self._check_voting())
+        has_quorum, is_voting, unreachable_voters = await asyncio.gather(
+            self._check_quorum(), self._check_voting(), self._list_unreachable_voters()
+        )
         status = self._build_node_status(has_quorum=has_quorum)
-        status.is_voting = is_voting
+        status.is_voting, status.unreachable_voters = is_voting, unreachable_voters
         return status
