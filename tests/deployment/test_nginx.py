@@ -102,6 +102,14 @@ def test_node_sends_weights_once_for_all_devices_and_ranges(connection):
     assert [item.headers["cache"] for item in (first, rest, whole)] == ["MISS", "HIT", "HIT"]
 
 
+@pytest.mark.parametrize("header_name", ["if-modified-since", "if-unmodified-since"])
+def test_date_condition_is_ignored_as_by_a_node(connection, header_name):
+    device, path, digest = publish_version(connection)
+    assert device.send_request(path).status == 200
+    headers = {"if-none-match": f'"{digest}"', header_name: "Thu, 01 Jan 2015 00:00:00 GMT"}
+    assert device.send_request(path, headers).status == 304
+
+
 def test_cached_weights_need_a_valid_token(connection):
     device, path, _ = publish_version(connection)
     assert device.send_request(path).status == 200
