@@ -85,16 +85,23 @@ class HealthMonitor:
         ]
 
     async def list_unreachable_voters(self, timeout_seconds: float) -> list[str]:
-        """Return the other voters whose supervisor or etcd does not answer this node."""
+        """Return the other voters whose supervisor or running etcd does not answer this node."""
 
         async def is_unreachable(other: Member) -> bool:
             url = get_peer_url(other) / "version"
-            results = await asyncio.gather(
-                self._client.read_status(other.name, timeout_seconds),
-                self._gateway.send_request("GET", url, timeout_seconds=timeout_seconds),
-                return_exceptions=True,
+            probe = asyncio.create_task(
+                self._gateway.send_request("GET", url, timeout_seconds=timeout_seconds)
             )
-            return any(isinstance(result, BaseException) for result in results)
+            try:
+                # The etcd of a voter that is rejoining may not answer, which must not delay status.
+                if (await self._client.read_status(other.name, timeout_seconds)).is_running:
+                    await probe
+            except UnavailableError:
+                return True
+            finally:
+                probe.cancel()
+                await asyncio.gather(probe, return_exceptions=True)
+            return False
 
         others = self._get_others()
         flags = await asyncio.gather(*map(is_unreachable, others))
