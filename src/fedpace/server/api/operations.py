@@ -1,5 +1,8 @@
 """The administration endpoints for a rollback, and for the detection of an old copy."""
 
+import time
+
+from fedpace.errors import UnavailableError
 from fedpace.ledger.machine import is_restorable
 from fedpace.ledger.records import RollbackRecord, StoredWeights
 from fedpace.protocol.admin_messages import (
@@ -12,6 +15,9 @@ from fedpace.server.http.routing import Route, get_model_prefix
 from fedpace.server.old_copy.admin_state import PositionRequest
 from fedpace.server.services import Services
 from fedpace.transport.http.messages import Request, Response, build_json_response
+
+# The command gives up after 20 s. A much later rollback would surprise its operator.
+_MAX_ROLLBACK_READ_SECONDS = 60.0
 
 
 class OperationsApi:
@@ -35,6 +41,7 @@ class OperationsApi:
     async def _roll_back(self, request: Request) -> Response:
         await authorize_administrator(self._services, request)
         rollback, replica = await request.read_json(RollbackRequest), self._replica
+        deadline = time.monotonic() + _MAX_ROLLBACK_READ_SECONDS
         entry = await self._services.versions.get_entry(rollback.version)
         if not is_restorable(replica.state.metadata, entry.version):
             if (result := self._find_result(rollback)).version is not None:
@@ -43,6 +50,10 @@ class OperationsApi:
         # The next step reads these weights. Their old copies may be only in an archive.
         incarnation = replica.incarnation
         content = await self._services.versions.read_weights(entry.version, entry.inference)
+        if time.monotonic() > deadline:
+            raise UnavailableError(
+                f"reading version={entry.version} took over {_MAX_ROLLBACK_READ_SECONDS:g} s"
+            )
         extent = await self._services.store.append("rollback", [content])
         # Release 0.2.0 served rounded weights. Without that form, they would be another model.
         weights = StoredWeights(entry.inference.digest, extent, entry.inference.compact)
@@ -61,9 +72,14 @@ class OperationsApi:
 
     def _find_result(self, rollback: RollbackRequest) -> RollbackResult:
         """The valid record may be that of an earlier attempt whose answer was lost."""
+        state = self._replica.state
+        sources = {version: entry.restored_version for version, entry in state.versions.items()}
+        if (timeline := state.metadata.timeline) is not None:  # It outlasts `max_staleness`.
+            events = (event for event in timeline.events if event.restored_version is not None)
+            sources |= {event.version: event.restored_version for event in events}
         versions = (
             version
-            for version, candidate in self._replica.state.versions.items()
-            if version > rollback.current_version and candidate.restored_version == rollback.version
+            for version, source in sources.items()
+            if version > rollback.current_version and source == rollback.version
         )
-        return RollbackResult(next(versions, None))
+        return RollbackResult(min(versions, default=None))

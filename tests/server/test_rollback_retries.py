@@ -1,0 +1,51 @@
+"""A rollback whose response is lost, or whose request outlasts the command."""
+
+from unittest.mock import AsyncMock, Mock
+
+import msgspec
+import pytest
+
+from fedpace.errors import UnavailableError
+from fedpace.protocol.admin_messages import RollbackRequest
+from fedpace.server.api import operations
+from tests.support.raw_device import get_admin_json, send_request
+from tests.support.traffic import FAST_SETTINGS, call_admin, upload_and_resolve
+from tests.support.waiting import wait_until
+
+
+def test_retry_finds_a_rollback_that_is_older_than_max_staleness(start_cluster):
+    settings = [*FAST_SETTINGS, "seal_bytes=1024", "max_staleness=1"]
+    connection = start_cluster(settings=settings).connection
+    upload_and_resolve(connection, "meter")
+    epoch = get_admin_json(connection, "metadata")["control_epoch"]
+    body, token = msgspec.json.encode(RollbackRequest(0, epoch, 1)), connection.admin_token
+
+    def send_rollback():
+        response = send_request(connection, "admin/rollback", token=token, method="POST", body=body)
+        return response.decode_json()
+
+    def seal_later_version():
+        upload_and_resolve(connection, "meter")
+        source = call_admin(connection, lambda client: client.open_history())
+        return source.history.seals[-1].version > 5
+
+    assert send_rollback() == {"version": 2}
+    wait_until(seal_later_version)
+    assert send_rollback() == {"version": 2}
+
+
+async def test_rollback_is_abandoned_after_a_hung_read(monkeypatch):
+    services, request, clock = AsyncMock(), AsyncMock(), Mock()
+    clock.monotonic.return_value = 0.0
+
+    async def read_weights(*_):
+        clock.monotonic.return_value += 300
+        return b"weights"
+
+    services.versions.read_weights = read_weights
+    monkeypatch.setattr(operations, "time", clock)
+    monkeypatch.setattr(operations, "authorize_administrator", AsyncMock())
+    monkeypatch.setattr(operations, "is_restorable", lambda *_: True)
+    services.replica.commit_record.side_effect = AssertionError("the rollback was committed")
+    with pytest.raises(UnavailableError, match="took over 60 s"):
+        await operations.OperationsApi(services)._roll_back(request)
