@@ -231,3 +231,23 @@ async def test_read_uses_another_object_with_the_same_bytes(
         await archive.write_range(extent.file_name, 0, memoryview(content))
     make_unreadable(sorted((directory / extent.file_name).iterdir())[object_index])
     assert await archive.read_extent(extent) == b"data"
+
+
+@pytest.mark.usefixtures("without_scrubber")
+async def test_gap_that_cannot_be_filled_counts_as_a_missing_copy(start_maintained, tmp_path):
+    cluster, directory = await start_maintained(1), tmp_path / "archive"
+    store, (extent, path) = (
+        cluster.stores["node1"],
+        await archive_pending_update(cluster, directory),
+    )
+    path.unlink()
+    unmounted_directory = directory.rename(tmp_path / "unmounted")
+    sequence = cluster.metadata.seals[-1].sequence
+    assert await cluster.commit_record(ArchiveGapRecord(sequence, extent.file_name, str(directory)))
+    await wait_until_async(lambda: "archive_gaps" in store.status.errors)
+    await wait_until_async(lambda: store.status.verified_sequence and not store.status.is_repairing)
+    assert store.get_status().missing_count > 0
+    assert store.get_status().is_repairing  # This makes `node wait` wait.
+    unmounted_directory.rename(directory)
+    await wait_until_async(lambda: not store.get_status().is_repairing)
+    assert path.exists()

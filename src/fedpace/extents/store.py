@@ -51,6 +51,8 @@ class ExtentStore:
         # A lower bound on the missing extents, until a walk has finished and counted them.
         self.uncounted_missing_count = int(not any(disk.files.iterate_file_names()))
         self.lost_archived_extents: dict[Extent, int] = {}  # With the sequence of their seal.
+        # Of a gap that is readable but not filled yet. No walk repairs those, so they are at risk.
+        self.unarchived_extent_count = 0
         # Files in which a walk found a loss. Walks retry them, so a failed read queues no repair.
         self.lost_file_names: set[str] = set()
         self.peer_available_bytes: dict[str, float] = {}  # By node, from its last heartbeat.
@@ -198,9 +200,12 @@ class ExtentStore:
             deleted_bytes=space.deleted_bytes,
             failing_nodes=self.writer.list_failing_nodes(),
             missing_count=max(self.status.missing_count, self.uncounted_missing_count)
-            + self.repair_queue.count_overdue_extents(),
+            + self.repair_queue.count_overdue_extents()
+            + self.unarchived_extent_count,
             lost_count=self.status.lost_count + len(self.lost_archived_extents),
-            is_repairing=self.status.is_repairing or self.repair_queue.needs_scan,
+            is_repairing=self.status.is_repairing
+            or self.repair_queue.needs_scan
+            or self.unarchived_extent_count > 0,
             errors=dict(self.status.errors),
         )
 

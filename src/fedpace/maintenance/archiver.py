@@ -105,6 +105,7 @@ class Archiver:
         if metadata.publisher in (None, self._store.locations.node_name):
             for sequence, file_name in metadata.list_archive_gaps():
                 failure = await self._fill_gap(sequence, file_name) or failure
+        self._store.unarchived_extent_count = 0
         if failure is not None:
             raise failure
         return max(_IDLE_SECONDS, _GAP_INTERVAL_FACTOR * (time.monotonic() - start_time))
@@ -136,6 +137,7 @@ class Archiver:
         ):
             return None
         archive = self._store.locations.add_archive(url)
+        self._store.unarchived_extent_count = sum(map(len, runs))
         await self._probe_storage(archive)
         for run in runs:
             await self._archive_run(archive, run, self._store.read)
