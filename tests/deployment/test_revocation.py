@@ -221,7 +221,7 @@ def test_second_operator_needs_only_an_administrator_token(start_cluster, tmp_pa
         shutil.copy(cluster.directory / "admin" / name, tmp_path)
     run_fedpace("status", tmp_path)
     run_fedpace("model", "export", tmp_path, tmp_path / "model.npz")
-    run_fedpace("revoke", tmp_path, "a", "--yes")
+    assert "names no linked model" in run_fedpace("revoke", tmp_path, "a", "--yes").stderr
     assert get_status(cluster, token) == 401
     run_fedpace("revoke", tmp_path, "default", "--role=administrator", "--yes")
     run_fedpace("token", cluster.directory, "b", "--refresh")

@@ -47,6 +47,7 @@ class _Group:
     linked_models: dict[str, Path] = field(default_factory=dict)
     # Before format 3, an event would count a revocation's identifier as another revoked name.
     has_earlier_format: bool = False
+    has_logged_links: bool = False
 
     @property
     def model_names(self) -> set[str]:
@@ -102,6 +103,13 @@ async def synchronize_token_state(
         ]
     if omissions:
         raise UnavailableError(f"{current} has the change, but {'; '.join(omissions)}")
+    if build_change is not None and not group.has_logged_links and connection.find_issuer() is None:
+        print(
+            "warning: the ledger names no linked model, but it lacks a link that was created by "
+            "release 0.2.0 or while its nodes were down; if there is one, that model does not have "
+            "the change until `fedpace link` runs on the original admin/ directories",
+            file=sys.stderr,
+        )
     return state
 
 
@@ -173,6 +181,7 @@ async def _synchronize_installation(
             get_linked_models(connection, metadata), connection.admin_directory
         )
         group.has_earlier_format |= metadata.format_version < 3
+        group.has_logged_links |= bool(get_logged_links(metadata))
         new_models = group.model_names
         if not group.restore_links:
             new_models -= get_logged_links(metadata).keys()
