@@ -6,7 +6,9 @@
 
 **Cause.** The clients did not know the cap, their backoff ended at 30 s, and each call started it again. A node cannot ask for more: another node may succeed, and in an outage a proxy answers.
 
-**Fix.** Under a cap, a check-in names the interval that keeps requests within the check-ins' share. Both clients count failed attempts across calls. After 8 for each node, at most 24, the least delay doubles from 16 s to that interval. Check-ins count separately, since they can succeed while transfers fail. An attempt with progress is exempt but resets nothing, since a resumed upload reports the same progress in every call.
+**Fix.** Under a cap, a check-in names the interval that keeps requests within the check-ins' share. Both clients count failed attempts across calls. After 8 for each node, at most 24, the least delay doubles from 16 s to that interval. Check-ins count separately, since they can succeed while transfers fail. Progress resets the count, unless it ends at the same offset as before, which a resumed upload reports in every call.
+
+**Failed attempt.** At first no progress reset the count. An independent tester (a model) showed that short interruptions of one transfer then added up like a long outage. The last test in `tests/client/test_features.py` covers that.
 
 A first delay in proportion to the interval was rejected: at a small cap, a restart of the cluster would silence the fleet for minutes.
 

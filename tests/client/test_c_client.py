@@ -384,11 +384,14 @@ def test_retry_after_date_falls_back_to_the_backoff(run_call):
 def test_data_cap_lengthens_retries_across_calls(run_call, interval_seconds):
     fields = {"retry_interval_seconds": interval_seconds} if interval_seconds else {}
     failure = format_response(502, "")
-    responses = [*[failure] * 32, format_progress(1), failure, format_vector("pending")]
+    # The second progress repeats the first in a later call, and only the third is new.
+    responses = [format_progress(1), *[failure] * 32, format_progress(1), failure]
+    responses += [format_progress(2), failure, format_vector("pending")]
     script = format_vector("train", **fields) + DISCONNECT + DISCONNECT.join(responses)
     result = run_call("outage", script, attempt_count=12)
     delays = [1000 * min(16 * 2**index, interval_seconds, 86400) for index in range(16)]
-    assert (result["result"], result["sleeps"]) == ("ok", [*[0] * 16, *delays, 0, delays[-1]])
+    expected = [*[0] * 17, *delays, 0, delays[-1], 0, 0]
+    assert (result["result"], result["sleeps"]) == ("ok", expected)
 
 
 def test_long_retry_after_is_left_to_the_firmware(run_call):

@@ -391,3 +391,13 @@ async def test_blocking_runner_trains_on_the_calling_thread_and_raises_its_error
             assert threads == [threading.current_thread()] * 2
 
     await asyncio.to_thread(run_blocking)
+
+
+async def test_interruptions_of_a_transfer_do_not_add_up_under_a_data_cap(create_client):
+    policy = RetryPolicy(deadline_seconds=15, initial_backoff_seconds=1e-6)
+    check_in = format_check_in(retry_interval_seconds=3600)
+    failures = [format_response(502, "")] * 15
+    responses = [DOWNLOAD[:-2], *failures, DOWNLOAD[:-1], *failures, DOWNLOAD]
+    client = create_client(check_in, *responses, retry_policy=policy)
+    offer = await client.check_in()
+    assert (await client.download_model(offer)).digest == offer.digest

@@ -194,16 +194,17 @@ typedef struct {
     uint32_t downloaded_bytes; /* Since the last acknowledged upload. */
     uint32_t host_index;
     uint32_t failure_count;
-    /* Attempts without progress since a call got its answer. Check-ins can succeed alone. */
+    /* Failed attempts since the latest answer or progress. Check-ins can succeed alone. */
     uint32_t check_in_failure_count;
     uint32_t transfer_failure_count;
+    uint32_t progress_offset; /* What the current attempt has reached, or 0 without progress. */
+    uint32_t failure_offset;  /* The latest nonzero progress_offset of a failed attempt. */
     size_t buffer_start;
     size_t buffer_end;
     /* The inference downloads after which a rollback has reached the firmware. */
     uint8_t rollback_download_count;
     bool is_connected;
     bool has_failed;
-    bool has_progressed; /* In the current attempt. */
     uint8_t buffer[FEDPACE_BUFFER_BYTES];
 } fedpace_client;
 

@@ -49,8 +49,8 @@ static uint32_t compute_cap_delay(const fedpace_client *client, uint32_t failure
 }
 
 static bool prepare_retry(fedpace_client *client, fedpace_status status, uint32_t *outage_count) {
-    const bool has_progressed = client->has_progressed;
-    client->has_progressed = false;
+    const bool has_progressed = client->progress_offset;
+    client->progress_offset = 0;
     const fedpace_config *config = client->config;
     const fedpace_platform *platform = client->platform;
     fedpace_disconnect(client);
@@ -61,7 +61,6 @@ static bool prepare_retry(fedpace_client *client, fedpace_status status, uint32_
             get_minimum((uint32_t)INITIAL_BACKOFF_MILLISECONDS << doubling_count, maximum);
         const uint32_t jitter = platform->get_random(platform->context) % (backoff + 1);
         uint32_t *delay = &client->refusal.retry_after_milliseconds;
-        /* Progress does not reset the count, since each call can repeat the same progress. */
         const uint32_t minimum = has_progressed ? 0 : compute_cap_delay(client, (*outage_count)++);
         if (*delay < minimum) *delay = minimum > maximum ? minimum + jitter : minimum;
         const bool is_short_delay = *delay <= maximum;
@@ -79,6 +78,12 @@ static bool prepare_retry(fedpace_client *client, fedpace_status status, uint32_
 }
 
 bool fedpace_continue_call(fedpace_client *client, fedpace_status status) {
+    /* The same offset again is no progress: each call of a resumed upload reports it. */
+    if (client->progress_offset && client->progress_offset != client->failure_offset) {
+        client->failure_offset = client->progress_offset;
+        client->transfer_failure_count = 0;
+    }
+    if (status != FEDPACE_UNAVAILABLE) client->failure_offset = 0;
     return prepare_retry(client, status, &client->transfer_failure_count);
 }
 
@@ -89,7 +94,7 @@ bool fedpace_continue_check_in(fedpace_client *client, fedpace_status status) {
 void fedpace_record_progress(fedpace_client *client, uint32_t offset, uint32_t *highest_offset) {
     if (offset <= *highest_offset) return;
     *highest_offset = offset;
-    client->has_progressed = true;
+    client->progress_offset = offset;
     client->failure_count = 0;
 }
 

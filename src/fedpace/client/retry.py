@@ -50,12 +50,20 @@ class DataCapBackoff:
     def __init__(self, policy: RetryPolicy, node_count: int) -> None:
         self._exempt_count = min(_EXEMPT_FAILURES_PER_NODE * node_count, _MAX_EXEMPT_FAILURES)
         self._initial_seconds = min(_INITIAL_CAP_DELAY_SECONDS, policy.maximum_backoff_seconds)
-        self.failure_count = 0
+        self._failure_count = self._offset = 0
+
+    def record_answer(self) -> None:
+        self._failure_count = self._offset = 0
+
+    def record_progress(self, offset: int) -> None:
+        """The same `offset` again is no progress: each call of a resumed upload reports it."""
+        if offset != self._offset:
+            self._failure_count, self._offset = 0, offset
 
     def record_failure(self, interval_seconds: float) -> float:
         """Return a delay that doubles up to the check-in's `retry_interval_seconds`."""
-        doubling_count = min(self.failure_count - self._exempt_count, 64)
-        self.failure_count += 1
+        doubling_count = min(self._failure_count - self._exempt_count, 64)
+        self._failure_count += 1
         if doubling_count < 0:
             return 0.0
         delay_seconds = self._initial_seconds * 2.0**doubling_count

@@ -183,10 +183,10 @@ class Transport:
             url = self._urls[node_index]
             try:
                 result = await attempt(url)
-                cap_backoff.failure_count = 0
+                cap_backoff.record_answer()
                 return result
             except RefusedError:
-                cap_backoff.failure_count = 0
+                cap_backoff.record_answer()
                 raise
             except (TransientError, ProtocolError, _CertificateError) as failure:
                 if isinstance(failure, TransientError):
@@ -199,7 +199,8 @@ class Transport:
                 minimum_seconds = 0.0
                 if (offset := get_offset()) > highest_offset:
                     schedule, highest_offset, start_seconds = None, offset, time.monotonic()
-                else:  # Progress does not reset it, since each call can repeat the same progress.
+                    cap_backoff.record_progress(offset)
+                else:
                     minimum_seconds = cap_backoff.record_failure(self.retry_interval_seconds)
                 schedule = schedule or RetrySchedule(self._policy, len(self._urls), random.Random())
                 elapsed_seconds = time.monotonic() - start_seconds
