@@ -151,7 +151,20 @@ In the second failed `firewalls.coordinator`, the healthy nodes' median latency 
 On 12 cores of a busy machine, 41 of 43 scenarios passed, with 472 faults and 884,918 acknowledged updates. Both others failed check 12:
 
 - `embedded`, because the harness [did not log a downtime](weakened-fault-tests.md#a-crash-during-a-trigger).
-- `unusable_voters.full_disk`: 105 of 8,678 check-ins failed, all in the first four seconds and before any fault. Four scenarios were starting at once. The cause was not established.
+- `unusable_voters.full_disk`: 105 of 8,678 check-ins failed, all in the first four seconds and before any fault. Four scenarios were starting at once.
+
+All 105 were timeouts, so no node gave a false reason. The cores were saturated: the recorder's own timers were up to 1 s late, and for up to 0.6 s it started and finished no request on any node. Measured alone on three cores, which is its share by default, the scenario left only 0.1 to 0.5 of a core idle before its first fault, and the recorder waited for a core 55 to 77% of the time. Two scenarios on three cores, as in the shared runs above, thus need more than they have. The histories of those runs were not examined again. No limit was changed.
+
+## `network_and_power`, and the runs after its fix
+
+A second run of the whole suite passed 41 scenarios, was interrupted in `overload`, and failed `network_and_power` through [a race in the harness](bug-unmount-after-kill.md).
+
+After that fix and the [stricter timing of crashes](bug-failpoint-crash-time.md), these ran one at a time on five cores, at times beside other tests. None had a violation.
+
+| Source | Seeds | Scenarios |
+|---|---|---|
+| `52a3cc4` | 1 | `unusable_voters.full_disk` (on three cores), `network_and_power`, `embedded`, `embedded_disk`, `failpoints`, `start_gate`, `every_failpoint.cleanup`, `workers.embedded`, `workers.cluster`, `small_fleet`, `lost_validations` |
+| `f264f7b` | 2 and 3 | `embedded`, `failpoints`, `start_gate`, `workers.cluster`, `import`, `moved_voters` |
 
 ## Leads that did not reproduce
 
