@@ -36,4 +36,4 @@ A developer (a model) showed that the policy still relied on one validator in mo
 
 **Rejected, by reasoning only.** Restarting the count after a trial with few devices reacts sooner, but a fleet with three frequent validators and many rare ones could cancel every trial.
 
-**Cost.** Mode `required` with few validators now waits for both checks: a drift reached the served model after 4 hours instead of 2.5. Its first version repeats the initial weights, as in mode `auto`. When 8 validators' untrained fleet grew to 100 devices, the served model began to improve after 4 hours instead of 1 to 2, and then was better. About 12 more records per half of `validator_timeout_seconds`, unless trials ask that many devices. Three validators that remain still decide alone until that timeout. `test_policy_relies_on_a_required_gate` asserted the old rule, and was reversed.
+**Cost.** Mode `required` with few validators now waits for both checks: a drift reached the served model after 4 hours instead of 2.5. Its first version repeats the initial weights, as in mode `auto`. When 8 validators' untrained fleet grew to 100 devices, the served model began to improve after 4 hours instead of 1 to 2, and then was better. About 12 more records per half of `validator_timeout_seconds`, unless trials ask that many devices. Three validators that remain still decide alone until that timeout; that test is expected to fail. `test_policy_relies_on_a_required_gate` asserted the old rule, and was reversed.

@@ -146,11 +146,22 @@ def test_only_the_first_check_ins_of_twelve_validators_are_logged():
 def test_one_validator_cannot_accept_a_regression_of_the_fleet(
     mode, initial_validator_count, timeout_hours
 ):
-    """Each version lowers the loss of the only remaining validator, and raises all the others."""
     driver = create_driver(40, initial_validator_count)
     driver.change_settings(mode=mode, validator_timeout_seconds=3600 * timeout_hours)
+    check_regression_is_withheld(driver, remaining_count=1)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="absent validators count until their timeout"
+)
+def test_three_remaining_validators_cannot_accept_a_regression_of_the_fleet():
+    check_regression_is_withheld(create_driver(40, 12), remaining_count=3)
+
+
+def check_regression_is_withheld(driver, remaining_count):
+    """Each version lowers the loss of the remaining validators, and raises all the others."""
     coordinator, initial_digest = driver.coordinator, driver.metadata.inference.digest
-    driver.validators, trainers = driver.validators[:1], driver.validators[12:]
+    driver.validators, trainers = driver.validators[:remaining_count], driver.validators[12:]
     driver.get_loss = lambda _, version: 0.8**version
     for version in range(24):
         segment = coordinator.prepare_segment([(item.device_id, version, 1.0) for item in trainers])
