@@ -10,7 +10,9 @@
 
 **Regression.** Another tester (a model) showed that a scalar that had to shrink at a low rate counted as decay for good, and ended at 16 times its optimal loss. Decay then needed values of unequal magnitude.
 
-**Second regression.** That amplified the decay of equal values again, such as a default LayerNorm gain: a third tester (a model) measured 1.5 times the optimal loss. Eight or more equal values now count as decayed while their updates are equal bit for bit, which no noisy gradient achieves. That case reaches its optimum on two seeds, and so does the shrinking gain with one or eight values. Exempting only scalars would, by the rule's 5% tolerance, count a gain with precise gradients as decay. The cost: eight equal values that get only the signs of their gradients, at a low rate, have plain steps until one sign differs. Still **open** are fewer than eight equal values, and nearly equal ones.
+**Second regression.** That amplified the decay of equal values again, such as a default LayerNorm gain: a third tester (a model) measured 1.5 times the optimal loss. That is **open**: `test_weight_decay_of_equal_frozen_values_is_not_amplified` is expected to fail.
+
+**Undone.** Eight or more equal values counted as decayed while their updates were equal bit for bit. That case then reached its optimum on two seeds. But one Adam step gives only the signs of the gradients, which can be equal too. A fourth tester (a model) trained eight gains that way, and the loss after ten hours was 0.241 instead of 0.0101. `test_equal_values_with_sign_updates_are_trained_to_shrink` shows that. Exempting only scalars is a wider rule, so it would have the same fault.
 
 **Why both.** The second rule alone lets a steady error grow exponentially. That is still **open** for an error that is neither decay nor rounding: it looks like the gradient of a distant optimum.
 

@@ -27,7 +27,6 @@ _MAX_FROZEN_SIZE_SHARE = 0.5  # Of the largest root mean square of a tensor's up
 # Relative to the values: a job's weight decay, and a few dozen roundings in float32.
 _MAX_DECAY, _ROUNDING_ERROR = 1e-3, 2e-6
 _DECAY_ERROR_SHARE = 0.05  # Covers compact transfers.
-_MIN_UNIFORM_COUNT = 8  # Fewer values can get equal updates from the signs of their gradients.
 
 
 class Layout(NamedTuple):
@@ -79,10 +78,8 @@ def _is_decay(values: Vector, delta: Vector) -> bool:
         return False
     magnitudes = np.abs(values, dtype=np.float64)
     spread = compute_norm(magnitudes - sum_values(magnitudes) / len(values))
-    # Ordinary training also shrinks a scalar, or values of one magnitude, by about one factor.
-    # Only decay gives many equal values exactly the same update.
-    is_uniform = len(values) >= _MIN_UNIFORM_COUNT and not (np.ptp(values) or np.ptp(delta))
-    max_decay = _MAX_DECAY if is_uniform or spread > 2 * _DECAY_ERROR_SHARE * norm else 0.0
+    # Ordinary training also shrinks a scalar, or values of one magnitude, by a common factor.
+    max_decay = _MAX_DECAY if spread > 2 * _DECAY_ERROR_SHARE * norm else 0.0
     decay = min(max(-compute_dot(delta, values) / (norm * norm), 0.0), max_decay)
     residual_norm = compute_norm(delta + np.float32(decay) * values)
     return residual_norm <= (_ROUNDING_ERROR + _DECAY_ERROR_SHARE * decay) * norm
