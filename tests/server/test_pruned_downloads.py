@@ -1,5 +1,6 @@
 """A pruned version is refused, whatever a cache or a file still holds."""
 
+import asyncio
 from unittest.mock import AsyncMock, Mock
 
 import pytest
@@ -35,6 +36,35 @@ def test_cached_version_is_refused_once_it_is_pruned(start_cluster):
     assert list_statuses() == {410}
 
 
+def build_response(release_number):
+    headers = [("etag", f'"{bytes(32).hex()}"'), ("cache-control", "public")]
+    return ForwardedResponse(200, headers, memoryview(b"weights"), release_number)
+
+
+def create_cache(answer_fetch):
+    """Return a worker's cache, its channel to the ledger process, and a download request."""
+    ledger = Mock(call=AsyncMock(side_effect=answer_fetch))
+    cache = DownloadCache(Mock(authorize_device=lambda *_: ""), AsyncMock(), ledger, Limits(), 1)
+    return cache, ledger, Request("GET", "/v1/models/default/versions/1/training", "", {}, None)
+
+
+@pytest.mark.parametrize("release_number", [None, 7])
+async def test_change_of_the_view_during_a_fetch_costs_one_more_fetch(release_number):
+    async def answer_fetch(*_):
+        await is_answering.wait()
+        await asyncio.sleep(0)
+        return build_response(release_number)
+
+    (cache, ledger, request), is_answering, tasks = create_cache(answer_fetch), asyncio.Event(), []
+    for _ in range(2):
+        tasks += [asyncio.create_task(cache.handle_download(request)) for _ in range(10)]
+        await asyncio.sleep(0)
+        cache.clear()
+    is_answering.set()
+    assert {bytes(item.body) for item in await asyncio.gather(*tasks)} == {b"weights"}
+    assert ledger.call.await_count == 2
+
+
 @pytest.mark.parametrize("is_pruned_during_fetch", [False, True])
 @pytest.mark.parametrize("release_number", [None, 7])
 async def test_unfinished_download_does_not_keep_a_pruned_version_available(
@@ -49,12 +79,9 @@ async def test_unfinished_download_does_not_keep_a_pruned_version_available(
     def answer_fetch(*_):
         if is_pruned_during_fetch:
             prune_version()
-        headers = [("etag", f'"{bytes(32).hex()}"'), ("cache-control", "public")]
-        return ForwardedResponse(200, headers, memoryview(b"weights"), release_number)
+        return build_response(release_number)
 
-    ledger = Mock(call=AsyncMock(side_effect=answer_fetch))
-    cache = DownloadCache(Mock(authorize_device=lambda *_: ""), AsyncMock(), ledger, Limits(), 1)
-    request = Request("GET", "/v1/models/default/versions/1/training", "", {}, None)
+    cache, ledger, request = create_cache(answer_fetch)
     response = await cache.handle_download(request)
     assert bytes(response.body) == b"weights"
     if not is_pruned_during_fetch:

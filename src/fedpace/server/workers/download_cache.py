@@ -78,13 +78,19 @@ class DownloadCache:
     async def handle_download(self, request: Request, *path_groups: str) -> Response:
         path, header = request.path, request.headers.get("authorization", "")
         subject = self._authenticator.authorize_device(await self._reader.read_view(), header, None)
-        if (fetch := self._fetches.get(path)) is not None:
-            await fetch.wait()
-        if (entry := self._find_entry(path)) is not None and subject.startswith(_DEVICE_PREFIX):
+        view_number = self._view_number
+        entry = self._find_entry(path, view_number)
+        for _ in range(2):  # The first fetch may have begun in an earlier view, but not the second.
+            if entry is None and (fetch := self._fetches.get(path)) is not None:
+                await fetch.wait()
+                entry = self._find_entry(path, view_number)
+        if entry is not None and subject.startswith(_DEVICE_PREFIX):
             device_id = subject.removeprefix(_DEVICE_PREFIX)
             if not self._uncounted_requests.try_request(device_id):
                 await self._ledger.call(calls.COUNT_REQUEST, device_id)
-                entry = self._find_entry(path)
+                entry = self._find_entry(path, view_number) or (
+                    entry if entry.release_number is None else None
+                )
         entry = entry or await self._fetch_entry(path, header)
         entry.response_count += 1
         try:
@@ -98,12 +104,12 @@ class DownloadCache:
             ]
         return Response(status, headers, body, partial(self._release_entry, path, entry))
 
-    def _find_entry(self, path: str) -> _Entry | None:
+    def _find_entry(self, path: str, minimum_view_number: int) -> _Entry | None:
         if (entry := self._entries.get(path)) is not None:
             self._entries.move_to_end(path)
         elif (entry := self._retained.get(path)) is None:
             return None
-        return entry if entry.view_number == self._view_number else None
+        return entry if entry.view_number >= minimum_view_number else None
 
     async def _fetch_entry(self, path: str, header: str) -> _Entry:
         """A refusal concerns one request, so each request that waited for it fetches again."""
@@ -124,12 +130,11 @@ class DownloadCache:
         if entry.release_number is not None:
             if self._retained.setdefault(path, entry) is not entry:
                 self._ledger.notify(calls.RELEASE_DOWNLOAD, entry.release_number)
-            self._retained[path].view_number = view_number
-            return self._retained[path]
-        if view_number != self._view_number:
+            entry = self._retained[path]
+            entry.view_number = max(entry.view_number, view_number)
             return entry
         entry = entries.setdefault(path, entry)
-        entry.view_number = view_number
+        entry.view_number = max(entry.view_number, view_number)
         byte_count = sum(item.byte_count for item in entries.values())
         while (
             len(entries) > _MINIMUM_CACHED_COUNT and byte_count * self._worker_count > _CACHE_BYTES
