@@ -10,6 +10,8 @@
 
 **Fix.** The publisher reports `is_repairing` and `under_replicated` while it can read a gap's extents and has not archived them, so `node wait` waits. Refilling the gaps' files was rejected: after a large loss in the archive, up to 1,000 files would return to the nodes.
 
+At first, a scrub during a mere outage still logged gaps, which would now have blocked `node wait` until its end. It logs none while the current archive does not answer (`test_scrub_during_an_outage_logs_no_gap`).
+
 **Cost.** A rolling restart waits for such a gap too.
 
 **What it does not do.** It cannot cover a loss that no read has noticed yet, or one without a gap, as before format 3. A gap counts from the publisher's next attempt to fill it, and only while `archive_url` is set.

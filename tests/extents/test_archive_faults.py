@@ -165,19 +165,46 @@ async def test_file_stays_if_its_gap_cannot_be_logged(start_maintained, tmp_path
 async def test_file_of_a_hung_earlier_archive_moves_to_the_current_one(
     start_maintained, tmp_path, monkeypatch
 ):
-    async def hang_read(*_):
+    read_names = set()
+
+    async def hang_read(requested, _):
+        read_names.add(requested.file_name)
         await asyncio.Event().wait()
 
     monkeypatch.setattr("fedpace.maintenance.deletion_verifier._READ_TIMEOUT_SECONDS", 2.0)
+    monkeypatch.setattr("fedpace.extents.reader.HEDGE_SECONDS", TIMEOUT_SECONDS)
     cluster, directory = await start_maintained(1), tmp_path / "current"
+    other_extent = await cluster.upload_update()
     extent, _ = await archive_pending_update(cluster, tmp_path / "earlier")
     directory.mkdir()
     await cluster.wait_for_archive(await cluster.seal_history(), str(directory))
     earlier_archive = cluster.stores["node1"].locations.archives[str(tmp_path / "earlier")]
     monkeypatch.setattr(earlier_archive, "_read_range", hang_read)
     await cluster.publish_version()
-    await cluster.wait_for_copies([extent], [])
+    await cluster.wait_for_copies([extent, other_extent], [])
     assert await Archive(str(directory)).read_extent(extent) is not None
+    assert not read_names >= {extent.file_name, other_extent.file_name}
+
+
+@pytest.mark.usefixtures("without_scrubber")
+async def test_verified_file_is_deleted_while_a_garbage_pass_hangs(
+    start_maintained, tmp_path, monkeypatch
+):
+    async def hang_read(*_):
+        has_started.set()
+        await asyncio.Event().wait()
+
+    cluster, directory, has_started = await start_maintained(1), tmp_path / "a", asyncio.Event()
+    extent, _ = await archive_pending_update(cluster, directory)
+    unmounted_directory = directory.rename(tmp_path / "unmounted")
+    await cluster.publish_version()
+    await cluster.stop_node("node1")  # After the start, the first pass finds the file closed.
+    await cluster.start_node("node1")
+    await wait_until_async(lambda: get_verification_error(cluster))
+    monkeypatch.setattr("fedpace.history.retention.Retention.read_replay_extents", hang_read)
+    await wait_until_async(has_started.is_set)
+    unmounted_directory.rename(directory)
+    await cluster.wait_for_copies([extent], [])
 
 
 async def test_unreadable_object_blocks_neither_the_scrub_nor_other_gaps(
@@ -251,3 +278,14 @@ async def test_gap_that_cannot_be_filled_counts_as_a_missing_copy(start_maintain
     unmounted_directory.rename(directory)
     await wait_until_async(lambda: not store.get_status().is_repairing)
     assert path.exists()
+
+
+async def test_scrub_during_an_outage_logs_no_gap(start_maintained, tmp_path):
+    cluster, directory = await start_maintained(1), tmp_path / "archive"
+    await archive_pending_update(cluster, directory)
+    await cluster.stop_node("node1")
+    directory.rename(tmp_path / "unmounted")
+    await cluster.start_node("node1")
+    errors = cluster.stores["node1"].status.errors
+    await wait_until_async(lambda: "archive_scrub" in errors or cluster.metadata.archive_gaps)
+    assert not cluster.metadata.archive_gaps

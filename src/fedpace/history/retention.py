@@ -79,6 +79,13 @@ class Retention:
             {file_name for _, file_name in metadata.list_archive_gaps()},
         )
 
+    def is_file_in_use(self, file_name: str) -> bool:
+        """Return whether it has a gap or a live extent now, as an archived file can have again."""
+        metadata = self._ledger.state.metadata
+        return any(name == file_name for _, name in metadata.list_archive_gaps()) or any(
+            extent.file_name == file_name for extent in list_live_extents(metadata)
+        )
+
     async def read_replay_extents(self, retained: RetainedSet) -> list[Extent]:
         """Return what replay needs from before the first replayable seal, and that seal."""
         history = retained.history

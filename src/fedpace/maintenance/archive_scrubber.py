@@ -101,6 +101,8 @@ class ArchiveScrubber:
             else:  # A bad sector gives the same error as an outage.
                 repairable_extent = extent
         if repairable_extent is not None:  # A run is in one file, so it needs one gap.
+            # A gap from an outage would make `node wait` wait for its end.
+            await self._store.locations.check_current_archive(repairable_extent.file_name)
             await commit_gap(self._store, self._ledger, seal, repairable_extent, is_lost=False)
 
 

@@ -1,11 +1,10 @@
-"""This node's files that hold archived history, and whether each may be deleted.
+"""This node's files that hold archived history.
 
 An ArchiveRecord shows only what one node once saw. The object may have been damaged since, or be in
-storage that this node does not share. So deletion needs a recent read by `DeletionVerifier`.
+storage that this node does not share. So `DeletionVerifier` reads it just before the deletion.
 """
 
 import math
-import time
 from dataclasses import dataclass, field
 
 from fedpace.extents.store import ExtentStore
@@ -14,23 +13,17 @@ from fedpace.history.seal_index import open_intact_seal_index
 from fedpace.history.seal_spans import read_prunable_ranges
 from fedpace.ledger.records import Seal
 
-_MAX_VERIFICATION_AGE_SECONDS = 30.0
-
 
 @dataclass
 class ArchivedFile:
     name: str
     seals: list[Seal] = field(default_factory=list)  # Those that refer to it, oldest first.
-    verification_time: float = -math.inf
     # Of consecutive failed verifications.
     failure_count: int = 0
     retry_time: float = -math.inf
 
-    def is_deletable(self, pruned_sequence: int) -> bool:
-        return (
-            self.seals[-1].sequence <= pruned_sequence
-            or time.monotonic() < self.verification_time + _MAX_VERIFICATION_AGE_SECONDS
-        )
+    def is_pruned(self, pruned_sequence: int) -> bool:
+        return self.seals[-1].sequence <= pruned_sequence
 
 
 class ArchivedFiles:

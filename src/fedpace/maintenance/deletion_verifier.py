@@ -4,8 +4,10 @@ It is a separate job, so that a hung archive does not delay the deletion of prun
 """
 
 import asyncio
+import math
 import time
 from collections import defaultdict
+from dataclasses import replace
 
 import structlog
 
@@ -27,6 +29,7 @@ _logger = structlog.get_logger()
 _INTERVAL_SECONDS = 0.2
 _MAX_READ_BYTES = 8 << 20
 _READ_TIMEOUT_SECONDS = 60.0  # A hung earlier archive must not hold up the current one's files.
+_OMISSION_SECONDS = 600.0
 _BASE_RETRY_SECONDS = 5.0
 _MAX_RETRY_SECONDS = 300.0
 
@@ -36,13 +39,13 @@ _SealExtents = dict[Seal, set[Extent]]
 class DeletionVerifier:
     def __init__(self, store: ExtentStore, ledger: LedgerView, collector: GarbageCollector) -> None:
         self._store, self._ledger, self._collector = store, ledger, collector
-        self._archive_reader = ArchiveReader(store.locations)
+        self._read_error_time = -math.inf
         self._failures: dict[str, str] = {}  # By file name, those that a gap did not repair.
 
     async def verify_files(self) -> float:
         """Raise while this node keeps a file that it could otherwise delete."""
         groups: defaultdict[int, list[ArchivedFile]] = defaultdict(list)
-        for file in self._collector.unverified_files:
+        for file in self._collector.unverified_files.values():
             groups[file.seals[-1].sequence].append(file)
         for sequence in sorted(groups):  # This holds the extents of about one seal at a time.
             await self._verify_group(self._select_due_files(groups[sequence]))
@@ -61,7 +64,7 @@ class DeletionVerifier:
             for file in files
             if file.name not in gap_names
             and file.retry_time <= time.monotonic()
-            and not file.is_deletable(metadata.pruned_sequence)
+            and not file.is_pruned(metadata.pruned_sequence)
         ]
 
     async def _verify_group(self, files: list[ArchivedFile]) -> None:
@@ -100,9 +103,10 @@ class DeletionVerifier:
                 self._store, self._ledger, seal, extent, is_lost=False
             )
         if failed_extent is None:
-            file.verification_time, file.failure_count = time.monotonic(), 0
+            file.failure_count = 0
             self._failures.pop(file.name, None)
-        elif not file.is_deletable(self._ledger.state.metadata.pruned_sequence):
+            await self._collector.delete_verified_file(file.name)
+        elif not file.is_pruned(self._ledger.state.metadata.pruned_sequence):
             cause = (
                 f"it cannot read {describe_extent(failed_extent)} from the archive, "
                 "which must be intact and the same storage on every node"
@@ -115,13 +119,27 @@ class DeletionVerifier:
                 timeout_seconds = _READ_TIMEOUT_SECONDS * max(1, run[0].length / _MAX_READ_BYTES)
                 try:
                     async with asyncio.timeout(timeout_seconds):
-                        results = await self._archive_reader.read_run(run)
+                        results = await self._create_reader().read_run(run)
                 except TimeoutError:
+                    self._read_error_time = time.monotonic()
                     return run[0]
                 for extent, result in results.items():
+                    if isinstance(result, UnavailableError):
+                        self._read_error_time = time.monotonic()
                     if not isinstance(result, memoryview):
                         return extent
         return None
+
+    def _create_reader(self) -> ArchiveReader:
+        """After an error it omits the earlier archives, so that a hung one costs one timeout."""
+        locations = self._store.locations
+        url = locations.current_archive_url
+        if (
+            url in locations.archives
+            and time.monotonic() < self._read_error_time + _OMISSION_SECONDS
+        ):
+            locations = replace(locations, archives={url: locations.archives[url]})
+        return ArchiveReader(locations)
 
     def _record_failure(self, file: ArchivedFile, cause: str, *, has_gap: bool) -> None:
         """The publisher fills a gap, so the first one of a file needs no operator."""

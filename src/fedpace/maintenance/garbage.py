@@ -103,7 +103,7 @@ class GarbageCollector:
         self._last_pass: tuple[RetainedSet, dict[str, set[Extent]]] | None = None
         self.pinned_files: list[PinnedFile] = []  # Of the last pass that finished.
         self._archived_files = ArchivedFiles(store)
-        self.unverified_files: list[ArchivedFile] = []  # The garbage that the same pass kept.
+        self.unverified_files: dict[str, ArchivedFile] = {}  # The garbage that the same pass kept.
 
     def is_garbage(self, file_name: str) -> bool:
         """Return False while a pass is in progress or has failed."""
@@ -132,7 +132,6 @@ class GarbageCollector:
     async def collect_garbage(self) -> float:
         """Run one pass, and return the seconds until the next. A failure deletes less."""
         disk, self._last_pass = self._store.locations.disk, None
-        self.unverified_files = []  # While passes fail, reading them back is of no use.
         retained = self._retention.capture_retained_set()
         replay_extents, replay_error = list[Extent](), None
         try:
@@ -152,23 +151,32 @@ class GarbageCollector:
         for extent in [*retained.live_extents, *replay_extents]:
             live_extents[extent.file_name].add(extent)
         self._last_pass, file_count, pinned_files = (retained, live_extents), 0, []
-        unverified_files = []
+        unverified_files = {}
         async for file_names in disk.iterate_file_names():
             file_count += len(file_names)
             for file in filter(None, map(self._find_unreferenced_file, file_names)):
                 if self.is_garbage(file.name):
                     archived = await self._archived_files.find_file(file.name, retained)
-                    if archived is None or archived.is_deletable(retained.history.pruned_sequence):
-                        await disk.delete_file(file.name)
-                        self._archived_files.remove_file(file.name)
+                    if archived is None or archived.is_pruned(retained.history.pruned_sequence):
+                        await self._delete_file(file.name)
                     else:
-                        unverified_files.append(archived)
+                        unverified_files[file.name] = archived
                 elif not has_kind(file.name, "ledger"):
                     pinned_files.append(file)
         self.pinned_files, self.unverified_files = pinned_files, unverified_files
         if replay_error is not None:
             raise replay_error
         return _compute_interval_seconds(file_count)
+
+    async def delete_verified_file(self, file_name: str) -> None:
+        """Delete it now, since a hung earlier archive can delay the next pass for minutes."""
+        is_garbage = self.unverified_files.pop(file_name, None) is not None
+        if is_garbage and not self._retention.is_file_in_use(file_name):
+            await self._delete_file(file_name)
+
+    async def _delete_file(self, file_name: str) -> None:
+        await self._store.locations.disk.delete_file(file_name)
+        self._archived_files.remove_file(file_name)
 
     async def _bound_replay_files(self, retained: RetainedSet) -> None:
         """The start of replay needs no file that its process began after that seal."""
