@@ -74,6 +74,7 @@ def test_model_is_learned_during_a_daily_fall_of_the_losses():
     assert losses[-1] <= 1.02 * task.evaluate(task.optimum).loss
 
 
+@expect_failure("the devices that report losses decide alone")
 def test_gain_of_a_majority_without_reported_losses_is_served():
     """The model is pretrained on the data of the quarter that reports losses."""
     generator, has_loss = np.random.default_rng(0), np.arange(80) % 4 == 0

@@ -142,13 +142,6 @@ def regroup_reports(table: ReportTable, shares: dict[int, dict[int, float]]) -> 
     return _select_devices(table._replace(**arrays, device_stride=max(stride, 1.0)), devices)
 
 
-def split_by_loss_reports(table: ReportTable) -> tuple[ReportTable, ReportTable]:
-    """Return the tables of the devices that have reported a loss, and of the others."""
-    has_loss = table.counts[:, LOSS].any(axis=0)
-    reporting, others = table.devices[has_loss], table.devices[~has_loss]
-    return _select_devices(table, reporting), _select_devices(table, others)
-
-
 def _select_devices(table: ReportTable, devices: NDArray[np.int64]) -> ReportTable:
     """Return a copy with a column for each of `devices`."""
     _, sources, targets = np.intersect1d(table.devices, devices, True, return_indices=True)

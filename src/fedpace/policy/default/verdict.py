@@ -14,7 +14,6 @@ from fedpace.policy.default.recent import compute_quantiles
 from fedpace.policy.default.reports import (
     ACCEPTED,
     CLOSED,
-    INVERSE_NORM,
     LOSS,
     NORM,
     OPEN,
@@ -25,7 +24,6 @@ from fedpace.policy.default.reports import (
     ReportTable,
     list_device_means,
     project_mean_update,
-    split_by_loss_reports,
 )
 from fedpace.policy.interface import HoldReason
 
@@ -77,8 +75,6 @@ def judge_closed_window(
 
 def _compare_window(table: ReportTable, group: int, loss_ratio: float) -> Verdict:
     losses = compare_groups(table, group, CLOSED, LOSS)
-    if losses and losses.ratio + losses.margin >= 1 and _is_majority_gain_hidden(table, group):
-        losses = None
     comparison = losses or compare_groups(table, group, CLOSED, NORM)
     if not comparison or math.isinf(comparison.margin):
         return Verdict(HoldReason.INCONCLUSIVE)
@@ -87,17 +83,6 @@ def _compare_window(table: ReportTable, group: int, loss_ratio: float) -> Verdic
     if loss_ratio * ratio + margin <= MAX_LOSS_RATIO:
         reason = HoldReason.NONE
     return Verdict(reason, ratio, ratio + margin < 1, bool(losses), group=group)
-
-
-def _is_majority_gain_hidden(table: ReportTable, group: int) -> bool:
-    """Return whether most devices report no loss, and their norms fall while the others' rise."""
-    reporting, others = split_by_loss_reports(table)
-    if len(others.devices) <= len(reporting.devices):
-        return False
-    rise = compare_groups(reporting, group, CLOSED, NORM)
-    # The large norms of a faulty minority can lower the mean, but hardly the harmonic mean.
-    fall = compare_groups(others, CLOSED, group, INVERSE_NORM)
-    return bool(rise and fall and fall.ratio + fall.margin < 1 < rise.ratio - rise.margin)
 
 
 def is_open_window_acceptable(table: ReportTable, verdict: Verdict) -> bool:
