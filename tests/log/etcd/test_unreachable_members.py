@@ -58,6 +58,17 @@ async def test_voter_with_one_unreachable_port_is_listed(cluster: EtcdCluster, p
         assert await monitor.list_unreachable_voters(30) == ["node2"]
 
 
+async def test_etcd_of_a_rejoining_voter_is_not_awaited():
+    async def read_status(*_):
+        return SupervisorStatus("joining", "", "")
+
+    other = SimpleNamespace(name="node2", host="127.0.0.1", etcd_peer_port=1)
+    client = SimpleNamespace(get_other_voters=lambda: [other], read_status=read_status)
+    gateway = SimpleNamespace(send_request=lambda *_, **__: asyncio.Event().wait())
+    monitor = HealthMonitor(SimpleNamespace(voter=None), gateway, client)
+    assert await asyncio.wait_for(monitor.list_unreachable_voters(3600), 60) == []
+
+
 @pytest.mark.parametrize("has_barrier_call", [True, False])
 async def test_unreachable_client_ports_cause_no_cold_start(cluster: EtcdCluster, has_barrier_call):
     cluster.kill_nodes("node1")
