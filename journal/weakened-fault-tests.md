@@ -45,3 +45,5 @@ Six of the eight checked the arithmetic of the household models, and need no rea
 For a while a crash was dated from its failpoint. That exempted every node, and the deadlines too, for longer than release 0.2.0's harness did. One version of the rule logged no downtime if the trigger had restarted the server, so `embedded` failed guarantee 12 for five seconds in which the harness had killed the only node.
 
 A fault again starts when the harness notices it. [One exemption remains](bug-failpoint-crash-time.md): the requests that the dead process could not answer.
+
+An independent checker (a model) judged that still slightly looser than release 0.2.0's harness, which counted those requests and so failed at random. A client cannot see which worker serves its connection. After one worker's crash, another worker's request is therefore excused too, if it was open at that instant and went unanswered before the harness noticed the crash. That was not tightened.

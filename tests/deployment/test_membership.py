@@ -23,6 +23,7 @@ from tests.support.traffic import (
     upload_and_resolve,
     upload_constant,
 )
+from tests.support.waiting import wait_until
 
 SETTINGS = [*FAST_SETTINGS, "minimum_interval_seconds=0.2", "seal_bytes=8192"]
 
@@ -165,8 +166,15 @@ def test_removed_node_does_not_fence_its_successor_on_the_same_host(start_cluste
     cluster.start_node("node4")
     wait_for_nodes(cluster)
     expected = get_metadata(cluster).incarnations["node4"]
-    assert "node4 was replaced" in run_fedpace("serve", old_directory, expected_status=1).stderr
-    assert get_metadata(cluster).incarnations["node4"] == expected
+
+    def is_fenced():
+        return get_metadata(cluster).incarnations["node4"] != expected
+
+    old_directory.rename(directory / "old")
+    cluster.start_node("old")
+    wait_until(lambda: cluster.processes["old"].poll() is not None or is_fenced())
+    assert not is_fenced()
+    assert "node4 was replaced" in cluster.get_log_path("old").read_text()
 
 
 def test_running_node_exits_when_its_name_moves(start_cluster):
