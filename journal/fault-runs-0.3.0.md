@@ -166,6 +166,7 @@ After that fix and the [stricter timing of crashes](bug-failpoint-crash-time.md)
 | `52a3cc4` | 1 | `unusable_voters.full_disk` (on three cores), `network_and_power`, `embedded`, `embedded_disk`, `failpoints`, `start_gate`, `every_failpoint.cleanup`, `workers.embedded`, `workers.cluster`, `small_fleet`, `lost_validations` |
 | `f264f7b` | 2 and 3 | `embedded`, `failpoints`, `start_gate`, `workers.cluster`, `import`, `moved_voters` |
 | `92999fd` | 1 | `membership`, `network_and_power`, `node_wait`, `firewalls.ports`, `firewalls.coordinator`, `lost_disks`, `five_nodes` |
+| `c040c5c` | 1 | `start_gate` |
 
 ## Leads that did not reproduce
 
