@@ -57,7 +57,6 @@ def get_daily_factor(job):
     return 3 ** math.cos(2 * math.pi * (job.drift + 4) / 24)
 
 
-@expect_failure("the references are from hours with higher losses")
 @pytest.mark.parametrize("noise", [0.15, 0.25])
 def test_daily_fall_of_the_losses_does_not_hide_a_firmware_bug(noise):
     assert compute_faulty_peak_ratio(0, get_daily_factor, noise) <= 1.05

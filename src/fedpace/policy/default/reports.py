@@ -142,6 +142,11 @@ def regroup_reports(table: ReportTable, shares: dict[int, dict[int, float]]) -> 
     return _select_devices(table._replace(**arrays, device_stride=max(stride, 1.0)), devices)
 
 
+def select_probed_devices(table: ReportTable) -> ReportTable:
+    """Return the table of the devices that have reported a loss on the open window's probes."""
+    return _select_devices(table, table.devices[table.counts[OPEN_PROBES, LOSS] > 0])
+
+
 def _select_devices(table: ReportTable, devices: NDArray[np.int64]) -> ReportTable:
     """Return a copy with a column for each of `devices`."""
     _, sources, targets = np.intersect1d(table.devices, devices, True, return_indices=True)

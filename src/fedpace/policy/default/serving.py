@@ -274,6 +274,8 @@ def _decide_window(
     result = verdict.judge_closed_window(table, move, state.loss_ratio, state.descent_count)
     if state.hold_reason == HoldReason.WORSE and verdict.is_damage_recurring(table, result):
         result = result._replace(reason=HoldReason.WORSE)
+    if result.reason is HoldReason.NONE and verdict.is_acceptance_outdated(table):
+        result = result._replace(reason=HoldReason.WORSE, is_better=False)
     if result.reason is HoldReason.NONE and result.group is not None:
         if _is_median_acceptable(state, table, result.group, CLOSED):
             return *_accept_window(state, table, context, result, averaging_window), result
@@ -297,6 +299,8 @@ def _decide_window(
     }
     # A plausible candidate keeps its reports.
     is_merged = not is_worse and state.loss_ratio * result.ratio <= verdict.MAX_LOSS_RATIO
+    if verdict.has_served_loss_fallen(table):
+        shares, is_merged = {REFERENCE: {OPEN_PROBES: 1.0}}, False
     return *_shift_windows(state, table, version, shares, retained * is_merged), result
 
 

@@ -5,6 +5,7 @@ so the mean updates' slopes can accept a candidate too. Neither is a bound on th
 """
 
 import math
+from functools import partial
 from typing import NamedTuple
 
 from fedpace.model.arithmetic import compute_norm
@@ -22,8 +23,10 @@ from fedpace.policy.default.reports import (
     TAIL_RATIO,
     TAIL_SHARE,
     ReportTable,
+    count_reports,
     list_device_means,
     project_mean_update,
+    select_probed_devices,
 )
 from fedpace.policy.interface import HoldReason
 
@@ -35,6 +38,7 @@ _MIN_DESCENT_COUNT, _SLOPE_POSITION = 2, 0.75
 _DIVERGENCE_PROBABILITY, _DIVERGED_LOSS_RATIO, _MIN_DIVERGENCE_COUNT = 0.1, 4.0, 3
 # Above this `extreme_share`, a slope must exceed this share of the median norm.
 _MAX_EXTREME_SHARE, _MIN_SLOPE_SHARE = 0.005, 0.01
+_MIN_PROBED_COUNT = 8  # Of the devices that can show a reference to be outdated.
 
 
 class Verdict(NamedTuple):
@@ -97,6 +101,28 @@ def is_open_window_acceptable(table: ReportTable, verdict: Verdict) -> bool:
 def is_open_window_better(table: ReportTable, *, than_group: int) -> bool:
     losses = compare_groups(table, than_group, OPEN, LOSS)
     return losses is not None and losses.ratio + losses.margin < 1
+
+
+def has_served_loss_fallen(table: ReportTable) -> bool:
+    """Return whether new data has lowered it. Older references then favor any candidate."""
+    return _is_loss_above_probes(table, REFERENCE, MAX_LOSS_RATIO)
+
+
+def is_acceptance_outdated(table: ReportTable) -> bool:
+    """Return whether the probes are clearly below both their reference and the open window."""
+    is_higher = partial(_is_loss_above_probes, table)
+    if count_reports(table, REFERENCE):
+        return has_served_loss_fallen(table) and is_higher(OPEN, 1.0)
+    # The noise of training raises both windows above the probes too, so the limits are wider.
+    return is_higher(ACCEPTED, _DAMAGED_LOSS_RATIO) and is_higher(OPEN, MAX_LOSS_RATIO)
+
+
+def _is_loss_above_probes(table: ReportTable, group: int, ratio: float) -> bool:
+    """Slow devices rarely report on the open window's probes in time, so none is required."""
+    if len((probed := select_probed_devices(table)).devices) < _MIN_PROBED_COUNT:
+        return False
+    losses = compare_groups(probed, OPEN_PROBES, group, LOSS)
+    return losses is not None and losses.ratio - losses.margin > ratio
 
 
 def is_damage_recurring(table: ReportTable, verdict: Verdict) -> bool:
