@@ -94,7 +94,7 @@ class Metadata(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     erased_upload_age_seconds: float = 0.0  # At which it expires while erasure is off.
     # From format 3 on: the seal's sequence and the file name of each unfilled ArchiveGapRecord.
     archive_gaps: list[tuple[int, str]] = []
-    # From format 3 on: the archives from before an import that kept the archive. Only for erasure.
+    # From format 3 on: the archives from before an import that kept the archive.
     former_archive_urls: list[str] = []
     # From format 3 on: when an import created the root secret, or 0. It identifies that secret.
     root_key_time_seconds: float = 0.0
