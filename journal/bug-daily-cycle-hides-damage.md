@@ -1,6 +1,6 @@
 # A daily cycle in the losses defeated the policy's check
 
-**Found by** an independent tester (a model), on a real node with default settings. **Fixed, except for small rises.**
+**Found by** an independent tester (a model), on a real node with default settings. **Partly fixed.**
 
 **Symptom.** The readings' amplitude varied 3:1 over a day, and a fifth of the meters had a wrong weight decay. The served loss rose 2.8 times. Without the cycle, the model was held.
 
@@ -19,8 +19,8 @@ Peak over the start in the test's simulation, on two seeds each. These runs guid
 
 The slowest class rarely reports on a window's probes before the window ends, so the failed designs mostly had no comparison.
 
-**Cost.** Very noisy training can delay an acceptance by a window. That changed one of the 35 development cases with losses, which ended 0.4% higher. Each decision takes up to three more comparisons. A first version withheld on any significant excess over the probes: it failed a test of continuous drift, and lengthened the first recovery of `week` from 5.7 to 7.3 hours.
+**Cost.** Very noisy training can delay an acceptance by hours: with 40 devices, an independent checker (a model) saw the first gain at hours 11, 10 and 5 instead of 5, 5 and 4. In ten other healthy fleets, the mean served loss was at most 4.3% higher. The fix changed one of the 35 development cases with losses, which ended 0.4% higher, and one of 27 pretrained starts, by 1.4%. Each decision takes up to three more comparisons. A first version withheld on any significant excess over the probes: it failed a test of continuous drift, and lengthened the first recovery of `week` from 5.7 to 7.3 hours.
 
-**Still open.** The first decision has no probes, and a rise within their margin of error passes. Without losses, no such test is made.
+**Still open.** The first decision has no probes, and a rise within their margin of error passes. Without losses, no such test is made. With 30 devices, the loss rose 1.36 times in one run, as it did before the fix.
 
 **Tests.** The first three in `tests/policy/properties/test_unrepresentative_losses.py`, of which one is an expected failure.
