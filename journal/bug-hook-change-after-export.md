@@ -10,4 +10,4 @@
 
 **Cost.** Such an export must be repeated, even if the change served nothing. As with a rollback, the import cannot know of a command that ran from another copy of `admin/`.
 
-**Test.** `test_move_refuses_an_export_from_before_a_change_of_hook` in `tests/server/test_recovery_defaults.py`.
+**Test.** `test_move_refuses_an_export_from_before_a_change_of_hook` in `tests/server/test_recovery_defaults.py`. The remainder is `test_move_detects_a_change_from_another_admin_directory`, expected to fail: the inference version falls from 1 to 0 after a change of hook, and from 2 to 0 after a rollback.

@@ -14,4 +14,15 @@ A first delay in proportion to the interval was rejected: at a small cap, a rest
 
 **Cost.** Under a cap, a device returns up to the outage's duration late, and at most one interval for each node that it tries. The interval is at most a day, and the first 20 to 40 attempts come sooner, which exceeds the shares of a cap below about 1.5 MB. Released clients, and restarted ones before their first check-in, retry as before.
 
-**Tests.** `tests/server/test_outage_retries.py`, and `test_data_cap_lengthens_retries_across_calls` in `tests/client/test_c_client.py`.
+**Still open.** A developer (a model) ran the Python client through a 31-day outage of three nodes, with scripted responses and virtual time, a cap of 10 MB and an update of 100 KB. Check-ins and the reserve have 20% of the cap. No fix was attempted, and the C client was not measured.
+
+| Case | Traffic, as a multiple of the cap | Cause |
+|---|---|---|
+| The client restarts during the outage | 15.7 | Only a check-in gives the interval |
+| Offset queries answer 0, and each body is sent and lost | 2.9 | The backoff counts attempts, not bytes |
+| Bodies fail, and the nodes report different offsets | 6.9 | Another node's offset counts as progress |
+| Bodies fail, and the nodes report one offset above 0 | 0.43 | A call's first report of it counts as no failure, so each interval has two attempts of two requests |
+
+Three real nodes with their peer ports blocked did report different offsets. Once each had the whole body, it refused the offset query too. So the last two cases also need bodies that never arrive.
+
+**Tests.** `tests/server/test_outage_retries.py`, and `test_data_cap_lengthens_retries_across_calls` in `tests/client/test_c_client.py`. The open cases are expected failures in `tests/client/test_outage_traffic.py`.

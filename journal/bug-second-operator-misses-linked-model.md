@@ -16,4 +16,4 @@ Logging the other installation's URLs was rejected: a copy for a drill would rev
 
 **Still open.** If the first installation is down during `init`, and the `link` that `init` then asks for is not run, a copy from before `init` knows of no link. An independent tester (a model) showed the same for links that release 0.2.0 created, for which the fix had also removed the warning. The warning is back while the ledger has never logged a link, and the upgrade has a step. Any credential command from the original directory ends both cases. Failing instead would break the second operator of every upgraded installation with one model.
 
-**Tests.** `test_revocation_by_a_second_operator_reaches_the_linked_model` and the three after it, in `tests/deployment/test_second_model.py`. The remainder is a case of `test_second_operator_detects_a_link_to_a_stopped_installation`, expected to fail.
+**Tests.** `test_revocation_by_a_second_operator_reaches_the_linked_model` and the three after it, in `tests/deployment/test_second_model.py`. Expected failures: a case of `test_second_operator_detects_a_link_to_a_stopped_installation`, and one of `test_second_operator_detects_a_link_from_before_the_upgrade` in `tests/compatibility/test_linked_models.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** Revoking on both, reissuing and then linking gives the same state, so that token is revoked too. Each revocation keeps one more entry per name in the ledger and in `admin/`. Revocations before format 3 have no identifier, since earlier releases would count it in their events.
 
-**Tests.** The last two in `tests/deployment/test_second_model.py`.
+**Tests.** `test_revocation_covers_a_token_that_was_reissued_while_unlinked` and the next one in `tests/deployment/test_second_model.py`. Expected failures: `test_retirement_covers_a_key_from_an_earlier_rotation_while_unlinked` there, and `test_link_merges_separate_revocations_from_before_the_upgrade` in `tests/compatibility/test_linked_models.py`.

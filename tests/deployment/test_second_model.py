@@ -301,3 +301,18 @@ def test_import_merges_separate_revocations_and_is_not_linked(clusters, tmp_path
         assert get_statuses([new], "early", issue_token(second, "early")) == [200]
         run_fedpace("rotate-key", new.directory)
         run_fedpace("verify", new.directory)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="separate rotations derive the same key"
+)
+def test_retirement_covers_a_key_from_an_earlier_rotation_while_unlinked(clusters):
+    first, second = clusters
+    run_fedpace("link", first.directory, second.directory, "--remove")
+    run_fedpace("rotate-key", first.directory)
+    token = issue_token(first, "meter")
+    run_fedpace("rotate-key", second.directory)
+    run_fedpace("link", first.directory, second.directory)
+    run_fedpace("rotate-key", second.directory, "--retire", "--yes")
+    if (statuses := get_statuses(clusters, "meter", token)) != [401, 401]:
+        pytest.fail(f"a token from before the last rotation gets {statuses=}")

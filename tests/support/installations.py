@@ -56,12 +56,12 @@ def copy_admin_directory(cluster: LocalCluster, target: Path) -> Path:
 
 
 def run_fedpace(
-    *arguments: object, expected_status: int = 0, input_text: str = ""
+    *arguments: object, expected_status: int | None = 0, input_text: str = ""
 ) -> subprocess.CompletedProcess[str]:
-    """Run the command, and check its exit status and that it printed no traceback."""
+    """Run the command, and check `expected_status` unless None, and that there is no traceback."""
     command = [sys.executable, "-m", "fedpace", *replace_base_port(arguments)]
     result = subprocess.run(command, input=input_text, capture_output=True, text=True, timeout=500)
-    assert result.returncode == expected_status, result.stdout + result.stderr
+    assert expected_status in (None, result.returncode), result.stdout + result.stderr
     assert "Traceback" not in result.stderr, result.stderr
     return result
 
