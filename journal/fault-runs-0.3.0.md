@@ -168,6 +168,14 @@ After that fix and the [stricter timing of crashes](bug-failpoint-crash-time.md)
 | `92999fd` | 1 | `membership`, `network_and_power`, `node_wait`, `firewalls.ports`, `firewalls.coordinator`, `lost_disks`, `five_nodes` |
 | `c040c5c` | 1 | `start_gate` |
 
+## The release's source
+
+- **The suite, seed 1,** ran four scenarios at a time on 16 cores of a busy machine. This entry covers its first 17 scenarios. `unusable_voters.catch_up` failed check 12: 91 of 3,724 check-ins failed in the first three seconds of load, while four scenarios were starting. The recorder itself started and finished no request for up to 0.7 s, as in the saturated run on `b0d0257`. The other 16 had no violation.
+- **A history by an independent tester (a model)** had 20,752 requests, 2,026 updates and 33 faults, on three nodes and on one, and no violation.
+- **Upgrades** from 0.1.0 and 0.2.0 passed: embedded, on three nodes, one node at a time under load, and with each release's example programs.
+
+Shortly before, `firewalls.coordinator` failed check 12 twice on two cores, where `08edbb6` passed it once. It passed on five cores. On `08edbb6`, `long_history` reached 101,624 versions and 443,644 updates without a violation. From the second to the last fifth, its ledger processes grew by 3 to 4%, to at most 137 MB.
+
 ## Leads that did not reproduce
 
 - **etcd damage that passes every check.** The fuzzer passed seeds 1 to 20 twice, the second time after the last change to the health check, and seeds 101 to 120 once. A system without `F_NOTIFY` was not tried.
