@@ -68,10 +68,10 @@ The earlier failure of `workers.pruning`, in which no download was refused, did 
 | Failed run | Cause |
 |---|---|
 | `failed_writes.cluster` | The new fault listed the damaged files only at its end, when one had been deleted |
-| `every_failpoint.cleanup` | [A crash was logged late](bug-failpoint-crash-time.md) |
+| `every_failpoint.cleanup` | [A crash was logged late](bugs/failpoint-crash-time.md) |
 | `every_failpoint.gate` | The new scenario waited 6 s for a failpoint, and the rejoin took longer. It now waits 30 s |
-| `embedded`, seed 2 | [The detection of old copies](bug-old-copy-evidence.md) stopped a healthy node. The run was ended early, and the same seed passed after the fix |
-| `full_disk_cold_start` | [Check 28 was wrong after a pause](bug-check-of-ignored-reports.md) |
+| `embedded`, seed 2 | [The detection of old copies](bugs/old-copy-evidence.md) stopped a healthy node. The run was ended early, and the same seed passed after the fix |
+| `full_disk_cold_start` | [Check 28 was wrong after a pause](bugs/check-of-ignored-reports.md) |
 
 `old_disk_hard_case`, `unusable_voters.full_disk` and `unusable_voters.catch_up` ran before the last two changes to the health check, and `start_gate`, `unusable_voters.damaged_snapshot` and `full_disk_cold_start` before the last one.
 
@@ -91,7 +91,7 @@ The nodes logged refused connections: a client that times out after 1 s needs a 
 
 One more run of each source, seed 1, had 16 cores to itself while other cores of the machine were in use. Both failed check 12: `610fdb6` with 359 of 7,566 check-ins (4.7%), and release 0.2.0 with 78 of 4,369 (1.8%). Their longest stalls were 0.8 s and 2.8 s. More cores thus did not help, and the newer source was worse again.
 
-[The cause](bug-reconnections-after-failover.md) was then found with these runs, on eight cores of their own. The others were busy, and steal reached 15%. "Late retries" are the uploads after the load.
+[The cause](bugs/reconnections-after-failover.md) was then found with these runs, on eight cores of their own. The others were busy, and steal reached 15%. "Late retries" are the uploads after the load.
 
 | Source | Seed | Acknowledged | Result |
 |---|---|---|---|
@@ -118,9 +118,9 @@ The first two ran on `5c96a7a` with the change of `f404c0c`, and the others on `
 | `unusable_voters.damaged_snapshot` | 9 | 24,528 | 0 |
 | `unusable_voters.full_disk` | 22 | 47,803 | 0 |
 | `old_disk_hard_case`; a duplicate run was stopped early | 60 | 51,972 | 0 |
-| `processes`, with [16 busy loops per core](bug-overload-limits.md) | 0 | 9,981 | **208** |
+| `processes`, with [16 busy loops per core](bugs/overload-limits.md) | 0 | 9,981 | **208** |
 
-The etcd fuzzer passed seeds 1 to 20. [A file limit during a cut](bug-etcd-stops-accepting.md#a-third-outage) had **39** violations before its fix, and none in two runs after it.
+The etcd fuzzer passed seeds 1 to 20. [A file limit during a cut](bugs/etcd-stops-accepting.md#a-third-outage) had **39** violations before its fix, and none in two runs after it.
 
 `long_history` reached 101,255 versions. From the second to the last fifth, each ledger process grew by about 5 MB, or 4%, to at most 132 MB, and by at most 0.6 MB in the last. etcd's database stayed at 1.8 MB. A restart took 2.1 s, and 3.1 s for all three.
 
@@ -128,7 +128,7 @@ The etcd fuzzer passed seeds 1 to 20. [A file limit during a cut](bug-etcd-stops
 
 It had 15 cores of a busy machine. None of its 43 scenarios had a violation.
 
-Runs on two saturated cores, while the source changed, failed `archive` twice (archiving was slower than sealing), `future_clock.cluster` once (check 12) and [`lost_validations`](bug-lost-validation-requests.md) twice. On two cores, `erasure`, `future_clock.embedded`, `node_wait`, `embedded`, `pruning`, `data_cap`, `import` and `small_fleet` passed, and so did two further runs of `future_clock.cluster`. `archive` and `future_clock.cluster` also passed on seven cores, on `b953f8f`.
+Runs on two saturated cores, while the source changed, failed `archive` twice (archiving was slower than sealing), `future_clock.cluster` once (check 12) and [`lost_validations`](bugs/lost-validation-requests.md) twice. On two cores, `erasure`, `future_clock.embedded`, `node_wait`, `embedded`, `pruning`, `data_cap`, `import` and `small_fleet` passed, and so did two further runs of `future_clock.cluster`. `archive` and `future_clock.cluster` also passed on seven cores, on `b953f8f`.
 
 ## After the changes to the gate's timeouts and the log client, seed 1
 
@@ -157,9 +157,9 @@ All 105 were timeouts, so no node gave a false reason. The cores were saturated:
 
 ## `network_and_power`, and the runs after its fix
 
-A second run of the whole suite passed 41 scenarios, was interrupted in `overload`, and failed `network_and_power` through [a race in the harness](bug-unmount-after-kill.md).
+A second run of the whole suite passed 41 scenarios, was interrupted in `overload`, and failed `network_and_power` through [a race in the harness](bugs/unmount-after-kill.md).
 
-After that fix and the [stricter timing of crashes](bug-failpoint-crash-time.md), these ran one at a time on five cores, at times beside other tests. None had a violation.
+After that fix and the [stricter timing of crashes](bugs/failpoint-crash-time.md), these ran one at a time on five cores, at times beside other tests. None had a violation.
 
 | Source | Seeds | Scenarios |
 |---|---|---|

@@ -4,10 +4,10 @@ By a developer (a model) who wrote none of those changes.
 
 | Change | Verdict | Now |
 |---|---|---|
-| `c5b126f`, `b81f2d1`: `erasure` lowered the age of files and of the spool | Weakened: the defaults broke guarantee 32 at a short age | Restored, and [the system fixed](bug-erasure-waits-for-files.md) |
+| `c5b126f`, `b81f2d1`: `erasure` lowered the age of files and of the spool | Weakened: the defaults broke guarantee 32 at a short age | Restored, and [the system fixed](bugs/erasure-waits-for-files.md) |
 | `f07589c`: `erasure` recomputes no steps | Not weakened. That scenario never checked guarantee 8, the only user of the result. Check 32 still judges every refused download | Kept |
 | `0907d0a`: a second search for payloads | Not weakened. Both searches must find nothing expired | Kept |
-| `dea2592`: check 12 ignores timeouts after the load | Weakened: 64 clients are no overload, and 1.9% starved | Restored, and [the system fixed](bug-receipt-lookups-starve.md) |
+| `dea2592`: check 12 ignores timeouts after the load | Weakened: 64 clients are no overload, and 1.9% starved | Restored, and [the system fixed](bugs/receipt-lookups-starve.md) |
 | `overload` is exempt from the failure rate | Not weakened. Guarantee 12 excludes overload, and the scenario requires a minimum rate | Kept |
 | `b1d5e4a`: check 24's best loss became a range once devices validate | The exact value was wrong there, but a wrong decision inside the range passed | The logged `best_loss` must lie in the range and determine the decision |
 | `7d62b85`: its test asserts only the decision | Weakened: the example history failed for another reason | The example is complete, and the test asserts no violation again |
@@ -25,7 +25,7 @@ By a developer (a model) who wrote none of those changes.
 
 The bound was then changed to count only the time from a decision until the next trial. An independent tester (a model) showed that this passed a trial that stayed open for 970 s, and a run with too few trials to reach the bug, which needs 32.
 
-The delay of an open trial is [fixed](bug-lost-validation-requests.md), so the first bound is back. A run also fails unless over 32 trials began after a lost request.
+The delay of an open trial is [fixed](bugs/lost-validation-requests.md), so the first bound is back. A run also fails unless over 32 trials began after a lost request.
 
 ## Failpoints
 
@@ -44,6 +44,6 @@ Six of the eight checked the arithmetic of the household models, and need no rea
 
 For a while a crash was dated from its failpoint. That exempted every node, and the deadlines too, for longer than release 0.2.0's harness did. One version of the rule logged no downtime if the trigger had restarted the server, so `embedded` failed guarantee 12 for five seconds in which the harness had killed the only node.
 
-A fault again starts when the harness notices it. [One exemption remains](bug-failpoint-crash-time.md): the requests that the dead process could not answer.
+A fault again starts when the harness notices it. [One exemption remains](bugs/failpoint-crash-time.md): the requests that the dead process could not answer.
 
 An independent checker (a model) judged that still slightly looser than release 0.2.0's harness, which counted those requests and so failed at random. A client cannot see which worker serves its connection. After one worker's crash, another worker's request is therefore excused too, if it was open at that instant and went unanswered before the harness noticed the crash. That was not tightened.
