@@ -21,7 +21,7 @@ from benchmarks.policy.suite.catalog import list_cases
 from benchmarks.policy.suite.comparison import run_baselines
 from benchmarks.policy.suite.curves import simulate_curve
 from benchmarks.policy.suite.scoring import score_curve
-from fedpace.policy.default import curvature, rate, reversal, signals, weighting
+from fedpace.released.policies.fedpace_3 import curvature, rate, reversal, signals, weighting
 from fedpace.simulation.comparison.metrics import get_horizons
 
 CASES = "^(linear-[14]|mlp-[145]|residual-[14]|normalized-[124]|convolutional-[14]|recurrent-[12]|"

@@ -15,7 +15,7 @@ from benchmarks.scheduling.levers import (
     PendingReport,
 )
 from fedpace.ledger.data_usage import add_framing
-from fedpace.policy.legacy.policy import LegacyPolicy
+from fedpace.released.policies.fedpace_1.policy import LegacyPolicy
 from fedpace.simulation.comparison.metrics import HOLD_SECONDS
 from fedpace.simulation.scenario import load_scenario
 from fedpace.simulation.tasks.registry import create_task

@@ -38,9 +38,10 @@ def test_program_from_the_old_manual_runs_unchanged(old_release, start_cluster, 
     page = (old_release.directory / "docs" / "clients.md").read_text(encoding="utf-8")
     (tmp_path / "installation").symlink_to(start_cluster().directory)
     command = [sys.executable, "-c", re.search(r"```python\n(.*?)```", page, re.DOTALL)[1]]
-    expected = {1: ["pending", "applied"], 2: [str(DeviceSummary(1, 0, 0))]}
+    is_first = old_release.format_version == 1
+    expected = ["pending", "applied"] if is_first else [str(DeviceSummary(1, 0, 0))]
     output = subprocess.check_output(command, cwd=tmp_path, text=True)
-    assert output.strip() in expected[old_release.format_version]
+    assert output.strip() in expected
 
 
 def count_acknowledgements(meter_path, encoding, connection, directory):

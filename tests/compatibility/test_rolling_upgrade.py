@@ -17,7 +17,11 @@ from tests.support.traffic import call_admin, get_status, open_device, run_json,
 from tests.support.waiting import wait_until
 
 DEVICE_COUNT = 4
-ADDED_SETTINGS = {2: "retention.erase_after_days=30", 3: "policy.name=fedpace-3"}
+ADDED_SETTINGS = {
+    2: "retention.erase_after_days=30",
+    3: "policy.name=fedpace-3",
+    4: "policy.name=fedpace-4",
+}
 
 
 def restart_node(cluster, name, environment=None):
@@ -122,16 +126,16 @@ def test_cluster_upgrades_one_node_at_a_time_under_load(old_release, tmp_path):
 
         with run_traffic(cluster.connection) as later_identities:
             restart_node(cluster, old_name)
-            wait_until(lambda: get_metadata(cluster).format_version == 3)
+            wait_until(lambda: get_metadata(cluster).format_version == 4)
             wait_for_seals(cluster)
         policy = get_metadata(cluster).settings.policy
-        assert policy.name == "fedpace-3"
+        assert policy.name == "fedpace-4"
 
         cluster.stop_nodes([old_name])
         cluster.start_node(old_name, old_release.environment)
         assert wait_until(cluster.remove_exited_nodes) == {old_name: 1}
         last_line = cluster.get_log_path(old_name).read_text().splitlines()[-1]
-        assert "format_version=[3], but this release reads only 1" in last_line
+        assert "format_version=[4], but this release reads only 1" in last_line
 
         run_fedpace("pause", tmp_path, "--yes")
         statuses = []

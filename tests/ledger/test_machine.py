@@ -161,8 +161,8 @@ def test_devices_are_found_across_index_merges_and_a_snapshot(coordinator, monke
 
 def test_record_with_a_later_format_is_refused():
     data = records.encode_value(records.StartRecord("first"))
-    with pytest.raises(CorruptionError, match=r"format_version=\[4\]"):
-        records.decode_record(b"\x04" + data[1:])
+    with pytest.raises(CorruptionError, match=r"format_version=\[5\]"):
+        records.decode_record(b"\x05" + data[1:])
 
 
 def test_long_delay_holds_a_device_back_only_if_versions_have_passed():

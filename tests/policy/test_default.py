@@ -6,10 +6,10 @@ import numpy as np
 import pytest
 from numpy.testing import assert_allclose
 
-from fedpace.policy.default.curvature import BlockState
-from fedpace.policy.default.parts import load_part
-from fedpace.policy.default.rate import RateState
 from fedpace.policy.interface import HoldReason
+from fedpace.released.policies.fedpace_3.curvature import BlockState
+from fedpace.released.policies.fedpace_3.parts import load_part
+from fedpace.released.policies.fedpace_3.rate import RateState
 from tests.policy.driver import PolicyDriver
 from tests.policy.properties.test_known_issues import expect_failure
 from tests.policy.quadratic import (

@@ -2,8 +2,8 @@
 
 import numpy as np
 
-from fedpace.policy.default.parts import load_part, store_part
-from fedpace.policy.default.rate import RateState
+from fedpace.released.policies.fedpace_3.parts import load_part, store_part
+from fedpace.released.policies.fedpace_3.rate import RateState
 from tests.policy.driver import PolicyDriver
 
 _START, _SHIFT = np.random.default_rng(0).normal(size=(2, 16))

@@ -4,10 +4,10 @@ import numpy as np
 import pytest
 
 from fedpace.policy.admission import JobAdmission
-from fedpace.policy.default import active_timing
-from fedpace.policy.default.options import PolicyOptions
 from fedpace.policy.interface import StepContext, UpdateBatch
-from fedpace.policy.scheduling import Signals
+from fedpace.released.policies.fedpace_3 import active_timing
+from fedpace.released.policies.fedpace_3.options import PolicyOptions
+from fedpace.released.policies.fedpace_3.scheduling import Signals
 from tests.policy.driver import PolicyDriver
 from tests.policy.test_admission import request_waits
 

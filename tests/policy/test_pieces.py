@@ -7,9 +7,9 @@ from numpy.testing import assert_allclose
 from fedpace.policy.blocks import MAX_FACTOR_SIZE, create_blocks
 from fedpace.policy.history import get_snapshots, store_snapshot, sum_base_offsets
 from fedpace.policy.interface import StepContext
-from fedpace.policy.legacy.curvature import compute_square_root
-from fedpace.policy.legacy.quantiles import add_to_histogram, get_quantile
 from fedpace.policy.orthogonalization import orthogonalize_matrix
+from fedpace.released.policies.fedpace_1.curvature import compute_square_root
+from fedpace.released.policies.fedpace_1.quantiles import add_to_histogram, get_quantile
 from tests.policy.driver import PolicyDriver
 
 

@@ -2,7 +2,12 @@ import numpy as np
 import pytest
 
 from fedpace.policy.interface import StepContext, UpdateBatch
-from fedpace.policy.scheduling import ScheduleState, Signals, advance_schedule, get_noise_scale
+from fedpace.released.policies.fedpace_3.scheduling import (
+    ScheduleState,
+    Signals,
+    advance_schedule,
+    get_noise_scale,
+)
 
 SIZE = 64
 

@@ -13,7 +13,7 @@ from tests.support.core import MemoryCoordinator
 class VirtualFleet(MemoryCoordinator):
     """`train(device_index, weights)` returns the update, and the training loss or None."""
 
-    def __init__(self, schema, weights, train, job_seconds, settings=None, format_version=3):
+    def __init__(self, schema, weights, train, job_seconds, settings=None, format_version=4):
         self.now_seconds = 0.0
         settings = (settings or Settings()).resolve_defaults(format_version)
         super().__init__(settings, schema, np.float32(weights), format_version)

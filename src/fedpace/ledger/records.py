@@ -3,9 +3,8 @@
 Appends are unconditional and may be repeated after a timeout. Each record therefore carries what
 the state machine needs to decide whether it is still valid; an invalid record changes nothing.
 
-A field or record type that `fedpace.ledger.format_1` does not list may be used only once
-`Metadata.format_version` is 2, and one that `format_2` does not list only once it is 3. Every
-stored structure refuses unknown fields.
+A field or record type that a table in `fedpace.released.formats` does not list may be used only
+once `Metadata.format_version` is above that format. Every stored structure refuses unknown fields.
 """
 
 import contextlib
@@ -15,14 +14,14 @@ from typing import NamedTuple, TypeVar
 import msgspec
 
 from fedpace.errors import CorruptionError, InputError
-from fedpace.ledger import format_1, format_2
-from fedpace.ledger.released_format import NotRepresentableError
 from fedpace.ledger.settings import Settings
 from fedpace.policy.admission import CheckInCount
 from fedpace.policy.interface import Pace
+from fedpace.released.formats import RELEASED_FORMATS
+from fedpace.released.formats.conversion import NotRepresentableError
 
 # The latest format. The first byte of each stored value is the format that its reader needs.
-FORMAT_VERSION = 3
+FORMAT_VERSION = 4
 ALL_NODES = "*"
 VOTER_COUNT = 3
 LOSS_NAME = "loss"  # The key of `EvaluationRecord.scores` that decides.
@@ -541,14 +540,13 @@ Record = (
 )
 
 _FORMAT_PREFIXES = {version: bytes([version]) for version in range(1, FORMAT_VERSION + 1)}
-_RELEASED_FORMATS = {1: format_1.FORMAT, 2: format_2.FORMAT}
 _ENCODER = msgspec.msgpack.Encoder()
 _RECORD_DECODER: msgspec.msgpack.Decoder[Record] = msgspec.msgpack.Decoder(Record)
 
 
 def convert_to_oldest_format(value: object) -> tuple[int, object]:
     """Return the oldest format that represents `value`, and its form for MessagePack or JSON."""
-    for format_version, released_format in _RELEASED_FORMATS.items():
+    for format_version, released_format in RELEASED_FORMATS.items():
         with contextlib.suppress(NotRepresentableError):
             return format_version, released_format.convert_value(value)
     return FORMAT_VERSION, value
@@ -562,9 +560,9 @@ def encode_value(value: object, format_version: int | None = None) -> bytes:
     """
     if format_version is None:
         format_version, value = convert_to_oldest_format(value)
-    elif format_version in _RELEASED_FORMATS:
+    elif format_version in RELEASED_FORMATS:
         try:
-            value = _RELEASED_FORMATS[format_version].convert_value(value)
+            value = RELEASED_FORMATS[format_version].convert_value(value)
         except NotRepresentableError as error:
             raise InputError(
                 f"{error} needs format_version={convert_to_oldest_format(value)[0]}, but the "

@@ -9,15 +9,16 @@ import struct
 import msgspec
 import numpy as np
 
-from fedpace.ledger import format_1, format_2
 from fedpace.ledger.devices import DEVICE_DTYPE, DeviceTable
 from fedpace.ledger.records import decode_value, encode_value
 from fedpace.ledger.rows import RowBuffer, convert_rows
 from fedpace.ledger.state import LedgerState, Metadata
 from fedpace.ledger.updates import UPDATE_DTYPE, UpdateTable
+from fedpace.released.formats import format_1, format_2, format_3
 
 _LENGTH_FORMAT = struct.Struct("<Q")
 _COMPARED_ROW_COUNT = 1 << 16
+_RELEASED_UPDATE_DTYPES = {2: format_2.UPDATE_DTYPE, 3: format_3.UPDATE_DTYPE}
 
 
 class SnapshotHeader(msgspec.Struct, forbid_unknown_fields=True):
@@ -39,8 +40,8 @@ class SnapshotDecoder:
                 format_1.DEVICE_DTYPE,
                 0,
             )
-        elif header.metadata.format_version == 2:
-            update_dtype = format_2.UPDATE_DTYPE
+        else:
+            update_dtype = _RELEASED_UPDATE_DTYPES.get(header.metadata.format_version, UPDATE_DTYPE)
         rows = np.frombuffer(data, update_dtype, count, offset)
         numbers = np.frombuffer(data, "<i8", number_count, offset + rows.nbytes)
         self._updates = UpdateTable(convert_rows(rows, UPDATE_DTYPE), header.first_update, numbers)
@@ -67,8 +68,8 @@ def encode_snapshot(state: LedgerState, device_count: int | None = None) -> list
     else:
         pending_numbers = updates.get_pending_numbers()
         rows, numbers = updates.copy_rows(pending_numbers), pending_numbers.astype("<i8").tobytes()
-        if format_version == 2:
-            rows = format_1.remove_added_columns(rows, format_2.UPDATE_DTYPE)
+        if format_version in _RELEASED_UPDATE_DTYPES:
+            rows = format_1.remove_added_columns(rows, _RELEASED_UPDATE_DTYPES[format_version])
     header = encode_value(
         SnapshotHeader(state.metadata, state.get_sealed_update_count(), len(rows)), format_version
     )

@@ -7,21 +7,22 @@ from collections.abc import Collection
 import msgspec
 
 from fedpace.errors import InputError
-from fedpace.policy.default.policy import DefaultPolicy
-from fedpace.policy.default.policy_2 import DefaultPolicy2
 from fedpace.policy.fedasync import FedAsync
 from fedpace.policy.fedbuff import FedBuff
 from fedpace.policy.interface import Policy, PolicySpec
-from fedpace.policy.legacy.policy import LegacyPolicy
+from fedpace.released.policies.fedpace_1.policy import LegacyPolicy
+from fedpace.released.policies.fedpace_2 import DefaultPolicy2
+from fedpace.released.policies.fedpace_3.policy import DefaultPolicy
 
 _DEFAULT_ALIAS = "fedpace"
 # The name under which a ledger of each format logs the default policy.
-DEFAULT_NAMES = {1: _DEFAULT_ALIAS, 2: "fedpace-2", 3: "fedpace-3"}
+DEFAULT_NAMES = {1: _DEFAULT_ALIAS, 2: "fedpace-2", 3: "fedpace-3", 4: "fedpace-4"}
 LATEST_FORMAT_VERSION = max(DEFAULT_NAMES)
 BUILT_IN_POLICIES: dict[str, type[Policy]] = {
     DEFAULT_NAMES[1]: LegacyPolicy,
     DEFAULT_NAMES[2]: DefaultPolicy2,
     DEFAULT_NAMES[3]: DefaultPolicy,
+    DEFAULT_NAMES[4]: DefaultPolicy,
     "fedbuff": FedBuff,
     "fedasync": FedAsync,
 }

@@ -6,7 +6,7 @@ from tests.faults.checks.evidence import Evidence, Verdict
 from tests.faults.history import Event, Request
 
 # In the ledger, `fedpace` means the policy of release 0.1.0.
-_LEDGER_POLICY_NAMES: dict[object, str] = {"fedpace": "fedpace-3"}
+_LEDGER_POLICY_NAMES: dict[object, str] = {"fedpace": "fedpace-4"}
 
 
 def check_control_commands(evidence: Evidence) -> Verdict:

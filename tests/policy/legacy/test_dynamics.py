@@ -4,7 +4,7 @@ import numpy as np
 from numpy.testing import assert_allclose
 
 from fedpace.policy.averaging import MovingAverages
-from fedpace.policy.legacy.dynamics import compute_gains, update_transient_offset
+from fedpace.released.policies.fedpace_1.dynamics import compute_gains, update_transient_offset
 from tests.policy.legacy.fleet import QuadraticFleet, create_cold_fleet
 from tests.policy.quadratic import create_trained_weights
 

@@ -4,9 +4,9 @@ import numpy as np
 import pytest
 
 from fedpace.policy.interface import StepContext
-from fedpace.policy.legacy.divergence import Guard
-from fedpace.policy.legacy.initialization import detect_untrained
-from fedpace.policy.legacy.policy import LegacyPolicy
+from fedpace.released.policies.fedpace_1.divergence import Guard
+from fedpace.released.policies.fedpace_1.initialization import detect_untrained
+from fedpace.released.policies.fedpace_1.policy import LegacyPolicy
 from tests.policy.legacy.fleet import QuadraticFleet
 from tests.policy.quadratic import SIDE, create_random_weights, create_trained_weights
 

@@ -161,6 +161,6 @@ def test_autoencoder_ends_no_worse_than_under_the_first_policy():
             load_scenario("demo", [*fleet, f'coordinator.policy.name="{name}"']),
             evaluate_training=False,
         ).get_losses()[-1]
-        for name in ("fedpace.policy.legacy.policy:LegacyPolicy", "fedpace")
+        for name in ("fedpace.released.policies.fedpace_1.policy:LegacyPolicy", "fedpace")
     )
     assert actual <= 1.02 * expected

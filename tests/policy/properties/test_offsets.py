@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from fedpace.model.schema import TensorSpec
-from fedpace.policy.default.layout import compute_step_scale
+from fedpace.released.policies.fedpace_3.layout import compute_step_scale
 from tests.policy.properties.quadratic_task import QuadraticTask
 from tests.policy.properties.test_unequal_losses import compute_final_ratio
 

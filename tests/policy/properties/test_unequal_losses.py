@@ -4,8 +4,8 @@ import numpy as np
 import pytest
 
 from fedpace.model.schema import TensorSpec
-from fedpace.policy.default.majority import compare_medians
-from fedpace.policy.default.reports import initialize_reports
+from fedpace.released.policies.fedpace_3.majority import compare_medians
+from fedpace.released.policies.fedpace_3.reports import initialize_reports
 from fedpace.simulation.tasks.interface import Evaluation
 from tests.policy.properties.fleets import PLAIN_FEDBUFF, simulate_fleet
 from tests.policy.properties.quadratic_task import QuadraticTask

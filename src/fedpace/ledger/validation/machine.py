@@ -91,7 +91,8 @@ def _update_coverage(metadata: Metadata, device_count: int) -> None:
 def _prepare_policy_check(metadata: Metadata, *, is_unchecked: bool) -> None:
     """Keep few validators from accepting weights that the default policy has not checked."""
     gate, settings = metadata.validation, metadata.settings
-    has_check = settings.policy.name == DEFAULT_NAMES[3] and not settings.evaluation.hook
+    checking_names = DEFAULT_NAMES[3], DEFAULT_NAMES[4]
+    has_check = settings.policy.name in checking_names and not settings.evaluation.hook
     gate.is_check_starting = is_unchecked and gate.has_few_validators and has_check
     if gate.is_check_starting:
         cancel_trial(metadata)
