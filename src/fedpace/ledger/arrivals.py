@@ -12,6 +12,7 @@ from fedpace.ledger.data_usage import add_job, add_jobs, get_month
 from fedpace.ledger.devices import DEVICE_DTYPE, compute_device_key, compute_device_keys
 from fedpace.ledger.records import BatchRecord, Extent, SegmentRecord, UpdateHeader
 from fedpace.ledger.rows import Rows
+from fedpace.ledger.rules import Rules
 from fedpace.ledger.segments import (
     MINIMUM_COLUMN_LENGTH,
     decode_headers,
@@ -32,25 +33,20 @@ _COPIED_COLUMNS = [
 ]
 
 
-def add_updates(state: LedgerState, record: SegmentRecord | BatchRecord) -> None:
+def add_updates(state: LedgerState, record: SegmentRecord | BatchRecord, rules: Rules) -> None:
     metadata = state.metadata
     metadata.time_seconds = max(metadata.time_seconds, record.time_seconds)
     if isinstance(record, SegmentRecord):
-        _add_segment(state, metadata.sequence, record.extent, record.headers)
+        _add_segment(state, metadata.sequence, record.extent, record.headers, rules)
     elif MINIMUM_COLUMN_LENGTH <= len(record.device_ids) == len(set(record.device_ids)):
-        _add_columns(state, record)
+        _add_columns(state, record, rules)
     else:
         for segment_id, segment in list_segments(record, metadata.sequence).items():
-            _add_segment(state, segment_id, *segment)
-
-
-def _get_max_norm(state: LedgerState) -> float:
-    """A node that lags the ledger may have checked an update against an earlier setting."""
-    return state.settings.max_update_norm if state.format_version >= 3 else math.inf
+            _add_segment(state, segment_id, *segment, rules)
 
 
 def _add_segment(
-    state: LedgerState, segment_id: int, extent: Extent, headers: list[UpdateHeader]
+    state: LedgerState, segment_id: int, extent: Extent, headers: list[UpdateHeader], rules: Rules
 ) -> None:
     metadata, devices, updates = state.metadata, state.devices, state.updates
     now, lengths = metadata.time_seconds, state.payload_lengths
@@ -63,9 +59,9 @@ def _add_segment(
         )
         if state.check_base_version(last_version, base_version) is not None:
             continue
-        if header.norm > _get_max_norm(state):
+        if header.norm > rules.get_max_update_norm(metadata):
             continue
-        if metadata.format_version >= 2:
+        if rules.counts_data_usage:
             usage[:] = add_job(
                 usage if last_arrival_time >= month_start_seconds else (0, 0),
                 lengths[header.encoding],
@@ -85,7 +81,7 @@ def _add_segment(
         metadata.segments[segment_id] = extent
 
 
-def _add_columns(state: LedgerState, record: BatchRecord) -> None:
+def _add_columns(state: LedgerState, record: BatchRecord, rules: Rules) -> None:
     metadata, headers, keys = (
         state.metadata,
         decode_headers(record),
@@ -96,7 +92,7 @@ def _add_columns(state: LedgerState, record: BatchRecord) -> None:
     segment_ids = [get_segment_id(metadata.sequence, index) for index in range(len(record.extents))]
     segment_column = np.repeat(segment_ids, record.header_counts)
     is_admitted = state.compute_admissions(devices["base_version"], headers["base_version"])
-    is_admitted &= ~(headers["norm"] > _get_max_norm(state))
+    is_admitted &= ~(headers["norm"] > rules.get_max_update_norm(metadata))
     norms = np.full((len(headers), 2), NO_ROLE_NORMS)
     if record.role_norms:
         norms[:] = [pair or NO_ROLE_NORMS for pair in record.role_norms]

@@ -4,8 +4,6 @@ Invariants: versions and `minimum_base_version` only increase; an identity is ac
 once; an update leaves PENDING exactly once, in the record that publishes its version.
 """
 
-import math
-
 import msgspec
 import numpy as np
 
@@ -15,15 +13,19 @@ from fedpace.ledger.arrivals import add_updates
 from fedpace.ledger.erasure_clock import ErasureClock, sum_periods
 from fedpace.ledger.records import Record, Seal, VersionEntry
 from fedpace.ledger.rows import Rows
+from fedpace.ledger.rules import Rules
 from fedpace.ledger.seal_pages import replace_with_page
 from fedpace.ledger.state import LedgerState, Metadata
 from fedpace.ledger.timeline import machine as timeline
-from fedpace.ledger.timeline.events import count_versions_after
 from fedpace.ledger.updates import RESOLUTION_DTYPE, Outcome, UpdateNumbers
-from fedpace.ledger.validation import evaluations
-from fedpace.ledger.validation import machine as validation
+from fedpace.released.rules import RELEASED_RULES
 
 _MAX_ARCHIVE_GAP_COUNT = 1024
+_CURRENT_RULES = Rules()
+
+
+def get_rules(metadata: Metadata) -> Rules:
+    return RELEASED_RULES.get(metadata.format_version, _CURRENT_RULES)
 
 
 def apply_record(state: LedgerState, sequence: int, record: Record) -> bool:
@@ -46,17 +48,12 @@ def apply_record(state: LedgerState, sequence: int, record: Record) -> bool:
             extent.file_number < closed_number for extent in record.get_extents()
         ):
             return False
-        add_updates(state, record)
+        add_updates(state, record, get_rules(metadata))
         return True
     previous_settings = metadata.settings
-    # A command that changes nothing logs such a record, to void the delayed ones before it.
-    is_eventless = (
-        metadata.format_version >= 3
-        and isinstance(record, records.PauseRecord)
-        and record.is_paused == metadata.is_paused
-    )
+    is_event = get_rules(metadata).is_event(metadata, record)
     is_valid = _apply_other_record(state, record)
-    if is_valid and not is_eventless and metadata.timeline is not None:
+    if is_valid and is_event and metadata.timeline is not None:
         timeline.observe_record(metadata, metadata.timeline, record, previous_settings)
     return is_valid
 
@@ -78,8 +75,13 @@ def _apply_other_record(state: LedgerState, record: Record) -> bool:
             return add_seal(state, record.seal)
         case records.RestoreRecord():
             _apply_restore(state, record)
-        case records.ValidationRequestRecord():
-            return validation.apply_request(state, record)
+        case (
+            records.ValidationRequestRecord()
+            | records.ValidationReportRecord()
+            | records.EvaluationStartRecord()
+            | records.EvaluationRecord()
+        ):
+            return get_rules(state.metadata).apply_gate_record(state, record)
         case _:
             return _apply_metadata_record(state.metadata, record)
     return True
@@ -111,9 +113,7 @@ def discard_history(state: LedgerState, *, update_count: int, version: int) -> N
 def is_prunable(metadata: Metadata, sequence: int, version: int) -> bool:
     """Return whether the settings allow replay to start at the seal with these numbers."""
     retention = metadata.settings.retention
-    version_count = metadata.version - version
-    if metadata.format_version >= 3 and metadata.timeline is not None:
-        version_count = count_versions_after(metadata.timeline, version, metadata.version)
+    version_count = get_rules(metadata).count_versions_after(metadata, version)
     return (
         0 < retention.prune_after_versions <= version_count
         and sequence <= metadata.seals[-1].sequence
@@ -122,9 +122,7 @@ def is_prunable(metadata: Metadata, sequence: int, version: int) -> bool:
 
 
 def is_restorable(metadata: Metadata, version: int) -> bool:
-    """Return whether pruning has kept the inference weights of `version` for a rollback."""
-    is_live = metadata.format_version >= 3 and version in metadata.list_live_inference()
-    return is_live or version >= metadata.pruned_version
+    return get_rules(metadata).is_restorable(metadata, version)
 
 
 def is_expired(metadata: Metadata, since_seconds: float) -> bool:
@@ -201,7 +199,7 @@ def _apply_publication(state: LedgerState, record: records.PublicationRecord) ->
     ):
         return False
     _publish_version(state, record.entry, numbers, resolutions)
-    validation.apply_publication(metadata, record, len(state.devices))
+    get_rules(metadata).observe_publication(state, record)
     return True
 
 
@@ -229,7 +227,8 @@ def _apply_control_record(
                 inference=record.inference,
                 restored_version=record.restored_version,
             )
-            _restart_from_version(state, entry, keeps_policy_state=metadata.format_version >= 2)
+            keeps_state = get_rules(metadata).keeps_policy_state_at_rollback
+            _restart_from_version(state, entry, keeps_policy_state=keeps_state)
         case records.SettingsRecord():
             if record.initial_pace and record.settings.policy != metadata.settings.policy:
                 metadata.versions[metadata.version] = msgspec.structs.replace(
@@ -242,12 +241,11 @@ def _apply_control_record(
             previous_settings, metadata.settings = metadata.settings, record.settings
             if isinstance(record, records.UpgradeRecord):
                 metadata.format_version = max(metadata.format_version, record.format_version)
-                if metadata.timeline is None and metadata.format_version >= 2:
+                if metadata.timeline is None:
                     timeline.start_timeline(metadata)
             _raise_minimum_base_version(metadata)
             _release_erased_upload(metadata)
-            evaluations.apply_settings(metadata, previous_settings.evaluation)
-            validation.apply_settings(metadata, previous_settings)
+            get_rules(metadata).observe_settings(metadata, previous_settings)
         case records.PauseRecord():
             metadata.is_paused = record.is_paused
         case records.MemberRecord(member=member) if member is not None:
@@ -262,9 +260,7 @@ def _apply_restore(state: LedgerState, record: records.RestoreRecord) -> None:
     metadata = state.metadata
     metadata.members = {member.name: member for member in record.members}
     metadata.incarnations, metadata.publisher = {}, None
-    if metadata.format_version >= 3:
-        keeps_archive = bool(metadata.settings.retention.archive_url)
-        metadata.former_archive_urls = metadata.list_known_archive_urls() if keeps_archive else []
+    metadata.former_archive_urls = get_rules(metadata).list_archives_after_import(metadata)
     # The import holds the whole history, and the old archive may be what was lost.
     metadata.archived_sequences, metadata.archive_urls, metadata.archive_gaps = {}, [], []
     metadata.control_epoch += 1
@@ -283,9 +279,7 @@ def _apply_restore(state: LedgerState, record: records.RestoreRecord) -> None:
             time_seconds=record.time_seconds,
             restored_version=metadata.version,
         )
-        if metadata.format_version >= 2:
-            version, weights = record.fallback or (metadata.inference_version, metadata.inference)
-            entry = msgspec.structs.replace(entry, inference=weights, restored_version=version)
+        entry = get_rules(metadata).select_imported_entry(metadata, record, entry)
         _restart_from_version(state, entry, keeps_policy_state=record.keeps_policy_state)
     if record.replay_start is not None:
         metadata.pruned_sequence, metadata.pruned_version = record.replay_start
@@ -309,16 +303,12 @@ def _apply_metadata_record(metadata: Metadata, record: Record) -> bool:
             generations = metadata.minimum_generations
             for subject, generation in record.minimum_generations.items():
                 generations[subject] = max(generations.get(subject, 0), generation)
-        case records.EvaluationStartRecord() | records.EvaluationRecord():
-            return evaluations.apply_evaluation(metadata, record)
-        case records.ValidationReportRecord():
-            return validation.apply_report(metadata, record)
         case records.ArchiveRecord() if record.url == metadata.settings.retention.archive_url:
             if record.url not in metadata.archive_urls:
                 metadata.archive_urls.append(record.url)
             archived = metadata.archived_sequences
             archived[record.node] = max(archived.get(record.node, 0), record.sequence)
-        case records.ArchiveGapRecord() if metadata.format_version >= 3:
+        case records.ArchiveGapRecord():
             return _apply_archive_gap(metadata, record)
         case records.PruneRecord(sequence, version) if (
             sequence > metadata.pruned_sequence and is_prunable(metadata, sequence, version)
@@ -392,14 +382,14 @@ def _restart_from_version(
     entry = msgspec.structs.replace(
         entry,
         time_seconds=max(entry.time_seconds, metadata.time_seconds),
-        training=entry.inference if metadata.format_version >= 2 else entry.training,
+        training=get_rules(metadata).select_restart_weights(entry),
         policy_state=entry.policy_state if keeps_policy_state else None,
         applied_count=0,
         rejected_count=len(numbers),
     )
     _publish_version(state, entry, numbers, resolutions)
     metadata.minimum_base_version = entry.version
-    validation.cancel_trial(metadata)
+    get_rules(metadata).observe_restart(metadata)
     metadata.inference_version, metadata.inference = entry.version, entry.inference
     metadata.inference_scores = {}
 
@@ -413,7 +403,8 @@ def _publish_version(
         if count:
             name = Outcome(outcome).name.lower()
             metadata.outcome_counts[name] = metadata.outcome_counts.get(name, 0) + count
-    _discard_segments(state)
+    pending_ids = updates.get_pending_segment_ids()
+    metadata.segments = get_rules(metadata).select_kept_segments(metadata, pending_ids)
     metadata.versions[entry.version] = entry
     metadata.version = entry.version
     metadata.time_seconds = max(metadata.time_seconds, entry.time_seconds)
@@ -421,17 +412,6 @@ def _publish_version(
     _raise_minimum_base_version(metadata)
     if metadata.timeline is not None:
         timeline.observe_version(metadata, metadata.timeline, updates.copy_rows(numbers))
-
-
-def _discard_segments(state: LedgerState) -> None:
-    """Keep the segments with a pending update. Format 1 also keeps every later segment."""
-    metadata, pending_ids = state.metadata, state.updates.get_pending_segment_ids()
-    first_id = min(pending_ids, default=math.inf) if metadata.format_version < 2 else math.inf
-    metadata.segments = {
-        segment_id: extent
-        for segment_id, extent in metadata.segments.items()
-        if segment_id in pending_ids or segment_id >= first_id
-    }
 
 
 def _raise_minimum_base_version(metadata: Metadata) -> None:

@@ -1,0 +1,87 @@
+"""The state transitions of the current format that an earlier format defines differently.
+
+`fedpace.released.rules` overrides them for each earlier format, and the state machine selects one
+class by `Metadata.format_version`. It therefore compares no format versions itself.
+"""
+
+from collections.abc import Collection
+
+import msgspec
+
+from fedpace.ledger import records
+from fedpace.ledger.records import Extent, Record, VersionEntry
+from fedpace.ledger.settings import Settings
+from fedpace.ledger.state import LedgerState, Metadata
+from fedpace.ledger.timeline.events import count_versions_after
+from fedpace.ledger.validation import evaluations
+from fedpace.ledger.validation import machine as validation
+
+
+class Rules:
+    counts_data_usage = True
+    keeps_policy_state_at_rollback = True
+
+    def get_max_update_norm(self, metadata: Metadata) -> float:
+        """A node that lags the ledger may have checked an update against an earlier setting."""
+        return metadata.settings.max_update_norm
+
+    def is_event(self, metadata: Metadata, record: Record) -> bool:
+        """Return whether the timeline observes `record`, given the state before it.
+
+        A command that changes nothing logs a pause record, to void the delayed ones before it.
+        """
+        return not (
+            isinstance(record, records.PauseRecord) and record.is_paused == metadata.is_paused
+        )
+
+    def count_versions_after(self, metadata: Metadata, version: int) -> int:
+        if metadata.timeline is None:
+            return metadata.version - version
+        return count_versions_after(metadata.timeline, version, metadata.version)
+
+    def is_restorable(self, metadata: Metadata, version: int) -> bool:
+        """Return whether pruning has kept the inference weights of `version` for a rollback."""
+        return version >= metadata.pruned_version or version in metadata.list_live_inference()
+
+    def select_kept_segments(
+        self, metadata: Metadata, pending_ids: Collection[int]
+    ) -> dict[int, Extent]:
+        return {key: extent for key, extent in metadata.segments.items() if key in pending_ids}
+
+    def select_restart_weights(self, entry: VersionEntry) -> records.StoredWeights:
+        """Return the training weights of a version that a rollback or an import republishes."""
+        return entry.inference
+
+    def select_imported_entry(
+        self, metadata: Metadata, record: records.RestoreRecord, entry: VersionEntry
+    ) -> VersionEntry:
+        """Return `entry` with the weights that an import republishes, which are the served ones."""
+        version, weights = record.fallback or (metadata.inference_version, metadata.inference)
+        return msgspec.structs.replace(entry, inference=weights, restored_version=version)
+
+    def list_archives_after_import(self, metadata: Metadata) -> list[str]:
+        keeps_archive = bool(metadata.settings.retention.archive_url)
+        return metadata.list_known_archive_urls() if keeps_archive else []
+
+    def apply_gate_record(self, state: LedgerState, record: Record) -> bool:
+        """Apply a record that only the gate reads. Return False if it is invalid."""
+        match record:
+            case records.ValidationRequestRecord():
+                return validation.apply_request(state, record)
+            case records.ValidationReportRecord():
+                return validation.apply_report(state.metadata, record)
+            case records.EvaluationStartRecord() | records.EvaluationRecord():
+                return evaluations.apply_evaluation(state.metadata, record)
+        return False
+
+    def observe_publication(self, state: LedgerState, record: records.PublicationRecord) -> None:
+        validation.apply_publication(state.metadata, record, len(state.devices))
+
+    def observe_settings(self, metadata: Metadata, previous_settings: Settings) -> None:
+        """The rules of the new format observe the record that raises the format."""
+        evaluations.apply_settings(metadata, previous_settings.evaluation)
+        validation.apply_settings(metadata, previous_settings)
+
+    def observe_restart(self, metadata: Metadata) -> None:
+        """A rollback or an import is about to serve the current version."""
+        validation.cancel_trial(metadata)
