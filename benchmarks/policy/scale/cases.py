@@ -1,0 +1,78 @@
+"""The cases: a problem on a fleet. Every policy gets the same job rate."""
+
+import re
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from benchmarks.policy.scale import held_out
+from fedpace.simulation.scenario import Interruption, Scenario, load_scenario
+
+JOB_RATE_PER_SECOND, SAMPLE_SECONDS, _DURATION_SECONDS = 2, 180, 8 * 3600
+# In the fleet `outage`, the devices that hold the minority's classes are disconnected.
+_OUTAGE = Interruption(3600, 4 * 3600, cohorts=("slow",))
+
+
+class Case(NamedTuple):
+    problem: str
+    fleet: str  # A built-in scenario, or `outage`.
+    device_count: int
+
+    @property
+    def name(self) -> str:
+        return f"{self.problem}-{self.fleet}"
+
+    def create_scenario(self, seed: int, *assignments: str) -> Scenario:
+        """Return the scenario without validation, deadlines or compact transfers."""
+        scenario = load_scenario(
+            "correlated" if self.fleet == "outage" else self.fleet,
+            [
+                f"seed={seed}",
+                f"device_count={self.device_count}",
+                f"duration_seconds={_DURATION_SECONDS}",
+                f"evaluation_interval_seconds={SAMPLE_SECONDS}",
+                "validation_share=0",
+                "task.name=benchmarks.policy.scale.task:ScaleTask",
+                f"task.options.problem={self.problem}",
+                f"coordinator.scheduling.job_rate_per_second={JOB_RATE_PER_SECOND}",
+                "coordinator.scheduling.compact_transfers=false",
+                *assignments,
+            ],
+        )
+        if self.fleet != "outage":
+            return scenario
+        fast, slow = scenario.cohorts
+        cohorts = fast, replace(slow, training_seconds=fast.training_seconds)
+        return replace(scenario, cohorts=cohorts, outages=(_OUTAGE,))
+
+
+_CASES = [
+    Case("keyword", "correlated", 40_000),
+    Case("bearing", "independent", 40_000),
+    Case("appliance", "outage", 20_000),
+    Case("convolution", "correlated", 120_000),
+    Case("convolution", "all_slow", 20_000),
+    Case("autoencoder", "correlated", 40_000),
+    Case("autoencoder", "all_slow", 20_000),
+    Case("residual", "independent", 40_000),
+    Case("residual", "radio_window", 20_000),
+    Case("tokens", "mostly_slow", 20_000),
+    Case("softmax", "independent", 40_000),
+    Case("factorization", "correlated", 40_000),
+    Case("forecaster", "mostly_slow", 20_000),
+    Case("forecaster", "correlated", 40_000),
+    Case("recurrent", "correlated", 40_000),
+    Case("recurrent", "mostly_slow", 20_000),
+    Case("attention", "independent", 40_000),
+    Case("attention", "all_slow", 20_000),
+    Case("experts", "correlated", 120_000),
+    Case("experts", "independent", 40_000),
+]
+CASE_SETS = {
+    "scale": [case for case in _CASES if case.problem not in held_out.PROBLEMS],
+    "scale_held_out": [case for case in _CASES if case.problem in held_out.PROBLEMS],
+}
+
+
+def list_cases(set_name: str, pattern: str = "") -> list[Case]:
+    return [case for case in CASE_SETS[set_name] if re.search(pattern, case.name)]
