@@ -95,7 +95,9 @@ def _move_options(options: Options, axis: str, sign: int) -> Options:
     return moved | {"learning_rate": float(f"{rate:.3g}")}
 
 
-def _generate_candidates(ranked: list[Options], generator: np.random.Generator) -> Iterator[Options]:
+def _generate_candidates(
+    ranked: list[Options], generator: np.random.Generator
+) -> Iterator[Options]:
     axes = ["learning_rate", *_AXES]
     if ranked[0]["optimizer"] == "sgd":
         axes.remove("second_moment_decay")
