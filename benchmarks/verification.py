@@ -2,7 +2,6 @@
 
 import contextlib
 import json
-import os
 import tempfile
 import time
 from pathlib import Path
@@ -17,7 +16,6 @@ from benchmarks.load.workloads import Cycles
 from benchmarks.report import print_report
 from benchmarks.resources import pin_to_cpus, split_cpus
 from fedpace.deployment.launcher import LocalCluster
-from fedpace.server.publication.upgrader import MAX_FORMAT_VARIABLE
 
 
 def measure_verification(
@@ -32,7 +30,6 @@ def measure_verification(
     ] = None,
 ) -> None:
     """Record a history of 50,000-parameter updates; then time `verify`, start-up included."""
-    os.environ[MAX_FORMAT_VARIABLE] = "1"  # An earlier release can then reuse its own history.
     verifier_cpus, other_cpus = split_cpus(verifier_cpu_count)
     with contextlib.ExitStack() as stack:
         root = history_directory or Path(stack.enter_context(tempfile.TemporaryDirectory()))

@@ -45,7 +45,7 @@ def encode_headers(headers: list[records.UpdateHeader], is_columnar: bool) -> by
     from fedpace.ledger import arrivals, segments
 
     vars(arrivals)["MINIMUM_COLUMN_LENGTH"] = segments.MINIMUM_COLUMN_LENGTH = 0
-    [record] = segments.build_segment_records("node1", 1, 1.0, [(EXTENT, headers)], 2)
+    [record] = segments.build_segment_records("node1", 1, 1.0, [(EXTENT, headers)])
     return records.encode_value(record, 2)
 
 

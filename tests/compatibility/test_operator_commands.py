@@ -1,33 +1,20 @@
 """This release's commands and retention, after those of an earlier release."""
 
-import dataclasses
-
 import pytest
 
 from fedpace.deployment.launcher import LocalCluster
 from fedpace.server.publication.upgrader import MAX_FORMAT_VARIABLE
-from tests.support.installations import run_fedpace
 from tests.support.ports import reserve_base_port
 from tests.support.raw_device import get_admin_json
 from tests.support.traffic import FAST_SETTINGS, call_admin, upload_and_resolve
 from tests.support.waiting import wait_until
 
 
-def test_wait_fails_if_it_cannot_ask_an_upgraded_node_for_a_scan(old_release, tmp_path):
-    with old_release.start_cluster(tmp_path, 3) as cluster:
-        run_fedpace("node", "wait", tmp_path)
-        cluster.stop_nodes(["node3"])
-        cluster.start_node("node3")
-        cluster.wait_until_ready()
-        urls = cluster.connection.node_urls
-        dataclasses.replace(cluster.connection, node_urls={"node1": urls["node1"]}).save_file()
-        result = run_fedpace("node", "wait", tmp_path, expected_status=1)
-        assert "lacks the URLs of node2, node3" in result.stderr
-        dataclasses.replace(cluster.connection, node_urls={"proxy": urls["node3"]}).save_file()
-        run_fedpace("node", "wait", tmp_path)
-
-
-@pytest.mark.parametrize("is_postponed", [False, True])
+@pytest.mark.parametrize(
+    ("old_release", "is_postponed"),
+    [(1, False), (2, False), (3, False), (3, True)],
+    indirect=["old_release"],
+)
 def test_numbers_that_an_earlier_import_skipped_are_no_versions(
     old_release, tmp_path, is_postponed
 ):

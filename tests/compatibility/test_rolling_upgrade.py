@@ -9,6 +9,7 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
+import pytest
 
 from fedpace.protocol.reasons import Reason, RefusedError
 from fedpace.server.publication.upgrader import MAX_FORMAT_VARIABLE
@@ -17,11 +18,8 @@ from tests.support.traffic import call_admin, get_status, open_device, run_json,
 from tests.support.waiting import wait_until
 
 DEVICE_COUNT = 4
-ADDED_SETTINGS = {
-    2: "retention.erase_after_days=30",
-    3: "policy.name=fedpace-3",
-    4: "policy.name=fedpace-4",
-}
+ROLLING_RELEASE = pytest.mark.parametrize("old_release", [3], indirect=True, ids=["format_3"])
+STOPPED_RELEASES = pytest.mark.parametrize("old_release", [1, 2], indirect=True)
 
 
 def restart_node(cluster, name, environment=None):
@@ -91,6 +89,7 @@ def have_equal_metadata(cluster):
     return all(answer.decode_json() == answers[0].decode_json() for answer in answers)
 
 
+@ROLLING_RELEASE
 def test_cluster_upgrades_one_node_at_a_time_under_load(old_release, tmp_path):
     with old_release.start_cluster(tmp_path, 3) as cluster:
         with run_traffic(cluster.connection) as identities:
@@ -119,10 +118,9 @@ def test_cluster_upgrades_one_node_at_a_time_under_load(old_release, tmp_path):
         for status in run_json("status", tmp_path), get_old_status(old_release, tmp_path):
             assert all(status["nodes"].values())
         old_release.run_fedpace("verify", tmp_path)
-        for format_version, setting in ADDED_SETTINGS.items():
-            if format_version > old_release.format_version:
-                result = run_fedpace("config", "set", tmp_path, setting, "--yes", expected_status=1)
-                assert f"needs format_version={format_version}" in result.stderr
+        setting = "policy.name=fedpace-4"
+        result = run_fedpace("config", "set", tmp_path, setting, "--yes", expected_status=1)
+        assert "needs format_version=4" in result.stderr
 
         with run_traffic(cluster.connection) as later_identities:
             restart_node(cluster, old_name)
@@ -137,19 +135,61 @@ def test_cluster_upgrades_one_node_at_a_time_under_load(old_release, tmp_path):
         last_line = cluster.get_log_path(old_name).read_text().splitlines()[-1]
         assert "format_version=[4], but this release reads only 1" in last_line
 
-        run_fedpace("pause", tmp_path, "--yes")
-        statuses = []
-        for device_id, base_version in identities + later_identities:
-            with open_device(cluster.connection, device_id) as device:
-                statuses.append(device.get_receipt(base_version).status)
-        assert "pending" not in statuses
-        assert run_json("verify", tmp_path)["update_count"] == statuses.count("applied") + 3
+        check_updates_are_resolved(cluster, identities + later_identities, other_update_count=3)
+
+
+def check_updates_are_resolved(cluster, identities, other_update_count=0):
+    run_fedpace("pause", cluster.directory, "--yes")
+    statuses = []
+    for device_id, base_version in identities:
+        with open_device(cluster.connection, device_id) as device:
+            statuses.append(device.get_receipt(base_version).status)
+    assert "pending" not in statuses
+    update_count = run_json("verify", cluster.directory)["update_count"]
+    assert update_count == statuses.count("applied") + other_update_count
+
+
+@STOPPED_RELEASES
+def test_cluster_of_an_earlier_format_serves_once_every_node_is_upgraded(old_release, tmp_path):
+    with old_release.start_cluster(tmp_path, 3) as cluster:
+        with run_traffic(cluster.connection) as identities:
+            wait_for_seals(cluster)
+            cluster.stop_nodes(["node1"])
+            cluster.start_node("node1")
+            log_path = cluster.get_log_path("node1")
+            wait_until(lambda: "format upgrade waits for members" in log_path.read_text())
+            wait_for_seals(cluster)
+            assert (
+                send_request(cluster.connection, "/ready", token=None, node_name="node1").status
+                == 503
+            )
+            assert get_metadata(cluster).format_version == old_release.format_version
+        cluster.stop_nodes()
+        cluster.start_nodes()
+        cluster.wait_until_ready()
+        assert get_metadata(cluster).settings.policy.name == "fedpace-4"
+        with run_traffic(cluster.connection) as later_identities:
+            wait_for_seals(cluster)
+        check_updates_are_resolved(cluster, identities + later_identities)
+
+
+@STOPPED_RELEASES
+def test_limit_below_the_live_formats_stops_the_node_without_an_upgrade(old_release, tmp_path):
+    with old_release.start_cluster(tmp_path, 1) as cluster:
+        cluster.stop_nodes()
+        cluster.start_node("node1", {MAX_FORMAT_VARIABLE: str(old_release.format_version)})
+        assert wait_until(cluster.remove_exited_nodes) == {"node1": 1}
+        assert "must be an integer of at least 3" in cluster.get_log_path("node1").read_text()
+        cluster.start_node("node1", old_release.environment)
+        cluster.wait_until_ready()
+        assert upload_and_resolve(cluster.connection, "meter").status == "applied"
 
 
 def get_old_status(old_release, directory):
     return json.loads(old_release.run_fedpace("status", directory, "--json"))
 
 
+@ROLLING_RELEASE
 def test_limited_node_keeps_its_format_and_can_be_downgraded(old_release, tmp_path):
     with old_release.start_cluster(tmp_path, 1) as cluster:
         restart_node(cluster, "node1", {MAX_FORMAT_VARIABLE: str(old_release.format_version)})

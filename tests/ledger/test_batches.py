@@ -73,11 +73,13 @@ def test_batch_gives_the_same_bits_as_separate_records(seed, monkeypatch):
     batched, separate = MemoryCoordinator().state, MemoryCoordinator().state
     for step in range(60):
         drawn = draw_segments(generator, batched.metadata.version, has_duplicates=step % 5 == 4)
-        for state, format_version in (batched, 2), (separate, 1):
+        writer = "first", 1, 2 * step * DAY_SECONDS
+        for state, built in (
+            (batched, segments.build_segment_records(*writer, drawn)),
+            (separate, [SegmentRecord(*writer, *segment) for segment in drawn]),
+        ):
             state.metadata.is_paused = step % 20 == 19
-            for record in segments.build_segment_records(
-                "first", 1, 2 * step * DAY_SECONDS, drawn, format_version
-            ):
+            for record in built:
                 assert isinstance(record, BatchRecord if state is batched else SegmentRecord)
                 decoded = records.decode_record(records.encode_record(record, 2))
                 assert apply_record(state, state.metadata.sequence + 1, decoded)
@@ -93,7 +95,7 @@ def test_batch_holds_every_field_of_its_headers():
     drawn = draw_segments(np.random.default_rng(0), 9, has_duplicates=True)
     headers = max((items for _, items in drawn), key=len)
     headers[0] = msgspec.structs.replace(headers[0], role_norms=(0.25, 3.0))
-    [record] = segments.build_segment_records("first", 1, 0.0, drawn, 3)
+    [record] = segments.build_segment_records("first", 1, 0.0, drawn)
     listed = segments.list_segments(record, 77)
     assert list(listed.values()) == drawn
     assert set(map(segments.get_record_sequence, listed)) == {77}
@@ -104,7 +106,7 @@ def test_batch_with_a_segment_in_a_closed_file_changes_nothing():
     assert coordinator.apply_record(records.CloseRecord("first", 1, 1))
     drawn = draw_segments(np.random.default_rng(0), 0, has_duplicates=False)
     for selected, is_valid in (drawn[::-1], False), (drawn[1:], True):
-        [record] = segments.build_segment_records("first", 1, 0.0, selected, 2)
+        [record] = segments.build_segment_records("first", 1, 0.0, selected)
         assert coordinator.apply_record(record) == is_valid
         assert bool(coordinator.state.updates.pending_count) == is_valid
 
@@ -112,7 +114,7 @@ def test_batch_with_a_segment_in_a_closed_file_changes_nothing():
 def test_large_batch_is_split_into_records_that_fit_the_log():
     header = UpdateHeader("é" * 128, 0, bytes(32), 1, None, 1.0)
     drawn = [(build_extent(number), [header] * 500) for number in range(20)]
-    built = segments.build_segment_records("first", 1, 0.0, drawn, 2)
+    built = segments.build_segment_records("first", 1, 0.0, drawn)
     assert 1 < len(built) < len(drawn)
     assert max(len(records.encode_record(record, 2)) for record in built) < MAX_RECORD_BYTES
     assert [item for record in built for item in record.get_extents()] == [

@@ -27,11 +27,6 @@ def upload_update(coordinator, day, downloaded_bytes):
     coordinator.publish_version()
 
 
-def test_reply_at_format_1_has_no_new_field():
-    state = MemoryCoordinator(format_version=1).state
-    assert build_check_in(state, FEATURES, 0.0) == build_check_in(state, frozenset(), 0.0)
-
-
 @pytest.mark.parametrize(("age_seconds", "expected"), [(0, 0), (600, 600), (10**5, DAY_SECONDS)])
 def test_only_inference_downloads_before_a_rollback_are_due_at_once(age_seconds, expected):
     driver = TimelineDriver()

@@ -46,7 +46,7 @@ class MemoryIngest(MemoryCoordinator):
         if call is not calls.COMMIT_SEGMENT:
             return None
         incarnation, segments = self.state.incarnations["first"], [(value.extent, value.headers)]
-        self.apply_record(*build_segment_records("first", incarnation, 0.0, segments, 3))
+        self.apply_record(*build_segment_records("first", incarnation, 0.0, segments))
         return [None] * len(value.headers)
 
     def set_max_norm(self, norm):
@@ -70,7 +70,7 @@ class MemoryIngest(MemoryCoordinator):
             "fedpace-base-digest": self.state.inference.digest.hex(),
             "fedpace-sample-count": "16",
         }
-        request = parse_upload_request(self.schema, f"meter-{index}", 0, headers, 3)
+        request = parse_upload_request(self.schema, f"meter-{index}", 0, headers)
         await ingest._commit_payload(request, payload)
 
 

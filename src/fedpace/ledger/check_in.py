@@ -1,6 +1,6 @@
 """The answer to a check-in: whether the device should train, and on which terms.
 
-The node and the virtual-clock simulator both use it. At format 1 every answer is that of 0.1.0.
+The node and the virtual-clock simulator both use it.
 """
 
 from collections.abc import Set
@@ -34,7 +34,7 @@ class JobTerms(NamedTuple):
 def get_job_terms(state: LedgerState, features: Set[Feature]) -> JobTerms:
     """Return the terms of a job on the current version, for a device with `features`."""
     metadata, deadline_seconds = state.metadata, 0.0
-    if Feature.DEADLINE in features and metadata.format_version >= 2:
+    if Feature.DEADLINE in features:
         deadline_seconds = state.get_pace().deadline_seconds
     if not _is_compact(metadata, features):
         return JobTerms(deadline_seconds=deadline_seconds)
@@ -152,8 +152,6 @@ def compute_wait_seconds(
 ) -> float:
     """Return the seconds that a device should wait before it asks again; 0 means train now."""
     metadata, wait_seconds = state.metadata, state.compute_check_in_wait(device, now_seconds)
-    if metadata.format_version < 2:
-        return wait_seconds
     cap_bytes = metadata.settings.scheduling.monthly_data_cap_bytes
     if cap_bytes and not wait_seconds:
         wait_seconds = _compute_job_wait(state, device, features, now_seconds)
@@ -188,7 +186,7 @@ def build_check_in(
     if cap_bytes := metadata.settings.scheduling.monthly_data_cap_bytes:
         interval_seconds = data_usage.compute_minimum_wait(cap_bytes)
         fields["retry_interval_seconds"] = _round_duration(interval_seconds)
-    if Feature.COMPACT in features and metadata.format_version >= 2:
+    if Feature.COMPACT in features:
         fields["inference_interval_seconds"] = (
             0.0 if is_rollback_new else get_inference_interval(metadata, features)
         )
@@ -221,11 +219,7 @@ def build_check_in(
 
 
 def _is_compact(metadata: Metadata, features: Set[Feature]) -> bool:
-    return (
-        Feature.COMPACT in features
-        and metadata.format_version >= 2
-        and metadata.settings.scheduling.compact_transfers
-    )
+    return Feature.COMPACT in features and metadata.settings.scheduling.compact_transfers
 
 
 def _describe_compact_form(

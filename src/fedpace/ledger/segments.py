@@ -43,17 +43,15 @@ def build_segment_records(
     incarnation: int,
     time_seconds: float,
     segments: Sequence[Segment],
-    format_version: int,
 ) -> list[SegmentRecord | BatchRecord]:
-    """Return as few records as `format_version` allows, with the segments in their order.
+    """Return as few records as possible, with the segments in their order.
 
     A record is valid or invalid as a whole. Its `get_extents` names its segments.
     """
-    groups = _group_segments(segments) if format_version >= 2 else ([item] for item in segments)
     records: list[SegmentRecord | BatchRecord] = []
-    for group in groups:
+    for group in _group_segments(segments):
         extents, headers = [item[0] for item in group], [row for item in group for row in item[1]]
-        if len(group) == 1 and (format_version < 2 or len(headers) < MINIMUM_COLUMN_LENGTH):
+        if len(group) == 1 and len(headers) < MINIMUM_COLUMN_LENGTH:
             records.append(SegmentRecord(node, incarnation, time_seconds, extents[0], headers))
             continue
         role_norms = [header.role_norms for header in headers]

@@ -266,8 +266,6 @@ class LedgerState:
     def count_sealable_updates(self) -> int:
         """Return how many receipts a seal of this state would hold."""
         updates = self.updates
-        if self.metadata.format_version < 2:
-            return updates.first_pending_number - updates.first_number
         return len(updates) - updates.pending_count
 
     def compute_check_in_wait(self, device: Device | None, now_seconds: float) -> float:

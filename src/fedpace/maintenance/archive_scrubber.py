@@ -118,10 +118,7 @@ async def commit_gap(
     if is_lost:
         report_loss(store, seal, extent)
     return gap in metadata.archive_gaps or (
-        metadata.format_version >= 3
-        and await ledger.commit_record(
-            ArchiveGapRecord(*gap, metadata.settings.retention.archive_url)
-        )
+        await ledger.commit_record(ArchiveGapRecord(*gap, metadata.settings.retention.archive_url))
     )
 
 

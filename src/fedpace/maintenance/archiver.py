@@ -214,7 +214,7 @@ class Archiver:
         """
         locations = self._store.locations
         is_peer = node_name != locations.node_name and node_name in locations.placement.members
-        needs_probe = self._ledger.state.format_version >= 3
+        needs_probe = True
         for run in split_into_objects(extents):
             if not self._is_pending(ALL_NODES, archive, seal):
                 return False
@@ -286,10 +286,7 @@ class Archiver:
     async def _is_storage_shared(self, archive: Archive) -> bool:
         others = self._list_other_members()
         for member in others:
-            if self._ledger.state.format_version < 3:  # Earlier releases write only this marker.
-                if await archive.read_extent(build_marker(archive, member.name)) is not None:
-                    return True
-            elif await archive.has_incarnation_marker(member, self._get_incarnation(member.name)):
+            if await archive.has_incarnation_marker(member, self._get_incarnation(member.name)):
                 return True
         return not others
 

@@ -131,8 +131,6 @@ class Eraser:
         version_seconds = await self._read_version_time(seal)
         upload_seconds = await read_last_upload_time(self._store.read, seal)
         upload_seconds = max(upload_seconds, earlier_upload_seconds)
-        if self._ledger.state.format_version < 3:
-            return EraseRecord(seal.sequence, seal.version, max(version_seconds, upload_seconds))
         return EraseRecord(seal.sequence, seal.version, version_seconds, upload_seconds)
 
     async def _read_oldest_time(

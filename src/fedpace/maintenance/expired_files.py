@@ -132,9 +132,5 @@ class ExpiredFileEraser:
     async def _fence_writer(self, file_name: str) -> None:
         """A writer that is only cut off starts a new incarnation when it returns."""
         state, name = self._ledger.state, parse_file_name(file_name)
-        if (
-            name is not None
-            and state.format_version >= 3
-            and state.incarnations.get(name.writer) == name.incarnation
-        ):
+        if name is not None and state.incarnations.get(name.writer) == name.incarnation:
             await self._ledger.commit_record(StartRecord(name.writer, is_fence=True))

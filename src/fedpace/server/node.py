@@ -30,7 +30,8 @@ from fedpace.server.bootstrap import check_bootstrap, consume_bootstrap
 from fedpace.server.config import NodeConfig
 from fedpace.server.directory import NodeDirectory, lock_directory
 from fedpace.server.ingest.spool_files import SpoolFiles
-from fedpace.server.publication.upgrader import upgrade_embedded_node
+from fedpace.server.publication.upgrader import Upgrader, read_max_format_version
+from fedpace.server.replica.broadcast import Broadcast
 from fedpace.server.replica.replica import Replica
 from fedpace.server.replica.timekeeper import Timekeeper
 from fedpace.server.replica.wall_clocks import (
@@ -63,6 +64,7 @@ def run_node(directory: NodeDirectory, config: NodeConfig) -> None:
                 f"{config.name} was replaced elsewhere; disable the node on this machine. "
                 f"If it has moved back here, delete {directory.replaced_path}"
             )
+        read_max_format_version()  # An invalid value stops the node before it changes any data.
         check_bootstrap(directory)
         check_port_is_free(config.get_bind_host(), config.get_own_member().port)
         disable_huge_pages()
@@ -164,7 +166,8 @@ async def _serve_node(
         )
         _check_not_replaced(directory, config, replica)
         loaded_sequence = replica.state.sequence
-        await upgrade_embedded_node(replica)
+        upgrader = Upgrader(replica, Broadcast(replica, storage.peer_server, storage.peer_client))
+        await upgrader.upgrade_at_start()
         timekeeper = Timekeeper(
             replica, directory.clock_path, partial(measure_wall_time, replica, storage.peer_client)
         )
@@ -181,6 +184,7 @@ async def _serve_node(
             front_end,
             spool_files,
             replica,
+            upgrader,
             storage,
             stack,
             group,

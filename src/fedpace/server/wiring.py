@@ -120,6 +120,7 @@ def start_services(
     front_end: FrontEnd,
     spool_files: SpoolFiles,
     replica: Replica,
+    upgrader: Upgrader,
     storage: Storage,
     stack: AsyncExitStack,
     group: asyncio.TaskGroup,
@@ -164,7 +165,6 @@ def start_services(
     stack.callback(sum_process.close)
     summation = Summation(replica, store, monitor, missing, sum_process, storage.peer_client)
     leadership = Leadership(replica, monitor, Publisher(replica, store, summation, missing))
-    upgrader = Upgrader(replica, broadcast)
     if storage.peer_server is not None:
         summation.register_handler(storage.peer_server)
         monitor.register_handler(storage.peer_server, leadership.can_publish)

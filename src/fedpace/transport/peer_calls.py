@@ -1,11 +1,9 @@
 """Typed calls between nodes. Requests and results travel in their stored form.
 
 That form is the oldest format that represents the value, so a node of an earlier release reads it.
-Release 0.1.0 sends some values of None as an empty body.
 """
 
 from collections.abc import Awaitable, Callable
-from typing import Any
 
 from fedpace.ledger.records import Member, decode_value, encode_value
 from fedpace.transport.calls import Call, RequestType, ResultType
@@ -18,7 +16,7 @@ def serve_call(
     handler: Callable[[RequestType], Awaitable[ResultType]],
 ) -> None:
     async def handle_body(body: bytes) -> bytes:
-        return encode_value(await handler(_decode_body(body, call.request_type)))
+        return encode_value(await handler(decode_value(body, call.request_type)))
 
     server.add_handler(call.name, handle_body)
 
@@ -34,9 +32,5 @@ async def send_call(
     body = await client.call(
         member, call.name, encode_value(request), timeout_seconds=timeout_seconds
     )
-    result: ResultType = _decode_body(body, call.result_type)
+    result: ResultType = decode_value(body, call.result_type)
     return result
-
-
-def _decode_body(body: bytes, value_type: Any) -> Any:
-    return None if value_type is None and not body else decode_value(body, value_type)

@@ -112,7 +112,7 @@ class SegmentWriter:
     async def _write_segment(self, uploads: list[_Upload]) -> None:
         self._last_upload_count = len(uploads)
         view = await self._reader.read_view()
-        arguments = uploads, view.max_update_norm, view.format_version
+        arguments = uploads, view.max_update_norm
         if sum(len(upload.payload) for upload in uploads) <= self._inline_bytes:
             headers = _validate_uploads(*arguments)
         else:
@@ -142,9 +142,7 @@ def _compute_norm(
     return compute_payload_norm(vector), compute_role_norms(schema, vector)
 
 
-def _validate_uploads(
-    uploads: list[_Upload], max_update_norm: float, format_version: int
-) -> list[UpdateHeader]:
+def _validate_uploads(uploads: list[_Upload], max_update_norm: float) -> list[UpdateHeader]:
     """Set `refusal` on each malformed upload, and return the headers of the others."""
     headers, offset = [], 0
     for upload in uploads:
@@ -166,7 +164,7 @@ def _validate_uploads(
                 offset,
                 request.work_fraction,
                 request.downloaded_bytes,
-                upload.role_norms if format_version >= 3 else None,
+                upload.role_norms,
             )
         )
         offset += len(upload.payload)

@@ -56,9 +56,7 @@ def parse_upload_request(
     device_id: str,
     base_version: int,
     headers: Mapping[str, str],
-    format_version: int,
 ) -> UploadRequest:
-    """At `format_version=1`, the headers that its ledger cannot hold are ignored."""
     encoding_name = headers.get(messages.ENCODING_HEADER, "float32")
     if (encoding := _ENCODINGS.get(encoding_name.lower())) is None:
         raise RefusedError(
@@ -66,19 +64,11 @@ def parse_upload_request(
             f"{messages.ENCODING_HEADER} must be one of {list(_ENCODINGS)}, "
             f"got {shorten_text(encoding_name)}",
         )
-    if format_version < 2 and encoding > Encoding.INT8:
-        # The node that recommended it has applied the upgrade, so this one soon will.
-        raise RefusedError(
-            Reason.UNAVAILABLE,
-            f"{messages.ENCODING_HEADER}={encoding_name} needs format_version=2, "
-            f"but this node has {format_version}",
-        )
-    work_fraction, downloaded_bytes = 1.0, 0
-    if format_version >= 2:
-        work_fraction = _parse_work_fraction(headers.get(messages.WORK_FRACTION_HEADER))
-        if (text := headers.get(name := messages.DOWNLOADED_BYTES_HEADER)) is not None:
-            # In a header of the ledger, 0 means that the device reported nothing.
-            downloaded_bytes = max(1, parse_integer(name, text, _MAX_DOWNLOADED_BYTES))
+    work_fraction = _parse_work_fraction(headers.get(messages.WORK_FRACTION_HEADER))
+    downloaded_bytes = 0
+    if (text := headers.get(name := messages.DOWNLOADED_BYTES_HEADER)) is not None:
+        # In a header of the ledger, 0 means that the device reported nothing.
+        downloaded_bytes = max(1, parse_integer(name, text, _MAX_DOWNLOADED_BYTES))
     base_digest = _parse_digest(messages.BASE_DIGEST_HEADER, headers)
     digest = _parse_digest(messages.DIGEST_HEADER, headers)
     name = messages.SAMPLE_COUNT_HEADER

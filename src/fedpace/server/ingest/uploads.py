@@ -56,12 +56,10 @@ class Ingest:
 
     async def handle_upload(self, request: Request, version_text: str, device_id: str) -> Response:
         validate_device_id(device_id)
-        view = await self._authorize_request(request, device_id)
+        await self._authorize_request(request, device_id)
         base_version = parse_integer("base_version", version_text)
         try:
-            upload = parse_upload_request(
-                self._schema, device_id, base_version, request.headers, view.format_version
-            )
+            upload = parse_upload_request(self._schema, device_id, base_version, request.headers)
             result = await self._accept_upload(upload, request)
         except Exception as error:
             reason = convert_to_refusal(error).reason

@@ -27,8 +27,6 @@ from fedpace.server.services import Services
 _QUORUM_TIMEOUT_SECONDS = 2.5
 _QUERY_TIMEOUT_SECONDS = 3.5
 _LINK_TIMEOUT_SECONDS = 2.0
-# Before format 3, the query may come from release 0.2.0, which waits only 2 s for the answer.
-_UPGRADE_LINK_TIMEOUT_SECONDS = 1.5
 
 
 def _find_down_nodes(nodes: Mapping[str, NodeStatus | None]) -> Iterator[Problem]:
@@ -81,9 +79,7 @@ class StatusCollector:
 
     async def _list_unreachable_voters(self) -> list[str]:
         supervisor = self._services.supervisor
-        is_upgraded = self._replica.state.format_version >= 3
-        timeout_seconds = _LINK_TIMEOUT_SECONDS if is_upgraded else _UPGRADE_LINK_TIMEOUT_SECONDS
-        return await supervisor.list_unreachable_voters(timeout_seconds) if supervisor else []
+        return await supervisor.list_unreachable_voters(_LINK_TIMEOUT_SECONDS) if supervisor else []
 
     def _build_node_status(self, *, has_quorum: bool) -> NodeStatus:
         services, state = self._services, self._replica.state

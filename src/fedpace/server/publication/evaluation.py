@@ -46,8 +46,8 @@ class Evaluator:
         entry, hook = state.get_current_entry(), state.settings.evaluation.hook
         if not is_evaluation_due(state.metadata):
             return
-        retention, is_format_3 = state.settings.retention, state.format_version >= 3
-        if is_format_3 and (retention.prune_after_versions or retention.erase_after_days):
+        retention = state.settings.retention
+        if retention.prune_after_versions or retention.erase_after_days:
             await self._replica.commit_record(EvaluationStartRecord(entry.version, entry.inference))
         try:
             scores, is_accepted = await self._evaluate_version(entry, hook)
@@ -58,9 +58,8 @@ class Evaluator:
             self._hook_process.stop_worker()  # The next process imports a corrected module.
             scores, is_accepted = {}, False
         if self._replica.state.settings.evaluation.hook == hook:
-            logged_hook = hook if is_format_3 else ""
             await self._replica.commit_record(
-                EvaluationRecord(entry.version, entry.inference, scores, is_accepted, logged_hook)
+                EvaluationRecord(entry.version, entry.inference, scores, is_accepted, hook)
             )
 
     async def _evaluate_version(

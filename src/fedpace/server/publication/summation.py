@@ -66,8 +66,7 @@ class Summation:
         schema = plan.selection.schema
         totals = np.zeros((len(plan.fixed_point.integers), schema.size), np.int64)
         tasks = await asyncio.to_thread(build_segment_tasks, plan)
-        if self._replica.state.format_version >= 2:
-            tasks = await add_group_totals(self._scheduler, self._sum_on_group, tasks, totals)
+        tasks = await add_group_totals(self._scheduler, self._sum_on_group, tasks, totals)
         remaining_tasks = await self._scheduler.add_totals(tasks, totals)
         # What no reachable holder has may still be on another node or in the archive.
         unreadable_sequences = set()

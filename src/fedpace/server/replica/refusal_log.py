@@ -47,7 +47,7 @@ class RefusalLog:
         replica, activity = self._replica, self._activity
         check_ins = activity.admission.get_count(len(replica.state.members))
         logged = self._get_check_in_counts().get(replica.node_name)
-        if replica.state.format_version < 3 or check_ins == logged:
+        if check_ins == logged:
             check_ins = None
         record = RefusalRecord(
             replica.node_name,

@@ -152,12 +152,9 @@ class Replica:
 
     async def _commit_and_count(self, record: Record) -> int | None:
         """Return the number of updates that `record` added, or None if it was invalid."""
-        format_version = self.state.format_version
-        if isinstance(record, records.UpgradeRecord) or (
-            isinstance(record, records.TimedRecord) and format_version >= 2
-        ):
+        if isinstance(record, records.TimedRecord):
             record = msgspec.structs.replace(record, event_time_seconds=self.clock.get_time())
-        data = encode_record(record, format_version)
+        data = encode_record(record, self.state.format_version)
         results = self._commit_results.setdefault(data, [])
         try:
             await self._wait_until_applied(await self.log.append_record(data))
@@ -251,9 +248,7 @@ class Replica:
             return error
 
         segments, now = [commit.segment for commit in commits.values()], self.clock.get_time()
-        batch_records = build_segment_records(
-            self.node_name, incarnation, now, segments, state.format_version
-        )
+        batch_records = build_segment_records(self.node_name, incarnation, now, segments)
         errors = await asyncio.gather(*map(commit_segments, batch_records))
         if None in errors or len(commits) == len(batch):
             return
