@@ -3,7 +3,7 @@ groups:
   - name: fedpace
     rules:
       - alert: FedpaceNotProgressing
-        expr: fedpace_problem{code=~"no_quorum|publication_stalled|disk_full|data_lost"} == 1
+        expr: fedpace_problem{code=~"no_quorum|publication_stalled|disk_full|data_lost|certificate_expired"} == 1
         for: 1m
         labels: {severity: page}
         annotations:
@@ -15,7 +15,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is down; a second voter's failure stops the service"
       - alert: FedpaceNeedsAttention
-        expr: fedpace_problem{code!~"no_quorum|publication_stalled|disk_full|data_lost"} == 1
+        expr: fedpace_problem{code!~"no_quorum|publication_stalled|disk_full|data_lost|certificate_expired"} == 1
         for: 15m
         labels: {severity: ticket}
         annotations:
@@ -39,3 +39,9 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} takes over 1 s to acknowledge; check disks and network"
+      - alert: FedpaceCertificateExpiresThisWeek
+        # FedpaceNeedsAttention reports it from 30 days before. Afterwards no scrape succeeds.
+        expr: fedpace_certificate_remaining_seconds < 7 * 86400
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }}: renew the {{ $labels.certificate }} certificate"

@@ -147,8 +147,12 @@ def certify_member(
             "Default: those of the present certificate."
         ),
     ] = None,
+    renews_authority: Annotated[
+        bool, typer.Option("--renew-authority", help="First renew admin/ca.pem, for 30 years.")
+    ] = False,
 ) -> None:
-    """Write a new certificate and key for a node. It uses them from its next start."""
+    """Renew a node's certificate. The node uses the new file without a restart."""
+    from fedpace.deployment.certificates import renew_authority
     from fedpace.deployment.connection import load_connection
     from fedpace.deployment.node_files import load_node_config, write_certificate
     from fedpace.server.directory import NodeDirectory
@@ -156,8 +160,12 @@ def certify_member(
     connection = load_connection(directory)
     node = NodeDirectory(connection.installation_directory / name)
     names = None if aliases is None else split_list(aliases)
-    write_certificate(node, load_node_config(node), connection.admin_directory, names)
-    typer.echo(f"Next: copy {node.credentials_directory} to the node's host, and restart it.")
+    config = load_node_config(node)
+    if renews_authority:
+        renew_authority(connection.admin_directory)
+    write_certificate(node, config, connection.admin_directory, names, keeps_key=True)
+    restart = ", and restart it" if renews_authority else ""
+    typer.echo(f"Next: copy {node.credentials_directory} to the node's host{restart}.")
 
 
 def confirm_node_data(

@@ -5,6 +5,7 @@ server certificate when it dials its own gRPC port. Both certificates carry the 
 key usage that `ssl.VERIFY_X509_STRICT`, the default from Python 3.13, requires.
 """
 
+import contextlib
 import datetime
 import ipaddress
 from collections.abc import Iterable
@@ -41,9 +42,17 @@ class CertificateAuthority:
         )
         write_private_file(directory / _AUTHORITY_KEY_NAME, _encode_key(self.key))
 
-    def issue_node_files(self, directory: Path, node_name: str, hosts: Iterable[str]) -> TlsFiles:
-        """Write a node's TLS files to `directory`, valid for `hosts` and for loopback."""
-        key = ec.generate_private_key(ec.SECP256R1())
+    def issue_node_files(
+        self, directory: Path, node_name: str, hosts: Iterable[str], *, keeps_key: bool = False
+    ) -> TlsFiles:
+        """Write a node's TLS files to `directory`, valid for `hosts` and for loopback.
+
+        With `keeps_key` and an intact key, a running node never reads a mismatched pair of files.
+        """
+        files, key = TlsFiles(directory), ec.generate_private_key(ec.SECP256R1())
+        if keeps_key:
+            with contextlib.suppress(FileNotFoundError, InputError):
+                key = _load_key(files.key_path)
         # No common name: etcd's gateway refuses client certificates that have one.
         subject = x509.Name([x509.NameAttribute(NameOID.ORGANIZATIONAL_UNIT_NAME, node_name)])
         names = [_parse_host(host) for host in dict.fromkeys([*hosts, *_LOOPBACK_HOSTS])]
@@ -60,7 +69,6 @@ class CertificateAuthority:
             .sign(self.key, hashes.SHA256())
         )
         directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-        files = TlsFiles(directory)
         write_private_file(files.authority_path, _encode_certificate(self.certificate))
         write_private_file(files.certificate_path, _encode_certificate(certificate))
         write_private_file(files.key_path, _encode_key(key))
@@ -68,23 +76,40 @@ class CertificateAuthority:
 
 
 def create_authority() -> CertificateAuthority:
-    key = ec.generate_private_key(ec.SECP256R1())
+    return _sign_authority(ec.generate_private_key(ec.SECP256R1()))
+
+
+def renew_authority(directory: Path) -> None:
+    """Renew the first certificate in `ca.pem`. Its key stays, so old and new copies both work."""
+    path = TlsFiles(directory).authority_path
+    renewed = _sign_authority(load_authority(directory).key).certificate
+    _, *others = x509.load_pem_x509_certificates(path.read_bytes())
+    write_private_file(path, "".join(map(_encode_certificate, [renewed, *others])))
+
+
+def _sign_authority(key: ec.EllipticCurvePrivateKey) -> CertificateAuthority:
     subject = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, "fedpace authority")])
     builder = _create_builder(subject, key, is_authority=True).issuer_name(subject)
     return CertificateAuthority(builder.sign(key, hashes.SHA256()), key)
 
 
 def load_authority(directory: Path) -> CertificateAuthority:
-    key_path = directory / _AUTHORITY_KEY_NAME
     try:
         certificate_data = TlsFiles(directory).authority_path.read_bytes()
         certificate = x509.load_pem_x509_certificate(certificate_data)
-        key = serialization.load_pem_private_key(key_path.read_bytes(), password=None)
-    except (TypeError, ValueError) as error:
+    except ValueError as error:
         raise InputError(f"the certificate authority in {directory} is invalid: {error}") from error
+    return CertificateAuthority(certificate, _load_key(directory / _AUTHORITY_KEY_NAME))
+
+
+def _load_key(path: Path) -> ec.EllipticCurvePrivateKey:
+    try:
+        key = serialization.load_pem_private_key(path.read_bytes(), password=None)
+    except (TypeError, ValueError) as error:
+        raise InputError(f"the private key in {path} is invalid: {error}") from error
     if not isinstance(key, ec.EllipticCurvePrivateKey):
-        raise InputError(f"{key_path} must be an elliptic-curve key, got {type(key).__name__}")
-    return CertificateAuthority(certificate, key)
+        raise InputError(f"{path} must be an elliptic-curve key, got {type(key).__name__}")
+    return key
 
 
 def read_aliases(directory: Path) -> list[str]:

@@ -33,6 +33,8 @@ def write_certificate(
     config: NodeConfig,
     admin_directory: Path,
     aliases: Sequence[str] | None = None,
+    *,
+    keeps_key: bool = False,
 ) -> None:
     """With `aliases=None`, the new certificate keeps the aliases of the one that it replaces."""
     if aliases is None:
@@ -44,6 +46,7 @@ def write_certificate(
         directory.credentials_directory,
         config.name,
         [config.get_own_member().host, *map(normalize_host, aliases)],
+        keeps_key=keeps_key,
     )
 
 

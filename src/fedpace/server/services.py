@@ -8,6 +8,7 @@ from fedpace.log.etcd.supervisor import EtcdSupervisor
 from fedpace.server.activity import Activity
 from fedpace.server.authentication import Authenticator
 from fedpace.server.backpressure import Backpressure
+from fedpace.server.certificates import CertificateMonitor
 from fedpace.server.config import NodeConfig
 from fedpace.server.http.rate_limit import RateLimiter
 from fedpace.server.ingest.admission import Admission
@@ -41,4 +42,5 @@ class Services:
     spool: Spool
     broadcast: Broadcast
     supervisor: EtcdSupervisor | None
+    certificates: CertificateMonitor | None  # None if no port uses TLS.
     old_copy_guard: OldCopyGuard | None  # Only on an embedded node.

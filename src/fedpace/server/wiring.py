@@ -17,6 +17,7 @@ from fedpace.model.encoding import get_max_payload_length
 from fedpace.runtime.child_process import start_process
 from fedpace.server.authentication import Authenticator
 from fedpace.server.backpressure import Backpressure
+from fedpace.server.certificates import CertificateMonitor
 from fedpace.server.config import NodeConfig
 from fedpace.server.directory import NodeDirectory
 from fedpace.server.ingest.admission import Admission
@@ -215,5 +216,10 @@ def start_services(
         spool=spool,
         broadcast=broadcast,
         supervisor=storage.supervisor,
+        certificates=(
+            CertificateMonitor(TlsFiles(directory.credentials_directory))
+            if config.is_tls_enabled() or not replica.is_embedded
+            else None
+        ),
         old_copy_guard=old_copy_guard,
     )

@@ -20,7 +20,7 @@ from fedpace.transport.peer_connection import MAX_NAME_BYTES, Message, receive_m
 from fedpace.transport.peer_identity import InstallationIdentity, check_node_name
 from fedpace.transport.socket_stream import SocketStream
 from fedpace.transport.stream_server import StreamServer, create_listener, open_tls_stream
-from fedpace.transport.tls import TlsFiles
+from fedpace.transport.tls import ReloadingContext, TlsFiles
 
 PeerHandler = Callable[[bytes], Awaitable[bytes]]
 # Takes the body in aligned memory, which it may keep.
@@ -75,9 +75,13 @@ class PeerServer:
     async def _encode_identity(self, _: memoryview) -> bytes:
         return self._identity.encode_addresses()
 
-    def _create_server(self) -> StreamServer:
+    def _create_context(self) -> ssl.SSLContext:
         context = self._tls.create_context(ssl.Purpose.CLIENT_AUTH)
         context.num_tickets = 0  # No client resumes sessions.
+        return context
+
+    def _create_server(self) -> StreamServer:
+        context = ReloadingContext(self._tls, self._create_context)
         self._server = StreamServer(context, self._serve_connection, self._divert_connection)
         return self._server
 
@@ -111,9 +115,7 @@ class PeerClient:
         writes_replicas: bool = False,
     ) -> None:
         self.identity = identity or InstallationIdentity()
-        self._context = tls.create_context(ssl.Purpose.SERVER_AUTH)
-        if writes_replicas:
-            self._context.set_alpn_protocols([_REPLICA_PROTOCOL])
+        self._context = ReloadingContext(tls, lambda: _create_client_context(tls, writes_replicas))
         # Each idle connection and the end of its last call, oldest first.
         self._pools: defaultdict[Member, deque[tuple[SocketStream, float]]] = defaultdict(deque)
         self._spare_tasks: dict[Member, asyncio.Task[None]] = {}
@@ -176,7 +178,8 @@ class PeerClient:
         return await self._open_connection(member)
 
     async def _open_connection(self, member: Member) -> SocketStream:
-        connection = await open_tls_stream(member.host, member.peer_port, self._context)
+        context = self._context.get_current()
+        connection = await open_tls_stream(member.host, member.peer_port, context)
         try:
             check_node_name(connection.get_peer_subject(), member.name)
             await send_message(connection, _IDENTITY_CALL_NAME, [])
@@ -202,3 +205,10 @@ class PeerClient:
         pool = self._pools[member]
         while pool and time.monotonic() - pool[0][1] >= idle_seconds:
             pool.popleft()[0].close()
+
+
+def _create_client_context(tls: TlsFiles, writes_replicas: bool) -> ssl.SSLContext:
+    context = tls.create_context(ssl.Purpose.SERVER_AUTH)
+    if writes_replicas:
+        context.set_alpn_protocols([_REPLICA_PROTOCOL])
+    return context

@@ -19,6 +19,7 @@ from fedpace.transport.connection_queue import ConnectionQueue
 from fedpace.transport.held_requests import refuse_abandoned_requests
 from fedpace.transport.resolver import resolve_host
 from fedpace.transport.socket_stream import SocketStream
+from fedpace.transport.tls import ReloadingContext
 
 # A reconnect burst opens 15,000 connections at once. The kernel caps this at net.core.somaxconn.
 _BACKLOG = 32_768
@@ -112,7 +113,7 @@ class StreamServer:
 
     def __init__(
         self,
-        context: ssl.SSLContext | None,
+        context: ReloadingContext | None,
         serve_stream: Callable[[SocketStream], Awaitable[None]],
         divert_stream: Callable[[SocketStream], bool] = lambda _: False,
     ) -> None:
@@ -227,7 +228,7 @@ class StreamServer:
         except Exception as error:
             report_handler_error("connection", error)
 
-    async def _perform_handshake(self, stream: SocketStream, context: ssl.SSLContext) -> None:
+    async def _perform_handshake(self, stream: SocketStream, context: ReloadingContext) -> None:
         deadline = asyncio.get_running_loop().time() + _HANDSHAKE_TIMEOUT_SECONDS
         await stream.wait_for_input(deadline)
         if self._divert_stream(stream):
@@ -237,7 +238,7 @@ class StreamServer:
             async with self._handshake_slots:
                 if stream.is_closed_by_peer():
                     raise ConnectionResetError("the client left before its handshake")
-                await stream.start_tls(context)
+                await stream.start_tls(context.get_current())
         finally:
             self._handshake_count -= 1
             self._handshake_finished.set()

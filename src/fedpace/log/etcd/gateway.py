@@ -17,7 +17,7 @@ from yarl import URL
 from fedpace.errors import UnavailableError
 from fedpace.ledger.records import Member
 from fedpace.transport.resolver import NodeResolver
-from fedpace.transport.tls import TlsFiles
+from fedpace.transport.tls import ReloadingContext, TlsFiles
 
 Request = dict[str, Any]
 Response = TypeVar("Response")
@@ -115,7 +115,7 @@ class Gateway:
     def __init__(self, tls: TlsFiles, *, verifies_numbering: bool = True) -> None:
         # Whether `keyspace` refuses a member that has a revision of a foreign or damaged key.
         self.verifies_numbering = verifies_numbering
-        self._context = tls.create_context(ssl.Purpose.SERVER_AUTH)
+        self._context = ReloadingContext(tls, lambda: tls.create_context(ssl.Purpose.SERVER_AUTH))
         self._session: aiohttp.ClientSession | None = None
         self._pooled_request_counts: Counter[str] = Counter()
 
@@ -143,7 +143,7 @@ class Gateway:
             async with (
                 asyncio.timeout(timeout_seconds),
                 self._get_session().request(
-                    http_method, url, data=body, headers=headers
+                    http_method, url, data=body, headers=headers, ssl=self._context.get_current()
                 ) as response,
             ):
                 data = await response.read()
@@ -170,7 +170,7 @@ class Gateway:
             async with (
                 asyncio.timeout(timeout_seconds),
                 aiohttp.ClientSession(connector=connector) as session,
-                session.get(url / "version", ssl=self._context) as response,
+                session.get(url / "version", ssl=self._context.get_current()) as response,
             ):
                 await response.read()
         except (aiohttp.ClientError, OSError) as error:
@@ -186,7 +186,8 @@ class Gateway:
         decoder = msgspec.json.Decoder(_WatchLine, strict=False)
         buffer = bytearray()
         try:
-            async with self._get_session().post(url, data=body) as response:
+            context = self._context.get_current()
+            async with self._get_session().post(url, data=body, ssl=context) as response:
                 async for chunk in response.content.iter_any():
                     buffer += chunk
                     if b"\n" in chunk:
@@ -207,7 +208,6 @@ class Gateway:
         if self._session is None:
             self._session = aiohttp.ClientSession(
                 connector=self._create_connector(
-                    ssl=self._context,
                     limit=0,
                     keepalive_timeout=_KEEPALIVE_SECONDS,
                     resolver=NodeResolver(),

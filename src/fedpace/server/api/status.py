@@ -56,7 +56,12 @@ class StatusApi:
 
     async def _get_readiness(self, request: Request) -> Response:
         """200 if this node can answer devices: for load balancers, and for clients that wait."""
-        supervisor = self._services.supervisor
+        supervisor, certificates = self._services.supervisor, self._services.certificates
+        # A balancer's check commonly skips the verification that fails for every device.
+        if certificates is not None and self._services.config.is_tls_enabled():
+            for name, seconds in certificates.get_remaining_seconds().items():
+                if seconds <= 0:
+                    raise UnavailableError(f"the {name} certificate has expired")
         if supervisor is not None and not supervisor.get_status().is_running:
             # The node can already serve through the other voters, but they must not stop yet.
             raise UnavailableError("this voter's etcd member has not rejoined yet")

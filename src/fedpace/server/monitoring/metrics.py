@@ -116,6 +116,13 @@ def _build_labelled_metrics(
         GaugeMetricFamily(_PREFIX + "inference_score", "Of the offered version.", labels=["name"]),
         {(name,): score for name, score in state.inference_scores.items()},
     )
+    lifetimes = services.certificates.get_remaining_seconds() if services.certificates else {}
+    yield _fill_metric(
+        GaugeMetricFamily(
+            _PREFIX + "certificate_remaining_seconds", "Until expiry.", labels=["certificate"]
+        ),
+        {(name,): seconds for name, seconds in lifetimes.items()},
+    )
     if staleness is not None:
         yield _fill_metric(
             GaugeMetricFamily(_PREFIX + "staleness", "Of recent updates.", labels=["percentile"]),

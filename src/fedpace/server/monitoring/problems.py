@@ -9,7 +9,9 @@ from fedpace.protocol.storage_status import StorageStatus
 from fedpace.server.monitoring.hold import find_hold_problems
 
 # While one of these holds, the node makes no progress, and /health answers 503.
-BLOCKING_CODES = frozenset({"no_quorum", "etcd_waiting", "publication_stalled", "disk_full"})
+BLOCKING_CODES = frozenset(
+    {"no_quorum", "etcd_waiting", "publication_stalled", "disk_full", "certificate_expired"}
+)
 _STALL_SECONDS = 60.0
 _MINIMUM_DISK_DAYS = 1.0
 _CLOCK_LAG_SECONDS = 900.0

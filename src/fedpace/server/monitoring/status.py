@@ -98,6 +98,8 @@ class StatusCollector:
         problems += find_clock_problems(self._replica.clock.lag_seconds)
         if services.old_copy_guard is not None:
             problems += services.old_copy_guard.find_problems()
+        if services.certificates is not None:
+            problems += services.certificates.find_problems()
         if (failure := services.leadership.get_failure()) is not None:
             problems.append(Problem("publication_failing", failure))
         for job, error in services.leadership.job_errors.items():

@@ -14,7 +14,7 @@ from fedpace.transport.connection_queue import MAX_WAIT_SECONDS, ConnectionQueue
 from fedpace.transport.http.connection import HttpConnection, format_final_response
 from fedpace.transport.http.messages import Handler, build_refusal_response
 from fedpace.transport.stream_server import StreamServer, create_listener
-from fedpace.transport.tls import TlsFiles
+from fedpace.transport.tls import ReloadingContext, TlsFiles
 
 _SHUTDOWN_SECONDS = 1.0
 _OPERATOR_PATTERN = re.compile(rb"[A-Z]+ /(?:(?!v1/)|v1/models/[^/ ]*/admin/)")
@@ -39,7 +39,7 @@ async def serve_http(
     `process_count` processes share `listener`, and its limit of connections. `on_refusal` runs for
     each connection that is refused for overload.
     """
-    context = None if tls is None else _create_tls_context(tls)
+    context = None if tls is None else ReloadingContext(tls, lambda: _create_tls_context(tls))
     server = StreamServer(
         context, lambda stream: HttpConnection(stream, handler, max_discard_bytes).serve_requests()
     )
