@@ -1,6 +1,7 @@
 """The processes that an evaluation hook starts end with it."""
 
 import asyncio
+import multiprocessing
 import os
 import time
 from contextlib import suppress
@@ -39,3 +40,19 @@ async def test_subprocess_ends_with_the_hook(has_crash):
         hook_process.stop_worker()
         with suppress(psutil.NoSuchProcess):
             subprocess.kill()
+
+
+async def test_group_is_not_signalled_once_its_identifier_can_have_been_reused(monkeypatch):
+    hook_process, signalled_groups = HookProcess(), []
+    scores = await hook_process.score_weights(f"{__name__}:get_process_id", SCHEMA, bytes(16))
+    worker = psutil.Process(int(scores["loss"]))
+    worker.kill()
+    # The start of any other `multiprocessing` child collects it in the same way.
+    wait_until(lambda: worker.pid not in {item.pid for item in multiprocessing.active_children()})
+    monkeypatch.setattr(os, "killpg", lambda group_id, _: signalled_groups.append(group_id))
+    hook_process.stop_worker()
+    assert not signalled_groups
+
+
+def get_process_id(tensors):
+    return os.getpid()

@@ -102,9 +102,12 @@ class EtcdCluster:
         """Signal each node and its etcd process. Return the etcd processes."""
         children = [child for name in names for child in self.list_children(name)]
         nodes = [self.processes[name] for name in names if self.processes[name].is_alive()]
-        for process in (*nodes, *children):
+        for node in nodes:
             with contextlib.suppress(ProcessLookupError):
-                os.kill(process.pid, signal_number)
+                os.kill(node.pid, signal_number)
+        for child in children:  # It may have ended with its node; psutil detects a reused ID.
+            with contextlib.suppress(psutil.NoSuchProcess):
+                child.send_signal(signal_number)
         return children
 
     def kill_nodes(self, *names: str) -> None:

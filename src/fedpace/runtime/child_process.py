@@ -68,6 +68,12 @@ class ChildProcess:
             with suppress(psutil.NoSuchProcess):
                 self._process.kill()
 
+    def kill_group(self) -> None:
+        """Kill the processes of a child that has called `lead_process_group`."""
+        # Until the child is collected, even as a zombie, no other group can have its identifier.
+        if self._process is not None and self._process.is_running():
+            _kill_process_group(self.process_id)
+
     def close(self) -> None:
         """Kill the process. After a `call` this does not block, even if a disk has hung it."""
         self.kill()
@@ -140,7 +146,7 @@ def lead_process_group(connection: Connection) -> None:
     os.register_at_fork(after_in_child=connection.close)
 
 
-def kill_process_group(leader_id: int) -> None:
+def _kill_process_group(leader_id: int) -> None:
     """Do nothing unless that process has called `lead_process_group`."""
     with suppress(ProcessLookupError, PermissionError):
         os.killpg(leader_id, signal.SIGKILL)
@@ -171,7 +177,7 @@ def exit_with_parent() -> None:
     def wait_for_parent() -> None:
         if (parent := multiprocessing.parent_process()) is not None:
             parent.join()
-            kill_process_group(os.getpid())
+            _kill_process_group(os.getpid())
             os._exit(1)
 
     threading.Thread(target=wait_for_parent, daemon=True).start()

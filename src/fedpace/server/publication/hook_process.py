@@ -13,7 +13,6 @@ from fedpace.model.schema import ModelSchema, TensorSpec
 from fedpace.runtime.child_process import (
     ChildExitedError,
     ChildProcess,
-    kill_process_group,
     lead_process_group,
     serve_calls,
     start_process,
@@ -53,7 +52,7 @@ class HookProcess:
 
     def stop_worker(self) -> None:
         if self._worker is not None:
-            kill_process_group(self._worker.process_id)
+            self._worker.kill_group()
             self._worker.close()
             self._worker = None
 
