@@ -144,17 +144,6 @@ class Event(msgspec.Struct, omit_defaults=True):
     damaged_files: list[tuple[int, str]] = []
 
 
-class Downtime(msgspec.Struct):
-    """From a crash at a failpoint until the harness noticed it or restarted the node.
-
-    Unlike a fault, it excuses only the requests that this node left unanswered.
-    """
-
-    node_index: int
-    start: float
-    end: float
-
-
 class LedgerUpdate(msgspec.Struct, gc=False):
     """A line of an export's updates.jsonl."""
 
@@ -285,7 +274,6 @@ class Run(msgspec.Struct, kw_only=True):
     load_start: float = 0.0
     load_end: float = 0.0
     events: list[Event] = []
-    downtimes: list[Downtime] = []
     replays: list[Replay] = []
     # By version: how far the change of the downloaded model is from the weighted sum of the
     # submitted payloads, as a multiple of the rounding error. See `checks.model_steps`.
@@ -293,6 +281,8 @@ class Run(msgspec.Struct, kw_only=True):
     samples: list[ResourceSample] = []
     # Tracebacks, unexpected exits and failed commands.
     errors: list[str] = []
+    # The share of the cores' time under load that the hypervisor took. It excuses nothing.
+    steal_fraction: float = 0.0
     # Unix time minus monotonic time, to align the log of an external fault injector.
     clock_offset_seconds: float = 0.0
 

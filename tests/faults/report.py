@@ -33,6 +33,7 @@ class Report(msgspec.Struct, kw_only=True):
     violation_count: int
     version_count: int
     acknowledgements_per_second: float
+    steal_fraction: float
     # The longest time with a quorum in which no device was asked for a new validation trial.
     trial_gap_seconds: float
     trial_count_after_lost_request: int
@@ -136,6 +137,7 @@ def create_report(name: str, evidence: Evidence) -> Report:
         acknowledgements_per_second=round(
             acknowledged_count / (run.load_end - run.load_start or 1)
         ),
+        steal_fraction=run.steal_fraction,
         trial_gap_seconds=measure_trial_gap(evidence),
         trial_count_after_lost_request=count_trials_after_lost_request(evidence),
         violations=run.errors[: 3 * _EXAMPLE_COUNT] + violations,
@@ -159,7 +161,8 @@ def create_report(name: str, evidence: Evidence) -> Report:
 def format_report(report: Report) -> str:
     lines = [
         f"{report.name}: {report.fault_count} faults, {report.acknowledged_count} acknowledged, "
-        f"{report.version_count} versions, {report.violation_count} violations"
+        f"{report.version_count} versions, {report.violation_count} violations, "
+        f"{report.steal_fraction:.0%} steal time"
     ]
     for kind, stalls in sorted(report.stalls.items()):
         columns = [

@@ -324,6 +324,10 @@ DEFAULT_SCENARIOS = {
             membership.restart_nodes_in_turn,
         ],
     ),
+    # Isolated nodes also use TLS on the device port.
+    "certificates": _run_once(
+        replace(_UNARCHIVED, is_isolated=True), membership.renew_certificates
+    ),
     "network_and_power": replace(
         _BASE,
         is_isolated=True,

@@ -20,7 +20,6 @@ from tests.faults.example_history import (
     find_digest,
 )
 from tests.faults.history import (
-    Downtime,
     Event,
     History,
     LedgerDecision,
@@ -410,28 +409,6 @@ def test_failures_are_bounded_outside_faults(
     history = create_history()
     for _ in range(count):
         add_refusal(time, 1, http_status, reason)(history)
-    assert (not CHECKS[12](Evidence(history)).violations) == is_accepted
-
-
-@pytest.mark.parametrize(
-    ("downtime", "http_status", "reason", "is_accepted"),
-    [
-        # The requests go to node 0, and last from 22 to 22.1.
-        (Downtime(0, 21, 23), 0, None, True),
-        (Downtime(0, 22.05, 22.05), 0, None, True),
-        (Downtime(0, 21, 23), 503, "unavailable", False),
-        (Downtime(1, 21, 23), 0, None, False),
-        (Downtime(0, 21, 21.99), 0, None, False),
-        (Downtime(0, 22.11, 23), 0, None, False),
-    ],
-)
-def test_downtime_excuses_only_the_unanswered_requests_of_its_node(
-    downtime: Downtime, http_status: int, reason: str | None, is_accepted: bool
-) -> None:
-    history = create_history()
-    history.run.downtimes.append(downtime)
-    for _ in range(2):
-        add_refusal(22, 1, http_status, reason)(history)
     assert (not CHECKS[12](Evidence(history)).violations) == is_accepted
 
 

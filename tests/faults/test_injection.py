@@ -40,36 +40,27 @@ def test_stop_waits_for_a_child_that_outlives_the_killed_server(
     assert has_terminated(child)
 
 
-@pytest.mark.parametrize("crashed_process", ["server", "restarted_server", "child"])
-def test_crash_during_a_trigger_is_downtime_until_it_is_noticed(
+@pytest.mark.parametrize("crashed_process", ["server", "child"])
+def test_process_at_a_failpoint_is_stopped_until_its_crash_is_logged(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, crashed_process: str
 ) -> None:
-    cluster, times = create_cluster(Scenario(faults=[], node_count=1), tmp_path, seed=1), []
-    [node] = cluster.nodes
+    cluster = create_cluster(Scenario(faults=[], node_count=1), tmp_path, seed=1)
+    [node], stopped_processes, trigger_end_times = cluster.nodes, [], []
     monkeypatch.setattr(node, "_command", [sys.executable, "-c", _SERVER_CODE, crashed_process])
 
     def reach_failpoint() -> None:
-        times.append(time.monotonic())
         node.start()
-        while (tmp_path / "control/point.SIGKILL").exists():
-            assert time.monotonic() < times[0] + 60
-            time.sleep(0.01)
-        times.append(time.monotonic())
-        if crashed_process == "restarted_server":
-            node.stop()
-            node.start()
-        time.sleep(0.1)
-        times.append(time.monotonic())
+        stopped_processes.extend(
+            wait_until(
+                lambda: [item for item in node.get_processes() if item.status() == "stopped"]
+            )
+        )
+        trigger_end_times.append(time.monotonic())
 
     try:
         assert crash_at_failpoint(cluster, "point", reach_failpoint)
+        [event], [process] = cluster.run.events, stopped_processes
+        assert has_terminated(process)
+        assert trigger_end_times[0] <= event.start
     finally:
         node.stop()
-    [event], [downtime] = cluster.run.events, cluster.run.downtimes
-    assert times[0] < downtime.start < times[1] < times[2] <= event.start
-    if crashed_process == "server":
-        assert times[2] <= downtime.end <= event.start
-    elif crashed_process == "restarted_server":
-        assert times[1] < downtime.end < times[2] - 0.1
-    else:
-        assert downtime.end == downtime.start

@@ -6,7 +6,7 @@ import math
 from collections import Counter
 
 from tests.faults.checks.evidence import HARMLESS_FAULTS, Evidence, Interval, Verdict
-from tests.faults.history import INDETERMINATE, Downtime, Request
+from tests.faults.history import INDETERMINATE, Request
 
 # The time for which a fault's start and its end may disturb the other nodes.
 FAILOVER_SECONDS = 2.0
@@ -20,8 +20,6 @@ def check_failure_rates(evidence: Evidence, verdict: Verdict) -> None:
     latest_ends = [-math.inf, *itertools.accumulate((end for _, end in faults), max)]
     request_counts, failure_counts, examples = Counter[str](), Counter[str](), {}
     for request in evidence.requests:
-        if _is_lost_in_crash(request, evidence.run.downtimes):
-            continue
         if latest_ends[bisect.bisect(starts, request.end)] < request.start:
             kind = request.kind if request.end < load_end else f"{request.kind} after the load"
             request_counts[kind] += 1
@@ -49,15 +47,6 @@ def _list_disturbed_intervals(evidence: Evidence) -> list[Interval]:
         )
         for fault in evidence.faults
         if fault.kind not in HARMLESS_FAULTS
-    )
-
-
-def _is_lost_in_crash(request: Request, downtimes: list[Downtime]) -> bool:
-    return request.http_status == INDETERMINATE and any(
-        downtime.node_index == request.node_index
-        and downtime.start <= request.end
-        and request.start <= downtime.end
-        for downtime in downtimes
     )
 
 

@@ -3,13 +3,12 @@
 import contextlib
 import math
 import random
-import signal
 import time
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
-from tests.faults.history import Downtime, Event, Run
+from tests.faults.history import Event, Run
 from tests.faults.injection.isolation import Network
 from tests.faults.injection.node import Node
 from tests.faults.injection.operator import Operator
@@ -17,6 +16,7 @@ from tests.faults.node_logs import find_log_errors
 
 _RECOVERY_TIMEOUT_SECONDS = 90.0
 _PUBLISHER_TIMEOUT_SECONDS = 5.0
+_PROGRESS_LOG_SECONDS = 3.0
 
 
 class Cluster:
@@ -29,6 +29,7 @@ class Cluster:
         self._control_directory.mkdir()
         self._log_paths: list[Path] = []
         self._open_faults: list[Event] = []
+        self._initial_oom_kill_count = _read_oom_kill_count()
         self.nodes = [self.create_node() for _ in range(run.node_count)]
         # No fault starts after this time.
         self.deadline = math.inf
@@ -99,14 +100,14 @@ class Cluster:
         return self.cut_links([link for other in others for link in ((node, other), (other, node))])
 
     def wait_for_failpoint(
-        self,
-        name: str,
-        signal_number: signal.Signals,
-        trigger: Callable[[], object] = lambda: None,
-        timeout_seconds: float = 20.0,
+        self, name: str, trigger: Callable[[], object] = lambda: None, timeout_seconds: float = 20.0
     ) -> Node | None:
-        """Arm a failpoint, call `trigger`, and return the node that reaches it in time."""
-        armed_path = self._control_directory / f"{name}.{signal_number.name}"
+        """Arm a failpoint, call `trigger`, and return the node of which a process stopped there.
+
+        The caller logs its fault, and only then kills or resumes the process. No check therefore
+        needs an exemption for the time before the harness has noticed a failpoint.
+        """
+        armed_path = self._control_directory / f"armed.{name}"
         armed_path.touch()
         trigger()
         deadline = time.monotonic() + timeout_seconds
@@ -114,14 +115,10 @@ class Cluster:
             time.sleep(0.01)
         armed_path.unlink(missing_ok=True)
         for path in self._control_directory.glob("fired.*"):
-            node_index, process_id, nanoseconds = map(int, path.name.split(".")[1:])
+            node_index, process_id = map(int, path.name.split(".")[1:])
             path.unlink()
-            node = self.nodes[node_index]
-            if signal_number == signal.SIGSTOP:
-                node.wait_for_stopped_process()
-            else:
-                self.run.downtimes.append(_measure_downtime(node, process_id, nanoseconds / 1e9))
-            return node
+            self.nodes[node_index].wait_for_stopped_process(process_id)
+            return self.nodes[node_index]
         return None
 
     def supervise_nodes(self, minimum_seconds: float = 0.3, maximum_seconds: float = 3.0) -> None:
@@ -138,11 +135,20 @@ class Cluster:
         """
         deadline = time.monotonic() + _RECOVERY_TIMEOUT_SECONDS
         for node in nodes or self.nodes:
+            start_time = log_time = time.monotonic()
             while not _is_restored(status := self.operator.get_status(node.index)):
+                storage = status and status["nodes"][status["node"]]["storage"]
                 if time.monotonic() > deadline:
-                    raise TimeoutError(f"node {node.index} was not restored: status={status}")
+                    raise TimeoutError(
+                        f"node {node.index} was not restored, and its log has the progress of "
+                        f"the {deadline - start_time:.0f} s that were left for it: {storage=}"
+                    )
+                if time.monotonic() > log_time + _PROGRESS_LOG_SECONDS:
+                    log_time = time.monotonic()
+                    node.write_log(f"not restored: {storage or 'not ready, or no status'}")
                 time.sleep(0.1)
                 self._restart_exited_nodes()
+            node.write_log("restored")
 
     def stop_nodes(self) -> None:
         """Kill every node, and report the errors in the logs."""
@@ -153,20 +159,18 @@ class Cluster:
     def _restart_exited_nodes(self) -> None:
         for node in self.nodes:
             if node.process and (code := node.process.poll()) is not None:
-                if any(self._control_directory.glob(f"fired.{node.index}.*")):
-                    continue  # The caller of wait_for_failpoint restarts it.
                 if node not in self.failing_nodes:
                     self.run.errors.append(
-                        f"node {node.index} exited with code {code} at {time.monotonic():.2f}"
+                        f"node {node.index} exited with code {code} at {time.monotonic():.2f}; "
+                        f"oom_kill_count={_read_oom_kill_count() - self._initial_oom_kill_count}"
                     )
                 node.start()
 
 
-def _measure_downtime(node: Node, process_id: int, crash_time: float) -> Downtime:
-    if process_id not in node.start_times:  # A child's crash loses only the open requests.
-        return Downtime(node.index, crash_time, crash_time)
-    restart_times = (value for value in node.start_times.values() if value > crash_time)
-    return Downtime(node.index, crash_time, min(restart_times, default=time.monotonic()))
+def _read_oom_kill_count() -> int:
+    """Return how many processes of this machine the kernel has killed for lack of memory."""
+    counts = dict(line.split() for line in Path("/proc/vmstat").read_text().splitlines())
+    return int(counts["oom_kill"])
 
 
 def _is_restored(status: dict[str, Any] | None) -> bool:

@@ -174,19 +174,20 @@ def crash_at_failpoint(
     trigger: Callable[[], object] = lambda: None,
     timeout_seconds: float = 20.0,
 ) -> bool:
-    if node := cluster.wait_for_failpoint(name, signal.SIGKILL, trigger, timeout_seconds):
+    if node := cluster.wait_for_failpoint(name, trigger, timeout_seconds):
         restart_nodes(cluster, f"crash_at:{name}", [node])
     return node is not None
 
 
 def crash_during_cleanup(cluster: Cluster, name: str) -> None:
     """Archiving and deletion start when a file is closed, which a restart of its writer causes."""
-    crash_at_failpoint(cluster, name, lambda: kill_node(cluster))
+    node = cluster.choose_node()  # First, since no fault is logged while this waits for a status.
+    crash_at_failpoint(cluster, name, lambda: restart_nodes(cluster, "kill_node", [node]))
 
 
 def pause_at_failpoint(cluster: Cluster, name: str) -> None:
     """A paused publisher or writer resumes after another node has taken over."""
-    if node := cluster.wait_for_failpoint(name, signal.SIGSTOP):
+    if node := cluster.wait_for_failpoint(name):
         with cluster.record_fault(f"pause_at:{name}", node):
             cluster.supervise_nodes(2, 6)
             node.send_signal(signal.SIGCONT)

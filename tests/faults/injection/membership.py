@@ -2,11 +2,15 @@
 
 import shutil
 import signal
+import time
 
 from tests.faults.injection.cluster import Cluster
-from tests.faults.injection.faults import kill_node, restart_nodes
+from tests.faults.injection.faults import kill_all_nodes, kill_node, restart_nodes
 from tests.faults.injection.node import Node
 from tests.faults.injection.operator import run_fedpace
+from tests.support.certificates import issue_certificate
+
+_CERTIFICATE_SECONDS = 60.0
 
 
 def replace_node(cluster: Cluster) -> None:
@@ -65,3 +69,23 @@ def restart_nodes_in_turn(cluster: Cluster) -> None:
         with cluster.record_fault("rolling_restart", node):
             node.stop(signal.SIGTERM, "server")
             node.start()
+
+
+def renew_certificates(cluster: Cluster) -> None:
+    """The nodes start with short-lived certificates, which are renewed without a restart.
+
+    The renewal and the old certificates' expiry are no faults, so no request may fail for them.
+    Afterwards each node in turn needs new connections to the others.
+    """
+    expiry_time = time.monotonic() + _CERTIFICATE_SECONDS
+    for node in cluster.nodes:
+        issue_certificate(node.directory, _CERTIFICATE_SECONDS)
+    kill_all_nodes(cluster)
+    cluster.wait_until_restored()
+    for node in cluster.nodes:
+        run_fedpace("node", "certify", cluster.operator.directory, node.directory.name)
+    seconds = max(expiry_time - time.monotonic(), 0) + 5
+    cluster.supervise_nodes(seconds, seconds)
+    for node in cluster.shuffle_voters():
+        restart_nodes(cluster, "kill_node", [node])
+        cluster.wait_until_restored()

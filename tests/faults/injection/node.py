@@ -42,7 +42,6 @@ class Node:
         self.log_path = control_directory.parent / f"node{index + 1}.log"
         self.disk: Disk | None = None
         self.process: subprocess.Popen[bytes] | None = None
-        self.start_times: dict[int, float] = {}  # By the server's process ID.
         self._known_processes: set[psutil.Process] = set()  # Since the last `stop`.
         self._clock_path = control_directory / f"clock.{index}"
         self._disk_delay_path = control_directory / f"disk_delay.{index}"
@@ -70,7 +69,6 @@ class Node:
                 stdout=log,
                 stderr=log,
             )
-        self.start_times[self.process.pid] = time.monotonic()
 
     def write_log(self, message: str) -> None:
         with self.log_path.open("a") as log:
@@ -108,14 +106,15 @@ class Node:
                 raise TimeoutError(f"node {self.index} left processes running: {processes}")
             time.sleep(0.02)
 
-    def wait_for_stopped_process(self) -> None:
+    def wait_for_stopped_process(self, process_id: int) -> None:
         """A process reports a failpoint before it stops itself, and would miss an early SIGCONT."""
         deadline = time.monotonic() + 10
-        while time.monotonic() < deadline:
-            with contextlib.suppress(psutil.NoSuchProcess):
-                if any(item.status() == psutil.STATUS_STOPPED for item in self.get_processes()):
-                    return
-            time.sleep(0.005)
+        with contextlib.suppress(psutil.NoSuchProcess):  # The trigger may have killed the node.
+            process = psutil.Process(process_id)
+            while process.status() not in (psutil.STATUS_STOPPED, psutil.STATUS_ZOMBIE):
+                if time.monotonic() > deadline:
+                    raise TimeoutError(f"{process} of node {self.index} did not stop itself")
+                time.sleep(0.002)
 
     def set_clock_offset(self, offset_seconds: float) -> None:
         _write_float(self._clock_path, offset_seconds)

@@ -67,16 +67,14 @@ def interrupt_rejoin(cluster: Cluster, name: str) -> None:
     The members then disagree about the member list, and a start with the wrong list never ends.
     """
     first, second, third = cluster.shuffle_voters()
-    node = cluster.wait_for_failpoint(
-        name, signal.SIGKILL, lambda: restart_nodes(cluster, "kill_node", [first]), 8
-    )
+    node = cluster.wait_for_failpoint(name, lambda: restart_nodes(cluster, "kill_node", [first]), 8)
     if node:
         restart_nodes(cluster, f"interrupt_rejoin:{name}", [second, third, first], Node.erase_disk)
 
 
 def change_settings_during_publication(cluster: Cluster) -> None:
     """A publication that was prepared under an older bound, or before a rollback, must fail."""
-    if node := cluster.wait_for_failpoint("publication.after_checkpoint", signal.SIGSTOP):
+    if node := cluster.wait_for_failpoint("publication.after_checkpoint"):
         with cluster.record_fault("pause_at:publication.after_checkpoint", node):
             if cluster.generator.random() < 0.5:
                 cluster.operator.set_max_staleness(0)
@@ -93,7 +91,7 @@ def lose_sealed_copies(cluster: Cluster) -> None:
     With only two copies of the sealed records, the ledger would be gone.
     """
     corrupted, emptied = cluster.voters[0], cluster.generator.choice(cluster.voters[1:])
-    if node := cluster.wait_for_failpoint("seal.after_trim", signal.SIGSTOP):
+    if node := cluster.wait_for_failpoint("seal.after_trim"):
         node.send_signal(signal.SIGCONT)
         with cluster.record_fault("corrupt_file", corrupted):
             damage_file(cluster, corrupted, "files/ledger-*")
@@ -169,7 +167,7 @@ def lose_copy_of_paused_writer(cluster: Cluster) -> None:
 
     Unless holders verify possession when they apply the record, no copy would be left.
     """
-    if writer := cluster.wait_for_failpoint("upload.after_segment", signal.SIGSTOP):
+    if writer := cluster.wait_for_failpoint("upload.after_segment"):
         peers = [node for node in cluster.shuffle_voters() if node is not writer]
         with cluster.record_fault("pause_at:upload.after_segment", writer):
             restart_nodes(cluster, "empty_disk", peers[:1], Node.erase_disk)

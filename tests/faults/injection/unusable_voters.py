@@ -148,7 +148,7 @@ def start_without_reserve(
     third, full, other = cluster.shuffle_voters()
     if rejoin_failpoint:
         trigger = functools.partial(restart_nodes, cluster, "kill_node", [third])
-        if cluster.wait_for_failpoint(rejoin_failpoint, signal.SIGKILL, trigger) is not third:
+        if cluster.wait_for_failpoint(rejoin_failpoint, trigger) is not third:
             raise RuntimeError(f"node {third.index} did not reach failpoint={rejoin_failpoint}")
     else:
         copy_live_disk(cluster, other)

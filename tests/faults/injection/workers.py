@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import random
-import signal
 import time
 from collections.abc import Iterator
 
@@ -47,8 +46,12 @@ def keep_worker_paused(cluster: Cluster) -> None:
 
 def crash_worker_at_failpoint(cluster: Cluster, name: str) -> None:
     """Unlike `crash_at_failpoint`, leave the node's other processes running."""
-    if node := cluster.wait_for_failpoint(name, signal.SIGKILL):
+    if node := cluster.wait_for_failpoint(name):
         with cluster.record_fault(f"crash_worker_at:{name}", node):
+            for process in node.get_processes():
+                with contextlib.suppress(psutil.NoSuchProcess):
+                    if process.status() == psutil.STATUS_STOPPED:
+                        process.kill()
             time.sleep(1)
             if not node.get_processes():  # The ledger process has reached the failpoint.
                 restart_nodes(cluster, f"crash_at:{name}", [node])

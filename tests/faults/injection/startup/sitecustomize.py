@@ -3,8 +3,8 @@
 Python imports this module at its start, because the harness puts its directory on PYTHONPATH. The
 environment also has FAULTS_CONTROL_DIRECTORY and FAULTS_NODE_INDEX.
 
-The control file NAME.SIGNAL arms failpoint NAME on every node. The first process that reaches it
-renames the file to `fired.INDEX.PID.MONOTONIC_NANOSECONDS`, then sends itself the signal.
+The control file `armed.NAME` arms failpoint NAME on every node. The first process that reaches it
+renames the file to `fired.INDEX.PID`, then stops all its threads with SIGSTOP.
 """
 
 import fcntl
@@ -53,14 +53,12 @@ def install_clock_offset(path: str) -> None:
 
 def install_failpoints(control_directory: str, node_index: str) -> None:
     def reach_failpoint(name: str) -> None:
-        for signal_number in (signal.SIGKILL, signal.SIGSTOP):
-            armed_path = f"{control_directory}/{name}.{signal_number.name}"
-            fired_name = f"fired.{node_index}.{os.getpid()}.{time.monotonic_ns()}"
-            try:
-                os.rename(armed_path, f"{control_directory}/{fired_name}")
-            except FileNotFoundError:
-                continue
-            signal.raise_signal(signal_number)
+        fired_path = f"{control_directory}/fired.{node_index}.{os.getpid()}"
+        try:
+            os.rename(f"{control_directory}/armed.{name}", fired_path)
+        except FileNotFoundError:
+            return
+        signal.raise_signal(signal.SIGSTOP)
 
     failpoints.reach_failpoint = reach_failpoint
 
