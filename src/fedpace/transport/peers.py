@@ -82,7 +82,9 @@ class PeerServer:
 
     def _create_server(self) -> StreamServer:
         context = ReloadingContext(self._tls, self._create_context)
-        self._server = StreamServer(context, self._serve_connection, self._divert_connection)
+        self._server = StreamServer(
+            lambda _: context.get_current(), self._serve_connection, self._divert_connection
+        )
         return self._server
 
     def _divert_connection(self, connection: SocketStream) -> bool:

@@ -19,7 +19,9 @@ from fedpace.transport.connection_queue import ConnectionQueue
 from fedpace.transport.held_requests import refuse_abandoned_requests
 from fedpace.transport.resolver import resolve_host
 from fedpace.transport.socket_stream import SocketStream
-from fedpace.transport.tls import ReloadingContext
+
+# Returns the TLS context for a connection whose ClientHello has started to arrive.
+ContextSelector = Callable[[SocketStream], ssl.SSLContext]
 
 # A reconnect burst opens 15,000 connections at once. The kernel caps this at net.core.somaxconn.
 _BACKLOG = 32_768
@@ -113,11 +115,11 @@ class StreamServer:
 
     def __init__(
         self,
-        context: ReloadingContext | None,
+        select_context: ContextSelector | None,
         serve_stream: Callable[[SocketStream], Awaitable[None]],
         divert_stream: Callable[[SocketStream], bool] = lambda _: False,
     ) -> None:
-        self._context, self._serve_stream = context, serve_stream
+        self._select_context, self._serve_stream = select_context, serve_stream
         self._divert_stream = divert_stream
         self._handshake_slots = asyncio.Semaphore(_MAX_HANDSHAKE_COUNT)
         self._handshake_count, self._handshake_finished = 0, asyncio.Event()
@@ -180,7 +182,8 @@ class StreamServer:
         self, listener: SocketStream, queue: ConnectionQueue, max_count: int
     ) -> NoReturn:
         (minimum_start_count, max_start_count), start_count = _START_COUNT_RANGE, 1
-        if self._context is None:  # Without a handshake, a refusal costs almost as much as a start.
+        # Without a handshake, a refusal costs almost as much as a start.
+        if self._select_context is None:
             minimum_start_count = start_count = max_start_count
         with closing(queue):
             while True:
@@ -222,13 +225,15 @@ class StreamServer:
     async def _serve_connection(self, stream: SocketStream) -> None:
         try:
             with suppress(OSError):
-                if self._context is not None:
-                    await self._perform_handshake(stream, self._context)
+                if self._select_context is not None:
+                    await self._perform_handshake(stream, self._select_context)
                 await self._serve_stream(stream)
         except Exception as error:
             report_handler_error("connection", error)
 
-    async def _perform_handshake(self, stream: SocketStream, context: ReloadingContext) -> None:
+    async def _perform_handshake(
+        self, stream: SocketStream, select_context: ContextSelector
+    ) -> None:
         deadline = asyncio.get_running_loop().time() + _HANDSHAKE_TIMEOUT_SECONDS
         await stream.wait_for_input(deadline)
         if self._divert_stream(stream):
@@ -238,7 +243,7 @@ class StreamServer:
             async with self._handshake_slots:
                 if stream.is_closed_by_peer():
                     raise ConnectionResetError("the client left before its handshake")
-                await stream.start_tls(context.get_current())
+                await stream.start_tls(select_context(stream))
         finally:
             self._handshake_count -= 1
             self._handshake_finished.set()

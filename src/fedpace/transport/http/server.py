@@ -4,7 +4,6 @@ import asyncio
 import functools
 import re
 import socket
-import ssl
 import time
 from collections.abc import Callable
 
@@ -12,9 +11,10 @@ from fedpace.protocol.admin_messages import OPERATOR_PROTOCOL
 from fedpace.protocol.reasons import Reason, RefusedError
 from fedpace.transport.connection_queue import MAX_WAIT_SECONDS, ConnectionQueue
 from fedpace.transport.http.connection import HttpConnection, format_final_response
+from fedpace.transport.http.device_tls import DeviceContexts
 from fedpace.transport.http.messages import Handler, build_refusal_response
 from fedpace.transport.stream_server import StreamServer, create_listener
-from fedpace.transport.tls import ReloadingContext, TlsFiles
+from fedpace.transport.tls import TlsFiles
 
 _SHUTDOWN_SECONDS = 1.0
 _OPERATOR_PATTERN = re.compile(rb"[A-Z]+ /(?:(?!v1/)|v1/models/[^/ ]*/admin/)")
@@ -39,9 +39,10 @@ async def serve_http(
     `process_count` processes share `listener`, and its limit of connections. `on_refusal` runs for
     each connection that is refused for overload.
     """
-    context = None if tls is None else ReloadingContext(tls, lambda: _create_tls_context(tls))
+    select_context = None if tls is None else DeviceContexts(tls).select_context
     server = StreamServer(
-        context, lambda stream: HttpConnection(stream, handler, max_discard_bytes).serve_requests()
+        select_context,
+        lambda stream: HttpConnection(stream, handler, max_discard_bytes).serve_requests(),
     )
 
     def build_refusal() -> bytes:
@@ -65,13 +66,3 @@ def _build_overload_refusal(time_seconds: float) -> bytes:
     """The refusals of one `time_seconds` share their random Retry-After."""
     message = f"the connection could not start within {MAX_WAIT_SECONDS:g} s"
     return format_final_response(build_refusal_response(RefusedError(Reason.OVERLOADED, message)))
-
-
-def _create_tls_context(tls: TlsFiles) -> ssl.SSLContext:
-    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
-    context.load_cert_chain(tls.certificate_path, tls.key_path)
-    # Many embedded TLS stacks have no TLS 1.3.
-    context.minimum_version = ssl.TLSVersion.TLSv1_2
-    context.options |= ssl.OP_NO_RENEGOTIATION
-    context.num_tickets = 1
-    return context

@@ -1,0 +1,75 @@
+"""The TLS contexts of the device port, and the choice between them.
+
+A key exchange on P-384 or P-521 costs at least six times as much as one on P-256. After a fault
+many clients reconnect at once. Those that time out then reconnect again, and such handshakes can
+sustain the overload. So only a few per second are accepted. Other clients that offer one get a
+HelloRetryRequest for P-256, the certificate's own curve, which costs them one round trip. See
+journal/bugs/handshake-overload.md.
+"""
+
+import ssl
+import time
+from functools import partial
+
+from fedpace.transport.socket_stream import SocketStream
+from fedpace.transport.tls import ReloadingContext, TlsFiles
+
+# At 3.5 ms each, costly handshakes then take at most 7% of a process's time.
+_COSTLY_INTERVAL_SECONDS = 0.05
+# Identifiers from RFC 8446, sections 4.2 and 4.2.7.
+_SUPPORTED_GROUPS_EXTENSION, _KEY_SHARE_EXTENSION = b"\x00\x0a", b"\x00\x33"
+_P256_GROUP, _COSTLY_GROUPS = b"\x00\x17", (b"\x00\x18", b"\x00\x19")
+# The headers of the record and of the message, the version and the random value.
+_HELLO_PREFIX_BYTES = 5 + 4 + 2 + 32
+# It bounds the time for parsing. Only a post-quantum key share makes a ClientHello this long.
+_MAX_HELLO_BYTES = 2048
+
+
+class DeviceContexts:
+    def __init__(self, files: TlsFiles) -> None:
+        self._context = ReloadingContext(files, partial(_create_context, files))
+        self._p256_context = ReloadingContext(files, partial(_create_context, files, "prime256v1"))
+        self._next_costly_time = 0.0
+
+    def select_context(self, stream: SocketStream) -> ssl.SSLContext:
+        if has_avoidable_costly_share(stream.peek_bytes()[:_MAX_HELLO_BYTES]):
+            if (now := time.monotonic()) < self._next_costly_time:
+                return self._p256_context.get_current()
+            self._next_costly_time = now + _COSTLY_INTERVAL_SECONDS
+        return self._context.get_current()
+
+
+def has_avoidable_costly_share(client_hello: bytes) -> bool:
+    """Return whether the first key share is costly, and the client also supports P-256.
+
+    Any input is allowed. OpenSSL validates the message afterwards.
+    """
+    remainder = client_hello[_HELLO_PREFIX_BYTES:]
+    for length_bytes in (1, 2, 1):  # The session ID, cipher suites and compression methods.
+        _, remainder = _split_vector(remainder, length_bytes)
+    remainder, extensions = _split_vector(remainder, 2)[0], dict[bytes, bytes]()
+    while remainder:
+        extension_type = remainder[:2]
+        extensions[extension_type], remainder = _split_vector(remainder[2:], 2)
+    groups = extensions.get(_SUPPORTED_GROUPS_EXTENSION, b"")[2:]
+    return extensions.get(_KEY_SHARE_EXTENSION, b"")[2:4] in _COSTLY_GROUPS and any(
+        groups[index : index + 2] == _P256_GROUP for index in range(0, len(groups), 2)
+    )
+
+
+def _split_vector(data: bytes, length_bytes: int) -> tuple[bytes, bytes]:
+    """Return the content of the length-prefixed vector at the start of `data`, and the rest."""
+    end = length_bytes + int.from_bytes(data[:length_bytes])
+    return data[length_bytes:end], data[end:]
+
+
+def _create_context(files: TlsFiles, curve_name: str | None = None) -> ssl.SSLContext:
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(files.certificate_path, files.key_path)
+    # Many embedded TLS stacks have no TLS 1.3.
+    context.minimum_version = ssl.TLSVersion.TLSv1_2
+    context.options |= ssl.OP_NO_RENEGOTIATION
+    context.num_tickets = 1
+    if curve_name is not None:
+        context.set_ecdh_curve(curve_name)
+    return context

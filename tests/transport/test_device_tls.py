@@ -1,0 +1,67 @@
+"""Costly key exchanges are limited, and no client is refused for that."""
+
+import contextlib
+import ssl
+from types import SimpleNamespace
+
+import pytest
+from hypothesis import given, strategies
+
+from fedpace.deployment.certificates import create_authority
+from fedpace.transport.http import device_tls
+
+_GROUP_IDS = {"prime256v1": b"\x00\x17", "secp384r1": b"\x00\x18", "X25519": b"\x00\x1d"}
+
+
+def create_client_hello(curve_name):
+    """Return a real ClientHello, in which `curve_name` is the only group."""
+    context, output = ssl.create_default_context(), ssl.MemoryBIO()
+    context.set_ecdh_curve(curve_name)
+    with contextlib.suppress(ssl.SSLWantReadError):
+        context.wrap_bio(ssl.MemoryBIO(), output, server_hostname="node").do_handshake()
+    return output.read()
+
+
+def add_p256_support(hello, curve_name):
+    """Python sets only one group. This extends that list, and the three lengths around it."""
+    group = _GROUP_IDS[curve_name]
+    extension = b"\x00\x0a\x00\x04\x00\x02" + group
+    assert hello.count(extension) == 1
+    result = bytearray(hello.replace(extension, b"\x00\x0a\x00\x06\x00\x04" + group + b"\x00\x17"))
+    suites_offset = 44 + hello[43]
+    extensions_offset = suites_offset + 4 + int.from_bytes(hello[suites_offset:][:2])
+    for offset in (3, 7, extensions_offset):
+        result[offset : offset + 2] = (int.from_bytes(hello[offset:][:2]) + 2).to_bytes(2)
+    return bytes(result)
+
+
+def is_retry_requested(contexts, hello):
+    context = contexts.select_context(SimpleNamespace(peek_bytes=lambda: hello))
+    incoming, outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
+    incoming.write(hello)
+    with pytest.raises(ssl.SSLWantReadError):  # A refusal would be another SSLError.
+        context.wrap_bio(incoming, outgoing, server_side=True).do_handshake()
+    # The random value of a HelloRetryRequest is fixed; see RFC 8446, section 4.1.3.
+    return outgoing.read()[11:15] == bytes.fromhex("cf21ad74")
+
+
+@pytest.mark.parametrize(
+    ("curve_name", "supports_p256", "is_limited"),
+    [("secp384r1", True, True), ("secp384r1", False, False), ("X25519", True, False)],
+)
+def test_only_frequent_costly_handshakes_get_a_retry_request(
+    tmp_path, monkeypatch, curve_name, supports_p256, is_limited
+):
+    clock = SimpleNamespace(seconds=0.0, monotonic=lambda: clock.seconds)
+    monkeypatch.setattr(device_tls, "time", clock)
+    contexts = device_tls.DeviceContexts(create_authority().issue_node_files(tmp_path, "node", []))
+    hello = create_client_hello(curve_name)
+    hello = add_p256_support(hello, curve_name) if supports_p256 else hello
+    assert [is_retry_requested(contexts, hello) for _ in range(3)] == [False, *[is_limited] * 2]
+    clock.seconds += 1
+    assert not is_retry_requested(contexts, hello)
+
+
+@given(strategies.binary(max_size=300))
+def test_arbitrary_bytes_are_left_to_openssl(data):
+    assert not device_tls.has_avoidable_costly_share(data.replace(b"\x33", b""))
