@@ -4,13 +4,13 @@
 PYTHON ?= python3
 BIN := .venv/bin
 INSTALL := $(BIN)/python -m pip install --quiet --disable-pip-version-check -c requirements.lock
-# Cluster tests start several processes each, so more workers only compete for the disk.
-PYTEST := $(BIN)/python -m pytest --numprocesses auto --maxprocesses 8 --dist worksteal
+# Cluster tests start several processes each, so more workers only compete for the cores.
+PYTEST := $(BIN)/python -m pytest --numprocesses auto --maxprocesses 20 --dist worksteal
 export PATH := $(CURDIR)/.tools/bin:$(PATH)
 
 .PHONY: help demo demo-cluster test test-external test-all lint format fault-test fuzz-etcd \
 	benchmark-throughput benchmark-burst benchmark-policy benchmark-scheduling \
-	benchmark-validation lock etcd
+	benchmark-validation lock etcd external-programs fault-programs
 
 help: ## List the targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / {printf "  %-22s %s\n", $$1, $$2}' Makefile
@@ -24,13 +24,11 @@ demo-cluster: .venv/runtime.stamp etcd ## The same on three nodes, with the publ
 test: .venv/dev.stamp etcd ## Run the tests that need no program other than etcd
 	$(PYTEST) -m "not external" $(ARGS)
 
-test-external: .venv/external.stamp etcd ## Run the other tests; installs Debian packages
-	scripts/install_debian_packages.sh \
-		gcc libc6-dev gcc-arm-none-eabi libssl-dev curl chromium nginx-light dataset-fashion-mnist
-	scripts/install_conda_package.sh garage garage
+test-external: external-programs ## Run the other tests; installs Debian packages
 	$(PYTEST) -m external $(ARGS)
 
-test-all: test test-external ## Run every test
+test-all: external-programs ## Run every test
+	$(PYTEST) $(ARGS)
 
 lint: .venv/dev.stamp ## Check formatting, lint, types and import layers
 	$(BIN)/ruff format --check .
@@ -42,9 +40,7 @@ format: .venv/dev.stamp ## Format the code
 	$(BIN)/ruff check --fix-only .
 	$(BIN)/ruff format .
 
-fault-test: .venv/dev.stamp etcd ## Inject faults under load; about 20 minutes on 16 cores
-	@# The partition, power-loss and full-disk scenarios run only as root.
-	@[ "$$(id -u)" != 0 ] || scripts/install_debian_packages.sh iproute2 util-linux e2fsprogs
+fault-test: fault-programs ## Inject faults under load; about 20 minutes on 16 cores
 	@$(BIN)/python -m tests.faults $(ARGS)
 
 fuzz-etcd: .venv/dev.stamp etcd ## Damage etcd's files at random, with 20 seeds
@@ -72,6 +68,15 @@ lock: .venv/dev.stamp ## Pin the dependencies; ARGS=--upgrade moves them to the 
 
 etcd:
 	@scripts/install_etcd.sh
+
+external-programs: .venv/external.stamp etcd
+	scripts/install_debian_packages.sh \
+		gcc libc6-dev gcc-arm-none-eabi libssl-dev curl chromium nginx-light dataset-fashion-mnist
+	scripts/install_conda_package.sh garage garage
+
+fault-programs: .venv/dev.stamp etcd
+	@# The partition, power-loss and full-disk scenarios run only as root.
+	@[ "$$(id -u)" != 0 ] || scripts/install_debian_packages.sh iproute2 util-linux e2fsprogs
 
 $(BIN)/pip:
 	@$(PYTHON) -c 'import sys; sys.version_info >= (3, 11) or \
