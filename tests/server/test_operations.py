@@ -41,6 +41,7 @@ ADMIN_ENDPOINTS = [
     ("POST", "admin/extents"),
     ("POST", "admin/records"),
     ("POST", "admin/rollback"),
+    ("POST", "admin/pin"),
 ]
 READ_ONLY_COUNT = 8
 

@@ -43,6 +43,7 @@ async def test_rollback_is_abandoned_after_a_hung_read(monkeypatch):
         return b"weights"
 
     services.versions.read_weights = read_weights
+    services.replica.state = Mock()
     monkeypatch.setattr(operations, "time", clock)
     monkeypatch.setattr(operations, "authorize_administrator", AsyncMock())
     monkeypatch.setattr(operations, "is_restorable", lambda *_: True)

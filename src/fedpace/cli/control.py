@@ -1,5 +1,7 @@
-"""`fedpace pause`, `resume`, `rollback` and `config`."""
+"""`fedpace pause`, `resume`, `rollback`, `pin`, `unpin` and `config`."""
 
+import shlex
+from contextlib import suppress
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -17,6 +19,8 @@ def register_commands(app: typer.Typer) -> None:
     app.command("pause")(pause_uploads)
     app.command("resume")(resume_uploads)
     app.command("rollback")(roll_back_model)
+    app.command("pin")(pin_model)
+    app.command("unpin")(unpin_model)
     config_app = typer.Typer(help="Show or change the logged settings.", no_args_is_help=True)
     config_app.command("show")(show_settings)
     config_app.command("set")(set_settings)
@@ -50,9 +54,12 @@ def resume_uploads(directory: InstallationArgument) -> None:
 def roll_back_model(
     directory: InstallationArgument,
     version: Annotated[int, typer.Argument(min=0, help="The version whose weights to restore.")],
+    is_pinned: Annotated[
+        bool, typer.Option("--pin/--no-pin", help="Keep serving it until `fedpace unpin`.")
+    ] = True,
     is_confirmed: YesOption = False,
 ) -> None:
-    """Publish an earlier version's inference weights under a new, higher number."""
+    """Publish an earlier version's inference weights under a new, higher number, and pin it."""
     from fedpace.deployment.sources import call_admin_api
 
     confirm_action(
@@ -60,9 +67,54 @@ def roll_back_model(
         "refused as too stale.",
         is_confirmed,
     )
-    new_version = call_admin_api(directory, lambda client: client.roll_back(version))
+    new_version = call_admin_api(
+        directory, lambda client: client.roll_back(version, is_pinned=is_pinned)
+    )
     _record_version(directory, new_version)
     typer.echo(f"Version {new_version} has the weights of version {version}.")
+    if not is_pinned:
+        return
+    with suppress(UnavailableError):  # The rollback has succeeded, so the command must too.
+        metadata = call_admin_api(directory, lambda client: client.get_metadata())
+        if metadata.pin is not None:
+            _show_pin(directory, metadata.inference_version)
+        else:
+            typer.echo(
+                "It is not pinned, so the next accepted version replaces it. Until every member "
+                "runs this release, only `fedpace pause` prevents that.",
+                err=True,
+            )
+
+
+def pin_model(
+    directory: InstallationArgument,
+    version: Annotated[
+        int | None,
+        typer.Argument(min=0, help="The served version (the default), or a later one."),
+    ] = None,
+    is_confirmed: YesOption = False,
+) -> None:
+    """Keep serving one version until `fedpace unpin`. Training continues."""
+    from fedpace.deployment.sources import call_admin_api
+
+    if version is not None:
+        confirm_action(f"Serve version {version}, whatever the gate decides?", is_confirmed)
+        _record_serving_change(directory)
+    _show_pin(directory, call_admin_api(directory, lambda client: client.pin_model(version)))
+
+
+def unpin_model(directory: InstallationArgument) -> None:
+    """End a pin or a rollback's hold, so that the gate decides again what is served."""
+    from fedpace.deployment.sources import call_admin_api
+
+    _record_serving_change(directory)
+    call_admin_api(directory, lambda client: client.unpin_model())
+    typer.echo("Nothing is pinned. Devices get the next version that the gate accepts.")
+
+
+def _show_pin(directory: Path, version: int) -> None:
+    command = shlex.join(["fedpace", "unpin", str(directory)])
+    typer.echo(f"Devices are served version {version} until `{command}`. Training continues.")
 
 
 def show_settings(directory: InstallationArgument, as_json: JsonOption = False) -> None:
@@ -84,10 +136,8 @@ def set_settings(
     is_confirmed: YesOption = False,
 ) -> None:
     """Change settings on every node at once. The ledger records the change."""
-    from fedpace.deployment.connection import load_connection
     from fedpace.deployment.overrides import override_settings
     from fedpace.deployment.sources import call_admin_api
-    from fedpace.server.old_copy.admin_state import record_serving_change
 
     def apply_change(settings: "Settings") -> "Settings":
         return override_settings(settings, assignments)
@@ -97,10 +147,19 @@ def set_settings(
     for consequence in current.list_irreversible_effects(changed, metadata.format_version):
         confirm_action(f"{consequence} Continue?", is_confirmed)
     if (changed.evaluation, changed.validation) != (current.evaluation, current.validation):
-        # First, since the change may take effect although the command fails.
-        record_serving_change(load_connection(directory).admin_directory, metadata)
+        _record_serving_change(directory)
     call_admin_api(directory, lambda client: client.change_settings(apply_change))
     typer.echo(f"In force: {' '.join(assignments)}")
+
+
+def _record_serving_change(directory: Path) -> None:
+    """Call this before the change, since that may take effect although the command fails."""
+    from fedpace.deployment.connection import load_connection
+    from fedpace.deployment.sources import call_admin_api
+    from fedpace.server.old_copy.admin_state import record_serving_change
+
+    metadata = call_admin_api(directory, lambda client: client.get_metadata())
+    record_serving_change(load_connection(directory).admin_directory, metadata)
 
 
 def _record_version(directory: Path, version: int) -> None:

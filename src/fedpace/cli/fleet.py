@@ -120,6 +120,11 @@ def run_fleet_command(
     display = FleetDisplay(scenario.duration_seconds, as_json)
     command = shlex.join(["fedpace", "rollback", str(directory), str(status.inference_version)])
     display.show_message(f"To undo this run: {command}")
+    if status.pin is not None:
+        display.show_message(
+            f"Version {status.inference_version} is pinned, so the served model will not change "
+            "until `fedpace unpin`."
+        )
     result = run_fleet(load_connection(directory), scenario, processes, display)
     display.show_result(result)
     if plot is not None:

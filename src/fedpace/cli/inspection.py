@@ -61,7 +61,7 @@ def list_versions(
 def list_events(
     directory: InstallationArgument, count: _CountOption = 50, as_json: JsonOption = False
 ) -> None:
-    """List rollbacks, changes of settings, pauses, starts and publishers, newest first."""
+    """List rollbacks, pins, changes of settings, pauses, starts and publishers, newest first."""
     from fedpace.deployment.sources import call_admin_api
 
     events = call_admin_api(directory, lambda client: client.list_events(), read_only=True)
@@ -227,6 +227,11 @@ def _print_status(status: "ClusterStatus") -> None:
         "publisher": status.publisher or "none",
         "version": f"{status.version}, {status.version_age_seconds:,.1f} s old; "
         f"inference version {status.inference_version}",
+        **(
+            {"pinned": tables.describe_pin(status.inference_version, status.pin)}
+            if status.pin
+            else {}
+        ),
         **(_describe_quality(status.quality) if status.quality else {}),
         "buffer": f"{status.pending_count:,} of {status.buffer_size:,}",
         "staleness": f"{staleness}; bound {status.max_staleness}",

@@ -91,6 +91,8 @@ def import_installation(
     records, notices, replay_start = list(source.history.records), [], None
     if hook := state.settings.evaluation.hook:
         notices.append(f"Once started, the voters will import and run evaluation.hook={hook!r}.")
+    if state.pin is not None:
+        notices.append("The served model stays pinned until `fedpace unpin`.")
     if missing_extents:
         notices.append(f"Missing extents: {describe_extent_counts(missing_extents)}.")
     if fallback is not None:
@@ -315,8 +317,9 @@ def _check_serving_change(state: LedgerState, admin_directory: Path) -> None:
     is_withheld = state.version > state.inference_version
     if is_withheld and has_later_serving_change(admin_directory, state.metadata):
         raise InputError(
-            f"{admin_directory / SERVING_CHANGE_NAME} records a change of the evaluation or "
-            "validation settings after the export, so devices may hold later inference weights; "
+            f"{admin_directory / SERVING_CHANGE_NAME} records a change of the pin, or of the "
+            "evaluation or validation settings, after the export, so devices may hold later "
+            "inference weights; "
             "run `fedpace pause` and `fedpace export` again, or set --next-version above "
             f"{state.version}"
         )

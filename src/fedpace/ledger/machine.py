@@ -8,7 +8,7 @@ import msgspec
 import numpy as np
 
 from fedpace.errors import InvariantError
-from fedpace.ledger import clock_jumps, records
+from fedpace.ledger import clock_jumps, pin, records
 from fedpace.ledger.arrivals import add_updates
 from fedpace.ledger.erasure_clock import ErasureClock, sum_periods
 from fedpace.ledger.records import Record, Seal, VersionEntry
@@ -66,6 +66,7 @@ def _apply_other_record(state: LedgerState, record: Record) -> bool:
             return _apply_publication(state, record)
         case (
             records.RollbackRecord()
+            | records.PinRecord()
             | records.SettingsRecord()
             | records.PauseRecord()
             | records.MemberRecord()
@@ -206,6 +207,7 @@ def _apply_publication(state: LedgerState, record: records.PublicationRecord) ->
 def _apply_control_record(
     state: LedgerState,
     record: records.RollbackRecord
+    | records.PinRecord
     | records.SettingsRecord
     | records.PauseRecord
     | records.MemberRecord,
@@ -216,6 +218,10 @@ def _apply_control_record(
         and not is_restorable(metadata, record.restored_version)
     ):
         return False
+    if isinstance(record, records.PinRecord) and record.target is not None:
+        version = record.target[0]
+        if version < metadata.inference_version or not is_restorable(metadata, version):
+            return False
     metadata.control_epoch += 1
     match record:
         case records.RollbackRecord():
@@ -229,6 +235,10 @@ def _apply_control_record(
             )
             keeps_state = get_rules(metadata).keeps_policy_state_at_rollback
             _restart_from_version(state, entry, keeps_policy_state=keeps_state)
+            pin.set_pin(metadata, record.time_seconds, is_pinned=record.is_pinned)
+        case records.PinRecord():
+            get_rules(metadata).observe_restart(metadata)
+            pin.apply_pin(metadata, record)
         case records.SettingsRecord():
             if record.initial_pace and record.settings.policy != metadata.settings.policy:
                 metadata.versions[metadata.version] = msgspec.structs.replace(
@@ -392,6 +402,8 @@ def _restart_from_version(
     get_rules(metadata).observe_restart(metadata)
     metadata.inference_version, metadata.inference = entry.version, entry.inference
     metadata.inference_scores = {}
+    if metadata.pin is not None:  # It outlasts an import, but its candidate does not.
+        metadata.pin.accepted_version = None
 
 
 def _publish_version(

@@ -297,9 +297,23 @@ class RollbackRecord(WriterRecord, frozen=True, tag="rollback"):
     training: StoredWeights
     inference: StoredWeights
     control_epoch: int
+    is_pinned: bool = False  # From format 4 on; see `fedpace.ledger.pin`.
 
     def get_extents(self) -> list[Extent]:
         return list(dict.fromkeys([self.training.extent, self.inference.extent]))
+
+
+class PinRecord(WriterRecord, frozen=True, tag="pin"):
+    """Holds or releases the served model, from format 4 on; see `fedpace.ledger.pin`."""
+
+    time_seconds: float
+    control_epoch: int
+    is_pinned: bool
+    # The version to serve first, and a copy of its inference weights. None keeps the served one.
+    target: tuple[int, StoredWeights] | None = None
+
+    def get_extents(self) -> list[Extent]:
+        return [self.target[1].extent] if self.target else []
 
 
 class SettingsRecord(TimedRecord, frozen=True, tag="settings"):
@@ -517,6 +531,7 @@ Record = (
     | ClaimRecord
     | PublicationRecord
     | RollbackRecord
+    | PinRecord
     | SettingsRecord
     | UpgradeRecord
     | PauseRecord

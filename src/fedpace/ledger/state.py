@@ -44,6 +44,13 @@ from fedpace.protocol.reasons import Reason
 _Value = TypeVar("_Value")
 
 
+class Pin(msgspec.Struct, forbid_unknown_fields=True):
+    """An operator holds the served model since `time_seconds`; see `fedpace.ledger.pin`."""
+
+    time_seconds: float
+    accepted_version: int | None = None  # The latest that would have been served without the pin.
+
+
 class Metadata(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     """The state apart from the device and update tables."""
 
@@ -98,6 +105,7 @@ class Metadata(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     former_archive_urls: list[str] = []
     # From format 3 on: when an import created the root secret, or 0. It identifies that secret.
     root_key_time_seconds: float = 0.0
+    pin: Pin | None = None  # From format 4 on.
 
     def list_known_archive_urls(self) -> list[str]:
         """Return every archive that may hold data, the retired ones too."""
@@ -178,6 +186,7 @@ class LedgerState:
     inference_version = _MetadataField[int]()
     inference = _MetadataField[StoredWeights]()
     inference_scores = _MetadataField[Mapping[str, float]]()
+    pin = _MetadataField[Pin | None]()
     evaluations = _MetadataField[Sequence[EvaluationRecord]]()
     validation = _MetadataField[Gate]()
     timeline = _MetadataField[Timeline | None]()

@@ -55,6 +55,13 @@ class StalenessSummary(msgspec.Struct, frozen=True):
     maximum: int
 
 
+class PinStatus(msgspec.Struct, frozen=True):
+    """An operator has held the served version since `time_seconds`."""
+
+    time_seconds: float
+    accepted_version: int | None  # The latest that would have been served without the pin.
+
+
 class ClusterStatus(msgspec.Struct, kw_only=True):
     """Without `has_quorum`, the ledger's fields are those that `node` last applied."""
 
@@ -78,6 +85,7 @@ class ClusterStatus(msgspec.Struct, kw_only=True):
     nodes: dict[str, NodeStatus | None]  # None: the node did not answer.
     scheduling: SchedulingStatus | None = None  # None: the node runs release 0.1.0.
     quality: QualityStatus | None = None  # Likewise.
+    pin: PinStatus | None = None
 
 
 class RecentRefusal(msgspec.Struct, frozen=True, gc=False):
@@ -123,13 +131,22 @@ class VersionReport(msgspec.Struct, frozen=True):
     rolled_back_by: int | None = None  # The rollback after which the model no longer includes it.
 
 
-class RollbackRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+class RollbackRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     """`control_epoch` and `current_version` are what the caller saw; they make a retry harmless."""
 
     version: int
     control_epoch: int
     current_version: int
+    is_pinned: bool = True  # It has no effect before format 4. Release 0.3.0 refuses the field.
 
 
 class RollbackResult(msgspec.Struct, frozen=True):
     version: int | None  # The new version. None: another control change came first.
+
+
+class PinRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """It takes effect only at `control_epoch`, so a delayed request cannot undo a later one."""
+
+    control_epoch: int
+    is_pinned: bool
+    version: int | None = None  # The version to serve. None keeps the served one.

@@ -87,7 +87,12 @@ def observe_record(
             kind, description = describe_record(record, previous_settings, metadata.format_version)
             append_event(timeline.events, Event(time_seconds, entry.version, kind, description))
         case records.RollbackRecord():
-            _add_restart(timeline, entry, EventKind.ROLLBACK)
+            _add_restart(timeline, entry, EventKind.ROLLBACK, is_pinned=record.is_pinned)
+        case records.PinRecord(time_seconds=time_seconds, is_pinned=is_pinned):
+            kind, verb = (EventKind.PIN, "pinned") if is_pinned else (EventKind.UNPIN, "unpinned")
+            description = f"Version {metadata.inference_version} was {verb}"
+            time_seconds = max(metadata.time_seconds, time_seconds)
+            append_event(timeline.events, Event(time_seconds, entry.version, kind, description))
         case records.RestoreRecord() if record.version == entry.version and (
             entry.restored_version is not None
         ):
@@ -193,9 +198,12 @@ def _add_period(
     timeline.periods = limit_periods(periods)
 
 
-def _add_restart(timeline: Timeline, entry: VersionEntry, kind: EventKind) -> None:
+def _add_restart(
+    timeline: Timeline, entry: VersionEntry, kind: EventKind, *, is_pinned: bool = False
+) -> None:
     description = (
-        f"Version {entry.version} has the weights of version {entry.restored_version}; "
+        f"Version {entry.version} has the weights of version {entry.restored_version}"
+        f"{', and is pinned' if is_pinned else ''}; "
         f"pending updates rejected: {entry.rejected_count}"
     )
     timeline.restart_version = entry.version

@@ -101,6 +101,8 @@ class EventKind(enum.StrEnum):
     CREDENTIALS = "credentials"
     RETENTION = "retention"
     POLICY_RESET = "policy_reset"
+    PIN = "pin"
+    UNPIN = "unpin"
 
 
 class Event(msgspec.Struct, frozen=True, gc=False, forbid_unknown_fields=True):

@@ -4,6 +4,7 @@ Invariants: the open trial compares a later version with the one being served, s
 `inference_version` only increases; a device has one report per trial; a decision never changes.
 """
 
+from fedpace.ledger.pin import serve_candidate
 from fedpace.ledger.records import (
     Decision,
     DecisionReason,
@@ -283,8 +284,7 @@ def apply_report(metadata: Metadata, record: ValidationReportRecord) -> bool:
 
 
 def _serve_candidate(metadata: Metadata, candidate: Candidate) -> None:
-    metadata.inference_version, metadata.inference = candidate.version, candidate.weights
-    metadata.inference_scores = candidate.scores
+    serve_candidate(metadata, candidate.version, candidate.weights, candidate.scores)
 
 
 def _start_trial(metadata: Metadata, candidate: Candidate) -> None:

@@ -1,11 +1,13 @@
-"""The administration endpoints for a rollback, and for the detection of an old copy."""
+"""The administration endpoints for a rollback, a pin, and for the detection of an old copy."""
 
 import time
 
-from fedpace.errors import UnavailableError
+from fedpace.errors import InputError, UnavailableError
 from fedpace.ledger.machine import is_restorable
-from fedpace.ledger.records import RollbackRecord, StoredWeights
+from fedpace.ledger.pin import PIN_FORMAT_MESSAGE, supports_pin
+from fedpace.ledger.records import PinRecord, RollbackRecord, StoredWeights, VersionEntry
 from fedpace.protocol.admin_messages import (
+    PinRequest,
     RollbackRequest,
     RollbackResult,
 )
@@ -16,8 +18,8 @@ from fedpace.server.old_copy.admin_state import PositionRequest
 from fedpace.server.services import Services
 from fedpace.transport.http.messages import Request, Response, build_json_response
 
-# The command gives up after 20 s. A much later rollback would surprise its operator.
-_MAX_ROLLBACK_READ_SECONDS = 60.0
+# The command gives up after 20 s. A much later rollback or pin would surprise its operator.
+_MAX_READ_SECONDS = 60.0
 
 
 class OperationsApi:
@@ -28,6 +30,7 @@ class OperationsApi:
         prefix = get_model_prefix(self._replica.state.model_name) + "/admin"
         return [
             Route("rollback", f"{prefix}/rollback", {"POST": self._roll_back}),
+            Route("pin", f"{prefix}/pin", {"POST": self._set_pin}),
             Route("position", f"{prefix}/position", {"POST": self._check_position}),
         ]
 
@@ -41,22 +44,14 @@ class OperationsApi:
     async def _roll_back(self, request: Request) -> Response:
         await authorize_administrator(self._services, request)
         rollback, replica = await request.read_json(RollbackRequest), self._replica
-        deadline = time.monotonic() + _MAX_ROLLBACK_READ_SECONDS
+        deadline = time.monotonic() + _MAX_READ_SECONDS
         entry = await self._services.versions.get_entry(rollback.version)
         if not is_restorable(replica.state.metadata, entry.version):
             if (result := self._find_result(rollback)).version is not None:
                 return build_json_response(result)
             raise RefusedError(Reason.PRUNED, f"version={entry.version} was pruned")
-        # The next step reads these weights. Their old copies may be only in an archive.
         incarnation = replica.incarnation
-        content = await self._services.versions.read_weights(entry.version, entry.inference)
-        if time.monotonic() > deadline:
-            raise UnavailableError(
-                f"reading version={entry.version} took over {_MAX_ROLLBACK_READ_SECONDS:g} s"
-            )
-        extent = await self._services.store.append("rollback", [content])
-        # Release 0.2.0 served rounded weights. Without that form, they would be another model.
-        weights = StoredWeights(entry.inference.digest, extent, entry.inference.compact)
+        weights = await self._copy_weights(entry, deadline)
         await replica.commit_record(
             RollbackRecord(
                 node=replica.node_name,
@@ -66,9 +61,47 @@ class OperationsApi:
                 training=weights,
                 inference=weights,
                 control_epoch=rollback.control_epoch,
+                is_pinned=rollback.is_pinned and supports_pin(replica.state.metadata),
             )
         )
         return build_json_response(self._find_result(rollback))
+
+    async def _set_pin(self, request: Request) -> Response:
+        await authorize_administrator(self._services, request)
+        pin, replica = await request.read_json(PinRequest), self._replica
+        deadline, incarnation = time.monotonic() + _MAX_READ_SECONDS, replica.incarnation
+        if not supports_pin(replica.state.metadata):
+            raise InputError(PIN_FORMAT_MESSAGE)
+        target = None
+        if pin.version is not None:
+            if not pin.is_pinned:
+                raise InputError(f"version={pin.version} needs is_pinned=true")
+            entry = await self._services.versions.get_entry(pin.version)
+            if entry.version < (served_version := replica.state.inference_version):
+                raise InputError(
+                    f"version={entry.version} precedes the served version={served_version}, and "
+                    "devices never get a lower one; `fedpace rollback` republishes its weights "
+                    "under a new number, and pins that"
+                )
+            target = entry.version, await self._copy_weights(entry, deadline)
+        now_seconds = replica.clock.get_time()
+        record = PinRecord(
+            replica.node_name, incarnation, now_seconds, pin.control_epoch, pin.is_pinned, target
+        )
+        return build_json_response({"is_valid": await replica.commit_record(record)})
+
+    async def _copy_weights(self, entry: VersionEntry, deadline: float) -> StoredWeights:
+        """Store the inference weights again, since their old copies may be only in an archive."""
+        # Pruning keeps a pinned version's copy, not the original.
+        source = self._replica.state.list_live_inference().get(entry.version, entry.inference)
+        content = await self._services.versions.read_weights(entry.version, source)
+        if time.monotonic() > deadline:
+            raise UnavailableError(
+                f"reading version={entry.version} took over {_MAX_READ_SECONDS:g} s"
+            )
+        extent = await self._services.store.append("rollback", [content])
+        # Release 0.2.0 served rounded weights. Without that form, they would be another model.
+        return StoredWeights(entry.inference.digest, extent, entry.inference.compact)
 
     def _find_result(self, rollback: RollbackRequest) -> RollbackResult:
         """The valid record may be that of an earlier attempt whose answer was lost."""

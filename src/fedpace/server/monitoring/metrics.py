@@ -65,6 +65,7 @@ def _build_gauges(services: Services, node: NodeStatus) -> Iterator[Metric]:
         ("is_publisher", "1 on the node that publishes.", services.leadership.is_publisher()),
         ("version", "The current version.", state.version),
         ("inference_version", "The version offered for inference.", state.inference_version),
+        ("is_pinned", "1 while an operator holds the served version.", state.pin is not None),
         ("version_age_seconds", "Time since the current version.", age_seconds),
         (
             "publication_overdue_seconds",

@@ -4,9 +4,10 @@ from collections.abc import Iterator
 
 from fedpace.ledger.records import FORMAT_VERSION
 from fedpace.ledger.state import LedgerState
-from fedpace.protocol.admin_messages import Problem
+from fedpace.protocol.admin_messages import PinStatus, Problem
 from fedpace.protocol.storage_status import StorageStatus
 from fedpace.server.monitoring.hold import find_hold_problems
+from fedpace.server.monitoring.tables import describe_pin
 
 # While one of these holds, the node makes no progress, and /health answers 503.
 BLOCKING_CODES = frozenset(
@@ -15,6 +16,12 @@ BLOCKING_CODES = frozenset(
 _STALL_SECONDS = 60.0
 _MINIMUM_DISK_DAYS = 1.0
 _CLOCK_LAG_SECONDS = 900.0
+_PIN_REMINDER_SECONDS = 86400.0
+
+
+def get_pin_status(state: LedgerState) -> PinStatus | None:
+    pin = state.pin
+    return PinStatus(pin.time_seconds, pin.accepted_version) if pin else None
 
 
 def find_ledger_problems(state: LedgerState, now_seconds: float) -> Iterator[Problem]:
@@ -25,6 +32,8 @@ def find_ledger_problems(state: LedgerState, now_seconds: float) -> Iterator[Pro
         )
     if state.is_paused:
         yield Problem("paused", "uploads are refused until `fedpace resume`")
+    if (pin := get_pin_status(state)) and now_seconds - pin.time_seconds > _PIN_REMINDER_SECONDS:
+        yield Problem("model_pinned", describe_pin(state.inference_version, pin))
     if state.format_version < FORMAT_VERSION:
         yield Problem(
             "upgrade_pending",

@@ -18,6 +18,7 @@ from fedpace.server.monitoring.problems import (
     find_clock_problems,
     find_ledger_problems,
     find_storage_problems,
+    get_pin_status,
 )
 from fedpace.server.monitoring.quality import QualityCollector
 from fedpace.server.monitoring.scheduling import summarize_scheduling
@@ -166,6 +167,7 @@ class StatusCollector:
             nodes=nodes,
             scheduling=summarize_scheduling(self._services),
             quality=quality,
+            pin=get_pin_status(state),
         )
 
     def _count_refusals(self, nodes: Mapping[str, NodeStatus | None]) -> dict[Reason, int]:

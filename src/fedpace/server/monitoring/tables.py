@@ -6,7 +6,12 @@ from typing import TYPE_CHECKING
 
 if TYPE_CHECKING:
     from fedpace.ledger.timeline.state import Event
-    from fedpace.protocol.admin_messages import ReceiptReport, RecentRefusal, VersionReport
+    from fedpace.protocol.admin_messages import (
+        PinStatus,
+        ReceiptReport,
+        RecentRefusal,
+        VersionReport,
+    )
     from fedpace.protocol.quality_status import AbnormalDevice, DecisionReport, LossEstimate
 
 Row = Mapping[str, object]
@@ -34,6 +39,14 @@ def describe_estimate(estimate: "LossEstimate") -> str:
     if estimate.source == "validation":
         return f"from {count:,} validation reports on version {version}"
     return f"smoothed over {count:,} training losses up to version {version}"
+
+
+def describe_pin(version: int, pin: "PinStatus") -> str:
+    accepted = f"; version {pin.accepted_version} would be served otherwise"
+    return (
+        f"version {version} has been pinned since {format_time(pin.time_seconds)} UTC, and stays "
+        f"served until `fedpace unpin`{accepted if pin.accepted_version is not None else ''}"
+    )
 
 
 def build_group_row(name: str, estimate: "LossEstimate") -> Row:
