@@ -15,10 +15,10 @@ import msgspec
 
 from benchmarks.policy.suite.catalog import list_cases
 from fedpace.ledger.timeline.state import Timeline
+from fedpace.monitoring.movement import classify_movement, select_compared_versions
+from fedpace.monitoring.progress import Movement
+from fedpace.monitoring.quality import QualityAssessment
 from fedpace.policy.interface import PolicySpec
-from fedpace.server.monitoring.movement import classify_movement, select_compared_versions
-from fedpace.server.monitoring.progress import Movement
-from fedpace.server.monitoring.quality import QualityAssessment
 from fedpace.simulation.virtual import engine
 from fedpace.simulation.virtual.coordinator import VirtualCoordinator
 

@@ -14,7 +14,7 @@ from fedpace.ledger.erasure_clock import sum_periods
 from fedpace.ledger.machine import is_erasable
 from fedpace.ledger.scheduling_settings import SchedulingSettings
 from fedpace.ledger.settings import RetentionSettings
-from fedpace.server.monitoring.problems import find_clock_problems
+from fedpace.monitoring.problems import find_clock_problems
 from fedpace.server.replica import timekeeper, version_observer
 from tests.support.waiting import wait_until_async
 

@@ -7,8 +7,8 @@ from fedpace.aggregation.selection import select_updates
 from fedpace.ledger.records import DecisionReason, SettingsRecord
 from fedpace.ledger.settings import EvaluationSettings, Settings
 from fedpace.ledger.validation.requests import should_log_request
+from fedpace.monitoring.gate import explain_gate
 from fedpace.policy.interface import PolicySpec
-from fedpace.server.monitoring.gate import explain_gate
 from tests.support.core import MEAN_POLICY
 from tests.support.validation import GateDriver, create_validators
 

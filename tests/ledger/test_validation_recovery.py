@@ -4,7 +4,7 @@ import pytest
 
 from fedpace.ledger import records
 from fedpace.ledger.validation.requests import MAX_TRIAL_COUNT
-from fedpace.server.monitoring.gate import find_gate_problems
+from fedpace.monitoring.gate import find_gate_problems
 from tests.support.validation import GateDriver, Validator, create_validators
 
 FLEET = create_validators(300)

@@ -5,9 +5,9 @@ import numpy as np
 from fedpace.ledger.records import RefusalRecord
 from fedpace.ledger.settings import Settings
 from fedpace.model.schema import ModelSchema, TensorSpec
+from fedpace.monitoring.progress import Movement
+from fedpace.monitoring.quality import QualityAssessment
 from fedpace.policy.interface import PolicySpec
-from fedpace.server.monitoring.progress import Movement
-from fedpace.server.monitoring.quality import QualityAssessment
 from tests.support.core import MemoryCoordinator
 
 MAX_STALENESS, ADMITTED_SECONDS, JOB_SECONDS = 30, 40, 200

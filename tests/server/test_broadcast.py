@@ -9,9 +9,9 @@ from fedpace.server.config import Limits
 from fedpace.server.ingest.calls import FIND_PARTIAL, PartialUpload
 from fedpace.server.ingest.spool import Spool
 from fedpace.server.ingest.spool_files import SpoolFiles
-from fedpace.server.monitoring.status import StatusCollector
 from fedpace.server.replica import broadcast
 from fedpace.server.replica.broadcast import Broadcast
+from fedpace.server.status.cluster import StatusCollector
 from fedpace.transport.channel import Channel
 
 
@@ -64,7 +64,7 @@ async def test_other_queries_always_ask_a_silent_member():
 
 async def test_status_awaits_a_distant_node(monkeypatch):
     """At the longest supported round trip, a barrier takes five, and the query one more."""
-    monkeypatch.setattr("fedpace.server.monitoring.status.QualityCollector", lambda _: None)
+    monkeypatch.setattr("fedpace.server.status.cluster.QualityCollector", lambda _: None)
     round_trip_seconds, options = 0.4, {}
     barrier = (loop := asyncio.get_running_loop()).create_future()
     loop.call_later(5 * round_trip_seconds, barrier.set_result, None)  # Timers run in order.

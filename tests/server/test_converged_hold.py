@@ -3,7 +3,7 @@
 import pytest
 
 from fedpace.model.schema import TensorSpec
-from fedpace.server.monitoring.hold import find_hold_problems
+from fedpace.monitoring.hold import find_hold_problems
 from tests.policy.properties.fleets import ControlledFleet
 from tests.policy.properties.quadratic_task import QuadraticTask
 

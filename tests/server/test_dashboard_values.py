@@ -2,7 +2,7 @@
 
 import pytest
 
-from fedpace.server.monitoring.chart import build_chart
+from fedpace.monitoring.chart import build_chart
 from tests.support.installations import send_request
 from tests.support.monitoring import TimelineDriver, assess_quality
 from tests.support.validation import GateDriver, create_validators

@@ -16,10 +16,10 @@ from fedpace.ledger.settings import (
     ValidationSettings,
 )
 from fedpace.ledger.validation import evaluations
+from fedpace.monitoring.problems import find_ledger_problems
+from fedpace.monitoring.progress import Movement
+from fedpace.monitoring.quality import QualityAssessment
 from fedpace.protocol.quality_status import LossEstimate
-from fedpace.server.monitoring.problems import find_ledger_problems
-from fedpace.server.monitoring.progress import Movement
-from fedpace.server.monitoring.quality import QualityAssessment
 from fedpace.server.publication.evaluation import Evaluator
 from fedpace.server.publication.hook_process import HookError, HookProcess, HookResultError
 from tests.support.core import MEAN_POLICY, MemoryCoordinator

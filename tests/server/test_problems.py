@@ -1,4 +1,4 @@
-from fedpace.server.monitoring.problems import find_ledger_problems
+from fedpace.monitoring.problems import find_ledger_problems
 from tests.support.core import MemoryCoordinator
 
 

@@ -6,9 +6,9 @@ import numpy as np
 import pytest
 
 from fedpace.ledger.updates import Outcome
-from fedpace.server.monitoring.chart import build_chart
-from fedpace.server.monitoring.movement import classify_movement
-from fedpace.server.monitoring.progress import Movement
+from fedpace.monitoring.chart import build_chart
+from fedpace.monitoring.movement import classify_movement
+from fedpace.monitoring.progress import Movement
 from tests.support.monitoring import TimelineDriver, assess_quality
 from tests.support.validation import GateDriver, create_validators
 

@@ -8,8 +8,8 @@ from fedpace.ledger import records
 from fedpace.ledger.settings import EvaluationSettings, Settings
 from fedpace.ledger.timeline.periods import limit_periods
 from fedpace.ledger.timeline.state import LossSum, Period, SpeedTotals
-from fedpace.server.monitoring.chart import build_chart
-from fedpace.server.monitoring.progress import assess_progress
+from fedpace.monitoring.chart import build_chart
+from fedpace.monitoring.progress import assess_progress
 from tests.support.core import MEAN_POLICY, MemoryCoordinator
 from tests.support.monitoring import TimelineDriver, assess_quality
 from tests.support.validation import GateDriver, create_validators

@@ -7,8 +7,8 @@ from fedpace.ledger import records
 from fedpace.ledger.machine import discard_history
 from fedpace.ledger.settings import EvaluationSettings, Settings, ValidationSettings
 from fedpace.ledger.snapshot import decode_snapshot, encode_snapshot
-from fedpace.server.monitoring.hold import find_weights_version
-from fedpace.server.monitoring.quality import estimate_version_loss
+from fedpace.monitoring.hold import find_weights_version
+from fedpace.monitoring.quality import estimate_version_loss
 from tests.policy.properties.fleets import ControlledFleet
 from tests.policy.properties.quadratic_task import QuadraticTask
 from tests.support.core import MEAN_POLICY, MemoryCoordinator

@@ -6,8 +6,8 @@ import numpy as np
 from fedpace.ledger import records
 from fedpace.ledger.settings import Settings
 from fedpace.ledger.updates import RESOLUTION_DTYPE, Outcome
-from fedpace.server.monitoring.progress import Movement
-from fedpace.server.monitoring.quality import QualityAssessment
+from fedpace.monitoring.progress import Movement
+from fedpace.monitoring.quality import QualityAssessment
 from tests.support.core import MEAN_POLICY, MemoryCoordinator
 
 

@@ -8,7 +8,7 @@ import typer
 
 from fedpace.cli.options import InstallationArgument, JsonOption
 from fedpace.cli.output import print_json, print_table
-from fedpace.server.monitoring import tables
+from fedpace.monitoring import tables
 
 if TYPE_CHECKING:
     from fedpace.history.lineage import LineageStep

@@ -9,7 +9,7 @@ from rich.console import Console
 from rich.table import Table
 from rich.text import Text
 
-from fedpace.server.monitoring.tables import format_cells
+from fedpace.monitoring.tables import format_cells
 
 _UNWRAPPED_WIDTH = 1000
 

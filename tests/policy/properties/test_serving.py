@@ -6,9 +6,9 @@ from msgspec.structs import replace
 
 from fedpace.ledger import records
 from fedpace.ledger.settings import EvaluationSettings, Settings
+from fedpace.monitoring.gate import explain_gate
+from fedpace.monitoring.problems import find_ledger_problems
 from fedpace.policy.interface import PolicySpec
-from fedpace.server.monitoring.gate import explain_gate
-from fedpace.server.monitoring.problems import find_ledger_problems
 from fedpace.simulation.scenario import Distribution, Drift, Interruption
 from fedpace.simulation.tasks.interface import MINORITY, DataClass, Evaluation, TrainingJob
 from tests.policy.driver import PolicyDriver

@@ -8,21 +8,21 @@ from prometheus_client import CONTENT_TYPE_LATEST
 
 from fedpace.errors import UnavailableError
 from fedpace.ledger.validation.history import list_trial_summaries
-from fedpace.protocol.storage_status import ScanScope
-from fedpace.server.api.admin import authorize_administrator
-from fedpace.server.http.routing import Route, get_model_prefix
-from fedpace.server.monitoring.dashboard import (
-    answer_query,
+from fedpace.monitoring.dashboard import (
     get_content_security_policy,
     render_dashboard,
 )
-from fedpace.server.monitoring.gate import build_decision_report
-from fedpace.server.monitoring.losses import get_timeline
-from fedpace.server.monitoring.metrics import render_metrics
-from fedpace.server.monitoring.problems import BLOCKING_CODES
-from fedpace.server.monitoring.reports import ReportCollector
-from fedpace.server.monitoring.status import StatusCollector
+from fedpace.monitoring.gate import build_decision_report
+from fedpace.monitoring.losses import get_timeline
+from fedpace.monitoring.problems import BLOCKING_CODES
+from fedpace.protocol.storage_status import ScanScope
+from fedpace.server.api.admin import authorize_administrator
+from fedpace.server.http.routing import Route, get_model_prefix
 from fedpace.server.services import Services
+from fedpace.server.status.cluster import StatusCollector
+from fedpace.server.status.lookups import answer_query
+from fedpace.server.status.metrics import render_metrics
+from fedpace.server.status.reports import ReportCollector
 from fedpace.transport.http.messages import (
     Request,
     Response,

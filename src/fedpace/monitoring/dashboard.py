@@ -2,36 +2,31 @@
 
 import base64
 import hashlib
-import re
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 from functools import cache
 from importlib.resources import files
 from typing import Any
-from urllib.parse import parse_qsl, urlencode
+from urllib.parse import urlencode
 
 import jinja2
 
-from fedpace.errors import FedpaceError, InputError
 from fedpace.ledger.records import Member
 from fedpace.ledger.state import LedgerState
 from fedpace.ledger.timeline.periods import merge_periods
 from fedpace.ledger.timeline.state import Period
+from fedpace.monitoring import tables
+from fedpace.monitoring.chart import build_chart
+from fedpace.monitoring.losses import get_timeline
 from fedpace.protocol.admin_messages import (
     DELAY_BUCKETS,
     ClusterStatus,
     DeviceReport,
     VersionReport,
 )
-from fedpace.server.monitoring import tables
-from fedpace.server.monitoring.chart import build_chart
-from fedpace.server.monitoring.losses import get_timeline
-from fedpace.server.monitoring.reports import ReportCollector
-from fedpace.transport.http.messages import parse_integer, shorten_text
 
-_RANGE_SECONDS = {"hour": 3600.0, "day": 86_400.0, "week": 604_800.0, "all": float("inf")}
-_ROW_COUNT = 10
-_THOUSANDS_SEPARATOR = re.compile(r"(?<=\d),(?=\d{3}\b)")  # As the page shows versions.
+RANGE_SECONDS = {"hour": 3600.0, "day": 86_400.0, "week": 604_800.0, "all": float("inf")}
+ROW_COUNT = 10
 
 
 @dataclass
@@ -47,29 +42,6 @@ class Query:
         return "?" + urlencode(self.parameters | changes)
 
 
-async def answer_query(query_string: str, reports: ReportCollector) -> Query:
-    """A lookup that fails becomes a message, so that the rest of the page still shows."""
-    fields = dict(parse_qsl(query_string))
-    query = Query({key: fields[key] for key in ("range", "device", "version") if key in fields}, [])
-    if (name := fields.get("range", "all")) not in _RANGE_SECONDS:
-        raise InputError(f"range must be one of {list(_RANGE_SECONDS)}, got {shorten_text(name)}")
-    try:
-        if device_id := fields.get("device", "").strip():
-            query.device = await reports.collect_device_report(device_id, _ROW_COUNT)
-    except FedpaceError as error:
-        query.errors.append(str(error))
-    try:
-        if text := fields.get("version", "").strip():
-            version = parse_integer("version", _THOUSANDS_SEPARATOR.sub("", text))
-            (report,) = await reports.list_versions(version, 1)
-            if report.version != version:
-                raise InputError(f"version={version} was not published")
-            query.version = report
-    except FedpaceError as error:
-        query.errors.append(str(error))
-    return query
-
-
 @cache
 def get_content_security_policy() -> str:
     digest = base64.b64encode(hashlib.sha256(_load_script().encode()).digest()).decode()
@@ -83,7 +55,7 @@ def render_dashboard(
     status: ClusterStatus, state: LedgerState, query: Query, now_seconds: float, has_proxy: bool
 ) -> str:
     timeline, range_name = get_timeline(state), query.parameters.get("range", "all")
-    start_seconds = now_seconds - _RANGE_SECONDS[range_name]
+    start_seconds = now_seconds - RANGE_SECONDS[range_name]
     periods = [item for item in timeline.periods if item.end_seconds >= start_seconds]
     total = merge_periods(periods) if periods else None
     return _load_template().render(
@@ -92,7 +64,7 @@ def render_dashboard(
         query=query,
         now_seconds=now_seconds,
         range_name=range_name,
-        range_names=list(_RANGE_SECONDS),
+        range_names=list(RANGE_SECONDS),
         chart=build_chart(periods, timeline.events),
         events=timeline.events[::-1],
         total=total,
@@ -117,7 +89,7 @@ def _load_template() -> jinja2.Template:
         undefined=jinja2.StrictUndefined,
     )
     environment.filters |= {"count": "{:,}".format, "time": tables.format_time, "rows": _build_rows}
-    environment.globals |= {"tables": tables, "script": _load_script(), "row_count": _ROW_COUNT}
+    environment.globals |= {"tables": tables, "script": _load_script(), "row_count": ROW_COUNT}
     return environment.get_template("dashboard.html")
 
 

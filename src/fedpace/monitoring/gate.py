@@ -10,9 +10,9 @@ from fedpace.ledger.state import LedgerState
 from fedpace.ledger.timeline.machine import HARMFUL_REASONS
 from fedpace.ledger.validation.machine import is_gating
 from fedpace.ledger.validation.state import Estimate, TrialSummary
+from fedpace.monitoring.hold import explain_hold
 from fedpace.protocol.admin_messages import Problem
 from fedpace.protocol.quality_status import DecisionReport
-from fedpace.server.monitoring.hold import explain_hold
 
 # As a multiple of `validation.maximum_interval_seconds`: a day by default.
 _SILENCE_RATIO = 4

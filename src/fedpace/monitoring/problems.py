@@ -4,10 +4,10 @@ from collections.abc import Iterator
 
 from fedpace.ledger.records import FORMAT_VERSION
 from fedpace.ledger.state import LedgerState
+from fedpace.monitoring.hold import find_hold_problems
+from fedpace.monitoring.tables import describe_pin
 from fedpace.protocol.admin_messages import PinStatus, Problem
 from fedpace.protocol.storage_status import StorageStatus
-from fedpace.server.monitoring.hold import find_hold_problems
-from fedpace.server.monitoring.tables import describe_pin
 
 # While one of these holds, the node makes no progress, and /health answers 503.
 BLOCKING_CODES = frozenset(

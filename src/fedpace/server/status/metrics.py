@@ -12,12 +12,12 @@ from fedpace.ledger.records import DecisionReason
 from fedpace.ledger.timeline.state import Timeline
 from fedpace.ledger.timeline.updates import MAX_SUSPECT_COUNT
 from fedpace.ledger.updates import Outcome
+from fedpace.monitoring.losses import get_timeline
 from fedpace.protocol.admin_messages import NodeStatus, Problem, StalenessSummary
 from fedpace.protocol.quality_status import QualityStatus, Trend
 from fedpace.protocol.reasons import Reason
-from fedpace.server.monitoring.losses import get_timeline
-from fedpace.server.monitoring.scheduling import build_scheduling_metrics, summarize_scheduling
 from fedpace.server.services import Services
+from fedpace.server.status.scheduling import build_scheduling_metrics, summarize_scheduling
 
 _PREFIX = "fedpace_"
 

@@ -12,14 +12,14 @@ from fedpace.ledger.timeline.outliers import ABSURD_LOSS_RATIO, get_lower_median
 from fedpace.ledger.timeline.state import LossSum, Period, Timeline, sum_losses
 from fedpace.ledger.timeline.updates import FORMAT_3_ABSURD_LOSS_RATIO, MAX_LOSS_RATIO
 from fedpace.ledger.validation.state import Estimate, TrialSummary
-from fedpace.protocol.admin_messages import DELAY_BUCKETS
-from fedpace.protocol.quality_status import LossEstimate
-from fedpace.server.monitoring.high_losses import (
+from fedpace.monitoring.high_losses import (
     estimate_sample_mean,
     find_latest_group,
     interpolate_means,
     lacks_group_by_chance,
 )
+from fedpace.protocol.admin_messages import DELAY_BUCKETS
+from fedpace.protocol.quality_status import LossEstimate
 
 # A training loss averages a tenth of the reports since the start, within these bounds.
 _SMOOTHING_COUNT_RANGE = (1, 200)

@@ -10,19 +10,19 @@ import numpy as np
 from fedpace.errors import UnavailableError
 from fedpace.ledger.records import RefusalRecord
 from fedpace.ledger.timeline.machine import count_unlogged_refusals
-from fedpace.protocol.admin_messages import ClusterStatus, NodeStatus, Problem, StalenessSummary
-from fedpace.protocol.reasons import Reason
-from fedpace.protocol.storage_status import ScanScope
-from fedpace.server.monitoring.losses import get_timeline
-from fedpace.server.monitoring.problems import (
+from fedpace.monitoring.losses import get_timeline
+from fedpace.monitoring.problems import (
     find_clock_problems,
     find_ledger_problems,
     find_storage_problems,
     get_pin_status,
 )
-from fedpace.server.monitoring.quality import QualityCollector
-from fedpace.server.monitoring.scheduling import summarize_scheduling
+from fedpace.protocol.admin_messages import ClusterStatus, NodeStatus, Problem, StalenessSummary
+from fedpace.protocol.reasons import Reason
+from fedpace.protocol.storage_status import ScanScope
 from fedpace.server.services import Services
+from fedpace.server.status.quality import QualityCollector
+from fedpace.server.status.scheduling import summarize_scheduling
 
 # A follower's barrier can wait for the previous one: five round trips, of up to 0.4 s each.
 _QUORUM_TIMEOUT_SECONDS = 2.5

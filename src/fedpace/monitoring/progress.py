@@ -12,20 +12,20 @@ from typing import NamedTuple
 from fedpace.ledger.timeline.periods import merge_periods
 from fedpace.ledger.timeline.state import Period
 from fedpace.ledger.timeline.updates import FORMAT_3_ABSURD_LOSS_RATIO, MAX_LOSS_RATIO
-from fedpace.protocol.quality_status import LossSource, Trend
-from fedpace.server.monitoring.high_losses import (
+from fedpace.monitoring.high_losses import (
     compute_cut_share,
     compute_discarded_share,
     count_losses,
     select_baseline,
 )
-from fedpace.server.monitoring.loss_changes import (
+from fedpace.monitoring.loss_changes import (
     LossChange,
     LossHistory,
     compare_losses,
     compare_uncut_losses,
     split_periods,
 )
+from fedpace.protocol.quality_status import LossSource, Trend
 
 # Before this much training since the start or a rollback, nothing counts as a stall. The updates
 # are three for each device, within these bounds.

@@ -1,20 +1,14 @@
 """The served model's quality and its trend, from the ledger state, and the problems that follow."""
 
-import asyncio
 from collections.abc import Iterator, Mapping, Sequence
-from contextlib import suppress
 
-from fedpace.errors import FedpaceError
 from fedpace.ledger.state import LedgerState
 from fedpace.ledger.validation.history import list_trial_summaries
 from fedpace.ledger.validation.machine import is_gating
 from fedpace.ledger.validation.state import TrialSummary
-from fedpace.protocol.admin_messages import Problem
-from fedpace.protocol.quality_status import LossEstimate, QualityStatus
-from fedpace.server.monitoring import gate, losses, refused_groups, suspects
-from fedpace.server.monitoring.hold import find_weights_version
-from fedpace.server.monitoring.movement import MovementProbe
-from fedpace.server.monitoring.progress import (
+from fedpace.monitoring import gate, losses, refused_groups, suspects
+from fedpace.monitoring.hold import find_weights_version
+from fedpace.monitoring.progress import (
     Movement,
     Progress,
     apply_cut_losses,
@@ -23,12 +17,11 @@ from fedpace.server.monitoring.progress import (
     compute_window_count,
     take_last_updates,
 )
-from fedpace.server.services import Services
+from fedpace.protocol.admin_messages import Problem
+from fedpace.protocol.quality_status import LossEstimate, QualityStatus
 
 _DECISION_COUNT = 5
 _LAG_RATIO = 0.2
-# Status must answer without a quorum or an archive. A slower read goes on for the next request.
-_READ_TIMEOUT_SECONDS = 1.0
 
 
 class QualityAssessment:
@@ -151,31 +144,3 @@ def estimate_version_loss(
         or losses.find_hook_loss(state, version)
         or losses.estimate_weights_loss(state, find_weights_version(state, version))
     )
-
-
-class QualityCollector:
-    def __init__(self, services: Services) -> None:
-        self._replica = services.replica
-        self._probe, self._suspect_names = MovementProbe(services), suspects.SuspectNames(services)
-        self._movement, self._reading = Movement.UNKNOWN, set[asyncio.Task[None]]()
-
-    async def collect_quality(self) -> tuple[QualityStatus, list[Problem]]:
-        sequence, assessment = self._replica.state.sequence, QualityAssessment(self._replica.state)
-        if not self._reading:  # Requests must not queue up behind an archive that hangs.
-            task = asyncio.create_task(self._read_details(assessment.progress))
-            task.add_done_callback(self._reading.discard)
-            self._reading.add(task)
-        await asyncio.wait(self._reading, timeout=_READ_TIMEOUT_SECONDS)
-        if self._replica.state.sequence != sequence:
-            assessment = QualityAssessment(self._replica.state)
-        quality = assessment.build_status(self._movement, self._suspect_names.names)
-        return quality, list(assessment.find_problems(quality, self._replica.clock.get_time()))
-
-    async def _read_details(self, progress: Progress) -> None:
-        with suppress(FedpaceError):
-            await self._suspect_names.read_names()
-        if not progress.depends_on_movement:
-            self._movement = Movement.UNKNOWN
-            return
-        with suppress(FedpaceError):
-            self._movement = await self._probe.measure_movement()

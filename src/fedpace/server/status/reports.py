@@ -6,6 +6,9 @@ import msgspec
 
 from fedpace.ledger.timeline.events import find_undoing_version
 from fedpace.ledger.validation.history import list_trial_summaries
+from fedpace.monitoring.gate import build_decision_report
+from fedpace.monitoring.losses import get_timeline
+from fedpace.monitoring.quality import estimate_version_loss
 from fedpace.protocol.admin_messages import (
     DeviceReport,
     ReceiptReport,
@@ -13,9 +16,6 @@ from fedpace.protocol.admin_messages import (
     VersionReport,
 )
 from fedpace.protocol.messages import Receipt, validate_device_id
-from fedpace.server.monitoring.gate import build_decision_report
-from fedpace.server.monitoring.losses import get_timeline
-from fedpace.server.monitoring.quality import estimate_version_loss
 from fedpace.server.replica.receipts import build_receipt, find_update
 from fedpace.server.services import Services
 

@@ -1,40 +1,16 @@
 """Tells from three versions' weights whether training stands still, creeps or fluctuates."""
 
-import asyncio
-
 import numpy as np
-from async_lru import alru_cache
 
 from fedpace.ledger.state import LedgerState
-from fedpace.model.encoding import decode_vector
 from fedpace.model.schema import Vector
-from fedpace.server.monitoring.losses import get_timeline
-from fedpace.server.monitoring.progress import Movement
-from fedpace.server.services import Services
+from fedpace.monitoring.losses import get_timeline
+from fedpace.monitoring.progress import Movement
 
 # Two successive displacements have a cosine near 1 on a slope, and at most 0 around an optimum.
 _STRAIGHT_COSINE = 0.9
 # In versions. Over fewer than the first, momentum alone keeps the direction.
 _MINIMUM_STRIDE, _MAX_STRIDE = 16, 2048
-
-
-class MovementProbe:
-    def __init__(self, services: Services) -> None:
-        self._replica, self._versions = services.replica, services.versions
-        self._get_movement = alru_cache(1)(self._read_movement)
-
-    async def measure_movement(self) -> Movement:
-        """Every node compares the same versions, and reads again only after half a stride."""
-        versions = select_compared_versions(self._replica.state)
-        return await self._get_movement(versions) if versions else Movement.UNKNOWN
-
-    async def _read_movement(self, versions: range) -> Movement:
-        vectors = []
-        for version in versions:
-            entry = await self._versions.find_entry_at_or_before(version)
-            content = await self._versions.read_weights(entry.version, entry.training)
-            vectors.append(decode_vector(self._replica.state.schema, content))
-        return await asyncio.to_thread(classify_movement, *vectors)
 
 
 def select_compared_versions(state: LedgerState) -> range | None:

@@ -9,9 +9,9 @@ from typing import NamedTuple
 import numpy as np
 
 from fedpace.ledger.timeline.state import Event, EventKind, LossSum, Period
-from fedpace.server.monitoring.high_losses import compute_cut_share
-from fedpace.server.monitoring.losses import compute_smoothing_count
-from fedpace.server.monitoring.tables import format_time
+from fedpace.monitoring.high_losses import compute_cut_share
+from fedpace.monitoring.losses import compute_smoothing_count
+from fedpace.monitoring.tables import format_time
 
 _SERIES_LABELS = {
     "training": "Training loss that devices report",

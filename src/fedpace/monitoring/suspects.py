@@ -3,45 +3,18 @@
 import shlex
 from collections.abc import Iterator, Mapping
 
-from fedpace.history.device_names import read_device_ids
-from fedpace.history.reader import HistorySource, capture_history
 from fedpace.ledger.state import LedgerState
 from fedpace.ledger.timeline.state import Suspect
 from fedpace.ledger.timeline.updates import MAX_SUSPECT_COUNT
+from fedpace.monitoring.losses import get_timeline
+from fedpace.monitoring.progress import compute_window_count, take_last_updates
 from fedpace.protocol.admin_messages import Problem
 from fedpace.protocol.quality_status import AbnormalDevice, QualityStatus
-from fedpace.server.monitoring.losses import get_timeline
-from fedpace.server.monitoring.progress import compute_window_count, take_last_updates
-from fedpace.server.services import Services
 
 # A large fleet always has a few unusual updates. A group is this many devices that either have
 # this share of the updates, or have each sent this many abnormal ones in a row.
 _GROUP_DEVICE_COUNT, _GROUP_SHARE, _PERSISTENT_COUNT = 3, 0.02, 3
 _NAMED_DEVICE_COUNT = 10
-
-
-class SuspectNames:
-    """Caches the identifiers of the current suspects, by device index."""
-
-    def __init__(self, services: Services) -> None:
-        self._replica, self._store = services.replica, services.store
-        self.names: dict[int, str] = {}
-
-    async def read_names(self) -> None:
-        state = self._replica.state
-        suspects = list_active_suspects(state)
-        self.names = {index: name for index, name in self.names.items() if index in suspects}
-        unnamed = {index: item for index, item in suspects.items() if index not in self.names}
-        if not unnamed:
-            return
-        history = capture_history(state, self._replica.get_unsealed_records())
-        device_ids = await read_device_ids(
-            HistorySource(history, self._store.read_extents),
-            [item.segment for item in unnamed.values()],
-        )
-        for index, item in unnamed.items():
-            if item.segment in device_ids:
-                self.names[index] = device_ids[item.segment][item.offset]
 
 
 def list_active_suspects(state: LedgerState) -> dict[int, Suspect]:

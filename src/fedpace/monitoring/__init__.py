@@ -1,0 +1,1 @@
+"""Derives quality, problems and the dashboard from the ledger state. No I/O."""

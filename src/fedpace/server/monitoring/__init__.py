@@ -1,1 +1,0 @@
-"""Status, problems, metrics and the dashboard."""

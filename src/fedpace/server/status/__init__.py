@@ -1,0 +1,1 @@
+"""Collects from a running node and its peers what `fedpace.monitoring` reports."""
