@@ -69,5 +69,5 @@ async def test_children_return_exact_totals_and_unreadable_segments(
     schema = create_zero_model(PARAMETER_COUNT)[0]
     with closing(sum_process.SumProcesses(tmp_path, schema, start_process, process_count)) as child:
         totals, unreadable_sequences = await child.sum_segments(tasks)
-    assert totals.tolist() == [[3 * 2 * 3 * index for index in range(PARAMETER_COUNT)]]
+    assert totals.tolist() == [3 * 2 * 3 * index for index in range(PARAMETER_COUNT)]
     assert unreadable_sequences == [8]

@@ -18,6 +18,7 @@ from fedpace.aggregation.step import (
 )
 from fedpace.aggregation.sums import IntegerArray
 from fedpace.errors import CorruptionError
+from fedpace.ledger.census_updates import decode_sketches
 from fedpace.ledger.machine import decode_resolutions
 from fedpace.ledger.records import PublicationRecord
 from fedpace.ledger.state import LedgerState
@@ -52,7 +53,8 @@ def select_logged_updates(state: LedgerState, record: PublicationRecord) -> Sele
     selection.outcomes[resolutions["outcome"] == Outcome.PAYLOAD_UNAVAILABLE] = (
         Outcome.PAYLOAD_UNAVAILABLE
     )
-    return selection
+    # Later check-ins may have changed the panel since the publisher chose these.
+    return replace(selection, sketched_numbers=decode_sketches(record)[0])
 
 
 def _compare_publication(publication: Publication, record: PublicationRecord) -> None:
@@ -74,6 +76,7 @@ def _compare_publication(publication: Publication, record: PublicationRecord) ->
         "compact inference digest": compare_compact_form(
             schema, checkpoint.inference, entry.inference
         ),
+        "sketches": (publication.sketches, record.sketches),
         "pace": (publication.pace, entry.pace),
     }
     mismatches = [name for name, (actual, expected) in comparisons.items() if actual != expected]

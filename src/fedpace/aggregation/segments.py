@@ -1,16 +1,22 @@
-"""A step's summation, split into one task per segment so that any holder can do its share."""
+"""A step's summation, split into one task per segment so that any holder can do its share.
+
+The totals are flat: the weighted sums, then one slot for each of the step's sketches. Only the
+holder that sums an update fills its slot, so adding the holders' totals also collects the sketches.
+"""
 
 from collections.abc import Callable, Iterator, Sequence
 from itertools import groupby, pairwise
 
 import msgspec
 import numpy as np
+from numpy.typing import ArrayLike
 
 from fedpace.aggregation.step import StepPlan
 from fedpace.aggregation.sums import BufferScaling, IntegerArray, sum_updates
 from fedpace.ledger.records import Extent
 from fedpace.model.encoding import ByteBuffer, Encoding, decode_vector, get_payload_length
 from fedpace.model.schema import ModelSchema, Vector
+from fedpace.serving.census.sketch import SKETCH_SIZE, compute_sketch
 
 # The totals, and the sequences of the unreadable segments.
 SumResult = tuple[IntegerArray, list[int]]
@@ -26,6 +32,8 @@ class SegmentTask(msgspec.Struct, frozen=True, array_like=True):
     update_shifts: list[int]
     integers: list[list[int]]
     statistic_shifts: list[int] = []  # Empty without a `BufferScaling`.
+    sketch_slots: dict[int, int] = {}  # By the offset of the payload.
+    sketch_count: int = 0  # Of the whole step.
 
 
 def build_segment_tasks(plan: StepPlan) -> list[SegmentTask]:
@@ -35,12 +43,17 @@ def build_segment_tasks(plan: StepPlan) -> list[SegmentTask]:
     buffers = plan.fixed_point.buffers
     statistic_shifts = buffers.statistic_shifts.tolist() if buffers else []
     boundaries = [0, *(np.flatnonzero(np.diff(sequences)) + 1).tolist(), len(sequences)]
+    sketched_indexes = plan.selection.find_sketched_indexes().tolist()
+    slots: dict[int, dict[int, int]] = {}
+    for slot, index in enumerate(sketched_indexes):
+        slots.setdefault(int(sequences[index]), {})[offsets[index]] = slot
     tasks = []
     for start, stop in pairwise(boundaries):
         sequence, rows = int(sequences[start]), slice(start, stop)
         columns = offsets[rows], encodings[rows], shifts[rows], integers[rows]
         extent = plan.selection.segments[sequence]
-        tasks.append(SegmentTask(sequence, extent, *columns, statistic_shifts[rows]))
+        sketches = slots.get(sequence, {}), len(sketched_indexes)
+        tasks.append(SegmentTask(sequence, extent, *columns, statistic_shifts[rows], *sketches))
     return tasks
 
 
@@ -50,6 +63,11 @@ def slice_payload(
     return memoryview(segment)[offset : offset + get_payload_length(schema, encoding)]
 
 
+def join_totals(sums: IntegerArray, sketches: ArrayLike) -> IntegerArray:
+    values = np.asarray(sketches, np.int64).ravel()
+    return np.concatenate([sums.ravel(), values]) if len(values) else sums.ravel()
+
+
 def sum_segments(
     schema: ModelSchema,
     tasks: Sequence[SegmentTask],
@@ -57,6 +75,7 @@ def sum_segments(
 ) -> SumResult:
     """Sum one or more tasks, reading one segment at a time. An unreadable one adds nothing."""
     unreadable_sequences = []
+    sketches = np.zeros((tasks[0].sketch_count, SKETCH_SIZE), np.int64)
 
     def generate_updates() -> Iterator[Vector]:
         for task in tasks:
@@ -66,6 +85,10 @@ def sum_segments(
                 yield from [np.zeros(schema.size, np.float32)] * len(task.offsets)
                 continue
             yield from _decode_updates(schema, task, segment)
+            for offset, slot in task.sketch_slots.items():
+                encoding = task.encodings[task.offsets.index(offset)]
+                payload = slice_payload(schema, segment, offset, encoding)
+                sketches[slot] = compute_sketch(schema, decode_vector(schema, payload, encoding))
 
     shifts = np.array([shift for task in tasks for shift in task.update_shifts], np.int64)
     integers = np.array([column for task in tasks for column in task.integers], np.int64).T
@@ -73,7 +96,7 @@ def sum_segments(
     if statistic_shifts := [shift for task in tasks for shift in task.statistic_shifts]:
         buffers = BufferScaling.from_schema(schema, np.array(statistic_shifts, np.int64))
     totals = sum_updates(generate_updates(), shifts, integers, schema.size, buffers)
-    return totals, unreadable_sequences
+    return join_totals(totals, sketches), unreadable_sequences
 
 
 def _decode_updates(

@@ -9,6 +9,7 @@ from dataclasses import dataclass, replace
 import numpy as np
 from numpy.typing import NDArray
 
+from fedpace.ledger.machine import get_rules
 from fedpace.ledger.records import Decision, Extent, StoredWeights, VersionEntry
 from fedpace.ledger.rows import Rows
 from fedpace.ledger.settings import MAX_UPDATES_PER_VERSION, Settings
@@ -39,9 +40,15 @@ class Selection:
     # None before format 3, and while a hook or the gate can change them during the step.
     # Under a gate with few validators: the parent's inference weights, if the policy checked them.
     served: StoredWeights | None
+    sketched_numbers: UpdateNumbers  # Those that are applied get a sketch for the census.
 
     def get_applied_rows(self) -> Rows:
         return self.rows.compress(self.outcomes == Outcome.APPLIED)
+
+    def find_sketched_indexes(self) -> NDArray[np.intp]:
+        """Return the indexes into `get_applied_rows` of the updates that get a sketch."""
+        applied_numbers = self.numbers[self.outcomes == Outcome.APPLIED]
+        return np.flatnonzero(np.isin(applied_numbers, self.sketched_numbers))
 
 
 def select_updates(
@@ -85,6 +92,7 @@ def select_updates(
         is_gated=gate.is_gated and not gate.has_few_validators,
         stale_count=gate.stale_count,
         served=served,
+        sketched_numbers=get_rules(metadata).select_sketched_numbers(state, numbers, rows),
     )
 
 

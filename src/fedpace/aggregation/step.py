@@ -3,7 +3,7 @@
 The publisher, the virtual-clock simulator and replay all make the same calls:
 
     plan = plan_step(selection, checkpoint)
-    totals = the total of sum_updates(...) over any partition of plan.rows
+    totals = the total of sum_segments(...) over any partition of plan.rows
     publication = finish_step(plan, totals)
     record = publication.build_record(...)
 
@@ -46,6 +46,7 @@ from fedpace.aggregation.sums import (
     quantize_weights,
 )
 from fedpace.errors import FedpaceError
+from fedpace.ledger.census_updates import SKETCH_DTYPE
 from fedpace.ledger.records import (
     Extent,
     PublicationRecord,
@@ -67,6 +68,7 @@ from fedpace.policy.interface import (
     UpdateBatch,
 )
 from fedpace.policy.registry import create_policy
+from fedpace.serving.census.sketch import SKETCH_SIZE
 
 
 class StepFailedError(FedpaceError):
@@ -86,6 +88,12 @@ class StepPlan:
     fixed_point: FixedPointWeights
     statistics: StatisticsPlan | None = None  # None before format 3, or without statistics.
 
+    def create_totals(self) -> IntegerArray:
+        """Return zeros to which the results of `sum_segments` are added."""
+        sum_length = len(self.fixed_point.integers) * self.selection.schema.size
+        sketch_count = len(self.selection.find_sketched_indexes())
+        return np.zeros(sum_length + sketch_count * SKETCH_SIZE, np.int64)
+
 
 @dataclass(frozen=True)
 class Publication:
@@ -94,6 +102,7 @@ class Publication:
     pace: Pace
     applied_weights: Float64Array
     rounding_tolerance: float = 0.0  # For `fedpace.model.compact.round_weights`.
+    sketches: bytes = b""
 
     def encode_resolutions(self) -> bytes:
         numbers, outcomes = self.selection.numbers, self.selection.outcomes
@@ -139,6 +148,7 @@ class Publication:
             resolutions=self.encode_resolutions(),
             is_policy_reset=is_policy_reset,
             decisions=selection.decisions,
+            sketches=self.sketches,
         )
 
 
@@ -207,7 +217,9 @@ def plan_step(selection: Selection, parent: Checkpoint) -> StepPlan:
 
 
 def finish_step(plan: StepPlan, totals: IntegerArray) -> Publication:
-    schema, sums = plan.selection.schema, plan.fixed_point.scale_totals(totals)
+    schema, row_count = plan.selection.schema, len(plan.fixed_point.integers)
+    totals, sketches = np.split(totals, [row_count * schema.size])
+    sums = plan.fixed_point.scale_totals(totals.reshape(row_count, schema.size))
     training = plan.parent.training.copy()
     with _report_policy_failure():
         is_statistic = schema.get_mask("statistic", "variance")
@@ -263,7 +275,8 @@ def finish_step(plan: StepPlan, totals: IntegerArray) -> Publication:
             tolerance = compute_rounding_tolerance(plan.batch, covered_sum, parameter_sums[0])
             if not is_every_tensor_within_tolerance(schema, training, parameter_sums[0], tolerance):
                 tolerance = 0.0
-    return Publication(plan.selection, checkpoint, pace, plan.weights[0], tolerance)
+    encoded = _encode_sketches(plan.selection, sketches)
+    return Publication(plan.selection, checkpoint, pace, plan.weights[0], tolerance, encoded)
 
 
 def skip_step(selection: Selection, parent: Checkpoint) -> Publication:
@@ -280,6 +293,14 @@ def skip_step(selection: Selection, parent: Checkpoint) -> Publication:
     return Publication(
         replace(selection, outcomes=outcomes), checkpoint, selection.parent.pace, np.empty(0)
     )
+
+
+def _encode_sketches(selection: Selection, values: IntegerArray) -> bytes:
+    numbers = selection.numbers[selection.outcomes == Outcome.APPLIED]
+    sketches = np.zeros(len(indexes := selection.find_sketched_indexes()), SKETCH_DTYPE)
+    sketches["offset"] = numbers[indexes] - selection.numbers[0]
+    sketches["sketch"] = values.reshape(len(indexes), SKETCH_SIZE)
+    return sketches.tobytes()
 
 
 def _flatten_served_weights(selection: Selection, parent: Checkpoint) -> Vector:

@@ -12,7 +12,6 @@ from dataclasses import replace
 from typing import Any, NamedTuple, TypeVar
 
 import msgspec
-import numpy as np
 
 from fedpace.aggregation.checkpoint import Checkpoint, decode_policy, encode_policy
 from fedpace.aggregation.replay import replay_publication, select_logged_updates
@@ -243,7 +242,7 @@ async def _replay_version(items: _ReadAhead, version: _Version, parent: Checkpoi
             plan.selection.schema,
             {task.sequence: task for task in build_segment_tasks(plan)},
         )
-        totals = np.zeros((len(plan.fixed_point.integers), schema.size), np.int64)
+        totals = plan.create_totals()
         sums: deque[asyncio.Task[tuple[IntegerArray, list[int]]]] = deque()
         for index in group_indexes:
             segments = await items.get_item()

@@ -200,6 +200,7 @@ def _apply_publication(state: LedgerState, record: records.PublicationRecord) ->
     ):
         return False
     _publish_version(state, record.entry, numbers, resolutions)
+    get_rules(metadata).observe_updates(state, record, rows)
     get_rules(metadata).observe_publication(state, record)
     return True
 

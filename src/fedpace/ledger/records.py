@@ -281,6 +281,7 @@ class PublicationRecord(WriterRecord, frozen=True, tag="publication"):
     resolutions: bytes
     is_policy_reset: bool = False
     decisions: tuple[Decision, ...] = ()
+    sketches: bytes = b""  # From format 4 on; see `fedpace.ledger.census_updates`.
 
     def get_extents(self) -> list[Extent]:
         return self.entry.get_extents()

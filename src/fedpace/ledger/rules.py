@@ -8,11 +8,13 @@ from collections.abc import Collection
 
 import msgspec
 
-from fedpace.ledger import records
+from fedpace.ledger import census_updates, records
 from fedpace.ledger.records import Extent, Record, VersionEntry
+from fedpace.ledger.rows import Rows
 from fedpace.ledger.settings import Settings
 from fedpace.ledger.state import LedgerState, Metadata
 from fedpace.ledger.timeline.events import count_versions_after
+from fedpace.ledger.updates import UpdateNumbers
 from fedpace.ledger.validation import evaluations
 from fedpace.ledger.validation import machine as validation
 
@@ -62,6 +64,17 @@ class Rules:
     def list_archives_after_import(self, metadata: Metadata) -> list[str]:
         keeps_archive = bool(metadata.settings.retention.archive_url)
         return metadata.list_known_archive_urls() if keeps_archive else []
+
+    def select_sketched_numbers(
+        self, state: LedgerState, numbers: UpdateNumbers, rows: Rows
+    ) -> UpdateNumbers:
+        return census_updates.select_sketched_numbers(state, numbers, rows)
+
+    def observe_updates(
+        self, state: LedgerState, record: records.PublicationRecord, rows: Rows
+    ) -> None:
+        """`record` has resolved `rows`. The gate observes it next."""
+        census_updates.record_updates(state, record, rows)
 
     def apply_gate_record(self, state: LedgerState, record: Record) -> bool:
         """Apply a record that only the gate reads. Return False if it is invalid."""

@@ -64,6 +64,8 @@ class ValidationSettings(_Section, frozen=True):
     maximum_interval_seconds: _Positive = 6 * 3600.0
     # In mode "auto", every version is served again after this long without a report.
     validator_timeout_seconds: _Positive = 7 * 86400.0
+    # Absent devices with distinct data hold the served model for at most this long. 0: never.
+    absence_timeout_seconds: _NonNegative = 86400.0
 
 
 class Settings(_Section, frozen=True):

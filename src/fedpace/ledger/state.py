@@ -40,6 +40,7 @@ from fedpace.policy.budget import compute_wait_seconds
 from fedpace.policy.interface import Pace
 from fedpace.policy.trigger import compute_publication_interval
 from fedpace.protocol.reasons import Reason
+from fedpace.serving.census.state import Census
 
 _Value = TypeVar("_Value")
 
@@ -106,6 +107,7 @@ class Metadata(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     # From format 3 on: when an import created the root secret, or 0. It identifies that secret.
     root_key_time_seconds: float = 0.0
     pin: Pin | None = None  # From format 4 on.
+    census: Census = msgspec.field(default_factory=Census)  # From format 4 on.
 
     def list_known_archive_urls(self) -> list[str]:
         """Return every archive that may hold data, the retired ones too."""

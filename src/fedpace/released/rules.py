@@ -5,12 +5,24 @@ from collections.abc import Collection
 
 from fedpace.ledger import records
 from fedpace.ledger.records import Extent, Record, VersionEntry
+from fedpace.ledger.rows import Rows
 from fedpace.ledger.rules import Rules
-from fedpace.ledger.state import Metadata
+from fedpace.ledger.state import LedgerState, Metadata
+from fedpace.ledger.updates import UpdateNumbers
 
 
 class Format3Rules(Rules):
     """Release 0.3.0. Nodes also apply these rules during a rolling upgrade from it."""
+
+    def select_sketched_numbers(
+        self, state: LedgerState, numbers: UpdateNumbers, rows: Rows
+    ) -> UpdateNumbers:
+        return numbers[:0]
+
+    def observe_updates(
+        self, state: LedgerState, record: records.PublicationRecord, rows: Rows
+    ) -> None:
+        """There is no census."""
 
 
 class Format2Rules(Format3Rules):

@@ -76,6 +76,7 @@ class AdminApi:
         metadata = msgspec.structs.replace(
             state.metadata, versions=versions, segments={}, seals=[], evaluations=[], timeline=None
         )
+        metadata.census = msgspec.structs.replace(metadata.census, rows=bytearray())
         document = msgspec.to_builtins(records.convert_to_oldest_format(metadata)[1])
         return build_json_response(_replace_infinities(document))
 

@@ -63,8 +63,7 @@ class Summation:
 
     async def compute_totals(self, plan: StepPlan) -> tuple[IntegerArray, set[int]]:
         """Return the totals, and the sequences of the segments that no node could read."""
-        schema = plan.selection.schema
-        totals = np.zeros((len(plan.fixed_point.integers), schema.size), np.int64)
+        schema, totals = plan.selection.schema, plan.create_totals()
         tasks = await asyncio.to_thread(build_segment_tasks, plan)
         tasks = await add_group_totals(self._scheduler, self._sum_on_group, tasks, totals)
         remaining_tasks = await self._scheduler.add_totals(tasks, totals)

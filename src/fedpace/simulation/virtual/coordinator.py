@@ -12,6 +12,7 @@ import msgspec
 import numpy as np
 
 from fedpace.aggregation.checkpoint import Checkpoint
+from fedpace.aggregation.segments import join_totals
 from fedpace.aggregation.selection import Selection, select_updates
 from fedpace.aggregation.step import Publication, StepFailedError, finish_step, plan_step, skip_step
 from fedpace.errors import InvariantError
@@ -29,6 +30,7 @@ from fedpace.model.schema import ModelSchema, Vector
 from fedpace.policy.admission import JobAdmission
 from fedpace.policy.registry import create_policy
 from fedpace.protocol.messages import Feature
+from fedpace.serving.census.sketch import compute_sketch
 from fedpace.simulation.tasks.interface import TrainingJob
 from fedpace.simulation.virtual.trainer import HEADER_COLUMNS, Trainer
 
@@ -200,8 +202,11 @@ class VirtualCoordinator:
         if is_applied.any():
             try:
                 plan = plan_step(selection, parent)
+                indexes = np.flatnonzero(is_applied)[selection.find_sketched_indexes()]
+                updates = map(self._trainer.get_update, indexes.tolist())
+                sketches = [compute_sketch(selection.schema, update) for update in updates]
                 totals = self._trainer.sum_updates(is_applied, plan.fixed_point, upcoming_jobs)
-                return finish_step(plan, totals)
+                return finish_step(plan, join_totals(totals, sketches))
             except StepFailedError as error:
                 self.failed_step_count += 1
                 self.first_step_error = self.first_step_error or str(error)

@@ -29,6 +29,9 @@ class Trainer(Protocol):
     def finish_jobs(self) -> Float64Array:
         """Return one row of HEADER_COLUMNS per job."""
 
+    def get_update(self, index: int) -> Vector:
+        """Return the update of one of the finished jobs."""
+
     def sum_updates(
         self,
         is_applied: NDArray[np.bool_],
@@ -77,6 +80,9 @@ class LocalTrainer:
         self._deltas, headers = train_jobs(self._task, self._jobs)
         self._jobs = []
         return headers
+
+    def get_update(self, index: int) -> Vector:
+        return self._deltas[index]
 
     def sum_updates(
         self,

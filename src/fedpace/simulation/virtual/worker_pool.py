@@ -84,6 +84,11 @@ class WorkerPool:
         self._finished_rows, self._added_rows, self._discarded_rows = self._added_rows, [], []
         return self._shared.headers.map_rows(self._update_allocator.row_count)[self._finished_rows]
 
+    def get_update(self, index: int) -> Vector:
+        row = self._finished_rows[index]
+        update: Vector = self._shared.updates.map_rows(row + 1)[row]
+        return update
+
     def sum_updates(
         self,
         is_applied: NDArray[np.bool_],

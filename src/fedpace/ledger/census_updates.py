@@ -1,0 +1,51 @@
+"""Connects the ledger's updates with the census: which to sketch, and what a version shows."""
+
+import numpy as np
+
+from fedpace.ledger.records import PublicationRecord
+from fedpace.ledger.rows import Rows
+from fedpace.ledger.state import LedgerState
+from fedpace.ledger.updates import UpdateNumbers
+from fedpace.serving.census import panel
+from fedpace.serving.census.machine import record_version
+from fedpace.serving.census.sketch import SKETCH_SIZE
+
+# `offset` counts from the record's `first_update`.
+SKETCH_DTYPE = np.dtype([("offset", "<u4"), ("sketch", "i1", SKETCH_SIZE)])
+# It bounds a version's extra work and bytes. Only a burst of the panel's devices exceeds it.
+MAX_SKETCH_COUNT = 256
+
+
+def select_sketched_numbers(
+    state: LedgerState, numbers: UpdateNumbers, rows: Rows
+) -> UpdateNumbers:
+    """Return the latest update of each panel device among `numbers`, whose rows are `rows`."""
+    indexes = panel.find_last_indexes(state.metadata.census, _get_keys(state, rows))
+    return numbers[indexes[-MAX_SKETCH_COUNT:]]
+
+
+def decode_sketches(record: PublicationRecord) -> tuple[UpdateNumbers, Rows]:
+    sketches = np.frombuffer(record.sketches, SKETCH_DTYPE)
+    return sketches["offset"].astype(np.int64) + record.first_update, sketches
+
+
+def record_updates(state: LedgerState, record: PublicationRecord, rows: Rows) -> None:
+    """`rows` are the updates that `record` resolves. A rejected one also shows its device."""
+    arrivals = panel.Arrivals(
+        _get_keys(state, rows),
+        rows["arrival_time_seconds"],
+        rows["delay_seconds"],
+        np.isfinite(rows["training_loss"]),
+    )
+    numbers, sketches = decode_sketches(record)
+    record_version(
+        state.metadata.census,
+        arrivals,
+        _get_keys(state, state.updates.copy_rows(numbers)),
+        sketches["sketch"],
+        state.settings.validation.absence_timeout_seconds,
+    )
+
+
+def _get_keys(state: LedgerState, rows: Rows) -> panel.Integers:
+    return np.asarray(state.devices.get_rows()["key_high"][rows["device_index"]])

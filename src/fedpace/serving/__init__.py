@@ -1,0 +1,1 @@
+"""Decides which version devices are served. No I/O; time is an argument."""

@@ -1,0 +1,70 @@
+"""Finds devices with similar updates that have stopped reporting together.
+
+In a window that ends now, a device has either uploaded, missed an update that was due, or neither.
+A group is absent if its share of uploads among those events is far below that of the others. An
+outage of random devices, a pause or a lower job rate affects all groups alike, and is no absence.
+"""
+
+import numpy as np
+
+from fedpace.model.arithmetic import Float64Array
+from fedpace.serving.census.clusters import MAX_CLUSTER_COUNT, get_clusters
+from fedpace.serving.census.panel import Integers, Mask, PanelRows, compute_expected_gaps, get_rows
+from fedpace.serving.census.scan import count_labels, find_deficit
+from fedpace.serving.census.state import Census
+
+# The group's share of uploads over the others' at which an absence starts, and at which it ends.
+_START_RATIO, _END_RATIO = 0.4, 0.6
+_START_SCORE, _END_SCORE = 10.0, 6.0
+_FIRST_WINDOW_DEVICE_COUNT, _MAX_WINDOW_COUNT = 16, 12
+# A gateway may hold a group's updates and forward them together, which shows in their delays.
+_WINDOW_DELAY_RATIO = 2.0
+
+
+def find_absent_devices(census: Census, now_seconds: float) -> Mask | None:
+    """Return which rows of the panel belong to an absent group, or None without one."""
+    if not census.clusterings:
+        return None
+    rows = get_rows(census)
+    seen_ages, gaps = now_seconds - rows["seen_seconds"], compute_expected_gaps(rows)
+    missed_ages = np.where(seen_ages >= gaps, np.fmod(seen_ages, gaps), np.inf)
+    all_windows, sources, tables = _list_windows(seen_ages), [], []
+    for clustering in census.clusterings:
+        labels, age_seconds = (
+            rows["labels"][:, clustering.column],
+            now_seconds - clustering.time_seconds,
+        )
+        windows = np.append(all_windows[all_windows < age_seconds], age_seconds)[:, None]
+        is_seen, clusters = seen_ages < windows, get_clusters(labels)
+        tables.append(
+            (
+                count_labels(labels, is_seen),
+                count_labels(labels, is_seen | (missed_ages < windows)),
+                windows >= _WINDOW_DELAY_RATIO * _compute_mean_delays(rows, clusters),
+            )
+        )
+        sources += [(clusters, mask) for mask in is_seen]
+    observed, totals, is_eligible = map(np.concatenate, zip(*tables, strict=True))
+    ratio, score = (_END_RATIO, _END_SCORE) if census.absence else (_START_RATIO, _START_SCORE)
+    deficit = find_deficit(observed, totals, is_eligible, ratio)
+    if deficit is None or deficit.score < score:
+        return None
+    clusters, is_seen = sources[deficit.table_index]
+    is_absent: Mask = np.isin(clusters, deficit.clusters) & ~is_seen
+    return is_absent
+
+
+def _list_windows(seen_ages: Float64Array) -> Float64Array:
+    """Return durations that double, from the shortest in which enough devices have uploaded."""
+    shortest = np.sort(seen_ages)[:_FIRST_WINDOW_DEVICE_COUNT].max(initial=0.0)
+    return np.asarray(np.ldexp(shortest, np.arange(_MAX_WINDOW_COUNT)))
+
+
+def _compute_mean_delays(rows: PanelRows, clusters: Integers) -> Float64Array:
+    # Sums of whole milliseconds are exact.
+    milliseconds = np.rint(1000 * rows["delay_seconds"].astype(np.float64))
+    totals, counts = (
+        np.bincount(clusters + 1, weights, MAX_CLUSTER_COUNT + 1)[1:]
+        for weights in (milliseconds, None)
+    )
+    return np.asarray(totals / (1000 * np.maximum(counts, 1)))

@@ -1,0 +1,194 @@
+"""Which devices the census follows, and what it records about each.
+
+A device is in the panel if the last `level` bits of its key are 0. The key is a hash, so the
+choice is independent of the device's speed and data.
+"""
+
+import bisect
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedpace.model.arithmetic import Float64Array, sum_rows
+from fedpace.serving.census.sketch import SKETCH_SIZE, Sketches
+from fedpace.serving.census.state import (
+    MAX_COHORT_COUNT,
+    MAX_PANEL_COUNT,
+    PANEL_DTYPE,
+    Census,
+    Trait,
+)
+
+PanelRows = NDArray[np.void]
+Mask = NDArray[np.bool_]
+Integers = NDArray[np.int64]
+
+_DURATION_WINDOW, _SIGNATURE_WINDOW, _MEAN_WINDOW = 3, 4, 64
+# One outage must not become a device's usual gap or delay.
+_MAX_DURATION_RATIO = 4
+_SIGNATURE_SCALE = 8192  # The difference of two unit vectors then fits in int16.
+_DUE_GAP_RATIO = 1.25
+_MIN_SECONDS = 1e-3
+
+
+@dataclass(frozen=True)
+class Arrivals:
+    """The updates that one version resolves, in ledger order."""
+
+    keys: Integers
+    time_seconds: Float64Array
+    delay_seconds: Float64Array
+    has_loss: Mask
+
+
+def get_rows(census: Census) -> PanelRows:
+    """Return a view, which is valid until a device enters or leaves the panel."""
+    return np.frombuffer(census.rows, PANEL_DTYPE)
+
+
+def is_sampled(census: Census, keys: Integers | int) -> Mask:
+    return np.equal(keys & ((1 << census.level) - 1), 0)
+
+
+def find_row(census: Census, key: int) -> np.void | None:
+    if key & ((1 << census.level) - 1):
+        return None
+    rows = get_rows(census)
+    index = bisect.bisect_left(rows["key"], key)
+    return rows[index] if index < len(rows) and rows["key"][index] == key else None
+
+
+def find_last_indexes(census: Census, keys: Integers) -> Integers:
+    """Return the index of each sampled device's last occurrence in `keys`, in increasing order."""
+    indexes = np.flatnonzero(is_sampled(census, keys))[::-1]
+    return np.sort(indexes[np.unique(keys[indexes], return_index=True)[1]])
+
+
+def needs_profile(census: Census, key: int, cohort: str, can_validate: bool) -> bool:
+    """Return whether `record_profile` would change the panel."""
+    if (row := find_row(census, key)) is None:
+        return bool(is_sampled(census, key))
+    has_trait = bool(row["traits"] & Trait.VALIDATES.value)
+    return has_trait != can_validate or bool(row["cohort"] != _get_cohort_index(census, cohort))
+
+
+def record_profile(
+    census: Census, key: int, cohort: str, can_validate: bool, now_seconds: float
+) -> None:
+    """Store what a device declares at check-in."""
+    _add_devices(census, np.array([key]), now_seconds)
+    if (row := find_row(census, key)) is None:
+        return
+    row["cohort"] = _get_cohort_index(census, cohort)
+    if row["cohort"] == len(census.cohorts):
+        census.cohorts.append(cohort)
+    row["traits"] = _set_trait(row["traits"], Trait.VALIDATES, can_validate)
+
+
+def record_arrivals(census: Census, arrivals: Arrivals) -> int:
+    """Return how many of the panel's devices have arrived."""
+    _add_devices(census, arrivals.keys, float(arrivals.time_seconds[0]))
+    indexes, rows = find_last_indexes(census, arrivals.keys), get_rows(census)
+    positions = np.searchsorted(rows["key"], arrivals.keys[indexes])
+    # An update whose segment was unreadable can be resolved after a later one.
+    changed = rows[positions]
+    gaps = np.maximum(arrivals.time_seconds[indexes] - changed["seen_seconds"], 0)
+    is_repeat = has_trait(changed, Trait.UPLOADS) & (gaps > 0)
+    changed["gap_seconds"][is_repeat] = _average_durations(changed["gap_seconds"], gaps)[is_repeat]
+    delays = arrivals.delay_seconds[indexes]
+    changed["delay_seconds"] = _average_durations(changed["delay_seconds"], delays)
+    changed["seen_seconds"] = np.maximum(changed["seen_seconds"], arrivals.time_seconds[indexes])
+    traits = changed["traits"] | Trait.UPLOADS.value
+    changed["traits"] = _set_trait(traits, Trait.REPORTS_LOSS, arrivals.has_loss[indexes])
+    rows[positions] = changed
+    return len(indexes)
+
+
+def record_sketches(census: Census, keys: Integers, sketches: Sketches) -> None:
+    """`keys` are distinct, and `record_arrivals` has seen them."""
+    is_kept = is_sampled(census, keys) & sketches.any(axis=1)
+    if not (count := int(np.count_nonzero(is_kept))):
+        return
+    directions = normalize_rows(sketches[is_kept])
+    # The mean follows the model, so that updates of different versions can be compared.
+    census.sketch_count += count
+    share = count / max(min(census.sketch_count, _MEAN_WINDOW), count)
+    mean = np.array(census.mean_direction or [0.0] * SKETCH_SIZE)
+    mean += share * (sum_rows(directions) / count - mean)
+    census.mean_direction = mean.tolist()
+    rows = get_rows(census)
+    positions = np.searchsorted(rows["key"], keys[is_kept])
+    signatures = rows["signature"][positions]
+    changes = (_SIGNATURE_SCALE * (directions - mean) - signatures) / _SIGNATURE_WINDOW
+    rows["signature"][positions] = np.rint(signatures + changes)
+
+
+def remove_devices(census: Census, is_removed: Mask) -> None:
+    if not is_removed.any():
+        return
+    census.rows = bytearray(get_rows(census)[~is_removed].tobytes())
+    if census.level and 4 * len(get_rows(census)) < MAX_PANEL_COUNT:
+        census.level -= 1
+
+
+def has_trait(rows: PanelRows, trait: Trait) -> Mask:
+    return np.asarray((rows["traits"] & trait.value) != 0)
+
+
+def compute_expected_gaps(rows: PanelRows) -> Float64Array:
+    """Return the time after which each device's next update is overdue.
+
+    No device is expected more often than the typical one, since admission slows the fastest most.
+    """
+    gaps = np.maximum(rows["gap_seconds"], compute_typical_gap(rows), dtype=np.float64)
+    return np.asarray(_DUE_GAP_RATIO * np.maximum(gaps, rows["delay_seconds"]))
+
+
+def compute_typical_gap(rows: PanelRows) -> float:
+    """Return the median time between a device's updates, or a lower bound while none is known."""
+    gaps = np.sort(rows["gap_seconds"][rows["gap_seconds"] > 0])
+    if len(gaps):
+        return float(gaps[len(gaps) // 2])
+    return max(float(np.ptp(rows["seen_seconds"])) if len(rows) else 0.0, _MIN_SECONDS)
+
+
+def normalize_rows(integers: NDArray[np.int8] | NDArray[np.int16]) -> Float64Array:
+    """Return unit vectors. No row of `integers` may be 0."""
+    squares = np.square(integers, dtype=np.int64).sum(axis=1, keepdims=True)
+    return np.asarray(integers / np.sqrt(squares))
+
+
+def _add_devices(census: Census, keys: Integers, now_seconds: float) -> None:
+    """Enter the sampled ones of `keys`, and halve the sample while the panel is too large."""
+    rows, keys = get_rows(census), keys[is_sampled(census, keys)]
+    if len(rows):
+        known_keys = rows["key"]
+        keys = keys[known_keys.take(np.searchsorted(known_keys, keys), mode="clip") != keys]
+    if not len(keys := np.unique(keys)):
+        return
+    while len(rows) + len(keys) > MAX_PANEL_COUNT:
+        census.level += 1
+        rows, keys = rows[is_sampled(census, rows["key"])], keys[is_sampled(census, keys)]
+    added = np.zeros(len(keys), PANEL_DTYPE)
+    added["key"], added["seen_seconds"] = keys, now_seconds
+    # NumPy copies opaque rows many times faster than rows with fields.
+    opaque = np.dtype((np.void, PANEL_DTYPE.itemsize))
+    positions = np.searchsorted(rows["key"], keys)
+    census.rows = bytearray(np.insert(rows.view(opaque), positions, added.view(opaque)).data)
+
+
+def _average_durations(usual: NDArray[np.float32], measured: Float64Array) -> Float64Array:
+    change = np.minimum(measured, _MAX_DURATION_RATIO * usual) - usual
+    return np.where(usual > 0, usual + change / _DURATION_WINDOW, measured)
+
+
+def _set_trait(traits: NDArray[np.uint8], trait: Trait, is_set: Mask | bool) -> NDArray[np.uint8]:
+    return np.where(is_set, traits | trait.value, traits & (0xFF ^ trait.value))
+
+
+def _get_cohort_index(census: Census, cohort: str) -> int:
+    """A new cohort gets the next index. Beyond MAX_COHORT_COUNT, it counts as undeclared."""
+    if cohort in census.cohorts:
+        return census.cohorts.index(cohort)
+    return len(census.cohorts) if len(census.cohorts) <= MAX_COHORT_COUNT else 0

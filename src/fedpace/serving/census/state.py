@@ -1,0 +1,67 @@
+"""The census's part of the ledger state. Its size does not depend on the size of the fleet."""
+
+import enum
+
+import msgspec
+import numpy as np
+
+from fedpace.serving.census.sketch import SKETCH_SIZE
+
+# With 98 bytes per row, the panel takes at most 0.4 MB.
+MAX_PANEL_COUNT = 4096
+MAX_CLUSTERING_COUNT = 8
+MAX_COHORT_COUNT = 255
+
+
+class Trait(enum.IntFlag):
+    UPLOADS = 1  # The device has uploaded since it entered the panel.
+    REPORTS_LOSS = 2
+    VALIDATES = 4
+
+
+PANEL_DTYPE = np.dtype(
+    [
+        ("key", "<i8"),  # The first half of the device's key. The rows are sorted by it.
+        ("seen_seconds", "<f8"),  # The arrival of its last update, or else its first check-in.
+        ("gap_seconds", "<f4"),  # The usual time between its updates; 0 before the second.
+        ("delay_seconds", "<f4"),  # The usual time from its base version to the arrival.
+        ("cohort", "u1"),  # An index into `Census.cohorts`.
+        ("traits", "u1"),
+        # The moving average of how the direction of its updates differs from the fleet's.
+        ("signature", "<i2", SKETCH_SIZE),
+        ("labels", "u1", MAX_CLUSTERING_COUNT),  # See `clusters.assign_labels`.
+    ]
+)
+
+
+class Clustering(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
+    """A division of the devices that were reporting at `time_seconds`."""
+
+    time_seconds: float
+    column: int  # In the panel's `labels`.
+    member_count: int
+
+
+class Absence(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """Devices with distinct updates have stopped reporting, so the others' evidence is biased."""
+
+    start_seconds: float  # When the census noticed it.
+    absent_count: int  # Of the panel's devices.
+    panel_count: int
+    # Each is given only if most of the absent devices have it, and most of the others do not.
+    cohort: str | None = None
+    speed_class: int | None = None
+
+
+class Census(msgspec.Struct, forbid_unknown_fields=True):
+    rows: bytearray = bytearray()  # An array of PANEL_DTYPE.
+    level: int = 0  # The panel samples one device in 2^level.
+    cohorts: list[str] = msgspec.field(default_factory=lambda: [""])
+    mean_direction: list[float] = []  # Of the recent sketches.
+    sketch_count: int = 0
+    clusterings: list[Clustering] = []  # Oldest first.
+    # The panel's updates since the last clustering, and since the last search for an absence.
+    unclustered_count: int = 0
+    unreviewed_count: int = 0
+    absence: Absence | None = None
+    return_seconds: float | None = None  # When the last absence ended.
