@@ -7,13 +7,11 @@ from fedpace.ledger.rows import Rows
 from fedpace.ledger.state import LedgerState
 from fedpace.ledger.updates import UpdateNumbers
 from fedpace.serving.census import panel
-from fedpace.serving.census.machine import record_version
+from fedpace.serving.census.machine import MAX_SKETCH_COUNT, record_version
 from fedpace.serving.census.sketch import SKETCH_SIZE
 
 # `offset` counts from the record's `first_update`.
 SKETCH_DTYPE = np.dtype([("offset", "<u4"), ("sketch", "i1", SKETCH_SIZE)])
-# It bounds a version's extra work and bytes. Only a burst of the panel's devices exceeds it.
-MAX_SKETCH_COUNT = 256
 
 
 def select_sketched_numbers(

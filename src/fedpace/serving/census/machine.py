@@ -10,6 +10,8 @@ from fedpace.serving.census.sampling import classify_speeds
 from fedpace.serving.census.sketch import Sketches
 from fedpace.serving.census.state import MAX_CLUSTERING_COUNT, Absence, Census
 
+# It bounds a version's extra work and bytes. Only a burst of the panel's devices exceeds it.
+MAX_SKETCH_COUNT = 256
 # A review follows this many of the panel's updates, or an eighth of the panel if that is fewer.
 _REVIEW_UPDATE_COUNT, _REVIEWS_PER_PANEL = 16, 8
 _EXPIRY_GAP_RATIO = 4

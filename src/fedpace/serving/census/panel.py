@@ -28,7 +28,7 @@ _DURATION_WINDOW, _SIGNATURE_WINDOW, _MEAN_WINDOW = 3, 4, 64
 # One outage must not become a device's usual gap or delay.
 _MAX_DURATION_RATIO = 4
 _SIGNATURE_SCALE = 8192  # The difference of two unit vectors then fits in int16.
-_DUE_GAP_RATIO = 1.25
+_DUE_GAP_RATIO, _UNKNOWN_GAP_RATIO, _LONG_GAP_QUANTILE = 1.25, 3.0, 0.95
 _MIN_SECONDS = 1e-3
 
 
@@ -140,17 +140,24 @@ def compute_expected_gaps(rows: PanelRows) -> Float64Array:
     """Return the time after which each device's next update is overdue.
 
     No device is expected more often than the typical one, since admission slows the fastest most.
+    One that has uploaded only once may be slower than all that have uploaded twice.
     """
-    gaps = np.maximum(rows["gap_seconds"], compute_typical_gap(rows), dtype=np.float64)
+    typical, longest = _compute_gap_quantiles(rows, 0.5, _LONG_GAP_QUANTILE)
+    gaps = rows["gap_seconds"].astype(np.float64)
+    gaps = np.where(gaps > 0, np.maximum(gaps, typical), _UNKNOWN_GAP_RATIO * longest)
     return np.asarray(_DUE_GAP_RATIO * np.maximum(gaps, rows["delay_seconds"]))
 
 
 def compute_typical_gap(rows: PanelRows) -> float:
     """Return the median time between a device's updates, or a lower bound while none is known."""
+    return _compute_gap_quantiles(rows, 0.5)[0]
+
+
+def _compute_gap_quantiles(rows: PanelRows, *quantiles: float) -> list[float]:
     gaps = np.sort(rows["gap_seconds"][rows["gap_seconds"] > 0])
-    if len(gaps):
-        return float(gaps[len(gaps) // 2])
-    return max(float(np.ptp(rows["seen_seconds"])) if len(rows) else 0.0, _MIN_SECONDS)
+    if not len(gaps):
+        gaps = np.array([max(np.ptp(rows["seen_seconds"]) if len(rows) else 0.0, _MIN_SECONDS)])
+    return [float(gaps[int(quantile * len(gaps))]) for quantile in quantiles]
 
 
 def normalize_rows(integers: NDArray[np.int8] | NDArray[np.int16]) -> Float64Array:

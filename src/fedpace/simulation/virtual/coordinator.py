@@ -182,10 +182,11 @@ class VirtualCoordinator:
         return records.StoredWeights(_NO_DIGEST, _NO_EXTENT, compact), rounded.decoded
 
     def _select_trained_updates(self, now_seconds: float) -> Selection:
-        selection = select_updates(self.state, now_seconds)
-        rows = selection.rows
+        updates = self.state.updates
+        rows = updates.get_range(updates.first_pending_number, updates.next_number)
         for name, column in zip(HEADER_COLUMNS, self._trainer.finish_jobs().T, strict=True):
             rows[name] = column
+        selection = select_updates(self.state, now_seconds)
         is_valid = (rows["norm"] <= selection.settings.max_update_norm) & (rows["sample_count"] > 0)
         if is_valid.all():
             return selection

@@ -96,7 +96,7 @@ def _take_sample(
         training = inference
     elif evaluate_training or checkpoint.training is checkpoint.inference:
         training = task.evaluate(checkpoint.training, drift)
-    pace = coordinator.state.get_pace()
+    pace, absence = coordinator.state.get_pace(), coordinator.state.metadata.census.absence
     return Sample(
         time_seconds=time_seconds,
         version=coordinator.state.version,
@@ -107,6 +107,7 @@ def _take_sample(
         traffic=fleet.traffic.summarize_traffic(),
         inference_version=coordinator.state.inference_version,
         validation_request_count=fleet.validators.request_count,
+        absent_count=absence.absent_count if absence else 0,
         job_rate_per_second=pace.job_rate_per_second / scenario.time_scale,
         deadline_seconds=pace.deadline_seconds * scenario.time_scale,
     )

@@ -53,6 +53,7 @@ class Sample(msgspec.Struct, frozen=True):
     deadline_seconds: float = 0.0
     inference_version: int = 0  # The served version, which `inference` evaluates.
     validation_request_count: int = 0  # Since the start.
+    absent_count: int = 0  # Of the census's panel, while absent devices hold the served model.
 
     def sum_cohorts(self) -> CohortTotals:
         columns = zip(*map(msgspec.structs.astuple, self.cohorts.values()), strict=True)
