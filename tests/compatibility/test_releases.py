@@ -67,7 +67,7 @@ def test_restored_version_of_an_earlier_release_keeps_its_rounded_form(tmp_path)
         run_fedpace("verify", cluster.directory)
 
 
-def test_wrong_clock_at_the_first_start_with_this_release_is_logged_as_a_jump(tmp_path):
+def test_wrong_clock_at_the_first_start_with_this_release_moves_no_ledger_time(tmp_path):
     with tarfile.open(RELEASES_DIRECTORY / "0.2.0.tar.xz") as archive:
         archive.extractall(tmp_path, filter="data")
     install_data(tmp_path / "data", tmp_path / "installation")
@@ -77,4 +77,5 @@ def test_wrong_clock_at_the_first_start_with_this_release_is_logged_as_a_jump(tm
         metadata = call_admin(cluster.connection, lambda client: client.get_metadata())
     finally:
         cluster.stop_nodes()
-    assert [round((end - time.time()) / 86400) for _, end in metadata.clock_jumps] == [4000]
+    assert metadata.time_seconds < time.time()
+    assert round((metadata.clock.reading.wall_seconds - time.time()) / 86400) == 4000

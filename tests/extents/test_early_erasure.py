@@ -58,9 +58,7 @@ async def test_new_file_does_not_expire_while_ledger_time_is_ahead(
     await publish_at_age(cluster, 0)
     await cluster.wait_for_archive((await publish_at_age(cluster, 0))[1], url)
     await cluster.set_retention(RetentionSettings(url, prune_after_versions=1, erase_after_days=30))
-    await wait_until_async(
-        lambda: cluster.metadata.erasure_clock and cluster.metadata.pruned_sequence
-    )
+    await wait_until_async(lambda: cluster.metadata.pruned_sequence)
     collector = GarbageCollector(store, Retention(store, replica))
     await collector.collect_garbage()
     eraser = ExpiredFileEraser(store, replica, collector)
@@ -71,8 +69,7 @@ async def test_new_file_does_not_expire_while_ledger_time_is_ahead(
         patch.setattr("time.time", replica.clock.get_time)
         converted_seconds = eraser._convert_to_ledger_time(extent.file_name, write_seconds)
     assert converted_seconds > get_past_time(-399)
-    for day in range(1, 32):
-        assert await cluster.commit_record(records.ErasureClockRecord(get_past_time(-400 - day)))
+    await cluster.advance_time(31 * DAY_SECONDS)
     await eraser.erase_expired_files()
     assert cluster.stores.list_copies(extent) == []
 
@@ -110,6 +107,7 @@ async def test_pending_update_does_not_expire_early_while_erasure_is_off(
 ):
     (directory := tmp_path / "archive").mkdir()
     cluster, url = await start_maintained(1), str(directory)
+    await cluster.seal_history()
     await upload_at_age(cluster, 5)
     await erase_through(cluster, seal := await cluster.seal_history(), 30, url)
     if cause == "raised_age":
@@ -117,12 +115,11 @@ async def test_pending_update_does_not_expire_early_while_erasure_is_off(
     await cluster.wait_for_archive((await publish_at_age(cluster, 0))[1], url)
     await cluster.set_retention(RetentionSettings(url, 1))
     if cause == "clock_jump":
-        start_seconds = get_past_time(0)
-        record = records.ClockJumpRecord(start_seconds, start_seconds + 40 * DAY_SECONDS)
-        assert await cluster.commit_record(record)
-    await publish_at_age(cluster, -24 if cause == "clock_jump" else -64)
+        cluster.wall_offset_seconds = 40 * DAY_SECONDS
+    await cluster.advance_time((24 if cause == "clock_jump" else 64) * DAY_SECONDS)
+    await publish_at_age(cluster, 0)
     await cluster.advance_retention()
     assert cluster.metadata.pruned_sequence == seal.sequence
-    await publish_at_age(cluster, -2)
+    await cluster.advance_time(2 * DAY_SECONDS)
     await cluster.advance_retention()
     assert cluster.metadata.pruned_sequence > seal.sequence

@@ -14,12 +14,12 @@ from fedpace.extents.archive import Archive
 from fedpace.extents.names import parse_file_name
 from fedpace.extents.runs import Span
 from fedpace.ledger import records
-from fedpace.ledger.erasure_clock import ErasureClock
 from fedpace.ledger.settings import RetentionSettings, Settings
 from fedpace.ledger.snapshot import encode_snapshot
 from fedpace.maintenance import garbage
 from fedpace.maintenance.archiver import Archiver
 from fedpace.maintenance.erasure import Eraser
+from fedpace.released.erasure_clock import ErasureClock
 from tests.support.extent_cluster import VOTERS
 from tests.support.waiting import wait_until_async
 
@@ -133,7 +133,6 @@ async def test_nothing_is_erased_before_its_age(start_maintained, erase_after_da
     cluster = await start_maintained(max_file_bytes=1)
     payload, seal = await publish_at_age(cluster, 40)
     await cluster.set_retention(RetentionSettings(erase_after_days=erase_after_days))
-    await cluster.commit_record(records.ErasureClockRecord(cluster.get_replica().clock.get_time()))
     record = records.EraseRecord(
         seal.sequence, seal.version, cluster.get_replica().state.get_current_entry().time_seconds
     )
@@ -147,9 +146,11 @@ async def test_jump_of_the_clock_erases_nothing_until_it_is_confirmed(start_main
     cluster = await start_maintained(1, max_file_bytes=1)
     payload, seal = await publish_at_age(cluster, 20)
     await cluster.set_retention(RetentionSettings(erase_after_days=30))
-    await wait_until_async(lambda: cluster.metadata.erasure_clock)
     clock, errors = cluster.get_replica().clock, cluster.stores["node1"].status.errors
-    clock.advance_to(clock.get_time() + 400 * DAY_SECONDS)
+    cluster.wall_offset_seconds = 400 * DAY_SECONDS
+    now_seconds = clock.get_time()
+    reading = records.ClockRecord(now_seconds, now_seconds + 400 * DAY_SECONDS, "new", 0.0, True)
+    assert await cluster.commit_record(reading)
     await wait_until_async(lambda: "390 days late" in errors.get("erasure_deadline", ""))
     assert "erase_after_days=0" in errors["erasure_deadline"]
     await cluster.collect_garbage()
@@ -160,7 +161,7 @@ async def test_jump_of_the_clock_erases_nothing_until_it_is_confirmed(start_main
     await wait_until_async(lambda: cluster.metadata.erased_sequence == seal.sequence)
 
 
-def test_age_counts_the_first_day_of_a_jump_and_everything_after_it():
+def test_format_3_counts_the_first_day_of_a_jump_and_everything_after_it():
     clock, retention = ErasureClock(0.0), RetentionSettings(erase_after_days=30)
     for day in (0.5, 1, 401, 401.5, 401.25):
         clock.advance_to(day * DAY_SECONDS, retention)

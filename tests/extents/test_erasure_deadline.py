@@ -10,6 +10,7 @@ from fedpace.extents.archive import Archive
 from fedpace.ledger import records
 from fedpace.ledger.settings import RetentionSettings
 from fedpace.maintenance.erasure import Eraser
+from fedpace.maintenance.erasure_delay import read_last_upload_time
 from tests.extents.test_erasure import DAY_SECONDS, erase_through, publish_at_age, set_file_age
 from tests.support.waiting import wait_until_async
 
@@ -19,13 +20,14 @@ def get_past_time(age_days):
 
 
 async def upload_at_age(cluster, age_days):
+    """A reading in the same seal would show that the upload is backdated."""
     record, time_seconds = await cluster.write_segment(), get_past_time(age_days)
     assert await cluster.commit_record(msgspec.structs.replace(record, time_seconds=time_seconds))
     return record.extent
 
 
 async def run_eraser(cluster):
-    """The passes log the clock, erase, and find the next seal."""
+    """The passes erase, and find the next seal."""
     eraser = Eraser(cluster.stores["node1"], cluster.get_replica())
     for _ in range(3):
         await eraser.erase_expired_seals()
@@ -66,6 +68,7 @@ async def test_update_that_was_pending_in_an_outage_delays_only_itself(
 ):
     (directory := tmp_path / "archive").mkdir()
     cluster, url = await start_maintained(1, max_file_bytes=1 << 20), str(directory)
+    await cluster.seal_history()
     resolved, record = await cluster.upload_update(), await cluster.write_publication()
     entry = msgspec.structs.replace(record.entry, time_seconds=get_past_time(40.001))
     await cluster.commit_record(msgspec.structs.replace(record, entry=entry))
@@ -87,33 +90,27 @@ async def test_update_that_was_pending_in_an_outage_delays_only_itself(
         assert cluster.stores.list_copies(pending) == ["node1"]
 
 
-async def test_delay_during_a_lasting_lag_is_reported(start_maintained):
-    """An embedded node was suspended for 20 days."""
-    cluster, now_seconds = await start_maintained(1), time.time()
+async def test_delay_after_an_unmeasured_pause_is_reported(start_maintained):
+    cluster = await start_maintained(1)
     await publish_at_age(cluster, 20)
-    lag_seconds = 20 * DAY_SECONDS
-    await cluster.commit_record(
-        records.ClockLagRecord(now_seconds, lag_seconds, now_seconds + lag_seconds)
-    )
-    with pytest.raises(FedpaceError, match=r"10 days late.*trails the wall clock"):
+    cluster.wall_offset_seconds = 20 * DAY_SECONDS
+    await cluster.advance_time(0)
+    with pytest.raises(FedpaceError, match=r"10 days late.*jump of the clock"):
         await check_deadline(cluster, 30)
-
-
-@pytest.mark.parametrize("is_certain", [False, True])
-async def test_delay_by_a_lag_is_reported_unless_the_data_was_written_during_it(
-    start_maintained, is_certain
-):
-    cluster, now_seconds = await start_maintained(1), time.time()
-    await publish_at_age(cluster, 20)
-    lag_seconds = (21 if is_certain else 19) * DAY_SECONDS
-    await cluster.commit_record(records.ClockLagRecord(get_past_time(22), lag_seconds, now_seconds))
-    assert await cluster.commit_record(records.ClockJumpRecord(now_seconds, now_seconds + 1))
-    if is_certain:
-        await check_deadline(cluster, 10)
-    else:
-        with pytest.raises(FedpaceError, match=r"may be up to 10 days late.*clock lagged"):
-            await check_deadline(cluster, 10)
     assert cluster.metadata.erased_sequence == 0
+
+
+@pytest.mark.parametrize("is_reading_first", [False, True])
+async def test_upload_that_a_resumed_node_backdates_counts_from_the_nearest_reading(
+    start_maintained, is_reading_first
+):
+    cluster = await start_maintained(1)
+    await cluster.seal_history()
+    await cluster.advance_time(100 * is_reading_first)
+    await upload_at_age(cluster, 40)
+    await cluster.advance_time(100 * (not is_reading_first))
+    seal = await cluster.seal_history()
+    assert await read_last_upload_time(cluster.stores["node1"].read, seal) > time.time() - 120
 
 
 @pytest.mark.parametrize("is_pruned_first", [False, True])
@@ -148,14 +145,16 @@ async def test_pending_update_does_not_expire_with_the_previous_version(
 async def test_pruning_resumes_at_the_former_age_while_erasure_is_off(start_maintained, tmp_path):
     (directory := tmp_path / "archive").mkdir()
     cluster, url = await start_maintained(1), str(directory)
+    await cluster.seal_history()
     await upload_at_age(cluster, 5)
     await erase_through(cluster, seal := await cluster.seal_history(), 30, url)
     await cluster.wait_for_archive((await publish_at_age(cluster, 0))[1], url)
     await cluster.set_retention(RetentionSettings(url, 1))
-    await publish_at_age(cluster, -24)
+    await cluster.advance_time(24 * DAY_SECONDS)
+    await publish_at_age(cluster, 0)
     await cluster.advance_retention()
     assert cluster.metadata.pruned_sequence == seal.sequence
-    await publish_at_age(cluster, -26)
+    await cluster.advance_time(2 * DAY_SECONDS)
     await cluster.advance_retention()
     assert cluster.metadata.pruned_sequence > seal.sequence
 
@@ -199,7 +198,6 @@ async def test_standby_sweeps_an_earlier_directory(start_maintained, tmp_path):
     assert await cluster.commit_record(records.ClaimRecord("node2", None))
     await cluster.set_retention(RetentionSettings(erase_after_days=30))
     for record in (
-        records.ErasureClockRecord(time.time()),
         records.EraseRecord(seal.sequence, seal.version, get_past_time(40)),
         records.ArchiveErasureRecord(url, seal.sequence, []),
     ):

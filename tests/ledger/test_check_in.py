@@ -1,5 +1,3 @@
-from datetime import UTC, datetime
-
 import msgspec
 import pytest
 
@@ -38,16 +36,12 @@ def test_only_inference_downloads_before_a_rollback_are_due_at_once(age_seconds,
     assert build_check_in(driver.state, FEATURES, 0.0).inference_interval_seconds == expected
 
 
-def test_month_follows_the_utc_calendar():
-    start, end = (datetime(2028, month, 1, tzinfo=UTC).timestamp() for month in (2, 3))
-    assert get_month(start) == get_month(end - 0.5) == (start, end)
-
-
 def test_usage_adds_up_within_a_month_and_restarts_with_the_next():
     coordinator = MemoryCoordinator()
 
     def get_downloaded_bytes(day):
-        return get_monthly_bytes(coordinator.state.devices.get_rows(), day * DAY_SECONDS)[1][0]
+        month = get_month(coordinator.state.metadata.clock, day * DAY_SECONDS)
+        return get_monthly_bytes(coordinator.state.devices.get_rows(), month)[1][0]
 
     # A sixteenth for framing and three requests of 2,500 bytes make 1,708 KiB.
     upload_update(coordinator, 1, 1600 * 1024)

@@ -1,68 +1,84 @@
-"""A real embedded node that starts with its clock ahead."""
+"""Real nodes whose wall clock is changed."""
 
 import os
 import time
 
-import msgspec
+import pytest
 
-from fedpace.server.replica.timekeeper import _Reading
-from tests.support.installations import restart_node
-from tests.support.raw_device import RawDevice, create_payload
+from fedpace.deployment.launcher import LocalCluster
+from fedpace.deployment.layout import Layout
+from fedpace.deployment.restore import import_installation
+from tests.support.installations import run_fedpace
+from tests.support.raw_device import RawDevice, create_payload, get_admin_json
 from tests.support.traffic import call_admin
+from tests.support.waiting import wait_until
 
-_CLOCK_AHEAD = "import time; get_time = time.time; time.time = lambda: get_time() + {} * 86400"
+_CLOCK_AHEAD = """
+import pathlib, time
+get_time, path = time.time, pathlib.Path(__file__).with_name("lead_days")
+time.time = lambda: get_time() + int(path.read_text()) * 86400
+"""
 _SETTINGS = ["policy.name=fedbuff", "policy.options.buffer_size=1"]
 
 
-def start_with_clock_ahead(cluster, tmp_path, lead_days=40, names=("node1",)):
-    (tmp_path / "sitecustomize.py").write_text(_CLOCK_AHEAD.format(lead_days))
-    python_path = os.pathsep.join(filter(None, [str(tmp_path), os.environ.get("PYTHONPATH")]))
-    for name in names:
-        cluster.start_node(name, {"PYTHONPATH": python_path})
+def set_clock_lead(tmp_path, lead_days):
+    """Return the environment of a process whose clock follows this and later calls."""
+    (tmp_path / "sitecustomize.py").write_text(_CLOCK_AHEAD)
+    (tmp_path / "new_lead").write_text(str(lead_days))
+    (tmp_path / "new_lead").replace(tmp_path / "lead_days")
+    paths = filter(None, [str(tmp_path), os.environ.get("PYTHONPATH")])
+    return {"PYTHONPATH": os.pathsep.join(paths)}
+
+
+def start_with_clock_ahead(cluster, tmp_path, lead_days=40):
+    for name in cluster.connection.node_urls:
+        cluster.start_node(name, set_clock_lead(tmp_path, lead_days))
     cluster.wait_until_ready()
 
 
-def add_measured_downtime(cluster, name="node1"):
-    """Make the node's next start find that the kernel has measured 40 days."""
-    path = cluster.directory / name / "data/clock.json"
-    reading = msgspec.json.decode(path.read_bytes(), type=_Reading)
-    reading.time_seconds += 40 * 86400
-    reading.checksum = reading.compute_checksum()
-    path.write_bytes(msgspec.json.encode(reading))
+def get_lead_days(cluster):
+    """Return the leads of ledger time and of the logged wall time."""
+    metadata = call_admin(cluster.connection, lambda client: client.get_metadata())
+    times = metadata.time_seconds, metadata.time_seconds + metadata.clock.offset_seconds
+    return [round((item - time.time()) / 86400) for item in times]
 
 
-def test_start_with_the_clock_ahead_is_reported_and_moves_no_time(start_cluster, tmp_path):
-    cluster = start_cluster(settings=_SETTINGS)
+@pytest.mark.parametrize("node_count", [1, 3])
+def test_wall_time_follows_the_clock_both_ways_and_ledger_time_does_not(
+    start_cluster, tmp_path, node_count
+):
+    def list_reported_days():
+        reports = [get_admin_json(cluster.connection, name) for name in ("versions", "events")]
+        return [round((items[0]["time_seconds"] - time.time()) / 86400) for items in reports]
+
+    cluster = start_cluster(node_count=node_count, settings=_SETTINGS)
+    RawDevice(cluster.connection).publish_update(create_payload())
     cluster.stop_nodes()
     start_with_clock_ahead(cluster, tmp_path)
     RawDevice(cluster.connection).publish_update(create_payload())
-    metadata = call_admin(cluster.connection, lambda client: client.get_metadata())
-    assert metadata.time_seconds < time.time() + 86400
+    run_fedpace("pause", cluster.directory, "--yes")
+    assert (get_lead_days(cluster), list_reported_days()) == ([0, 40], [40, 40])
     status = call_admin(cluster.connection, lambda client: client.get_status())
-    assert [problem.code for problem in status.problems] == ["clock_mismatch"]
+    assert "clock_mismatch" in [problem.code for problem in status.problems]
+    set_clock_lead(tmp_path, 0)
+    wait_until(lambda: get_lead_days(cluster) == [0, 0])
+    assert list_reported_days() == [0, 0]
+    run_fedpace("verify", cluster.directory)
 
 
-def test_start_compares_the_clock_with_records_after_the_last_seal(start_cluster, tmp_path):
-    cluster = start_cluster(settings=_SETTINGS)
-    RawDevice(cluster.connection).publish_update(create_payload())
-    cluster.stop_nodes()
-    (cluster.directory / "node1/data/clock.json").unlink()
-    start_with_clock_ahead(cluster, tmp_path)
-    metadata = call_admin(cluster.connection, lambda client: client.get_metadata())
-    assert [round((end - start) / 86400) for start, end in metadata.clock_jumps] == [40]
-    restart_node(cluster, "node1")
-    status = call_admin(cluster.connection, lambda client: client.get_status())
-    assert [problem.code for problem in status.problems] == ["clock_mismatch"]
-
-
-def test_voter_without_a_saved_time_takes_no_idle_period_for_a_jump(start_cluster, tmp_path):
-    cluster = start_cluster(node_count=3, settings=_SETTINGS)
-    RawDevice(cluster.connection).publish_update(create_payload())
-    cluster.stop_nodes()
-    for name in cluster.connection.node_urls:
-        add_measured_downtime(cluster, name)
-    start_with_clock_ahead(cluster, tmp_path, names=cluster.connection.node_urls)
-    cluster.stop_nodes(["node3"])
-    (cluster.directory / "node3/data/clock.json").unlink()
-    start_with_clock_ahead(cluster, tmp_path, names=["node3"])
-    assert call_admin(cluster.connection, lambda client: client.get_metadata()).clock_jumps == []
+def test_import_with_the_clock_ahead_moves_no_ledger_time(start_cluster, tmp_path, monkeypatch):
+    source = start_cluster(settings=_SETTINGS)
+    RawDevice(source.connection).publish_update(create_payload())
+    run_fedpace("export", source.directory, tmp_path / "export")
+    with monkeypatch.context() as patch:
+        patch.setattr(time, "time", lambda get_time=time.time: get_time() + 40 * 86400)
+        import_installation(
+            tmp_path / "export",
+            tmp_path / "new",
+            layout=Layout(base_port=0),
+            next_version=9,
+            keep_version=False,
+            credentials_from=None,
+        )
+    with LocalCluster(tmp_path / "new") as new:
+        assert get_lead_days(new) == [0, 0]

@@ -28,6 +28,7 @@ from fedpace.maintenance.jobs import advance_retention, run_maintenance
 from fedpace.maintenance.pruning import Pruner
 from fedpace.policy.interface import Pace
 from fedpace.server.activity import Activity
+from fedpace.server.replica.clock_monitor import ClockMeasurement, ClockMonitor
 from fedpace.server.replica.replica import Replica
 from tests.support.extent_cluster import ExtentCluster
 from tests.support.waiting import wait_until_async
@@ -46,6 +47,8 @@ class MaintainedCluster:
         self.stores = stores
         self._log = SqliteLog(stores.root / "ledger.sqlite")
         self._nodes: dict[str, _LedgerNode] = {}
+        self.clock_monitors: dict[str, ClockMonitor] = {}
+        self.wall_offset_seconds = 0.0
 
     @property
     def metadata(self) -> Metadata:
@@ -78,7 +81,15 @@ class MaintainedCluster:
         replica = Replica(name, self._log, self.stores[name], Activity(), is_embedded=False)
         await replica.load_state()
         node = self._nodes[name] = _LedgerNode(replica, [asyncio.create_task(replica.run())])
+
+        async def measure_clocks() -> ClockMeasurement:
+            """The wall clock follows ledger time, so that a test advances both at once."""
+            return ClockMeasurement(replica.clock.get_time() + self.wall_offset_seconds)
+
         await replica.start_incarnation()
+        monitor = self.clock_monitors[name] = ClockMonitor(replica, measure_clocks)
+        await monitor.check_clocks()
+        node.tasks.append(asyncio.create_task(monitor.run()))
         node.tasks.append(asyncio.create_task(run_maintenance(self.stores[name], replica)))
 
     async def stop_node(self, name: str) -> None:
@@ -89,6 +100,11 @@ class MaintainedCluster:
             if isinstance(result, Exception):
                 raise result
         await self.stores.stop_node(name)
+
+    async def advance_time(self, seconds: float) -> None:
+        clock = self.get_replica().clock
+        clock.advance_to(clock.get_time() + seconds)
+        await self.clock_monitors["node1"].check_clocks()
 
     def stop_following(self, name: str) -> None:
         """The node keeps its stale state, as behind a partition from the ledger."""

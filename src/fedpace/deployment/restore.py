@@ -52,6 +52,7 @@ from fedpace.server.old_copy.admin_state import (
 )
 from fedpace.server.old_copy.next_version import MAX_VERSION, compute_unreachable_version
 from fedpace.server.publication.upgrader import build_upgrade_record
+from fedpace.server.replica.clock import LedgerClock
 
 
 def import_installation(
@@ -119,6 +120,8 @@ def import_installation(
 
     if state.format_version < FORMAT_VERSION:
         append_record(build_upgrade_record(state.metadata))
+    (clock := LedgerClock()).resume_from(state.metadata, time.time())
+    append_record(reading := clock.create_reading(time.time(), follows_downtime=True))
     retention = state.settings.retention
     if (urls := state.metadata.list_known_archive_urls()) and not (
         keep_archive and retention.archive_url
@@ -145,9 +148,9 @@ def import_installation(
         layout=layout,
         credentials_from=credentials_from,
     ) as created:
-        issuer, import_time = created.connection.issuer, time.time()
+        issuer, import_time = created.connection.issuer, reading.time_seconds
         if credentials_from is None:
-            issuer.save_replacement_time(import_time)
+            issuer.save_replacement_time(reading.wall_seconds)
         root_key_time, previous_state = issuer.read_replacement_time(), issuer.state
         # If so, the export's revocations and retired keys are those of another root secret.
         has_new_credentials = root_key_time not in (0.0, state.metadata.root_key_time_seconds)

@@ -113,7 +113,7 @@ def _summarize_version(state: LedgerState) -> VersionSummary:
         version=entry.version,
         digest=entry.training.digest.hex(),
         inference_digest=entry.inference.digest.hex(),
-        time_seconds=entry.time_seconds,
+        time_seconds=state.metadata.clock.convert_to_wall_time(entry.time_seconds),
         restored_version=entry.restored_version,
         max_staleness=state.metadata.settings.max_staleness,
         policy=state.metadata.settings.policy,
@@ -139,7 +139,9 @@ def _summarize_updates(
                 work_fraction=row["work_fraction"],
                 norm=row["norm"],
                 training_loss=_replace_nan(row["training_loss"]),
-                arrival_time_seconds=row["arrival_time_seconds"],
+                arrival_time_seconds=state.metadata.clock.convert_to_wall_time(
+                    row["arrival_time_seconds"]
+                ),
                 delay_seconds=row["delay_seconds"],
                 gap_seconds=_replace_nan(row["gap_seconds"]),
                 status=outcome.get_status(),

@@ -50,7 +50,7 @@ def _add_segment(
 ) -> None:
     metadata, devices, updates = state.metadata, state.devices, state.updates
     now, lengths = metadata.time_seconds, state.payload_lengths
-    month_start_seconds = get_month(now).start_seconds
+    month_start_seconds = get_month(metadata.clock, now).first_arrival_seconds
     for header in headers:
         key, base_version = compute_device_key(header.device_id), header.base_version
         index, row = devices.find_row(key)
@@ -134,7 +134,7 @@ def _add_column_usage(state: LedgerState, devices: Rows, headers: Rows) -> None:
     download_bytes = np.where(reported_bytes, reported_bytes, lengths[_FLOAT32])
     add_jobs(
         devices,
-        get_month(state.metadata.time_seconds),
+        get_month(state.metadata.clock, state.metadata.time_seconds),
         lengths[headers["encoding"]],
         download_bytes,
     )

@@ -8,7 +8,6 @@ from functools import partial
 from typing import Any, NamedTuple
 
 from fedpace.ledger import data_usage
-from fedpace.ledger.clock_jumps import get_pending_jump
 from fedpace.ledger.devices import Device
 from fedpace.ledger.records import StoredWeights
 from fedpace.ledger.state import LedgerState, Metadata
@@ -18,6 +17,7 @@ from fedpace.model.compact import get_upload_encoding
 from fedpace.model.encoding import Encoding, get_payload_length
 from fedpace.policy.admission import JobAdmission
 from fedpace.protocol.messages import CheckIn, Feature
+from fedpace.released.clock_jumps import get_pending_jump
 
 _PENDING_JUMP_WAIT_SECONDS = 600.0
 _MAX_CAP_WAIT_SECONDS = 86400.0
@@ -92,8 +92,9 @@ def compute_cap_wait(
     """Return the seconds until the data cap allows the device these bodies; 0 means now."""
     if not (cap_bytes := metadata.settings.scheduling.monthly_data_cap_bytes):
         return 0.0
-    month = data_usage.get_month(now_seconds)
-    if now_seconds + get_pending_jump(metadata.clock_lags, now_seconds) >= month.end_seconds:
+    month = data_usage.get_month(metadata.clock, now_seconds)
+    jump_seconds = get_pending_jump(metadata.clock_lags, now_seconds)  # Only in format 3.
+    if month.is_over or now_seconds + jump_seconds >= month.end_seconds:
         return _PENDING_JUMP_WAIT_SECONDS  # The traffic would count towards a month that is over.
     usage = device.get_usage(month) if device else data_usage.DataUsage()
     total = data_usage.add_job(usage, upload_bytes, download_bytes)

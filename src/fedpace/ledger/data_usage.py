@@ -12,6 +12,7 @@ from typing import Any, NamedTuple, TypeVar
 import numpy as np
 from numpy.typing import NDArray
 
+from fedpace.ledger.clock import ClockHistory
 from fedpace.ledger.rows import Rows
 
 _Integers = TypeVar("_Integers", int, NDArray[np.int64])
@@ -30,6 +31,8 @@ _COUNTED_SHARE, _INFERENCE_SHARE, _CHECK_IN_SHARE = 0.6, 0.2, 0.1
 # that the fleet still learns at the end of the month.
 _INITIAL_ALLOWANCE_SHARE = 0.25
 _MAX_MONTH_SECONDS = 31 * 86400
+# A month that the wall clock enters by a step begins once the clock has stayed in it for this long.
+CLOCK_CONFIRMATION_SECONDS = 3600.0
 
 
 class DataUsage(NamedTuple):
@@ -40,19 +43,51 @@ class DataUsage(NamedTuple):
 
 
 class Month(NamedTuple):
+    """Every time is ledger time. The allowance accrues from `start_seconds` to `end_seconds`."""
+
     start_seconds: float
     end_seconds: float
+    first_arrival_seconds: float  # A device's usage is this month's if its last update is later.
+    is_over: bool = False  # The wall clock shows a later month, which has not been confirmed.
 
 
-def get_month(time_seconds: float) -> Month:
-    return _get_month_of_day(int(time_seconds // 86400))
+def get_month(clock: ClockHistory, now_seconds: float) -> Month:
+    """Return the month in which traffic counts. A wall clock that is set back restores it."""
+    return _find_month(clock, now_seconds, len(clock.periods))
+
+
+def _find_month(clock: ClockHistory, now_seconds: float, period_count: int) -> Month:
+    """Return the month at `now_seconds` by the first `period_count` periods."""
+    offset_seconds = clock.get_period(period_count).offset_seconds
+    wall_start, wall_end = _get_month_of_day(int((now_seconds + offset_seconds) // 86400))
+    start_seconds = wall_start - offset_seconds
+    # Ledger time is never faster than true time, so the month cannot have begun before
+    # `start_seconds`. Find the first period since then in which the wall clock had reached it.
+    count = first_count = min(clock.count_periods(start_seconds), period_count)
+    while count < period_count and (
+        clock.periods[count].start_seconds + clock.get_period(count).offset_seconds <= wall_start
+    ):
+        count += 1
+    period = clock.get_period(count)
+    first_seconds = max(start_seconds, wall_start - period.offset_seconds)
+    if count > first_count and first_seconds < period.start_seconds:  # It began with a step.
+        first_seconds = min(
+            period.start_seconds + CLOCK_CONFIRMATION_SECONDS,
+            wall_start - clock.get_period(count - 1).offset_seconds,
+        )
+        if now_seconds < first_seconds:
+            return _find_month(clock, period.start_seconds, count - 1)._replace(is_over=True)
+    elif count < period_count and first_seconds + period.offset_seconds >= wall_end:
+        # The clock was set back into this month, which must not give a new allowance.
+        first_seconds = _find_month(clock, first_seconds, count).first_arrival_seconds
+    return Month(start_seconds, wall_end - offset_seconds, first_seconds)
 
 
 @functools.lru_cache(maxsize=4)
-def _get_month_of_day(day: int) -> Month:
+def _get_month_of_day(day: int) -> tuple[int, int]:
     month = np.datetime64(day, "D").astype("M8[M]")
-    start, end = np.array([month, month + 1]).astype("M8[s]").astype(np.int64).tolist()
-    return Month(start, end)
+    start, end = np.array([month, month + np.timedelta64(1, "M")]).astype("M8[s]").view(np.int64)
+    return int(start), int(end)
 
 
 def add_framing(body_bytes: _Integers) -> _Integers:
@@ -85,15 +120,15 @@ def add_jobs(
     devices: Rows, month: Month, upload_bytes: NDArray[np.int64], download_bytes: NDArray[np.int64]
 ) -> None:
     """As `add_job`, in place, for device rows that still have their previous arrival time."""
-    is_current = devices["arrival_time_seconds"] >= month.start_seconds
+    is_current = devices["arrival_time_seconds"] >= month.first_arrival_seconds
     amounts = compute_job_kibibytes(upload_bytes, download_bytes)
     for name, amount in zip(DataUsage._fields, amounts, strict=True):
         devices[name] = np.minimum(devices[name] * is_current + amount, _MAX_KIBIBYTES)
 
 
-def get_monthly_bytes(devices: Rows, now_seconds: float) -> tuple[NDArray[Any], NDArray[Any]]:
+def get_monthly_bytes(devices: Rows, month: Month) -> tuple[NDArray[Any], NDArray[Any]]:
     """Return the uploaded and the downloaded bytes of each of the device table's rows."""
-    factors = 1024 * (devices["arrival_time_seconds"] >= get_month(now_seconds).start_seconds)
+    factors = 1024 * (devices["arrival_time_seconds"] >= month.first_arrival_seconds)
     return factors * devices["uploaded_kibibytes"], factors * devices["downloaded_kibibytes"]
 
 

@@ -39,7 +39,9 @@ class Device(NamedTuple):
 
     def get_usage(self, month: Month) -> DataUsage:
         return (
-            self.usage if self.history.arrival_time_seconds >= month.start_seconds else DataUsage()
+            self.usage
+            if self.history.arrival_time_seconds >= month.first_arrival_seconds
+            else DataUsage()
         )
 
 

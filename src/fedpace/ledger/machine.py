@@ -8,9 +8,8 @@ import msgspec
 import numpy as np
 
 from fedpace.errors import InvariantError
-from fedpace.ledger import clock_jumps, pin, records
+from fedpace.ledger import pin, records
 from fedpace.ledger.arrivals import add_updates
-from fedpace.ledger.erasure_clock import ErasureClock, sum_periods
 from fedpace.ledger.records import Record, Seal, VersionEntry
 from fedpace.ledger.rows import Rows
 from fedpace.ledger.rules import Rules
@@ -128,17 +127,10 @@ def is_restorable(metadata: Metadata, version: int) -> bool:
 
 def is_expired(metadata: Metadata, since_seconds: float) -> bool:
     """Return whether data of this ledger time has reached `retention.erase_after_days`."""
-    lags, now_seconds = metadata.clock_lags, metadata.get_latest_time()
-    return has_reached_age(
-        metadata, clock_jumps.compute_write_time(lags, since_seconds, now_seconds)
+    age_seconds = metadata.settings.retention.erase_after_seconds
+    return age_seconds > 0 and get_rules(metadata).has_reached_age(
+        metadata, since_seconds, age_seconds
     )
-
-
-def has_reached_age(metadata: Metadata, write_seconds: float) -> bool:
-    """As `is_expired`, for a time that no lag of ledger time affects."""
-    clock, age_seconds = metadata.erasure_clock, metadata.settings.retention.erase_after_seconds
-    age_seconds += sum_periods(metadata.clock_jumps, write_seconds)
-    return clock is not None and clock.compute_age_seconds(write_seconds) >= age_seconds
 
 
 def is_erasable(metadata: Metadata, record: records.EraseRecord) -> bool:
@@ -151,18 +143,13 @@ def is_erasable(metadata: Metadata, record: records.EraseRecord) -> bool:
 
 
 def _release_erased_upload(metadata: Metadata) -> None:
-    upload_seconds, now_seconds = metadata.erased_upload_seconds, metadata.get_latest_time()
     if not metadata.is_erased_upload_kept:
         return
     if metadata.settings.retention.erase_after_days:
         metadata.erased_upload_age_seconds = metadata.settings.retention.erase_after_seconds
-        metadata.is_erased_upload_kept = not is_expired(metadata, upload_seconds)
-    else:
-        write_seconds = clock_jumps.compute_write_time(
-            metadata.clock_lags, upload_seconds, now_seconds
-        )
-        age_seconds = now_seconds - write_seconds - sum_periods(metadata.clock_jumps, write_seconds)
-        metadata.is_erased_upload_kept = age_seconds < metadata.erased_upload_age_seconds
+    metadata.is_erased_upload_kept = not get_rules(metadata).has_reached_age(
+        metadata, metadata.erased_upload_seconds, metadata.erased_upload_age_seconds
+    )
 
 
 def _is_kept_in_archive(metadata: Metadata, sequence: int) -> bool:
@@ -245,13 +232,14 @@ def _apply_control_record(
                 metadata.versions[metadata.version] = msgspec.structs.replace(
                     state.get_current_entry(), pace=record.initial_pace
                 )
-            if not record.settings.retention.erase_after_days:
-                metadata.erasure_clock = None
-                if metadata.settings.retention.erase_after_days:
-                    metadata.clock_jumps = []  # The operator confirms them as age.
+            if metadata.settings.retention.erase_after_days and not (
+                record.settings.retention.erase_after_days
+            ):
+                get_rules(metadata).confirm_downtime(metadata)
             previous_settings, metadata.settings = metadata.settings, record.settings
             if isinstance(record, records.UpgradeRecord):
                 metadata.format_version = max(metadata.format_version, record.format_version)
+                get_rules(metadata).convert_clock_state(metadata)
                 if metadata.timeline is None:
                     timeline.start_timeline(metadata)
             _raise_minimum_base_version(metadata)
@@ -281,9 +269,7 @@ def _apply_restore(state: LedgerState, record: records.RestoreRecord) -> None:
     if record.credentials is not None:
         _apply_metadata_record(metadata, record.credentials)
     if record.version is not None and record.version > metadata.version:
-        gap_seconds = record.time_seconds - metadata.get_latest_time()
-        if metadata.format_version >= 3 and gap_seconds > clock_jumps.TOLERANCE_SECONDS:
-            _apply_clock_jump(metadata, 0.0, record.time_seconds)
+        get_rules(metadata).observe_import_time(metadata, record.time_seconds)
         entry = msgspec.structs.replace(
             state.get_current_entry(),
             version=record.version,
@@ -325,24 +311,17 @@ def _apply_metadata_record(metadata: Metadata, record: Record) -> bool:
             sequence > metadata.pruned_sequence and is_prunable(metadata, sequence, version)
         ):
             metadata.pruned_sequence, metadata.pruned_version = sequence, version
-        case records.ErasureClockRecord() if metadata.settings.retention.erase_after_days:
-            metadata.erasure_clock = metadata.erasure_clock or ErasureClock(record.time_seconds)
-            metadata.erasure_clock.advance_to(record.time_seconds, metadata.settings.retention)
-            _release_erased_upload(metadata)
-        case records.ClockJumpRecord() if metadata.format_version >= 3:
-            return _apply_clock_jump(metadata, record.start_seconds, record.end_seconds)
-        case records.ClockLagRecord(start, lag, wall) if metadata.format_version >= 3:
-            metadata.time_seconds = max(metadata.time_seconds, start)
-            clock_jumps.update_lags(
-                metadata.clock_lags,
-                start,
-                lag,
-                wall,
-                record.verified_period,
-                is_jump_pending=record.is_jump_pending,
-            )
-        case records.EraseRecord() if metadata.erasure_clock and is_erasable(metadata, record):
-            metadata.erasure_clock.discard_periods_before(record.version_time_seconds)
+        case (
+            records.ClockRecord()
+            | records.ErasureClockRecord()
+            | records.ClockJumpRecord()
+            | records.ClockLagRecord()
+        ) if get_rules(metadata).apply_clock_record(metadata, record):
+            if isinstance(record, (records.ClockRecord, records.ErasureClockRecord)):
+                _release_erased_upload(metadata)
+        case records.EraseRecord() if is_erasable(metadata, record):
+            if metadata.erasure_clock is not None:
+                metadata.erasure_clock.discard_periods_before(record.version_time_seconds)
             metadata.erased_sequence = record.sequence
             is_pending = record.upload_time_seconds > record.version_time_seconds
             metadata.erased_upload_seconds = record.upload_time_seconds if is_pending else 0.0
@@ -368,18 +347,6 @@ def _apply_archive_gap(metadata: Metadata, record: records.ArchiveGapRecord) -> 
         metadata.archive_gaps = [*others, gap]
     else:
         return False
-    return True
-
-
-def _apply_clock_jump(metadata: Metadata, start: float, end: float) -> bool:
-    if end <= (start := max(start, metadata.get_latest_time())):
-        return False
-    clock_jumps.add_jump(metadata.clock_jumps, (start, end))
-    clock_jumps.end_lags(metadata.clock_lags, end)
-    metadata.time_seconds = end
-    if (clock := metadata.erasure_clock) is not None:  # It must not skip the jump a second time.
-        clock.advance_to(start, metadata.settings.retention)
-        clock.time_seconds = max(clock.time_seconds, end)
     return True
 
 

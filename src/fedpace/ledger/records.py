@@ -455,14 +455,27 @@ class PruneRecord(_Record, frozen=True, tag="prune"):
     version: int
 
 
+class ClockRecord(_Record, frozen=True, tag="clock"):
+    """Ledger time and the voters' wall time at one instant; see `fedpace.ledger.clock`.
+
+    With the writer's `boot_id` and `uptime_seconds`, a start in the same boot measures downtime.
+    """
+
+    time_seconds: float
+    wall_seconds: float
+    boot_id: str = ""
+    uptime_seconds: float = 0.0
+    follows_downtime: bool = False  # The writer is starting, and no other voter runs.
+
+
 class ErasureClockRecord(_Record, frozen=True, tag="erasure_clock"):
-    """Advances the clock of retention by age; see `fedpace.ledger.erasure_clock`."""
+    """Before format 4; see `fedpace.released.erasure_clock`."""
 
     time_seconds: float
 
 
 class ClockJumpRecord(_Record, frozen=True, tag="clock_jump"):
-    """Moves ledger time forward, from format 3 on; see `fedpace.ledger.clock_jumps`."""
+    """Moves ledger time forward in format 3; see `fedpace.released.clock_jumps`."""
 
     start_seconds: float
     end_seconds: float
@@ -471,7 +484,7 @@ class ClockJumpRecord(_Record, frozen=True, tag="clock_jump"):
 class ClockLagRecord(_Record, frozen=True, tag="clock_lag"):
     """The wall clock shows `wall_seconds`, which is `lag_seconds` after ledger time, or agrees.
 
-    That may have been so since the ledger time `start_seconds`. From format 3 on.
+    That may have been so since the ledger time `start_seconds`. Only in format 3.
     """
 
     start_seconds: float
@@ -547,6 +560,7 @@ Record = (
     | ArchiveRecord
     | ArchiveGapRecord
     | PruneRecord
+    | ClockRecord
     | ErasureClockRecord
     | ClockJumpRecord
     | ClockLagRecord

@@ -9,7 +9,8 @@ from collections.abc import Collection
 import msgspec
 
 from fedpace.ledger import census_updates, records
-from fedpace.ledger.records import Extent, Record, VersionEntry
+from fedpace.ledger.clock import get_reading_interval
+from fedpace.ledger.records import ClockRecord, Extent, Record, VersionEntry
 from fedpace.ledger.rows import Rows
 from fedpace.ledger.settings import Settings
 from fedpace.ledger.state import LedgerState, Metadata
@@ -17,6 +18,8 @@ from fedpace.ledger.timeline.events import count_versions_after
 from fedpace.ledger.updates import UpdateNumbers
 from fedpace.ledger.validation import evaluations
 from fedpace.ledger.validation import machine as validation
+from fedpace.released import clock_rules
+from fedpace.released.erasure_clock import sum_periods
 
 
 class Rules:
@@ -75,6 +78,53 @@ class Rules:
     ) -> None:
         """`record` has resolved `rows`. The gate observes it next."""
         census_updates.record_updates(state, record, rows)
+
+    def apply_clock_record(self, metadata: Metadata, record: Record) -> bool:
+        """Return False if the record is invalid, as a delayed one of format 3 is."""
+        if not isinstance(record, ClockRecord) or not metadata.clock.add_reading(
+            record, metadata.time_seconds, is_cluster=len(metadata.members) > 1
+        ):
+            return False
+        metadata.time_seconds = max(metadata.time_seconds, record.time_seconds)
+        return True
+
+    def build_clock_records(self, metadata: Metadata, reading: ClockRecord) -> list[Record]:
+        """Return the records that are due at the time of `reading`."""
+        history, interval_seconds = (
+            metadata.clock,
+            get_reading_interval(metadata.settings.retention),
+        )
+        is_due = (
+            history.reading is None
+            or reading.time_seconds >= history.reading.time_seconds + interval_seconds
+            or history.is_offset_changed(reading)
+        )
+        return [reading] if is_due else []
+
+    def build_lag_records(
+        self, reading: ClockRecord, start_seconds: float, lag_seconds: float
+    ) -> list[Record]:
+        """A node's ledger time may have trailed the others' since `start_seconds`.
+
+        `ClockHistory` allows for that without a record.
+        """
+        return []
+
+    def has_reached_age(self, metadata: Metadata, time_seconds: float, age_seconds: float) -> bool:
+        """Return whether data of the ledger time `time_seconds` is certainly that old."""
+        jump_seconds = sum_periods(metadata.clock_jumps, time_seconds)
+        return metadata.clock.has_reached_age(time_seconds, age_seconds, jump_seconds)
+
+    def confirm_downtime(self, metadata: Metadata) -> None:
+        """By turning erasure off, the operator confirms all downtime so far as age."""
+        metadata.clock.confirmed_seconds, metadata.clock_jumps = metadata.time_seconds, []
+
+    def observe_import_time(self, metadata: Metadata, time_seconds: float) -> None:
+        """An import's time is ledger time, so it needs no correction."""
+
+    def convert_clock_state(self, metadata: Metadata) -> None:
+        """The format has just been raised to this one."""
+        clock_rules.convert_to_format_4(metadata)
 
     def apply_gate_record(self, state: LedgerState, record: Record) -> bool:
         """Apply a record that only the gate reads. Return False if it is invalid."""

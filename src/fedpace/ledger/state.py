@@ -14,9 +14,8 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from fedpace.ledger.clock_jumps import ClockJump, ClockLag
+from fedpace.ledger.clock import ClockHistory
 from fedpace.ledger.devices import DEVICE_DTYPE, Device, DeviceTable, compute_device_key
-from fedpace.ledger.erasure_clock import ErasureClock
 from fedpace.ledger.key_index import IntegerColumn
 from fedpace.ledger.records import (
     FORMAT_VERSION,
@@ -40,6 +39,8 @@ from fedpace.policy.budget import compute_wait_seconds
 from fedpace.policy.interface import Pace
 from fedpace.policy.trigger import compute_publication_interval
 from fedpace.protocol.reasons import Reason
+from fedpace.released.clock_jumps import ClockJump, ClockLag
+from fedpace.released.erasure_clock import ErasureClock
 from fedpace.serving.census.state import Census
 
 _Value = TypeVar("_Value")
@@ -90,11 +91,11 @@ class Metadata(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     # At 1, release 0.1.0 may be a member, so every field below must keep its default.
     format_version: int = 1
     validation: Gate = msgspec.field(default_factory=Gate)
-    erasure_clock: ErasureClock | None = None  # None while `retention.erase_after_days` is 0.
+    erasure_clock: ErasureClock | None = None  # Before format 4, while erasure is on.
     erased_sequence: int = 0  # At most `pruned_sequence`.
     archive_erasures: dict[str, ArchiveErasureRecord] = {}  # The latest one of each archive.
     timeline: Timeline | None = None  # None at format 1, and in the virtual simulator.
-    # From format 3 on, and oldest first: the jumps that are not confirmed, and the lags.
+    # Oldest first: format 3's unconfirmed jumps, which stay no age after the upgrade, and its lags.
     clock_jumps: list[ClockJump] = []
     clock_lags: list[ClockLag] = []
     erased_upload_seconds: float = 0.0  # From format 3 on: see EraseRecord.
@@ -108,6 +109,7 @@ class Metadata(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     root_key_time_seconds: float = 0.0
     pin: Pin | None = None  # From format 4 on.
     census: Census = msgspec.field(default_factory=Census)  # From format 4 on.
+    clock: ClockHistory = msgspec.field(default_factory=ClockHistory)  # From format 4 on.
 
     def list_known_archive_urls(self) -> list[str]:
         """Return every archive that may hold data, the retired ones too."""
@@ -119,7 +121,7 @@ class Metadata(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
         return [url for url in self.list_known_archive_urls() if url not in retired_urls]
 
     def get_latest_time(self) -> float:
-        """The erasure clock also advances while the ledger is idle."""
+        """Before format 4, only the erasure clock advances while the ledger is idle."""
         clock = self.erasure_clock
         return max(self.time_seconds, clock.time_seconds) if clock else self.time_seconds
 

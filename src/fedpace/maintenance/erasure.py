@@ -28,16 +28,14 @@ from fedpace.history.retention import iterate_history_extents, list_live_extents
 from fedpace.history.seal_index import open_intact_seal_index
 from fedpace.history.seal_reader import SealReader
 from fedpace.history.seal_spans import read_prunable_ranges
-from fedpace.ledger.erasure_clock import get_erasure_interval
-from fedpace.ledger.machine import has_reached_age, is_erasable, is_expired
+from fedpace.ledger.clock import get_erasure_interval
+from fedpace.ledger.machine import is_erasable, is_expired
 from fedpace.ledger.records import (
     ArchiveErasureRecord,
     EraseRecord,
-    ErasureClockRecord,
     Extent,
     Seal,
 )
-from fedpace.ledger.settings import RetentionSettings
 from fedpace.ledger.snapshot import decode_snapshot_metadata
 from fedpace.ledger.state import Metadata
 from fedpace.maintenance.archive_owners import find_owners
@@ -60,8 +58,8 @@ class Eraser:
     def __init__(self, store: ExtentStore, ledger: LedgerView) -> None:
         self._store, self._ledger = store, ledger
         self._seal_reader = SealReader(store.read)
-        # The clock and settings of the last search that left nothing expired, and its last seal.
-        self._searched: tuple[float, RetentionSettings, int] | None = None
+        # The time, control epoch and last seal of the last search that left nothing expired.
+        self._searched: tuple[float, int, int] | None = None
         # Of the last search: the first record that was not valid, and the oldest time of its data.
         self._next_erasure: tuple[EraseRecord, float] | None = None
         self._unowned_names: dict[str, list[str]] = {}  # By URL, expired files of its last sweep.
@@ -70,14 +68,12 @@ class Eraser:
 
     async def erase_expired_seals(self) -> float:
         """Log the newest seal whose last version is older than `retention.erase_after_days`."""
-        metadata, now_seconds = self._ledger.state.metadata, self._ledger.clock.get_time()
-        retention, clock = metadata.settings.retention, metadata.erasure_clock
+        metadata = self._ledger.state.metadata
+        retention, reading = metadata.settings.retention, metadata.clock.reading
         if not (retention.erase_after_days and self._is_publisher()):
             return _INTERVAL_SECONDS
-        if clock is None or now_seconds >= clock.time_seconds + get_erasure_interval(retention):
-            await self._ledger.commit_record(ErasureClockRecord(now_seconds))
-            return 0.0
-        searched = clock.time_seconds, retention, metadata.seals[-1].sequence
+        now_seconds = reading.time_seconds if reading else metadata.get_latest_time()
+        searched = now_seconds, metadata.control_epoch, metadata.seals[-1].sequence
         if searched == self._searched:
             return _INTERVAL_SECONDS
         seals, expired_record, next_erasure = list(metadata.seals), None, None
@@ -121,7 +117,7 @@ class Eraser:
         )
         if not is_stored or _is_due(metadata, record):
             return None
-        return describe_delay(metadata, record, oldest_seconds, self._ledger.clock.get_time())
+        return describe_delay(metadata, record, oldest_seconds)
 
     async def _read_version_time(self, seal: Seal) -> float:
         seals = list(self._ledger.state.seals)
@@ -214,7 +210,9 @@ class Eraser:
     async def _sweep_archive(self, archive: Archive, erased_sequence: int) -> None:
         start_time, ranges = time.monotonic(), list[ByteRange]()
         metadata = self._ledger.state.metadata
-        files = await archive.list_files(partial(is_expired, metadata))
+        files = await archive.list_files(
+            lambda seconds: is_expired(metadata, metadata.clock.convert_to_ledger_time(seconds))
+        )
         # The archive has its own clock, so only a current state tells which objects are retained.
         await self._ledger.run_read_barrier()
         owners, sealed_lengths = list_marked_owners(files), dict[str, int]()
@@ -347,7 +345,7 @@ def _is_due(metadata: Metadata, record: EraseRecord) -> bool:
     gap_seconds = record.upload_time_seconds - record.version_time_seconds
     is_near = 0 < gap_seconds <= get_erasure_interval(metadata.settings.retention)
     return is_erasable(metadata, record) and (
-        not is_near or has_reached_age(metadata, record.upload_time_seconds)
+        not is_near or is_expired(metadata, record.upload_time_seconds)
     )
 
 

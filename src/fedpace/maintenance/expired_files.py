@@ -14,8 +14,8 @@ from fedpace.history.reader import LedgerView
 from fedpace.history.retention import get_retention_start_sequence
 from fedpace.history.seal_index import open_intact_seal_index
 from fedpace.history.seal_spans import read_prunable_ranges
-from fedpace.ledger.erasure_clock import get_erasure_interval
-from fedpace.ledger.machine import has_reached_age
+from fedpace.ledger.clock import get_erasure_interval
+from fedpace.ledger.machine import is_expired
 from fedpace.ledger.records import StartRecord
 from fedpace.maintenance.garbage import GarbageCollector, PinnedFile
 
@@ -29,7 +29,7 @@ class ExpiredFileEraser:
         self._read_extent = store.read
         # With the `pruned_sequence` from which more of the file can be cleared.
         self._cleared_files: dict[PinnedFile, float] = {}
-        # By file name: a sequence after its last reference, and the erasure clock when that was
+        # By file name: a sequence after its last reference, and the ledger time when that was
         # erased. A repair or a copy resets the modification time, but not these.
         self._floor_sequences: dict[str, int] = {}
         self._erasure_times: dict[str, float] = {}
@@ -37,9 +37,10 @@ class ExpiredFileEraser:
         self._observations: dict[str, tuple[float, float]] = {}
 
     async def erase_expired_files(self) -> float:
-        if (clock := self._ledger.state.metadata.erasure_clock) is None:
+        metadata = self._ledger.state.metadata
+        if not metadata.settings.retention.erase_after_days:
             return _INTERVAL_SECONDS
-        erased_names = self._list_erased_names(clock.time_seconds)
+        erased_names = self._list_erased_names(metadata.get_latest_time())
         for name in self._observations.keys() - {
             item.name for item in self._collector.pinned_files
         }:
@@ -117,7 +118,7 @@ class ExpiredFileEraser:
         write_seconds = await self._disk.run_read(self._disk.files.read_write_time, file.name)
         metadata = self._ledger.state.metadata
         margin_seconds = self._get_margin_seconds()
-        return write_seconds is not None and has_reached_age(
+        return write_seconds is not None and is_expired(
             metadata, self._convert_to_ledger_time(file.name, write_seconds) + margin_seconds
         )
 
@@ -127,7 +128,8 @@ class ExpiredFileEraser:
         if observation is None or observation[0] != write_seconds:
             ledger_seconds = self._ledger.clock.get_time() - max(0.0, time.time() - write_seconds)
             observation = self._observations[file_name] = write_seconds, ledger_seconds
-        return max(observation)
+        clock = self._ledger.state.metadata.clock
+        return max(clock.convert_to_ledger_time(write_seconds), observation[1])
 
     async def _fence_writer(self, file_name: str) -> None:
         """A writer that is only cut off starts a new incarnation when it returns."""

@@ -18,6 +18,7 @@ from fedpace.ledger.timeline.state import Period
 from fedpace.monitoring import tables
 from fedpace.monitoring.chart import build_chart
 from fedpace.monitoring.losses import get_timeline
+from fedpace.monitoring.wall_times import convert_to_wall_times
 from fedpace.protocol.admin_messages import (
     DELAY_BUCKETS,
     ClusterStatus,
@@ -54,7 +55,9 @@ def get_content_security_policy() -> str:
 def render_dashboard(
     status: ClusterStatus, state: LedgerState, query: Query, now_seconds: float, has_proxy: bool
 ) -> str:
-    timeline, range_name = get_timeline(state), query.parameters.get("range", "all")
+    clock, range_name = state.metadata.clock, query.parameters.get("range", "all")
+    timeline = convert_to_wall_times(clock, get_timeline(state))
+    now_seconds = clock.convert_to_wall_time(now_seconds)
     start_seconds = now_seconds - RANGE_SECONDS[range_name]
     periods = [item for item in timeline.periods if item.end_seconds >= start_seconds]
     total = merge_periods(periods) if periods else None

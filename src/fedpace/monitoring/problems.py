@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator
 
+from fedpace.ledger.data_usage import CLOCK_CONFIRMATION_SECONDS, get_month
 from fedpace.ledger.records import FORMAT_VERSION
 from fedpace.ledger.state import LedgerState
 from fedpace.monitoring.hold import find_hold_problems
@@ -15,13 +16,16 @@ BLOCKING_CODES = frozenset(
 )
 _STALL_SECONDS = 60.0
 _MINIMUM_DISK_DAYS = 1.0
-_CLOCK_LAG_SECONDS = 900.0
+_CLOCK_STEP_SECONDS = 900.0
 _PIN_REMINDER_SECONDS = 86400.0
 
 
 def get_pin_status(state: LedgerState) -> PinStatus | None:
-    pin = state.pin
-    return PinStatus(pin.time_seconds, pin.accepted_version) if pin else None
+    if (pin := state.pin) is None:
+        return None
+    return PinStatus(
+        state.metadata.clock.convert_to_wall_time(pin.time_seconds), pin.accepted_version
+    )
 
 
 def find_ledger_problems(state: LedgerState, now_seconds: float) -> Iterator[Problem]:
@@ -32,7 +36,8 @@ def find_ledger_problems(state: LedgerState, now_seconds: float) -> Iterator[Pro
         )
     if state.is_paused:
         yield Problem("paused", "uploads are refused until `fedpace resume`")
-    if (pin := get_pin_status(state)) and now_seconds - pin.time_seconds > _PIN_REMINDER_SECONDS:
+    wall_seconds = state.metadata.clock.convert_to_wall_time(now_seconds)
+    if (pin := get_pin_status(state)) and wall_seconds - pin.time_seconds > _PIN_REMINDER_SECONDS:
         yield Problem("model_pinned", describe_pin(state.inference_version, pin))
     if state.format_version < FORMAT_VERSION:
         yield Problem(
@@ -63,16 +68,25 @@ def _is_inference_held_back(state: LedgerState) -> bool:
     )
 
 
-def find_clock_problems(lag_seconds: float) -> Iterator[Problem]:
-    difference = f"ledger time is {abs(lag_seconds) / 3600:.1f} h"
-    if lag_seconds > _CLOCK_LAG_SECONDS:
+def find_clock_problems(state: LedgerState, now_seconds: float) -> Iterator[Problem]:
+    """A recent step of the wall clock is reported, and downtime only while it delays devices."""
+    clock = state.metadata.clock
+    period, previous = (clock.get_period(max(len(clock.periods) - item, 0)) for item in (0, 1))
+    step_seconds = period.offset_seconds - previous.offset_seconds
+    if state.settings.scheduling.monthly_data_cap_bytes and get_month(clock, now_seconds).is_over:
         yield Problem(
             "clock_mismatch",
-            f"{difference} behind the wall clock, and jumps to it an hour after that was last set "
-            "or the node started; if the wall clock is wrong, correct it before then",
+            "the wall clock has jumped into a later month, so devices under the data cap wait for "
+            "up to an hour; if the clock is wrong, correct it before then",
         )
-    elif lag_seconds < -_CLOCK_LAG_SECONDS:
-        yield Problem("clock_mismatch", f"{difference} ahead of the wall clock")
+    elif (
+        abs(step_seconds - period.downtime_seconds) > _CLOCK_STEP_SECONDS
+        and now_seconds < period.start_seconds + CLOCK_CONFIRMATION_SECONDS
+    ):
+        yield Problem(
+            "clock_mismatch",
+            f"the wall clock has jumped by {step_seconds / 3600:+.1f} h within the last hour",
+        )
 
 
 def find_storage_problems(storage: StorageStatus, *, has_free_space: bool) -> Iterator[Problem]:

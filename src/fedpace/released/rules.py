@@ -4,11 +4,12 @@ import math
 from collections.abc import Collection
 
 from fedpace.ledger import records
-from fedpace.ledger.records import Extent, Record, VersionEntry
+from fedpace.ledger.records import ClockRecord, Extent, Record, VersionEntry
 from fedpace.ledger.rows import Rows
 from fedpace.ledger.rules import Rules
 from fedpace.ledger.state import LedgerState, Metadata
 from fedpace.ledger.updates import UpdateNumbers
+from fedpace.released import clock_rules
 
 
 class Format3Rules(Rules):
@@ -23,6 +24,29 @@ class Format3Rules(Rules):
         self, state: LedgerState, record: records.PublicationRecord, rows: Rows
     ) -> None:
         """There is no census."""
+
+    def apply_clock_record(self, metadata: Metadata, record: Record) -> bool:
+        return clock_rules.apply_clock_record(metadata, record)
+
+    def build_clock_records(self, metadata: Metadata, reading: ClockRecord) -> list[Record]:
+        return clock_rules.build_clock_records(metadata, reading)
+
+    def build_lag_records(
+        self, reading: ClockRecord, start_seconds: float, lag_seconds: float
+    ) -> list[Record]:
+        return clock_rules.build_lag_records(reading, start_seconds, lag_seconds)
+
+    def has_reached_age(self, metadata: Metadata, time_seconds: float, age_seconds: float) -> bool:
+        return clock_rules.has_reached_age(metadata, time_seconds, age_seconds)
+
+    def confirm_downtime(self, metadata: Metadata) -> None:
+        metadata.erasure_clock, metadata.clock_jumps = None, []
+
+    def observe_import_time(self, metadata: Metadata, time_seconds: float) -> None:
+        clock_rules.apply_import_time(metadata, time_seconds)
+
+    def convert_clock_state(self, metadata: Metadata) -> None:
+        pass
 
 
 class Format2Rules(Format3Rules):
@@ -42,6 +66,9 @@ class Format2Rules(Format3Rules):
 
     def list_archives_after_import(self, metadata: Metadata) -> list[str]:
         return metadata.former_archive_urls
+
+    def observe_import_time(self, metadata: Metadata, time_seconds: float) -> None:
+        pass
 
 
 class Format1Rules(Format2Rules):

@@ -49,11 +49,6 @@ class NodeDirectory:
         return self.data_directory / "spool"
 
     @property
-    def clock_path(self) -> Path:
-        """The ledger time at which the node last ran."""
-        return self.data_directory / "clock.json"
-
-    @property
     def bootstrap_path(self) -> Path:
         """The first manifest. Initialization writes it, and the first start consumes it."""
         return self.data_directory / "bootstrap"

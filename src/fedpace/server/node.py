@@ -32,13 +32,9 @@ from fedpace.server.directory import NodeDirectory, lock_directory
 from fedpace.server.ingest.spool_files import SpoolFiles
 from fedpace.server.publication.upgrader import Upgrader, read_max_format_version
 from fedpace.server.replica.broadcast import Broadcast
+from fedpace.server.replica.clock_monitor import ClockMonitor
 from fedpace.server.replica.replica import Replica
-from fedpace.server.replica.timekeeper import Timekeeper
-from fedpace.server.replica.wall_clocks import (
-    measure_ledger_time,
-    measure_wall_time,
-    serve_ledger_clock,
-)
+from fedpace.server.replica.wall_clocks import measure_clocks, serve_ledger_clock
 from fedpace.server.wiring import open_storage, start_services
 from fedpace.server.workers.front_end import FrontEnd
 from fedpace.transport.http.server import check_port_is_free
@@ -166,16 +162,15 @@ async def _serve_node(
         )
         _check_not_replaced(directory, config, replica)
         loaded_sequence = replica.state.sequence
+        clock_monitor = ClockMonitor(replica, partial(measure_clocks, replica, storage.peer_client))
         upgrader = Upgrader(replica, Broadcast(replica, storage.peer_server, storage.peer_client))
         await upgrader.upgrade_at_start()
-        timekeeper = Timekeeper(
-            replica, directory.clock_path, partial(measure_wall_time, replica, storage.peer_client)
-        )
-        await timekeeper.start_clock(partial(measure_ledger_time, replica, storage.peer_client))
+        await clock_monitor.start_clock()
+        await replica.start_incarnation()
+        await clock_monitor.log_start()
         if storage.peer_server is not None:
             serve_ledger_clock(storage.peer_server, replica)
-        group.create_task(timekeeper.run())
-        await replica.start_incarnation()
+        group.create_task(clock_monitor.run())
         await spool_deletion
         services = start_services(
             directory,

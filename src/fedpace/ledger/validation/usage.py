@@ -44,5 +44,6 @@ def _get_unreported_count(state: LedgerState, device_id: str, now_seconds: float
     request_seconds, count = state.validation.unreported_validations.get(device_id, (0.0, 0))
     device = state.find_device(device_id)
     is_reported = device is not None and device.history.arrival_time_seconds > request_seconds
-    is_current = request_seconds >= data_usage.get_month(now_seconds).start_seconds
+    month = data_usage.get_month(state.metadata.clock, now_seconds)
+    is_current = request_seconds >= month.first_arrival_seconds
     return count if is_current and not is_reported else 0

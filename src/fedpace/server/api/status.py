@@ -15,6 +15,7 @@ from fedpace.monitoring.dashboard import (
 from fedpace.monitoring.gate import build_decision_report
 from fedpace.monitoring.losses import get_timeline
 from fedpace.monitoring.problems import BLOCKING_CODES
+from fedpace.monitoring.wall_times import convert_to_wall_times
 from fedpace.protocol.storage_status import ScanScope
 from fedpace.server.api.admin import authorize_administrator
 from fedpace.server.http.routing import Route, get_model_prefix
@@ -121,14 +122,18 @@ class StatusApi:
         last_version, count = parse_integer("last", text), _parse_count(request)
         return build_json_response(await self._reports.list_versions(last_version, count))
 
+    def _build_report(self, report: object) -> Response:
+        clock = self._replica.state.metadata.clock
+        return build_json_response(convert_to_wall_times(clock, report))
+
     async def _list_events(self, request: Request) -> Response:
         await authorize_administrator(self._services, request, read_only=True)
-        return build_json_response(get_timeline(self._replica.state).events[::-1])
+        return self._build_report(get_timeline(self._replica.state).events[::-1])
 
     async def _list_decisions(self, request: Request) -> Response:
         await authorize_administrator(self._services, request, read_only=True)
         summaries = list_trial_summaries(self._replica.state.validation)
-        return build_json_response(list(map(build_decision_report, reversed(summaries))))
+        return self._build_report(list(map(build_decision_report, reversed(summaries))))
 
     async def _get_device_report(self, request: Request, device_id: str) -> Response:
         await authorize_administrator(self._services, request, read_only=True)

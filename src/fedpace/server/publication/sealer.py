@@ -17,8 +17,7 @@ from fedpace.extents.retried_appends import RetriedAppends
 from fedpace.extents.store import ExtentStore
 from fedpace.history.seal_index import open_seal_index
 from fedpace.history.sealing import SealContents, build_manifest, capture_seal_contents, write_seal
-from fedpace.ledger.clock_jumps import compute_earliest_wall_time
-from fedpace.ledger.erasure_clock import get_erasure_interval
+from fedpace.ledger.clock import get_erasure_interval
 from fedpace.ledger.records import SealRecord
 from fedpace.ledger.state import LedgerState
 from fedpace.model.encoding import get_max_payload_length
@@ -115,9 +114,9 @@ class Sealer:
         state, retention = self._replica.state, self._replica.state.settings.retention
         if version <= state.seals[-1].version or version not in state.versions:
             return False
-        lags = state.metadata.clock_lags
-        now_seconds = compute_earliest_wall_time(lags, self._replica.clock.get_time())
-        write_seconds = compute_earliest_wall_time(lags, state.versions[version].time_seconds)
+        clock = state.metadata.clock
+        now_seconds = clock.convert_to_wall_time(self._replica.clock.get_time())
+        write_seconds = clock.convert_to_wall_time(state.versions[version].time_seconds)
         return now_seconds - write_seconds >= (
             get_erasure_interval(retention) or _MAX_UNSEALED_SECONDS
         )

@@ -26,7 +26,6 @@ from fedpace.runtime.retries import retry_until_available
 from fedpace.server.activity import Activity
 from fedpace.server.replica.batching import Batcher, compute_batch_interval
 from fedpace.server.replica.clock import LedgerClock
-from fedpace.server.replica.version_observer import VersionObserver
 
 RETRY_SECONDS = 0.2
 _APPLY_TIMEOUT_SECONDS = 5.0
@@ -52,7 +51,6 @@ class Replica:
     """Implements `LedgerView`. Call `load_state`, then keep `run` running."""
 
     state: LedgerState
-    version_observer: VersionObserver
 
     def __init__(
         self,
@@ -116,7 +114,6 @@ class Replica:
                 _logger.warning("waiting for the ledger", cause=str(error))
                 await asyncio.sleep(RETRY_SECONDS)
         self._unsealed_records, self.unsealed_bytes = [], 0
-        self.version_observer = VersionObserver(self.state.get_current_entry().time_seconds)
         self._configure_store()
         self._notify_change()
 
@@ -300,7 +297,6 @@ class Replica:
         self._unsealed_records.append((sequence, data))
         self.unsealed_bytes += len(data)
         if self.state.version != previous_version:
-            self.version_observer.observe_version(self.state.get_current_entry().time_seconds)
             self._reserve_disk_space()
         match record:
             case records.PublicationRecord(entry=entry):

@@ -1,7 +1,4 @@
-"""Measures the median of the voters' wall clocks, so that one wrong clock moves nothing.
-
-Ledger time never decreases, so a single node that started in the future would move it for good.
-"""
+"""Measures the voters' clocks. The median of their wall times ignores one wrong clock."""
 
 import asyncio
 import statistics
@@ -10,7 +7,10 @@ import time
 import structlog
 
 from fedpace.errors import UnavailableError
+from fedpace.ledger.clock import SKEW_SECONDS
 from fedpace.ledger.records import Member
+from fedpace.server.replica.clock import read_uptime
+from fedpace.server.replica.clock_monitor import ClockMeasurement
 from fedpace.server.replica.replica import Replica
 from fedpace.transport.calls import Call
 from fedpace.transport.peer_calls import send_call, serve_call
@@ -20,7 +20,6 @@ _WALL_CLOCK = Call[None, float]("wall_clock", None, float)
 _LEDGER_CLOCK = Call[None, float]("ledger_clock", None, float)
 # A call may first connect over a slow link. Once one voter has answered, the others get less.
 _TIMEOUT_SECONDS, _LATE_ANSWER_SECONDS = 10.0, 0.5
-_REPORTED_SKEW_SECONDS = 5.0
 
 _logger = structlog.get_logger()
 
@@ -41,40 +40,40 @@ def serve_ledger_clock(peer_server: PeerServer, replica: Replica) -> None:
     serve_call(peer_server, _LEDGER_CLOCK, answer_call)
 
 
-async def measure_ledger_time(replica: Replica, peer_client: PeerClient | None) -> float:
-    """Return the latest ledger time of the other running voters, or 0."""
-    skews = await _measure_skews(replica, peer_client, _LEDGER_CLOCK) if peer_client else []
-    return time.time() + max(skews) if skews else 0.0
-
-
-async def measure_wall_time(replica: Replica, peer_client: PeerClient | None) -> float:
+async def measure_clocks(replica: Replica, peer_client: PeerClient | None) -> ClockMeasurement:
     """In a cluster, raise UnavailableError unless another voter answers."""
     if peer_client is None:
-        return time.time()
-    skews = await _measure_skews(replica, peer_client, _WALL_CLOCK)
-    if not skews and replica.state.format_version >= 2:  # Release 0.1.0 does not answer.
+        return ClockMeasurement(time.time())
+    wall_offsets, ledger_offsets = await asyncio.gather(
+        *(_measure_offsets(replica, peer_client, call) for call in (_WALL_CLOCK, _LEDGER_CLOCK))
+    )
+    if not wall_offsets:
         raise UnavailableError("no other voter has reported its clock")
-    # Of two clocks the earlier is safe, because ledger time follows the records forward.
-    skew_seconds = statistics.median_low([0.0, *skews])
-    if abs(skew_seconds) > _REPORTED_SKEW_SECONDS:
+    uptime_seconds, own_seconds = read_uptime(), time.time()
+    # Of two clocks the earlier is safe, because it starts no month and adds no age.
+    wall_seconds = statistics.median_low(
+        [own_seconds, *(uptime_seconds + item for item in wall_offsets)]
+    )
+    if abs(skew_seconds := wall_seconds - own_seconds) > SKEW_SECONDS:
         _logger.warning("another voter's clock is used", skew_seconds=round(skew_seconds))
-    return time.time() + skew_seconds
+    ledger_seconds = uptime_seconds + max(ledger_offsets) if ledger_offsets else None
+    return ClockMeasurement(wall_seconds, ledger_seconds)
 
 
-async def _measure_skews(
+async def _measure_offsets(
     replica: Replica, peer_client: PeerClient, call: Call[None, float]
 ) -> list[float]:
-    """Return the other voters' answers, minus this node's wall time."""
+    """Return the other voters' answers, minus this node's uptime, which no step affects."""
 
-    async def measure_skew(member: Member) -> float | None:
+    async def measure_offset(member: Member) -> float | None:
         try:
             peer_time = await send_call(peer_client, member, call, None, _TIMEOUT_SECONDS)
         except UnavailableError:
             return None
-        return peer_time - time.time()
+        return peer_time - read_uptime()
 
     voters = [item for item in replica.state.members.values() if item.is_voter]
-    calls = (measure_skew(item) for item in voters if item.name != replica.node_name)
+    calls = (measure_offset(item) for item in voters if item.name != replica.node_name)
     return await _collect_answers(list(map(asyncio.create_task, calls)))
 
 
@@ -84,7 +83,7 @@ async def _collect_answers(tasks: list[asyncio.Task[float | None]]) -> list[floa
             if await result is not None:
                 await asyncio.wait(tasks, timeout=_LATE_ANSWER_SECONDS)
                 break
-        return [skew for task in tasks if task.done() and (skew := task.result()) is not None]
+        return [item for task in tasks if task.done() and (item := task.result()) is not None]
     finally:
         for task in tasks:
             task.cancel()

@@ -17,6 +17,7 @@ from fedpace.monitoring.problems import (
     find_storage_problems,
     get_pin_status,
 )
+from fedpace.monitoring.wall_times import convert_to_wall_times
 from fedpace.protocol.admin_messages import ClusterStatus, NodeStatus, Problem, StalenessSummary
 from fedpace.protocol.reasons import Reason
 from fedpace.protocol.storage_status import ScanScope
@@ -96,7 +97,7 @@ class StatusCollector:
         if any(state.members.get(voter.name) != voter for voter in services.config.get_voters()):
             message = "node.toml lists an old address of a voter; update it before the next start"
             problems.append(Problem("config_outdated", message))
-        problems += find_clock_problems(self._replica.clock.lag_seconds)
+        problems += find_clock_problems(self._replica.state, self._replica.clock.get_time())
         if services.old_copy_guard is not None:
             problems += services.old_copy_guard.find_problems()
         if services.certificates is not None:
@@ -166,7 +167,7 @@ class StatusCollector:
             refusal_counts=self._count_refusals(nodes),
             nodes=nodes,
             scheduling=summarize_scheduling(self._services),
-            quality=quality,
+            quality=convert_to_wall_times(state.metadata.clock, quality),
             pin=get_pin_status(state),
         )
 

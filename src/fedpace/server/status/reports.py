@@ -9,6 +9,7 @@ from fedpace.ledger.validation.history import list_trial_summaries
 from fedpace.monitoring.gate import build_decision_report
 from fedpace.monitoring.losses import get_timeline
 from fedpace.monitoring.quality import estimate_version_loss
+from fedpace.monitoring.wall_times import convert_to_wall_times
 from fedpace.protocol.admin_messages import (
     DeviceReport,
     ReceiptReport,
@@ -56,7 +57,7 @@ class ReportCollector:
             )
             version = entry.version - 1
             await asyncio.sleep(0)  # A thousand estimates must not hold up the devices' requests.
-        return reports
+        return convert_to_wall_times(state.metadata.clock, reports)
 
     async def collect_device_report(self, device_id: str, count: int) -> DeviceReport:
         validate_device_id(device_id)
@@ -73,7 +74,7 @@ class ReportCollector:
             receipts.append(await self._describe_receipt(build_receipt(row, state.version)))
         answers = (await self._query_refusals(device_id)).values()
         refusals = [refusal for answer in answers for refusal in answer or []]
-        return DeviceReport(
+        report = DeviceReport(
             device_id,
             receipts,
             sorted(refusals, key=lambda item: -item.time_seconds)[:count],
@@ -81,6 +82,7 @@ class ReportCollector:
             has_more_receipts=base_version >= 0,
             has_more_refusals=len(refusals) > count,
         )
+        return convert_to_wall_times(state.metadata.clock, report)
 
     async def _describe_receipt(self, receipt: Receipt) -> ReceiptReport:
         find_entry = self._services.versions.find_entry_at_or_before

@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 from prometheus_client.core import GaugeMetricFamily, Metric
 
-from fedpace.ledger.data_usage import get_monthly_bytes
+from fedpace.ledger.data_usage import get_month, get_monthly_bytes
 from fedpace.protocol.scheduling_status import ByteDistribution, SchedulingStatus
 from fedpace.server.services import Services
 
@@ -20,7 +20,9 @@ def summarize_scheduling(services: Services) -> SchedulingStatus:
     state, now_seconds = services.replica.state, services.replica.clock.get_time()
     rows, pace = state.devices.get_rows(), state.get_pace()
     step = 1 + len(rows) // _MAX_SAMPLE_COUNT
-    uploaded, downloaded = get_monthly_bytes(rows[::step], now_seconds)
+    uploaded, downloaded = get_monthly_bytes(
+        rows[::step], get_month(state.metadata.clock, now_seconds)
+    )
     return SchedulingStatus(
         deadline_seconds=pace.deadline_seconds,
         job_rate_per_second=pace.job_rate_per_second,

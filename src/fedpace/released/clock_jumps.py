@@ -1,4 +1,4 @@
-"""Where ledger time has differed from the wall clock, so that erasure is never early.
+"""Where ledger time has differed from the wall clock in format 3.
 
 A jump is downtime or a wrong clock, and is no age until it is confirmed. Before a jump, ledger time
 lags, so new data carries a time that is too early. Both are also kept while erasure is off, since
@@ -63,7 +63,7 @@ def update_lags(
     for lag in lags:
         if lag.end_seconds is None and not lag_seconds:
             lag.certain_seconds = None  # It may have been a single node's, or a wrong clock.
-        if verified_period is not None and starts_in_period(lag, verified_period):
+        if verified_period is not None and _starts_in_period(lag, verified_period):
             lag.start_seconds = verified_period[1]
     end_lags(lags, wall_seconds)
     if lag_seconds > 0:
@@ -71,12 +71,8 @@ def update_lags(
         add_lag(lags, ClockLag(start_seconds, lag_seconds, None, certain_seconds, is_jump_pending))
 
 
-def starts_in_period(lag: ClockLag, period: tuple[float, float]) -> bool:
+def _starts_in_period(lag: ClockLag, period: tuple[float, float]) -> bool:
     return period[0] <= lag.start_seconds < min(period[1], lag.end_seconds or math.inf)
-
-
-def has_open_lag(lags: list[ClockLag]) -> bool:
-    return bool(lags) and lags[-1].end_seconds is None
 
 
 def compute_write_time(lags: list[ClockLag], time_seconds: float, now_seconds: float) -> float:
@@ -94,19 +90,11 @@ def compute_write_time(lags: list[ClockLag], time_seconds: float, now_seconds: f
     return max([time_seconds, *candidates])
 
 
-def compute_earliest_wall_time(lags: list[ClockLag], time_seconds: float) -> float:
-    """As `compute_write_time`, but with only the certain lags, and also those that still last."""
-    candidates = (
-        min(time_seconds + lag.lag_seconds, lag.end_seconds or math.inf)
-        for lag in lags
-        if lag.certain_seconds is not None and time_seconds >= lag.certain_seconds
-    )
-    return max([time_seconds, *candidates])
-
-
 def get_pending_jump(lags: list[ClockLag], now_seconds: float) -> float:
     """Return the seconds by which ledger time may be about to jump."""
-    if not has_open_lag(lags) or (start_seconds := lags[-1].certain_seconds) is None:
+    if not lags or lags[-1].end_seconds is not None:
+        return 0.0
+    if (start_seconds := lags[-1].certain_seconds) is None:
         return 0.0
     is_pending = now_seconds < start_seconds + PROBATION_SECONDS + TOLERANCE_SECONDS
     return lags[-1].lag_seconds if is_pending and lags[-1].is_jump_pending else 0.0

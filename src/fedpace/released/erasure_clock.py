@@ -1,4 +1,4 @@
-"""The clock of retention by age, which no jump of ledger time can move far ahead.
+"""The clock of retention by age in formats 2 and 3.
 
 The publisher logs the time at intervals. A much longer step is either downtime or a wrong clock,
 and nothing can tell them apart. Erasure is irreversible, so only the start of such a step counts.
@@ -10,7 +10,6 @@ import msgspec
 
 from fedpace.ledger.settings import RetentionSettings
 
-_MAX_INTERVAL_SECONDS = 3600.0
 _MAX_STEP_SECONDS = 86400.0
 
 
@@ -38,8 +37,3 @@ class ErasureClock(msgspec.Struct, forbid_unknown_fields=True):
 def sum_periods(periods: list[tuple[float, float]], since_seconds: float) -> float:
     # Python 3.12 changed the rounding of `sum`, and every node must get the same result.
     return math.fsum(max(0.0, end - max(start, since_seconds)) for start, end in periods)
-
-
-def get_erasure_interval(retention: RetentionSettings) -> float:
-    """Return the time between steps of the clock, and the longest time between two seals."""
-    return min(retention.erase_after_seconds / 10, _MAX_INTERVAL_SECONDS)

@@ -1,0 +1,275 @@
+"""Ages for erasure and months for the data cap, from readings of a wall clock that may be wrong."""
+
+import random
+from datetime import UTC, datetime
+
+import msgspec
+import pytest
+
+from fedpace.ledger import records
+from fedpace.ledger.check_in import compute_cap_wait
+from fedpace.ledger.clock import ClockHistory
+from fedpace.ledger.data_usage import get_month, get_monthly_bytes
+from fedpace.ledger.machine import get_rules, is_expired
+from fedpace.ledger.scheduling_settings import SchedulingSettings
+from fedpace.ledger.settings import RetentionSettings, Settings
+from fedpace.monitoring.problems import find_clock_problems
+from tests.support.core import MEAN_POLICY, MemoryCoordinator
+
+DAY_SECONDS = 86400
+START_SECONDS = datetime(2028, 3, 10, tzinfo=UTC).timestamp()
+
+
+class Ledger(MemoryCoordinator):
+    """A ledger with a data cap, whose wall clock is `offset_days` ahead of ledger time."""
+
+    def __init__(self, format_version=4, *, is_cluster=False):
+        scheduling = SchedulingSettings(monthly_data_cap_bytes=10**7)
+        settings = Settings(policy=MEAN_POLICY, scheduling=scheduling)
+        super().__init__(settings, format_version=format_version)
+        self.metadata, self.now_seconds = self.state.metadata, START_SECONDS
+        self.offset_days, self.boot_count = 0, 0
+        if not is_cluster:
+            self.apply_record(records.MemberRecord(0, "second", None))
+        self.advance_time(0)
+
+    def get_time(self):
+        return self.now_seconds
+
+    def advance_time(self, days, *, follows_downtime=False):
+        self.now_seconds += days * DAY_SECONDS + 1
+        wall_seconds = self.now_seconds + self.offset_days * DAY_SECONDS
+        reading = records.ClockRecord(
+            self.now_seconds, wall_seconds, str(self.boot_count), 0.0, follows_downtime
+        )
+        for record in get_rules(self.metadata).build_clock_records(self.metadata, reading):
+            assert self.apply_record(record)
+        self.now_seconds = max(self.now_seconds, self.metadata.time_seconds) + 1
+
+    def step_clock(self, days):
+        self.offset_days += days
+        self.advance_time(0)
+
+    def reboot(self, wall_days):
+        self.offset_days, self.boot_count = self.offset_days + wall_days, self.boot_count + 1
+        self.advance_time(0, follows_downtime=True)
+
+    def upload_update(self, device_id="meter"):
+        """Return the update's ledger time."""
+        assert self.apply_record(self.prepare_segment([(device_id, self.metadata.version, 1.0)]))
+        assert self.apply_record(self.prepare_publication())
+        return self.now_seconds
+
+    def set_erasure_days(self, *values):
+        for days in values:
+            retention = RetentionSettings(erase_after_days=days)
+            settings = msgspec.structs.replace(self.metadata.settings, retention=retention)
+            assert self.apply_record(records.SettingsRecord(self.metadata.control_epoch, settings))
+
+    def raise_format(self):
+        epoch, settings = self.metadata.control_epoch, self.metadata.settings
+        assert self.apply_record(records.UpgradeRecord(epoch, settings, format_version=4))
+        self.advance_time(0)
+
+    def list_expired(self, *times):
+        return [is_expired(self.metadata, item) for item in times]
+
+    def count_monthly_jobs(self):
+        month = get_month(self.metadata.clock, self.now_seconds)
+        # A job sends three requests of 1,700 bytes, which round up to 5 KiB with the update.
+        return get_monthly_bytes(self.state.devices.get_rows(), month)[0][0] // (5 * 1024)
+
+    def is_training_allowed(self):
+        sizes = {"upload_bytes": 1, "download_bytes": 1}
+        return not compute_cap_wait(self.metadata, None, self.now_seconds, **sizes)
+
+    def list_problem_codes(self):
+        return [problem.code for problem in find_clock_problems(self.state, self.now_seconds)]
+
+
+@pytest.mark.parametrize("change", [Ledger.step_clock, Ledger.reboot])
+def test_clock_that_is_ahead_adds_no_age_and_leaves_no_trace(change):
+    early_time = (ledger := Ledger()).upload_update()
+    ledger.set_erasure_days(29)
+    change(ledger, 400)
+    ledger.advance_time(1)
+    late_time = ledger.upload_update()
+    change(ledger, -400)
+    assert ledger.metadata.clock.convert_to_wall_time(late_time) == pytest.approx(late_time, abs=1)
+    for days, expected in [(27.9, [False, False]), (0.2, [True, False]), (1, [True, True])]:
+        ledger.advance_time(days)
+        assert ledger.list_expired(early_time, late_time) == expected
+
+
+def test_ledger_time_that_is_too_fast_adds_no_age():
+    upload_time = (ledger := Ledger()).upload_update()
+    ledger.set_erasure_days(29)
+    ledger.offset_days = -40
+    ledger.advance_time(40)
+    assert ledger.list_expired(upload_time) == [False]
+    ledger.advance_time(29.1)
+    assert ledger.list_expired(upload_time) == [True]
+
+
+def test_confirmation_ages_only_the_data_from_before_the_downtime():
+    early_time = (ledger := Ledger()).upload_update()
+    ledger.set_erasure_days(7)
+    ledger.reboot(10)
+    late_time = ledger.upload_update()
+    ledger.advance_time(1)
+    assert ledger.list_expired(early_time, late_time) == [False, False]
+    ledger.set_erasure_days(0, 7)
+    ledger.reboot(10)
+    assert ledger.list_expired(early_time, late_time) == [True, False]
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_correction_of_a_clock_that_was_behind_is_no_downtime(is_restarted):
+    ledger = Ledger()
+    ledger.reboot(-10 * is_restarted)  # Without a battery, a machine can boot with any past time.
+    upload_time = ledger.upload_update()
+    (ledger.reboot if is_restarted else ledger.step_clock)(10)
+    ledger.set_erasure_days(7, 0, 7)
+    assert ledger.list_expired(upload_time) == [False]
+
+
+@pytest.mark.parametrize("is_cluster", [False, True])
+def test_data_from_a_gap_between_readings_counts_from_its_end_in_a_cluster(is_cluster):
+    """Two voters were paused for 10 days, and commit an upload before they hear from the third."""
+    early_time = (ledger := Ledger(is_cluster=is_cluster)).upload_update()
+    ledger.advance_time(0.001)
+    backdated_time = ledger.upload_update()
+    ledger.set_erasure_days(7)
+    ledger.advance_time(10)
+    assert ledger.list_expired(early_time, backdated_time) == [True, not is_cluster]
+
+
+def test_delayed_and_earlier_formats_records_are_ignored():
+    ledger, now = Ledger(), START_SECONDS
+    ledger.set_erasure_days(7)
+    ledger.advance_time(1)
+    for record in (
+        records.ClockRecord(now + 5, 0.0),
+        records.ErasureClockRecord(2 * now),
+        records.ClockJumpRecord(now, 2 * now),
+        records.ClockLagRecord(2 * now, 1.0, 2 * now),
+    ):
+        assert not ledger.apply_record(record)
+    assert ledger.metadata.get_latest_time() <= ledger.now_seconds
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_no_sequence_of_wrong_clocks_and_downtime_erases_early(seed):
+    """There are more changes than the history holds, so it also merges entries."""
+    generator, ledger, true_days, write_days = random.Random(seed), Ledger(), 0.0, {}
+    ledger.set_erasure_days(30)
+    for _ in range(400):
+        write_days[ledger.now_seconds] = true_days
+        ledger.advance_time(days := generator.uniform(0, 2))
+        downtime_days = generator.choice([0, generator.uniform(0, 20)])
+        error_days = generator.choice([-1, 1]) * generator.choice([0.01, 1, 400])
+        (ledger.reboot if downtime_days else ledger.step_clock)(downtime_days + error_days)
+        true_days += days + downtime_days + 4 / DAY_SECONDS
+        recent = [key for key, value in write_days.items() if true_days - value < 30]
+        assert not any(ledger.list_expired(*recent))
+    assert len(ledger.metadata.clock.periods) == 256
+    ledger.advance_time(30.1)
+    assert all(ledger.list_expired(*list(write_days)[-250:]))
+
+
+def test_month_follows_the_utc_calendar():
+    start, end = (datetime(2028, month, 1, tzinfo=UTC).timestamp() for month in (2, 3))
+    for time_seconds in (start, end - 0.5):
+        assert get_month(ClockHistory(), time_seconds) == (start, end, start, False)
+
+
+@pytest.mark.parametrize("change", [Ledger.step_clock, Ledger.reboot])
+def test_month_changes_an_hour_after_a_pause_or_downtime(change):
+    """A clock that is wrong for that hour logs the same records."""
+    (ledger := Ledger()).upload_update()
+    change(ledger, 40)
+    ledger.upload_update()
+    assert (ledger.is_training_allowed(), ledger.count_monthly_jobs()) == (False, 2)
+    assert ledger.list_problem_codes() == ["clock_mismatch"]
+    ledger.advance_time(1 / 24)
+    assert (ledger.is_training_allowed(), ledger.count_monthly_jobs()) == (True, 0)
+    assert ledger.list_problem_codes() == []
+
+
+@pytest.mark.parametrize(
+    ("error_days", "duration_days", "is_uploading"),
+    [(40, 0.01, True), (40, 2, False), (-9.5, 0.1, True), (-21000, 2, True), (5, 2, True)],
+)
+def test_wrong_clock_resets_no_usage(error_days, duration_days, is_uploading):
+    (ledger := Ledger()).upload_update()
+    ledger.reboot(error_days)
+    ledger.advance_time(duration_days)
+    ledger.upload_update("meter" if is_uploading else "other")
+    ledger.step_clock(-error_days)
+    assert (ledger.is_training_allowed(), ledger.count_monthly_jobs()) == (True, 1 + is_uploading)
+    ledger.advance_time(21.99 - duration_days)
+    assert ledger.count_monthly_jobs() == 1 + is_uploading
+    ledger.advance_time(0.02)  # April begins on time.
+    assert (ledger.is_training_allowed(), ledger.count_monthly_jobs()) == (True, 0)
+
+
+def test_downtime_within_a_month_revives_no_usage_of_the_previous_one():
+    ledger = Ledger()
+    ledger.advance_time(21)
+    ledger.upload_update()
+    ledger.advance_time(2)
+    ledger.reboot(10)
+    assert (ledger.count_monthly_jobs(), ledger.list_problem_codes()) == (0, [])
+
+
+def test_step_of_the_clock_is_reported_for_an_hour():
+    (ledger := Ledger()).step_clock(1)
+    assert ledger.list_problem_codes() == ["clock_mismatch"]
+    ledger.advance_time(1 / 24)
+    assert ledger.list_problem_codes() == []
+
+
+@pytest.mark.parametrize("is_upgraded", [False, True])
+def test_jump_in_format_3_is_no_age_until_it_is_confirmed(is_upgraded):
+    early_time = (ledger := Ledger(3)).upload_update()
+    ledger.set_erasure_days(7)
+    ledger.reboot(10)
+    ledger.offset_days, late_time = 0, ledger.upload_update()
+    assert late_time > early_time + 10 * DAY_SECONDS
+    if is_upgraded:
+        ledger.raise_format()
+    ledger.advance_time(0.1)
+    assert ledger.list_expired(early_time, late_time) == [False, False]
+    ledger.set_erasure_days(0, 7)
+    ledger.advance_time(0.1)
+    assert ledger.list_expired(early_time, late_time) == [True, False]
+
+
+@pytest.mark.parametrize("is_upgraded", [False, True])
+def test_lag_in_format_3_dates_its_data_by_its_end(is_upgraded):
+    early_time = (ledger := Ledger(3)).upload_update()
+    ledger.advance_time(0)
+    backdated_time = ledger.upload_update()
+    ledger.now_seconds += (lag_seconds := 10 * DAY_SECONDS)
+    reading = records.ClockRecord(ledger.now_seconds, ledger.now_seconds)
+    for record in get_rules(ledger.metadata).build_lag_records(reading, early_time, lag_seconds):
+        assert ledger.apply_record(record)
+    if is_upgraded:
+        ledger.raise_format()
+    ledger.set_erasure_days(7)
+    ledger.advance_time(0.1)
+    assert ledger.list_expired(early_time, backdated_time) == [True, False]
+
+
+def test_upgrade_keeps_a_skipped_outage_and_returns_to_the_true_month():
+    upload_time = (ledger := Ledger(3)).upload_update()
+    ledger.set_erasure_days(7)
+    ledger.advance_time(0)
+    ledger.advance_time(40)
+    ledger.offset_days = -40
+    ledger.raise_format()
+    month = get_month(ledger.metadata.clock, ledger.now_seconds)
+    assert round((month.end_seconds - ledger.now_seconds) / DAY_SECONDS) == 22
+    ledger.offset_days = 0
+    ledger.advance_time(5)
+    assert ledger.list_expired(upload_time) == [False]
