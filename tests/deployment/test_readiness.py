@@ -47,7 +47,7 @@ def node(monkeypatch: pytest.MonkeyPatch, scan_scopes: list[str]) -> NodeStatus:
         async def get_status(*, scan_scope: str | None) -> SimpleNamespace:
             if scan_scope:
                 scan_scopes.append(scan_scope)
-            return SimpleNamespace(nodes={"node3": status})
+            return SimpleNamespace(redundancy=None, nodes={"node3": status})
 
         yield SimpleNamespace(get_status=get_status)
 
@@ -119,7 +119,9 @@ async def test_request_for_a_scan_reaches_an_upgraded_node(node, scan_scopes, mo
             is_old = connection.urls[0] == "old"
             if scan_scope and not is_old:
                 scan_scopes.append(scan_scope)
-            return SimpleNamespace(nodes={"node1": old_node, "node3": old_node if is_old else node})
+            return SimpleNamespace(
+                redundancy=None, nodes={"node1": old_node, "node3": old_node if is_old else node}
+            )
 
         yield SimpleNamespace(get_status=get_status)
 
@@ -146,7 +148,7 @@ async def test_only_an_upgraded_node_counts_behind_a_balancing_proxy(
         async def get_status(*, scan_scope):
             if (status := next(relayed_statuses)) is node and scan_scope:
                 scan_scopes.append(scan_scope)
-            return SimpleNamespace(nodes={"node1": old_node, "node3": status})
+            return SimpleNamespace(redundancy=None, nodes={"node1": old_node, "node3": status})
 
         yield SimpleNamespace(get_status=get_status)
 

@@ -14,9 +14,9 @@ async def start_stores(tmp_path: Path) -> AsyncIterator[StartStores]:
     """Start `node_count` stores. Keyword arguments are StorageConfig fields."""
     clusters = []
 
-    async def start_cluster(node_count: int = 3, **config: Any) -> ExtentCluster:
+    async def start_cluster(node_count: int = 3, domains: str = "", **config: Any) -> ExtentCluster:
         cluster = ExtentCluster(
-            tmp_path, node_count, StorageConfig(reserved_disk_bytes=0, **config)
+            tmp_path, node_count, StorageConfig(reserved_disk_bytes=0, **config), domains
         )
         clusters.append(cluster)
         for name in cluster.members:

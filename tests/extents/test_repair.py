@@ -136,14 +136,19 @@ async def test_copies_count_for_a_trim_only_after_a_read_back(
     await cluster.stop_node("node3")
     seal = await cluster.seal_history(trims=False)
     cluster.stores.corrupt_copy("node2", seal.records)
-    assert await cluster.stores["node1"].verify_copies(seal.get_extents()) == 2
+
+    async def list_verifying_nodes() -> list[str]:
+        verified = await cluster.stores["node1"].verify_copies(seal.get_extents())
+        return sorted(set.intersection(*verified.values()))
+
+    assert await list_verifying_nodes() == ["node1", "node2"]
     assert cluster.stores.list_copies(seal.records) == ["node1", "node2"]
     await cluster.stores.start_node("node3")
-    assert await cluster.stores["node1"].verify_copies(seal.get_extents()) == 3
+    assert await list_verifying_nodes() == VOTERS
     assert all(cluster.stores.list_copies(extent) == VOTERS for extent in seal.get_extents())
     for name in VOTERS:
         cluster.stores.corrupt_copy(name, seal.receipts)
-    assert await cluster.stores["node1"].verify_copies(seal.get_extents()) == 0
+    assert await list_verifying_nodes() == []
 
 
 async def test_running_node_repairs_what_it_skipped_behind_a_trim(

@@ -45,12 +45,20 @@ class StoreNode:
 class ExtentCluster:
     """The nodes are node1, node2, ...; the first three are voters."""
 
-    def __init__(self, root: Path, node_count: int, config: StorageConfig) -> None:
+    def __init__(
+        self, root: Path, node_count: int, config: StorageConfig, domains: str = ""
+    ) -> None:
+        """`domains` has one letter for each node's failure domain."""
         self.root, self.config = root, config
         self.authority = create_authority()
         self.members = {
             f"node{number}": Member(
-                f"node{number}", "127.0.0.1", 0, port, etcd_peer_port=1 if number <= 3 else None
+                f"node{number}",
+                "127.0.0.1",
+                0,
+                port,
+                etcd_peer_port=1 if number <= 3 else None,
+                failure_domain=domains[number - 1 : number],
             )
             for number, port in enumerate(find_free_ports(node_count), 1)
         }

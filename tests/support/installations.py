@@ -32,12 +32,19 @@ def create_test_installation(
     settings: Settings | Sequence[str] = (),
     node_assignments: Sequence[str] = (),
     tls: TlsMode = "auto",
+    failure_domains: Sequence[str] = (),
 ) -> Connection:
     """`settings` is a Settings, or `key=value` assignments to the defaults."""
     schema, weights = model or create_zero_model(parameter_count)
     if not isinstance(settings, Settings):
         settings = override_settings(Settings(), settings)
-    layout = Layout(node_count=node_count, base_port=0, tls=tls, node_assignments=node_assignments)
+    layout = Layout(
+        node_count=node_count,
+        failure_domains=failure_domains,
+        base_port=0,
+        tls=tls,
+        node_assignments=node_assignments,
+    )
     return initialize_installation(
         directory, layout=layout, schema=schema, weights=weights, settings=settings
     )

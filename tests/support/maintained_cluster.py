@@ -179,6 +179,10 @@ class MaintainedCluster:
             await self._log.trim_records(build_manifest(replica.state))
         return seal
 
+    async def set_absence(self, name: str, reason: records.AbsenceReason | None) -> None:
+        incarnation = self.metadata.incarnations[name]
+        assert await self.commit_record(records.AbsenceRecord(name, incarnation, reason))
+
     async def set_retention(self, retention: RetentionSettings) -> None:
         await self.change_settings(retention=retention)
 

@@ -216,7 +216,7 @@ def import_directory(
         f"Imported {export} into {directory}. Once devices use it, never start the old "
         "installation again."
     )
-    for notice in notices:
+    for notice in [*notices, *layout.describe_tolerance()]:
         typer.echo(notice)
     if credentials_from is None:
         typer.echo("The credentials are new, so every device needs a new token.")

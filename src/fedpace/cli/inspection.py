@@ -242,11 +242,16 @@ def _print_status(status: "ClusterStatus") -> None:
     }
     if status.scheduling is not None:
         lines |= _describe_scheduling(status.scheduling)
+    if status.redundancy is not None:
+        lines["layout"] = " ".join(status.redundancy.description)
+        if absent_nodes := status.redundancy.absent_nodes:
+            lines["absent"] = f"{', '.join(absent_nodes)}; the copies belong on other nodes"
     for label, text in lines.items():
         typer.echo(f"{label:<10} {text}")
     print_table(
         {
             "node": name,
+            "domain": status.redundancy and status.redundancy.node_domains.get(name),
             "state": ("up" if node.has_quorum else "no quorum") if node else "down",
             "version": node and node.version,
             "free GB": node and round(node.storage.free_bytes / 1e9, 1),

@@ -105,16 +105,17 @@ def initialize_directory(
         from fedpace.deployment.revocation import refresh_token_state
 
         refresh_failure = refresh_token_state(load_connection(credentials_from))
+    layout = Layout(
+        node_count=nodes,
+        hosts=split_list(hosts),
+        failure_domains=split_list(failure_domains),
+        base_port=base_port,
+        tls=tls,
+        node_assignments=node_assignments or [],
+    )
     connection = initialize_installation(
         directory,
-        layout=Layout(
-            node_count=nodes,
-            hosts=split_list(hosts),
-            failure_domains=split_list(failure_domains),
-            base_port=base_port,
-            tls=tls,
-            node_assignments=node_assignments or [],
-        ),
+        layout=layout,
         schema=schema,
         weights=weights,
         settings=override_settings(settings, assignments or []),
@@ -145,6 +146,7 @@ def initialize_directory(
             err=True,
         )
     _print_urls(connection.node_urls)
+    typer.echo("\n".join(layout.describe_tolerance()))
     typer.echo(f"Keep {connection.admin_directory} private, and back it up: it holds every secret.")
     quoted_directory = shlex.quote(str(directory))
     if hosts:

@@ -16,6 +16,7 @@ from fedpace.cli.options import (
 )
 
 _NameArgument = Annotated[str, typer.Argument(help="The node's name, such as node4.")]
+_TimeoutOption = Annotated[float, typer.Option(min=0, help="Fail after this many seconds.")]
 
 
 def register_commands(app: typer.Typer) -> None:
@@ -33,7 +34,9 @@ def add_member(
     directory: InstallationArgument,
     name: _NameArgument,
     host: Annotated[str, typer.Option(help="Its host name or address.")] = "127.0.0.1",
-    failure_domain: Annotated[str, typer.Option(help="Its rack or zone.")] = "",
+    failure_domain: Annotated[
+        str, typer.Option(help="Its rack or zone, if the others have one.")
+    ] = "",
     base_port: Annotated[
         int | None,
         typer.Option(
@@ -67,17 +70,20 @@ def remove_member(
     directory: InstallationArgument,
     name: _NameArgument,
     force: Annotated[
-        bool, typer.Option("--force", help="Even if other nodes are down or lack copies.")
+        bool, typer.Option("--force", help="At once, even if nodes are down or lack copies.")
     ] = False,
+    timeout: _TimeoutOption = 3600,
     is_confirmed: YesOption = False,
 ) -> None:
-    """Remove a node that is not a voter. The others restore its copies."""
+    """Remove a node that is not a voter, once the others have taken over its copies."""
     from fedpace.deployment.membership import remove_node
     from fedpace.deployment.sources import load_and_probe_connection
+    from fedpace.files.number_bounds import check_number_bounds
 
+    check_number_bounds({"--timeout": timeout})
     connection = load_and_probe_connection(directory)
     confirm_action(f"Remove {name} from the cluster?", is_confirmed)
-    asyncio.run(remove_node(connection, name, force=force))
+    asyncio.run(remove_node(connection, name, force=force, timeout_seconds=timeout))
     typer.echo(f"Removed {name}. Stop it, and keep its disk until `fedpace node wait` succeeds.")
 
 
@@ -85,6 +91,9 @@ def replace_member(
     directory: InstallationArgument,
     name: _NameArgument,
     host: Annotated[str | None, typer.Option(help="Its new host. Default: the old one.")] = None,
+    failure_domain: Annotated[
+        str | None, typer.Option(help="Its new rack or zone. Default: the old one.")
+    ] = None,
     tls: TlsOption = "auto",
     is_confirmed: YesOption = False,
 ) -> None:
@@ -99,7 +108,9 @@ def replace_member(
     connection = load_and_probe_connection(directory)
     confirm_action(f"Replace {name}? Its old machine must never start it again.", is_confirmed)
     node, changed_nodes = asyncio.run(
-        replace_node(connection, name, host=host, layout=Layout(tls=tls))
+        replace_node(
+            connection, name, host=host, layout=Layout(tls=tls), failure_domain=failure_domain
+        )
     )
     typer.echo(f"Replaced {name}. Next: copy {node.root} to its host, and run `fedpace serve`.")
     for changed_node in changed_nodes:
@@ -111,7 +122,7 @@ def replace_member(
 
 def wait_for_members(
     directory: InstallationArgument,
-    timeout: Annotated[float, typer.Option(min=0, help="Fail after this many seconds.")] = 3600,
+    timeout: _TimeoutOption = 3600,
     allows_lost_data: Annotated[
         bool, typer.Option("--allow-lost", help="Do not wait for data that has no intact copy.")
     ] = False,

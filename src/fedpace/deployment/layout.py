@@ -13,6 +13,7 @@ from fedpace.ledger.records import VOTER_COUNT, Member
 from fedpace.protocol.messages import DEFAULT_PORT
 from fedpace.server.config import NodeConfig, TlsMode
 from fedpace.server.member_addresses import get_member_ports, is_same_host, normalize_host
+from fedpace.server.redundancy.status import describe_layout
 
 DEFAULT_HOST = "127.0.0.1"
 MAX_NODE_COUNT = 256
@@ -43,6 +44,10 @@ class Layout:
         for name, values in (("hosts", self.hosts), ("failure domains", self.failure_domains)):
             if values and len(values) != node_count:
                 raise InputError(f"expected {node_count} {name}, one per node, got {list(values)}")
+        domains = self.failure_domains or [""] * node_count
+        # Each domain's first node comes before any second one, so the voters share as few as
+        # possible.
+        indexes = sorted(range(node_count), key=lambda index: domains[:index].count(domains[index]))
         members: list[Member] = []
         for index in range(node_count):
             member = plan_member(
@@ -50,11 +55,15 @@ class Layout:
                 self.hosts[index] if self.hosts else DEFAULT_HOST,
                 members,
                 base_port=self.base_port,
-                is_voter=node_count > 1 and index < VOTER_COUNT,
-                failure_domain=self.failure_domains[index] if self.failure_domains else "",
+                is_voter=node_count > 1 and index in indexes[:VOTER_COUNT],
+                failure_domain=domains[index],
             )
             members.append(member)
         return members
+
+    def describe_tolerance(self) -> list[str]:
+        """Return sentences that say which losses these nodes survive."""
+        return describe_layout({member.name: member for member in self.plan_members()}, [])
 
     def create_config(self, member: Member, members: Sequence[Member]) -> NodeConfig:
         """Return the configuration of `member`, which is one of `members`."""
@@ -68,6 +77,20 @@ class Layout:
         return config
 
 
+def validate_failure_domain(failure_domain: str, others: Sequence[Member]) -> None:
+    """Raise InputError where two nodes of one site could be mistaken for two domains."""
+    known_domains = sorted({other.failure_domain for other in others} - {""})
+    if known_domains and not failure_domain:
+        raise InputError(
+            f"the other nodes are in the failure domains {known_domains}, so this one needs one too"
+        )
+    for known_domain in known_domains:
+        if known_domain != failure_domain and known_domain.casefold() == failure_domain.casefold():
+            raise InputError(
+                f"the failure domains {known_domain!r} and {failure_domain!r} differ only in case"
+            )
+
+
 def plan_member(
     name: str,
     host: str,
@@ -79,6 +102,7 @@ def plan_member(
 ) -> Member:
     """Return a member on the first ports from `base_port` that no other on `host` uses."""
     host = normalize_host(host)
+    validate_failure_domain(failure_domain, others)
     if base_port == 0:
         ports = find_free_ports(_PORT_COUNT)
     else:

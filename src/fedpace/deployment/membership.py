@@ -12,7 +12,7 @@ from pathlib import Path
 import msgspec
 
 from fedpace.deployment.connection import Connection, load_connection
-from fedpace.deployment.layout import MAX_NODE_COUNT, Layout, plan_member
+from fedpace.deployment.layout import MAX_NODE_COUNT, Layout, plan_member, validate_failure_domain
 from fedpace.deployment.links import list_linked_directories
 from fedpace.deployment.node_files import (
     list_node_directories,
@@ -21,10 +21,12 @@ from fedpace.deployment.node_files import (
     write_node_files,
 )
 from fedpace.deployment.ports import is_port_listening
-from fedpace.deployment.readiness import find_problems
+from fedpace.deployment.readiness import find_problems, wait_for_other_copies
 from fedpace.deployment.sources import create_admin_client
 from fedpace.errors import InputError, UnavailableError
-from fedpace.ledger.records import Member, MemberRecord
+from fedpace.ledger.absences import can_log_absences
+from fedpace.ledger.failure_domains import get_failure_domain
+from fedpace.ledger.records import AbsenceRecord, DomainLossRecord, Member, MemberRecord
 from fedpace.ledger.state import Metadata
 from fedpace.server.config import NodeConfig, is_loopback
 from fedpace.server.directory import NodeDirectory, lock_directory
@@ -75,24 +77,71 @@ async def add_node(
     return await _install_node(connection, config)
 
 
-async def remove_node(connection: Connection, name: str, *, force: bool = False) -> None:
-    """Fence a node that is no voter. The others then restore its copies."""
+async def remove_node(
+    connection: Connection, name: str, *, force: bool = False, timeout_seconds: float = 3600.0
+) -> None:
+    """Move a node's copies to the others, and fence it. With `force`, they are restored later."""
     members = await _get_members(connection)
     if name not in connection.node_urls or name in members:
         if _get_member(members, name).is_voter:
             raise InputError(f"{name} is a voter, and can only be replaced: `fedpace node replace`")
-        if not force and (problems := await find_problems(connection, name)):
-            raise UnavailableError(
-                f"{name} may hold data that has too few other copies: {'; '.join(problems)}. "
-                "Run `fedpace node wait` first, or pass --force if its disk is lost anyway"
-            )
+        if not force:
+            await _move_copies(connection, members, name, timeout_seconds)
         await _commit_member(connection, name, None)
     node_urls = {other: url for other, url in connection.node_urls.items() if other != name}
     dataclasses.replace(connection, node_urls=node_urls).save_file()
 
 
+async def _move_copies(
+    connection: Connection, members: dict[str, Member], name: str, timeout_seconds: float
+) -> None:
+    """Return once the other nodes have three copies of everything, in two domains."""
+    domains = {get_failure_domain(member) for member in members.values() if member.name != name}
+    if len(domains) == 1 and get_failure_domain(members[name]) not in domains:
+        raise InputError(
+            f"without {name}, all copies would be in the failure domain {domains.pop()!r}; "
+            "pass --force to accept that"
+        )
+    if problems := await find_problems(connection, name):
+        raise UnavailableError(
+            f"{name} may hold data that has too few other copies: {'; '.join(problems)}. "
+            "Run `fedpace node wait` first, or pass --force if its disk is lost anyway"
+        )
+    async with create_admin_client(connection) as client:
+        # A restart of the node ends its absence, and the others may then delete their new copies.
+        while can_log_absences(metadata := await client.get_metadata()):
+            incarnation = metadata.incarnations.get(name, 0)
+            await client.commit_record(AbsenceRecord(name, incarnation, "leaving"))
+            await wait_for_other_copies(connection, name, timeout_seconds)
+            if (await client.get_metadata()).absences.get(name) == "leaving":
+                return
+
+
+async def declare_domain_lost(connection: Connection, domain: str) -> Metadata:
+    """Let writes count without `domain`. The publisher ends that once the domain works again."""
+    domains = sorted(set(map(get_failure_domain, (await _get_members(connection)).values())))
+    if domain not in domains:
+        raise InputError(f"the failure domain must be one of {domains}, got {domain!r}")
+    return await _commit_domain_loss(connection, domain)
+
+
+async def _commit_domain_loss(connection: Connection, domain: str) -> Metadata:
+    def build_record(metadata: Metadata) -> DomainLossRecord | None:
+        if domain in metadata.lost_domains:
+            return None
+        return DomainLossRecord(metadata.control_epoch, domain, is_lost=True)
+
+    async with create_admin_client(connection) as client:
+        return await client.change_metadata(build_record)
+
+
 async def replace_node(
-    connection: Connection, name: str, *, host: str | None, layout: Layout
+    connection: Connection,
+    name: str,
+    *,
+    host: str | None,
+    layout: Layout,
+    failure_domain: str | None = None,
 ) -> tuple[NodeDirectory, list[NodeDirectory]]:
     """Write an empty directory for a stopped member, which catches up when it starts.
 
@@ -105,6 +154,9 @@ async def replace_node(
     if has_own_address and name in connection.node_urls and connection.is_node_ready(name):
         raise InputError(f"{name} is still serving; stop it first")
     member = msgspec.structs.replace(member, host=normalize_host(host) if host else member.host)
+    if failure_domain is not None:
+        validate_failure_domain(failure_domain, [members[key] for key in members if key != name])
+        member = msgspec.structs.replace(member, failure_domain=failure_domain)
     config = layout.create_config(member, [*(members | {name: member}).values()])
     _check_address(
         connection, member, members, "a replacement keeps its ports, so pass another --host"
@@ -151,7 +203,12 @@ async def _install_node(connection: Connection, config: NodeConfig) -> NodeDirec
     if directory.data_directory.exists():
         _retire_data(directory, connection.installation_directory / RETIRED_DIRECTORY_NAME)
     write_node_files(directory, config, connection.admin_directory)
-    await _commit_member(connection, config.name, config.get_own_member())
+    member = config.get_own_member()
+    domains = set(map(get_failure_domain, (await _get_members(connection)).values()))
+    if len(domains) == 1 and get_failure_domain(member) not in domains:
+        # Every write would need the second domain at once, although its node has not started.
+        await _commit_domain_loss(connection, get_failure_domain(member))
+    await _commit_member(connection, config.name, member)
     node_urls = connection.node_urls | {config.name: config.get_url()}
     dataclasses.replace(connection, node_urls=node_urls).save_file()
     return directory

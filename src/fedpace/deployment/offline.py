@@ -72,6 +72,8 @@ def _find_files_directory(path: Path) -> Path:
     for candidate in (NodeDirectory(path).files_directory, path / FILES_DIRECTORY_NAME, path):
         if any(parse_file_name(item.name) for item in candidate.glob("*")):
             return candidate
+    if NodeDirectory(path).files_directory.is_dir():  # No file was placed on that node.
+        return NodeDirectory(path).files_directory
     raise InputError(f"--files-from must name a node's directory with data/files/, got {path}")
 
 

@@ -110,19 +110,27 @@ class _RedundancyCheck:
                 status = await client.get_status(scan_scope=scan_scope)
         except UnavailableError as error:
             return {}, [str(error)]
-        members = {name: node for name, node in status.nodes.items() if name != self._ignored_name}
+        absent_names = status.redundancy.absent_nodes if status.redundancy else []
+        lost_domains = status.redundancy.lost_domains if status.redundancy else []
+        ignored_names = []
+        if self._ignored_name is not None:
+            # The placement leaves absent nodes out, so the others' copies suffice for a removal.
+            ignored_names, lost_domains = [self._ignored_name, *absent_names], []
+        members = {name: node for name, node in status.nodes.items() if name not in ignored_names}
         nodes = {name: node for name, node in members.items() if node is not None}
         problems = [
             f"{name} {problem}"
             for name, node in members.items()
             if (problem := self._find_problem(node))
         ]
+        problems += [f"{name} is logged as absent" for name in absent_names if name in nodes]
+        problems += [f"domain {domain} is declared lost" for domain in lost_domains]
         # Two voters that commit only through the third have no quorum once it stops.
         return nodes, problems or [
             f"{name} cannot reach {other_name}"
             for name, node in nodes.items()
             for other_name in node.unreachable_voters
-            if other_name != self._ignored_name
+            if other_name not in ignored_names
         ]
 
     def _find_problem(self, node: NodeStatus | None) -> str | None:
@@ -180,6 +188,22 @@ async def wait_for_redundancy(
 ) -> None:
     """Return once every node serves, votes if it is a voter, and has verified all of its copies."""
     check = _RedundancyCheck(connection, None, allows_lost_data=allows_lost_data, scan_scope="all")
+    await _wait_for_check(check, timeout_seconds, on_change)
+
+
+async def wait_for_other_copies(
+    connection: Connection, ignored_name: str, timeout_seconds: float
+) -> None:
+    """Return once every member but `ignored_name` has its copies under the current placement."""
+    check = _RedundancyCheck(
+        connection, ignored_name, allows_lost_data=False, scan_scope="unverified"
+    )
+    await _wait_for_check(check, timeout_seconds, lambda _: None)
+
+
+async def _wait_for_check(
+    check: _RedundancyCheck, timeout_seconds: float, on_change: Callable[[list[str]], None]
+) -> None:
     deadline, previous_problems = time.monotonic() + timeout_seconds, None
     while problems := await check.list_problems():
         if time.monotonic() > deadline:

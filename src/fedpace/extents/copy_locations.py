@@ -17,7 +17,6 @@ from fedpace.ledger.records import Member
 @dataclass
 class CopyLocations:
     node_name: str
-    quorum_count: int
     placement: Placement
     disk: LocalDisk
     peers: RemoteDisks

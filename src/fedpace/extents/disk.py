@@ -14,6 +14,7 @@ from fedpace.errors import UnavailableError
 from fedpace.extents.config import StorageConfig
 from fedpace.extents.local import LocalFiles
 from fedpace.extents.names import has_kind
+from fedpace.extents.runs import Span, StoredRanges
 from fedpace.extents.space import DiskFullError, DiskSpace
 from fedpace.ledger.records import Extent
 from fedpace.model.encoding import ByteBuffer
@@ -58,6 +59,9 @@ class LocalDisk:
         names = self.files.iterate_file_names()
         while batch := await self.run_read(lambda: list(islice(names, _NAMES_PER_BATCH))):
             yield batch
+
+    async def list_stored_ranges(self, spans: list[Span]) -> StoredRanges:
+        return await self.run_read(lambda: list(map(self.files.list_stored_ranges, spans)))
 
     async def write_blocks(self, file_name: str, offset: int, blocks: memoryview) -> None:
         """Store one chunk of a new extent durably."""

@@ -97,6 +97,16 @@ class LocalFiles:
             for item in self._find_holes(file_name, file_ranges)
         ]
 
+    def list_stored_ranges(self, span: Span) -> list[tuple[int, int]]:
+        """Return the start and end of each part of `span` that is no hole."""
+        ranges, end, span_end = [], span.offset, span.offset + span.length
+        # Past the last data, SEEK_DATA fails too.
+        with contextlib.suppress(OSError), self._open_file(span.file_name, os.O_RDONLY) as file:
+            while (start := os.lseek(file, end, os.SEEK_DATA)) < span_end:
+                end = min(os.lseek(file, start, os.SEEK_HOLE), span_end)
+                ranges.append((start, end))
+        return ranges
+
     def find_damaged_extents(self, extents: Iterable[Extent]) -> dict[Extent, bool]:
         """Read the extents. Map each one that is missing to False, and each corrupt one to True.
 

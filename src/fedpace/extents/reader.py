@@ -166,7 +166,10 @@ class ExtentReader:
         ]
         likely = [locations.node_name, *serving_urls, *holders]
         likely.sort(key=lambda name: self._sources[name].demotion_end_time > now)
-        others = sorted(members, key=lambda name: not members[name].is_voter)
+        absent_nodes = locations.placement.absent_nodes
+        others = sorted(
+            members, key=lambda name: (name in absent_nodes, not members[name].is_voter)
+        )
         return list(dict.fromkeys([*likely, *urls, *others]))
 
     async def _read_source(

@@ -8,7 +8,7 @@ import msgspec
 from fedpace.errors import CorruptionError, UnavailableError
 from fedpace.extents.archive import Archive
 from fedpace.extents.disk import LocalDisk
-from fedpace.extents.runs import Span
+from fedpace.extents.runs import Span, StoredRanges
 from fedpace.ledger.records import Extent, Member, decode_value, encode_value
 from fedpace.model.encoding import ByteBuffer
 from fedpace.transport.calls import Call
@@ -25,6 +25,10 @@ _MINIMUM_BYTES_PER_SECOND = 1 << 20
 _VERIFY = Call[Extent, None]("extent.verify", Extent, None)
 _PROBE = Call[None, None]("extent.probe", None, None)
 _FIND_ARCHIVED = Call[tuple[str, Extent], bool]("extent.find_archived", tuple[str, Extent], bool)
+_LIST_UNCONFIRMED = Call[list[Extent], list[Extent]](
+    "extent.list_unconfirmed", list[Extent], list[Extent]
+)
+_LIST_STORED = Call[list[Span], StoredRanges]("extent.list_stored", list[Span], StoredRanges)
 
 
 class _ReadRequest(msgspec.Struct, array_like=True):
@@ -73,6 +77,15 @@ class RemoteDisks:
         timeout_seconds = compute_timeout_seconds(extent.length)
         await send_call(self._get_client(member), member, _VERIFY, extent, timeout_seconds)
 
+    async def list_unconfirmed(self, member: Member, extents: list[Extent]) -> list[Extent]:
+        timeout_seconds = compute_timeout_seconds(sum(extent.length for extent in extents))
+        client = self._get_client(member)
+        return await send_call(client, member, _LIST_UNCONFIRMED, extents, timeout_seconds)
+
+    async def list_stored_ranges(self, member: Member, spans: list[Span]) -> StoredRanges:
+        client = self._get_client(member)
+        return await send_call(client, member, _LIST_STORED, spans, _BASE_TIMEOUT_SECONDS)
+
     async def check_writable(self, member: Member) -> None:
         await send_call(self._get_client(member), member, _PROBE, None, _BASE_TIMEOUT_SECONDS)
 
@@ -102,6 +115,7 @@ def add_handlers(
     read_local: Callable[[Extent], memoryview | None],
     read_any_copy: Callable[[Extent], Awaitable[memoryview]],
     verify_copy: Callable[[Extent], Awaitable[None]],
+    list_unconfirmed: Callable[[list[Extent]], Awaitable[list[Extent]]],
     archives: Mapping[str, Archive],
 ) -> None:
     async def handle_write(body: memoryview) -> bytes:
@@ -144,5 +158,7 @@ def add_handlers(
     server.add_buffer_handler("extent.span", handle_span)
     server.add_buffer_handler("extent.relay", handle_relay)
     serve_call(server, _VERIFY, verify_copy)
+    serve_call(server, _LIST_UNCONFIRMED, list_unconfirmed)
+    serve_call(server, _LIST_STORED, disk.list_stored_ranges)
     serve_call(server, _PROBE, handle_probe)
     serve_call(server, _FIND_ARCHIVED, handle_find_archived)

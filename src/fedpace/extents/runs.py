@@ -24,6 +24,8 @@ class Span(msgspec.Struct, frozen=True, array_like=True, gc=False, forbid_unknow
 
 
 ByteRange = Extent | Span
+# For each of several spans, the start and end offsets of the parts that one node has.
+StoredRanges = list[list[tuple[int, int]]]
 
 
 def group_into_runs(

@@ -7,7 +7,7 @@ record refers to it. `fedpace.maintenance.jobs` repairs and deletes by that rule
 import asyncio
 import contextlib
 import math
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from pathlib import Path
 
 import msgspec
@@ -22,7 +22,7 @@ from fedpace.extents.placement import COPY_COUNT, Placement
 from fedpace.extents.reader import ExtentReader
 from fedpace.extents.remote import RemoteDisks, add_handlers
 from fedpace.extents.repair import Repairer, RepairQueue
-from fedpace.extents.runs import split_into_reads
+from fedpace.extents.runs import Span, StoredRanges, split_into_reads
 from fedpace.extents.space import DiskFullError
 from fedpace.extents.writer import ExtentWriter
 from fedpace.ledger.records import Extent, Member
@@ -34,7 +34,7 @@ __all__ = ["DiskFullError", "ExtentStore", "FileKind", "StorageStatus"]
 
 
 class ExtentStore:
-    """Without a `peer_client` it keeps one copy. It serves peers as soon as it exists."""
+    """`peer_client` is None where it is the only member. It serves peers as soon as it exists."""
 
     def __init__(
         self,
@@ -56,9 +56,8 @@ class ExtentStore:
         # Files in which a walk found a loss. Walks retry them, so a failed read queues no repair.
         self.lost_file_names: set[str] = set()
         self.peer_available_bytes: dict[str, float] = {}  # By node, from its last heartbeat.
-        quorum_count = 1 if peer_client is None else 2
         self.locations = CopyLocations(
-            node_name, quorum_count, Placement(members), disk, RemoteDisks(peer_client)
+            node_name, Placement(members), disk, RemoteDisks(peer_client)
         )
         self.writer = ExtentWriter(self.locations, config)
         self._reader = ExtentReader(self.locations, self._read_copy)
@@ -66,6 +65,8 @@ class ExtentStore:
         self.repairer = Repairer(
             self.locations, self._reader, self.status, config.repair_bytes_per_second
         )
+        # Orders confirmations and deletions; see `fedpace.maintenance.surplus`.
+        self.surplus_lock = asyncio.Lock()
         if peer_server is not None:
             add_handlers(
                 peer_server,
@@ -73,12 +74,20 @@ class ExtentStore:
                 read_local=self._read_copy,
                 read_any_copy=self.read,
                 verify_copy=self.repairer.verify_copy,
+                list_unconfirmed=self._list_own_unconfirmed,
                 archives=self.locations.archives,
             )
 
-    def set_members(self, members: Mapping[str, Member]) -> None:
-        if members != self.locations.placement.members:
-            self.locations.placement = Placement(members)
+    def set_members(
+        self,
+        members: Mapping[str, Member],
+        absent_nodes: Collection[str] = (),
+        lost_domains: Collection[str] = (),
+    ) -> None:
+        old = self.locations.placement
+        new = dict(members), frozenset(absent_nodes), frozenset(lost_domains)
+        if new != (old.members, old.absent_nodes, old.lost_domains):
+            self.locations.placement = Placement(*new)
             self.repair_queue.needs_scan = True
 
     def set_archive(self, url: str) -> None:
@@ -91,7 +100,7 @@ class ExtentStore:
         return self.writer.start_writing(incarnation)
 
     async def append(self, kind: FileKind, parts: Sequence[ByteBuffer]) -> Extent:
-        """Store the concatenated `parts` on a quorum of holders.
+        """Store the concatenated `parts` on two holders, in two failure domains if there are two.
 
         The caller may reuse the memory of `parts` once this has returned or raised. After
         UnavailableError or DiskFullError some copies may exist, but nothing refers to them.
@@ -143,22 +152,43 @@ class ExtentStore:
         except OSError:
             return None
 
-    async def verify_copies(self, extents: Iterable[Extent]) -> int:
-        """Have each holder read back, or repair, its copies. Return the lowest count of copies."""
-        locations, copy_counts = self.locations, dict.fromkeys(extents, 0)
+    async def verify_copies(self, extents: Iterable[Extent]) -> dict[Extent, set[str]]:
+        """Have each holder read back, or repair, its copies. Return those that did."""
+        locations, verified = self.locations, {extent: set[str]() for extent in extents}
 
         async def verify_holder(holder: str) -> None:
             """Stop at the first failure, so that a paused holder costs one timeout."""
             with contextlib.suppress(FedpaceError):
-                for extent in [item for item in copy_counts if holder in self.get_holders(item)]:
+                for extent in [item for item in verified if holder in self.get_holders(item)]:
                     if holder == locations.node_name:
                         await self.repairer.verify_copy(extent)
                     else:
                         await locations.peers.verify_copy(locations.get_member(holder), extent)
-                    copy_counts[extent] += 1
+                    verified[extent].add(holder)
 
         await asyncio.gather(*map(verify_holder, locations.placement.members))
-        return min(copy_counts.values(), default=COPY_COUNT)
+        return verified
+
+    async def list_unconfirmed(self, node_name: str, extents: list[Extent]) -> list[Extent]:
+        """Return the extents that another node does not confirm as a holder, by reading them."""
+        try:
+            member = self.locations.get_member(node_name)
+            return await self.locations.peers.list_unconfirmed(member, extents)
+        except UnavailableError:
+            return extents
+
+    async def _list_own_unconfirmed(self, extents: list[Extent]) -> list[Extent]:
+        async with self.surplus_lock:
+            intact = set(extents).difference(await self.repairer.find_damaged(extents))
+            await self.repairer.sync_copies(list(intact))
+            is_holder = self.locations.is_holder
+            return [extent for extent in extents if not (extent in intact and is_holder(extent))]
+
+    async def list_stored_ranges(self, node_name: str, spans: list[Span]) -> StoredRanges:
+        locations = self.locations
+        if node_name == locations.node_name:
+            return await locations.disk.list_stored_ranges(spans)
+        return await locations.peers.list_stored_ranges(locations.get_member(node_name), spans)
 
     def get_holders(self, extent: Extent) -> list[str]:
         """Return the nodes that should hold the extent now, the writer first if it is one."""
@@ -189,6 +219,14 @@ class ExtentStore:
         )
         return held_bytes >= max(available_bytes / 2, self.config.max_file_bytes)
 
+    def is_repairing(self) -> bool:
+        """Return whether this node has yet to confirm that it holds all that it should."""
+        return (
+            self.status.is_repairing
+            or self.repair_queue.needs_scan
+            or self.unarchived_extent_count > 0
+        )
+
     def get_status(self) -> StorageStatus:
         space = self.locations.disk.space
         return msgspec.structs.replace(
@@ -203,9 +241,7 @@ class ExtentStore:
             + self.repair_queue.count_overdue_extents()
             + self.unarchived_extent_count,
             lost_count=self.status.lost_count + len(self.lost_archived_extents),
-            is_repairing=self.status.is_repairing
-            or self.repair_queue.needs_scan
-            or self.unarchived_extent_count > 0,
+            is_repairing=self.is_repairing(),
             errors=dict(self.status.errors),
         )
 

@@ -1,4 +1,4 @@
-"""Writes a new extent to its holders, and returns when enough of them have fsynced it.
+"""Writes a new extent to its holders, and returns when it is durable in two failure domains.
 
 A holder counts only if it has stored every chunk. Copies still in flight at the quorum continue in
 the background; copies still queued are dropped, and their holder repairs them from the ledger.
@@ -20,6 +20,7 @@ from fedpace.extents.names import FileKind, has_kind
 from fedpace.extents.remote import compute_timeout_seconds
 from fedpace.extents.space import DiskFullError
 from fedpace.extents.write_queue import WriteQueue
+from fedpace.ledger.failure_domains import FailureDomains
 from fedpace.ledger.records import Extent
 from fedpace.model.encoding import ByteBuffer
 from fedpace.runtime.failpoints import reach_failpoint
@@ -104,7 +105,7 @@ class ExtentWriter:
 
     async def _write_chunks(self, file: OpenFile, offset: int, views: list[memoryview]) -> int:
         """Return the checksum. Each chunk is copied first, so no write refers to `views`."""
-        hasher, required_count = create_hasher(), self._locations.quorum_count
+        hasher = create_hasher()
         copies: dict[str, _CopyTask | None] = dict.fromkeys(file.holders)
         for chunk in split_into_chunks(views) if views else ():
             blocks = copy_to_blocks(chunk)
@@ -119,7 +120,8 @@ class ExtentWriter:
                 for holder, previous in copies.items()
             }
             try:
-                await _wait_for_quorum(tasks, required_count, compute_timeout_seconds(len(blocks)))
+                domains = self._locations.placement.domains
+                await _wait_for_quorum(tasks, domains, compute_timeout_seconds(len(blocks)))
             finally:
                 for holder in queued_holders:
                     tasks[holder].cancel()
@@ -139,7 +141,7 @@ class ExtentWriter:
     ) -> FedpaceError | None:
         """`is_stored` is set once any holder has stored this chunk."""
         queue, locations = self._queues[holder], self._locations
-        if self._is_last_working_holder(holder, file):
+        if self._needs_failing_holder(holder, file):
             await is_stored.wait()  # Otherwise the retries of refused uploads would fill its disk.
         try:
             async with queue.admit_write(len(blocks)):
@@ -161,21 +163,23 @@ class ExtentWriter:
         del blocks
         return None if previous is None else await previous
 
-    def _is_last_working_holder(self, holder: str, file: OpenFile) -> bool:
-        """Only for payloads, since the retry of any other append overwrites its earlier range."""
-        others = [name for name in file.holders if name != holder]
+    def _needs_failing_holder(self, holder: str, file: OpenFile) -> bool:
+        """Return whether `holder` works, but the write counts only if a failing one recovers.
+
+        Only for payloads, since the retry of any other append overwrites its earlier range.
+        """
+        working = [name for name in file.holders if not self._queues[name].has_failed]
         return (
-            self._locations.quorum_count > 1
-            and all(self._queues[name].has_failed for name in others)
-            and not self._queues[holder].has_failed
+            holder in working
+            and len(working) < len(file.holders)
+            and not self._locations.placement.domains.is_durable(working)
             and has_kind(file.name, "payload")
         )
 
     def _choose_holders(self, kind: FileKind) -> tuple[str, ...]:
         locations = self._locations
         holders = locations.placement.choose_holders(kind, locations.node_name, self._is_failing)
-        if kind == "payload":
-            self.probe_failing_nodes(holders)
+        self.probe_failing_nodes(holders)
         return holders
 
     def _is_failing(self, name: str) -> bool:
@@ -197,20 +201,26 @@ class ExtentWriter:
 
 
 async def _wait_for_quorum(
-    tasks: dict[str, _CopyTask], required_count: int, timeout_seconds: float
+    tasks: dict[str, _CopyTask], domains: FailureDomains, timeout_seconds: float
 ) -> None:
-    pending, stored_count = set(tasks.values()), 0
+    def list_stored() -> list[str]:
+        return [name for name, task in tasks.items() if task.done() and task.result() is None]
+
     with contextlib.suppress(TimeoutError):
         async with asyncio.timeout(timeout_seconds):
-            while stored_count < required_count <= stored_count + len(pending):
-                done, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
-                stored_count += sum(task.result() is None for task in done)
+            while not domains.is_durable(stored := list_stored()):
+                pending = {name: task for name, task in tasks.items() if not task.done()}
+                if not domains.is_durable([*stored, *pending]):
+                    break
+                await asyncio.wait(pending.values(), return_when=asyncio.FIRST_COMPLETED)
     # Counted again: after a pause of this process, the timeout fires along with the answers.
-    errors = {name: task.result() for name, task in tasks.items() if task.done()}
-    if (stored_count := sum(error is None for error in errors.values())) >= required_count:
+    if domains.is_durable(stored := list_stored()):
         return
+    errors = {name: task.result() for name, task in tasks.items() if task.done()}
     causes = "; ".join(f"{name}: {errors.get(name, 'no answer') or 'stored'}" for name in tasks)
     is_full = any(isinstance(error, DiskFullError) for error in errors.values())
     raise (DiskFullError if is_full else UnavailableError)(
-        f"{stored_count} of required_count={required_count} copies were stored ({causes})"
+        f"{len(stored)} of required_count={domains.required_count} copies were stored, in "
+        f"{domains.count_domains(stored)} of {domains.required_domain_count} required failure "
+        f"domains ({causes})"
     )

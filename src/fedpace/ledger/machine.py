@@ -8,7 +8,7 @@ import msgspec
 import numpy as np
 
 from fedpace.errors import InvariantError
-from fedpace.ledger import pin, records
+from fedpace.ledger import absences, pin, records
 from fedpace.ledger.arrivals import add_updates
 from fedpace.ledger.records import Record, Seal, VersionEntry
 from fedpace.ledger.rows import Rows
@@ -69,6 +69,7 @@ def _apply_other_record(state: LedgerState, record: Record) -> bool:
             | records.SettingsRecord()
             | records.PauseRecord()
             | records.MemberRecord()
+            | records.DomainLossRecord()
         ):
             return _apply_control_record(state, record)
         case records.SealRecord():
@@ -198,7 +199,8 @@ def _apply_control_record(
     | records.PinRecord
     | records.SettingsRecord
     | records.PauseRecord
-    | records.MemberRecord,
+    | records.MemberRecord
+    | records.DomainLossRecord,
 ) -> bool:
     metadata = state.metadata
     if record.control_epoch != metadata.control_epoch or (
@@ -249,9 +251,13 @@ def _apply_control_record(
             metadata.is_paused = record.is_paused
         case records.MemberRecord(member=member) if member is not None:
             metadata.members[record.name] = member
+            absences.discard_former_members(metadata)
         case records.MemberRecord():
             metadata.members.pop(record.name, None)
             metadata.incarnations.pop(record.name, None)
+            absences.discard_former_members(metadata)
+        case records.DomainLossRecord():
+            absences.apply_domain_loss(metadata, record)
     return True
 
 
@@ -259,6 +265,7 @@ def _apply_restore(state: LedgerState, record: records.RestoreRecord) -> None:
     metadata = state.metadata
     metadata.members = {member.name: member for member in record.members}
     metadata.incarnations, metadata.publisher = {}, None
+    metadata.absences, metadata.lost_domains = {}, []
     metadata.former_archive_urls = get_rules(metadata).list_archives_after_import(metadata)
     # The import holds the whole history, and the old archive may be what was lost.
     metadata.archived_sequences, metadata.archive_urls, metadata.archive_gaps = {}, [], []
@@ -289,6 +296,10 @@ def _apply_metadata_record(metadata: Metadata, record: Record) -> bool:
         case records.StartRecord() if record.node in metadata.members:
             metadata.incarnations[record.node] = metadata.sequence
             metadata.closed_file_numbers.pop(record.node, None)
+            if not record.is_fence:
+                metadata.absences.pop(record.node, None)
+        case records.AbsenceRecord():
+            return absences.apply_absence(metadata, record)
         case records.CloseRecord():
             closed = metadata.closed_file_numbers
             closed[record.node] = max(closed.get(record.node, 0), record.file_number)

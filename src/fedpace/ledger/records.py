@@ -9,7 +9,7 @@ once `Metadata.format_version` is above that format. Every stored structure refu
 
 import contextlib
 import enum
-from typing import NamedTuple, TypeVar
+from typing import Literal, NamedTuple, TypeVar
 
 import msgspec
 
@@ -350,6 +350,29 @@ class MemberRecord(TimedRecord, frozen=True, tag="member"):
     member: Member | None
 
 
+# "stopped": the node shut down cleanly. The other two move its copies to other nodes.
+AbsenceReason = Literal["stopped", "unreachable", "leaving"]
+
+
+class AbsenceRecord(TimedRecord, frozen=True, tag="absence"):
+    """Says why a member is absent, or with `reason=None` that it is back. From format 4 on.
+
+    The node's next StartRecord ends the absence, and voids a delayed record of this `incarnation`.
+    """
+
+    node: str
+    incarnation: int  # 0 if the node has never started.
+    reason: AbsenceReason | None
+
+
+class DomainLossRecord(TimedRecord, frozen=True, tag="domain_loss"):
+    """While a failure domain `is_lost`, writes count without it. From format 4 on."""
+
+    control_epoch: int
+    domain: str
+    is_lost: bool
+
+
 class CredentialsRecord(TimedRecord, frozen=True, tag="credentials"):
     """Changes which tokens are valid. It holds no secret, and repeating it changes nothing.
 
@@ -550,6 +573,8 @@ Record = (
     | UpgradeRecord
     | PauseRecord
     | MemberRecord
+    | AbsenceRecord
+    | DomainLossRecord
     | CredentialsRecord
     | EvaluationStartRecord
     | EvaluationRecord

@@ -46,6 +46,14 @@ class RetentionSettings(_Section, frozen=True):
         return bool(self.archive_url or self.prune_after_versions or self.erase_after_days)
 
 
+class RepairSettings(_Section, frozen=True):
+    # A member's copies are rebuilt on other nodes once it has been unreachable for this long. That
+    # ends when it returns, so an early start costs only bandwidth.
+    rebuild_after_seconds: _Positive = 30.0
+    # The same after a clean shutdown, which usually precedes a restart or a reboot.
+    rebuild_after_stop_seconds: _Positive = 900.0
+
+
 class EvaluationSettings(_Section, frozen=True):
     # `module:function` that scores inference weights. Empty: every version is offered.
     hook: str = ""
@@ -84,6 +92,7 @@ class Settings(_Section, frozen=True):
     evaluation: EvaluationSettings = EvaluationSettings()
     scheduling: SchedulingSettings = SchedulingSettings()
     validation: ValidationSettings = ValidationSettings()
+    repair: RepairSettings = RepairSettings()
 
     def __post_init__(self) -> None:
         if self.minimum_interval_seconds > self.maximum_interval_seconds:

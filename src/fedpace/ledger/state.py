@@ -19,6 +19,7 @@ from fedpace.ledger.devices import DEVICE_DTYPE, Device, DeviceTable, compute_de
 from fedpace.ledger.key_index import IntegerColumn
 from fedpace.ledger.records import (
     FORMAT_VERSION,
+    AbsenceReason,
     ArchiveErasureRecord,
     EvaluationRecord,
     Extent,
@@ -110,6 +111,9 @@ class Metadata(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     pin: Pin | None = None  # From format 4 on.
     census: Census = msgspec.field(default_factory=Census)  # From format 4 on.
     clock: ClockHistory = msgspec.field(default_factory=ClockHistory)  # From format 4 on.
+    # From format 4 on: see AbsenceRecord and DomainLossRecord.
+    absences: dict[str, AbsenceReason] = {}
+    lost_domains: list[str] = []
 
     def list_known_archive_urls(self) -> list[str]:
         """Return every archive that may hold data, the retired ones too."""

@@ -18,6 +18,7 @@ from fedpace.maintenance.expired_files import ExpiredFileEraser
 from fedpace.maintenance.garbage import GarbageCollector, PolicyStateCollector
 from fedpace.maintenance.pruning import Pruner
 from fedpace.maintenance.replica_checker import ReplicaChecker
+from fedpace.maintenance.surplus import SurplusCollector
 
 _logger = structlog.get_logger()
 
@@ -48,6 +49,7 @@ async def run_maintenance(store: ExtentStore, ledger: LedgerView) -> None:
         "scan": checker.scan_if_needed,
         "scrub": checker.scrub_history,
         "garbage": collector.collect_garbage,
+        "surplus": SurplusCollector(store, ledger, retention).collect_surplus,
         "policy_state": PolicyStateCollector(store, ledger).collect_garbage,
         "archive": archiver.archive_next_seal,
         "archive_gaps": archiver.fill_gaps,

@@ -3,7 +3,7 @@
 A walk reads back every retained extent that this node should hold, unless this process has already
 verified it. Only a checksum proves a copy: a range without a hole may never have been written. A
 walk runs at each start, since the disk may be old or empty, after falling behind a trim, after each
-change of members, and after any failed repair. `node wait` requests one that reads everything
+change of the placement, and after any failed repair. `node wait` requests one that reads everything
 again, as the scrubber does slowly.
 """
 
@@ -182,6 +182,10 @@ class ReplicaChecker:
         if self._verified is not None and self._skipped_parts.keys() - {None, *walk.skipped_parts}:
             # The prefix has a gap whose records may be readable now, so the next walk reads all.
             self._store.repair_queue.needs_scan = True
+        elif prefix.placement is not self._store.locations.placement:
+            # It omitted what this node stopped holding meanwhile. The change requested a new walk.
+            self._is_walk_complete = self._verified is not None
+            self._suspect_files |= suspect_files
         else:
             self._set_verified_prefix(prefix)
             self._is_walk_complete = True

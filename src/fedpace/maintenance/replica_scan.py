@@ -5,7 +5,7 @@ It holds the records of one large seal or a few small ones at a time, and skips 
 
 import asyncio
 import random
-from collections.abc import AsyncIterator, Iterable, Set
+from collections.abc import AsyncIterator, Callable, Iterable, Set
 from typing import NamedTuple, TypeVar
 
 from fedpace.errors import CorruptionError, FedpaceError
@@ -57,7 +57,10 @@ class ReplicaScan:
         retention: Retention,
         verified: VerifiedPrefix | None = None,
         suspect_files: Set[str] = frozenset(),
+        is_selected: Callable[[ByteRange], bool] | None = None,
     ) -> None:
+        """`is_selected` replaces the test of whether this node should hold an extent."""
+        self._is_selected = is_selected or store.locations.is_holder
         self._verified, self._suspect_files = verified, suspect_files
         self._store, self._ledger, self._retention = store, ledger, retention
         self.retained = retention.capture_retained_set()
@@ -103,7 +106,6 @@ class ReplicaScan:
         self, seals: AsyncIterator[Seal], target_bytes: int
     ) -> AsyncIterator[list[Extent]]:
         """A batch spans several seals if they are small, so that it needs few reads and fsyncs."""
-        is_holder = self._store.locations.is_holder
         for extent_lists in (
             self._iterate_live_extents(),
             self._iterate_seal_extents(),
@@ -114,7 +116,7 @@ class ReplicaScan:
             batch: list[Extent] = []
             batch_bytes = 0
             async for extents in extent_lists:
-                for extent in filter(is_holder, extents):
+                for extent in filter(self._is_selected, extents):
                     batch.append(extent)
                     batch_bytes += round_up_to_block(extent.length)
                     if batch_bytes >= target_bytes:
@@ -185,7 +187,7 @@ class ReplicaScan:
             return False
         if (spans := await read_spans(self._store.read, seal)) is None:
             return False
-        held_spans = filter(self._store.locations.is_holder, spans)
+        held_spans = filter(self._is_selected, spans)
         return not await self._select_unverified((seal.sequence, span) for span in held_spans)
 
     async def _read_records_if_possible(self, seal: Seal) -> Iterable[tuple[int, Record]]:

@@ -6,7 +6,7 @@ from fedpace.protocol.messages import Receipt
 from fedpace.protocol.quality_status import DecisionReport, LossEstimate, QualityStatus
 from fedpace.protocol.reasons import Reason
 from fedpace.protocol.scheduling_status import SchedulingStatus
-from fedpace.protocol.storage_status import StorageStatus
+from fedpace.protocol.storage_status import RedundancyStatus, StorageStatus
 
 # A client that offers this ALPN name beside "http/1.1" skips an overloaded node's connection queue.
 OPERATOR_PROTOCOL = "fedpace-operator"
@@ -86,6 +86,7 @@ class ClusterStatus(msgspec.Struct, kw_only=True):
     scheduling: SchedulingStatus | None = None  # None: the node runs release 0.1.0.
     quality: QualityStatus | None = None  # Likewise.
     pin: PinStatus | None = None
+    redundancy: RedundancyStatus | None = None  # None: the node runs a release before 0.4.0.
 
 
 class RecentRefusal(msgspec.Struct, frozen=True, gc=False):

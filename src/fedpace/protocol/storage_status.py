@@ -8,6 +8,22 @@ import msgspec
 ScanScope = Literal["all", "unverified"]
 
 
+class CopyCounts(msgspec.Struct, frozen=True):
+    """The whole cluster's retained data, by its copies on reachable nodes."""
+
+    bytes_by_copy_count: list[int]  # For 0, 1, 2, and 3 or more copies.
+    single_domain_bytes: int
+
+
+class RedundancyStatus(msgspec.Struct, frozen=True, kw_only=True):
+    node_domains: dict[str, str]
+    loss_outcomes: dict[str, str]  # By domain; see `fedpace.ledger.failure_domains.LossOutcome`.
+    description: list[str]  # The same in sentences.
+    lost_domains: list[str]
+    absent_nodes: list[str]  # Their copies belong on other nodes.
+    copy_counts: CopyCounts | None  # None: every node has its copies, or no count has finished.
+
+
 class StorageStatus(msgspec.Struct, kw_only=True):
     """Counts are of extents, since the node started."""
 
@@ -30,4 +46,5 @@ class StorageStatus(msgspec.Struct, kw_only=True):
     archived_bytes: int = 0  # Uploaded by this node.
     archived_sequence: int = 0  # The history through this record is in the archive.
     unarchived_seal_count: int = 0
+    copy_counts: CopyCounts | None = None  # On the publisher, while any copy may be missing.
     errors: dict[str, str] = {}  # The latest failure of each maintenance job that is failing.

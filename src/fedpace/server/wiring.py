@@ -34,6 +34,8 @@ from fedpace.server.publication.sealer import Sealer
 from fedpace.server.publication.sum_process import SumProcesses
 from fedpace.server.publication.summation import Summation
 from fedpace.server.publication.upgrader import Upgrader
+from fedpace.server.redundancy.absence_tracker import AbsenceTracker
+from fedpace.server.redundancy.copy_counter import run_copy_counter
 from fedpace.server.replica.broadcast import Broadcast
 from fedpace.server.replica.heartbeats import HeartbeatMonitor
 from fedpace.server.replica.refusal_log import RefusalLog
@@ -180,6 +182,9 @@ def start_services(
         evaluator = Evaluator(replica, versions, hook_process)
         stack.callback(hook_process.stop_worker)
         group.create_task(monitor.run())
+        if not replica.is_embedded:
+            group.create_task(AbsenceTracker(replica, store, monitor).run())
+            group.create_task(run_copy_counter(replica, store, monitor))
         group.create_task(leadership.run(sealer.wait_for_overdue_seal))
         for job in (
             sealer.seal_if_due,

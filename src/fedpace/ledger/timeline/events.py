@@ -40,6 +40,11 @@ def describe_record(
         case records.MemberRecord(name=name, member=member):
             change = f"is a member at {member.host}" if member else "was removed"
             return EventKind.MEMBER, f"{name} {change}"
+        case records.AbsenceRecord(node, reason=reason):
+            return EventKind.START, f"{node} is {reason or 'back'}"
+        case records.DomainLossRecord(domain=domain, is_lost=is_lost):
+            change = "was declared lost" if is_lost else "is back"
+            return EventKind.MEMBER, f"Failure domain {domain} {change}"
         case records.CredentialsRecord(minimum_generations=generations) if generations:
             return EventKind.CREDENTIALS, _describe_subjects(list(generations), format_version)
         case _:

@@ -52,6 +52,12 @@ class EtcdLog(LedgerLog):
         head = await self._run_operation(keyspace.read_head)
         return self._observe_head(head) + sequence_offset
 
+    async def wait_for_voter(self, voter: Member, sequence: int) -> None:
+        """Return once the member of `voter` has applied the committed record `sequence`."""
+        root = await keyspace.read_local_root(self._gateway, voter)
+        if root is None or root.head.version + root.sequence_offset < sequence:
+            await keyspace.commit_barrier(self._gateway, voter)
+
     async def follow_records(self, after_sequence: int) -> AsyncGenerator[list[bytes], None]:
         position, head = await self._find_start(after_sequence)
         follower = Follower(self._gateway, self._failover, head)

@@ -11,6 +11,7 @@ import msgspec
 from fedpace.errors import InputError, UnavailableError
 from fedpace.history.reader import capture_history
 from fedpace.ledger import records
+from fedpace.ledger.absences import validate_domain_loss
 from fedpace.ledger.records import encode_value
 from fedpace.ledger.settings import Settings
 from fedpace.log.ledger_log import MAX_RECORD_BYTES
@@ -35,7 +36,12 @@ from fedpace.server.settings_check import (
 from fedpace.transport.http.messages import Request, Response, build_json_response, build_response
 
 _CONTROL_RECORD_TYPE: Any = (
-    records.SettingsRecord | records.PauseRecord | records.MemberRecord | records.CredentialsRecord
+    records.SettingsRecord
+    | records.PauseRecord
+    | records.MemberRecord
+    | records.AbsenceRecord
+    | records.DomainLossRecord
+    | records.CredentialsRecord
 )
 # An export or a verification must leave threads and disk time for the devices.
 _MAX_CONCURRENT_READS = 3
@@ -100,6 +106,8 @@ class AdminApi:
             )
         elif isinstance(record, records.MemberRecord):
             _validate_member_record(record, self._replica.state.members)
+        elif isinstance(record, records.DomainLossRecord):
+            validate_domain_loss(self._replica.state.metadata, record)
         return build_json_response({"is_valid": await self._replica.commit_record(record)})
 
     def _validate_settings(self, settings: Settings) -> Pace:

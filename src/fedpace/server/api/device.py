@@ -119,7 +119,9 @@ class DeviceApi:
                 f"this device has no accepted update for base_version={base_version}",
                 state.version,
             )
-        return build_json_response(build_receipt(row, state.version))
+        receipt = build_receipt(row, state.version)
+        await self._replica.confirm_applied_records()
+        return build_json_response(receipt)
 
     async def _get_schema(self, request: Request) -> Response:
         self._admit_request(request, None)

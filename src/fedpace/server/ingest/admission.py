@@ -77,6 +77,8 @@ class Admission:
         await self._replica.run_read_barrier()
         if (receipt := await self._answer_from_ledger(upload)) is None:
             self._check_capacity()
+        else:
+            await self._replica.confirm_applied_records()
         return receipt
 
     async def _commit_segment(self, segment: StoredSegment) -> list[Receipt | None]:
@@ -86,8 +88,16 @@ class Admission:
             segment.incarnation, (segment.extent, headers)
         )
         reach_failpoint("upload.after_append")
+        receipts = self._build_receipts(headers, version if is_fully_accepted else None)
+        await replica.confirm_applied_records()
         self._activity.commit_seconds.observe(segment.write_seconds + time.monotonic() - start_time)
-        if not is_fully_accepted or replica.state.version != version:
+        return receipts
+
+    def _build_receipts(
+        self, headers: list[UpdateHeader], accepting_version: int | None
+    ) -> list[Receipt | None]:
+        """`accepting_version` is the version before a commit that accepted all of `headers`."""
+        if (version := self._replica.state.version) != accepting_version:
             return [self._find_new_receipt(header) for header in headers]
         # Only a new version resolves an update, so all of them are pending.
         if self._spool.used_bytes:

@@ -1,6 +1,6 @@
 """Moves old records from the log into sealed files.
 
-Commit order: the files, then the SealRecord, then a read-back on every voter, then the manifest
+Commit order: the files, then the SealRecord, then a read-back on every holder, then the manifest
 and the trim in one transaction. After a crash in between, the next publisher continues from the
 ledger's last seal.
 """
@@ -8,6 +8,7 @@ ledger's last seal.
 import asyncio
 import math
 import time
+from collections.abc import Collection
 from typing import NamedTuple
 
 import structlog
@@ -18,7 +19,7 @@ from fedpace.extents.store import ExtentStore
 from fedpace.history.seal_index import open_seal_index
 from fedpace.history.sealing import SealContents, build_manifest, capture_seal_contents, write_seal
 from fedpace.ledger.clock import get_erasure_interval
-from fedpace.ledger.records import SealRecord
+from fedpace.ledger.records import Extent, SealRecord
 from fedpace.ledger.state import LedgerState
 from fedpace.model.encoding import get_max_payload_length
 from fedpace.runtime.failpoints import reach_failpoint
@@ -41,7 +42,7 @@ _MAX_RECORD_COUNT = 20_000
 _MAX_UPDATE_COUNT = 1_000_000
 # An unsealed version takes about 2 KB of memory, which only matters where versions are tiny.
 _MAX_VERSION_COUNT = 1000
-# With a voter missing, this many seals stay in the log before two copies are enough to trim them.
+# With a holder missing, this many seals stay in the log before two domains are enough for a trim.
 _PRESSURE_SEAL_COUNT = 4
 # Time for the other nodes to apply the sealed records, so that they need not load the snapshot.
 _TRIM_DELAY_SECONDS = 1.0
@@ -153,23 +154,33 @@ class Sealer:
         state, manifest = replica.state, build_manifest(replica.state)
         index = open_seal_index(state.seals, self._store.read)
         seals = [seal async for seal in index.iterate_seals_after(self._trimmed_sequence)]
-        voters = [name for name, member in state.members.items() if member.is_voter]
-        required_count = len(voters) or 1
-        if voters and len(seals) >= _PRESSURE_SEAL_COUNT:
-            required_count -= 1
         if not replica.is_embedded:
             await asyncio.sleep(_TRIM_DELAY_SECONDS)
-        if not seals or (voters and sum(map(self._monitor.is_reachable, voters)) < required_count):
+        if not seals:
             return
         # Only the newest snapshot is needed to start; older ones may already be pruned.
         extents = [
             *(extent for seal in seals[:-1] for extent in seal.get_ledger_extents()),
             *seals[-1].get_extents(),
         ]
-        if (copy_count := await self._store.verify_copies(extents)) < required_count:
-            raise UnavailableError(
-                f"sealed files have {copy_count} verified copies, and a trim needs {required_count}"
+
+        def has_enough_copies(extent: Extent, names: Collection[str]) -> bool:
+            placement = self._store.locations.placement
+            return placement.domains.is_durable(names) and (
+                len(seals) >= _PRESSURE_SEAL_COUNT
+                or set(names).issuperset(placement.get_holders(extent))
             )
+
+        for extent in extents:
+            reachable_names = filter(self._monitor.is_reachable, self._store.get_holders(extent))
+            if not has_enough_copies(extent, list(reachable_names)):
+                return
+        for extent, names in (await self._store.verify_copies(extents)).items():
+            if not has_enough_copies(extent, names):
+                raise UnavailableError(
+                    f"a trim needs file={extent.file_name} on {self._store.get_holders(extent)}, "
+                    f"but only {sorted(names)} verified it"
+                )
         await replica.log.trim_records(manifest)
         reach_failpoint("seal.after_trim")
         self._trimmed_sequence = manifest.sequence

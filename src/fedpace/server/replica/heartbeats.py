@@ -24,6 +24,7 @@ class Heartbeat(msgspec.Struct, frozen=True):
     # The publisher, if it is another node and its last heartbeat to the sender had `can_publish`.
     healthy_publisher: str | None = None
     available_bytes: float = math.inf  # Above the reserve of the sender's disk.
+    is_repairing: bool = False
 
 
 _HEARTBEAT = Call[None, Heartbeat]("heartbeat", None, Heartbeat)
@@ -47,13 +48,30 @@ class HeartbeatMonitor:
             is_healthy = heartbeat is not None and heartbeat.can_publish
             space = self._store.locations.disk.space if self._store else None
             available_bytes = space.get_available_bytes() if space else math.inf
-            return Heartbeat(can_publish(), publisher if is_healthy else None, available_bytes)
+            return Heartbeat(
+                can_publish(),
+                publisher if is_healthy else None,
+                available_bytes,
+                is_repairing=self._is_repairing(),
+            )
 
         serve_call(peer_server, _HEARTBEAT, answer_heartbeat)
 
     def is_reachable(self, name: str) -> bool:
         """A member counts as reachable until a heartbeat fails."""
         return name not in self._heartbeats or self._heartbeats[name] is not None
+
+    def has_answered(self, name: str) -> bool:
+        """As `is_reachable`, but False before the member's first answer."""
+        return name == self._replica.node_name or self._heartbeats.get(name) is not None
+
+    def has_all_copies(self, name: str) -> bool:
+        if name == self._replica.node_name:
+            return not self._is_repairing()
+        return (heartbeat := self._heartbeats.get(name)) is not None and not heartbeat.is_repairing
+
+    def _is_repairing(self) -> bool:
+        return self._store is not None and self._store.is_repairing()
 
     def is_stopped(self, name: str) -> bool:
         """Return whether the member's host refused the last heartbeat's connection."""

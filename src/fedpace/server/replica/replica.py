@@ -16,6 +16,7 @@ from fedpace.extents.store import ExtentStore
 from fedpace.history.reader import EncodedRecords, read_sealed_state
 from fedpace.history.sealing import Root
 from fedpace.ledger import records
+from fedpace.ledger.absences import list_absent_nodes
 from fedpace.ledger.machine import apply_record, decode_resolutions
 from fedpace.ledger.records import Record, decode_record, decode_value, encode_record
 from fedpace.ledger.segments import Segment, build_segment_records
@@ -26,6 +27,7 @@ from fedpace.runtime.retries import retry_until_available
 from fedpace.server.activity import Activity
 from fedpace.server.replica.batching import Batcher, compute_batch_interval
 from fedpace.server.replica.clock import LedgerClock
+from fedpace.server.replica.ledger_copies import LedgerCopies
 
 RETRY_SECONDS = 0.2
 _APPLY_TIMEOUT_SECONDS = 5.0
@@ -63,6 +65,7 @@ class Replica:
     ) -> None:
         self.node_name, self.log, self.is_embedded = node_name, log, is_embedded
         self.clock = LedgerClock()
+        self.ledger_copies = LedgerCopies(log, store)
         self.incarnation = 0
         # Whether the last append or barrier succeeded.
         self.has_quorum = False
@@ -122,6 +125,7 @@ class Replica:
             group.create_task(self._operations.run())
             if not self.is_embedded:
                 group.create_task(self._probe_quorum())
+                group.create_task(self.ledger_copies.run())
             group.create_task(self._follow_log())
 
     async def start_incarnation(self) -> None:
@@ -186,6 +190,10 @@ class Replica:
                 await barrier
         except TimeoutError:
             raise UnavailableError("the ledger has no quorum that this node can reach") from None
+
+    async def confirm_applied_records(self) -> None:
+        """Call it between reading a receipt from the state and sending it."""
+        await self.ledger_copies.confirm_sequence(self.state.sequence)
 
     async def catch_up(self) -> None:
         """As `run_read_barrier`, but a starting embedded node also replays its log."""
@@ -310,7 +318,15 @@ class Replica:
                 ]
                 # Without this record, which alone can exceed a small `seal_bytes`.
                 self.unsealed_bytes = sum(len(item[1]) for item in self._unsealed_records[:-1])
-            case records.MemberRecord() | records.SettingsRecord() | records.ArchiveRecord():
+            case (
+                records.MemberRecord()
+                | records.AbsenceRecord()
+                | records.DomainLossRecord()
+                | records.SettingsRecord()
+                | records.ArchiveRecord()
+            ):
+                self._configure_store()
+            case records.StartRecord(node) if node in self._store.locations.placement.absent_nodes:
                 self._configure_store()
             case (
                 records.CredentialsRecord()
@@ -328,7 +344,9 @@ class Replica:
     def _configure_store(self) -> None:
         state = self.state
         self._reserve_disk_space()
-        self._store.set_members(dict(state.members))
+        self._store.set_members(
+            dict(state.members), list_absent_nodes(state.metadata), state.metadata.lost_domains
+        )
         for url in [*state.metadata.list_used_archive_urls(), state.settings.retention.archive_url]:
             self._store.set_archive(url)
         for url in state.settings.retention.retired_archive_urls:

@@ -12,6 +12,7 @@ from collections.abc import Callable
 import msgspec
 
 from fedpace.extents.store import ExtentStore
+from fedpace.ledger.absences import list_absent_nodes
 from fedpace.ledger.records import Member
 from fedpace.server.replica.replica import Replica
 from fedpace.transport.calls import Call
@@ -37,6 +38,8 @@ class View(msgspec.Struct, frozen=True):
     incarnation: int = 0
     minimum_file_number: int = 0
     members: dict[str, Member] = {}
+    absent_nodes: list[str] = []
+    lost_domains: list[str] = []
     max_update_norm: float = 0.0
     erase_after_seconds: float = 0.0
     minimum_key_id: int = 0
@@ -71,6 +74,8 @@ class ViewWriter:
             incarnation=self._replica.incarnation,
             minimum_file_number=allocator.minimum_number if allocator else 0,
             members=dict(state.members),
+            absent_nodes=list_absent_nodes(state.metadata),
+            lost_domains=list(state.metadata.lost_domains),
             max_update_norm=state.settings.max_update_norm,
             erase_after_seconds=state.settings.retention.erase_after_seconds,
             minimum_key_id=state.minimum_key_id,

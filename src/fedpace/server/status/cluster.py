@@ -21,6 +21,7 @@ from fedpace.monitoring.wall_times import convert_to_wall_times
 from fedpace.protocol.admin_messages import ClusterStatus, NodeStatus, Problem, StalenessSummary
 from fedpace.protocol.reasons import Reason
 from fedpace.protocol.storage_status import ScanScope
+from fedpace.server.redundancy.status import find_redundancy_problems, summarize_redundancy
 from fedpace.server.services import Services
 from fedpace.server.status.quality import QualityCollector
 from fedpace.server.status.scheduling import summarize_scheduling
@@ -128,7 +129,8 @@ class StatusCollector:
         return node, [*node.problems, *self._find_ledger_problems()]
 
     async def find_down_nodes(self) -> list[Problem]:
-        return list(_find_down_nodes(await self._query_nodes(None)))
+        nodes, metadata = await self._query_nodes(None), self._replica.state.metadata
+        return [*_find_down_nodes(nodes), *find_redundancy_problems(metadata, nodes)]
 
     async def collect_cluster_status(self, *, scan_scope: ScanScope | None = None) -> ClusterStatus:
         """A node that missed the request for a scan counts as down, unless it predates 0.3.0."""
@@ -141,6 +143,7 @@ class StatusCollector:
                 nodes[name] = None
         state, own_status = self._replica.state, nodes.get(self._replica.node_name)
         problems = [*self._find_ledger_problems(), *quality_problems, *_find_down_nodes(nodes)]
+        problems += find_redundancy_problems(state.metadata, nodes)
         for name, node in nodes.items():
             if node is not None:
                 problems += [
@@ -166,6 +169,7 @@ class StatusCollector:
             outcome_counts=dict(state.outcome_counts),
             refusal_counts=self._count_refusals(nodes),
             nodes=nodes,
+            redundancy=summarize_redundancy(state.metadata, nodes),
             scheduling=summarize_scheduling(self._services),
             quality=convert_to_wall_times(state.metadata.clock, quality),
             pin=get_pin_status(state),

@@ -16,6 +16,7 @@ from fedpace.monitoring.losses import get_timeline
 from fedpace.protocol.admin_messages import NodeStatus, Problem, StalenessSummary
 from fedpace.protocol.quality_status import QualityStatus, Trend
 from fedpace.protocol.reasons import Reason
+from fedpace.server.redundancy.status import build_redundancy_metrics
 from fedpace.server.services import Services
 from fedpace.server.status.scheduling import build_scheduling_metrics, summarize_scheduling
 
@@ -41,6 +42,7 @@ def render_metrics(
         *_build_gauges(services, node),
         *_build_labelled_metrics(services, problems, staleness),
         *_build_quality_metrics(get_timeline(services.replica.state), quality),
+        *build_redundancy_metrics(services.replica.state.metadata, node.storage.copy_counts),
         *build_scheduling_metrics(summarize_scheduling(services)),
         CounterMetricFamily(
             _PREFIX + "backpressure_seconds",

@@ -168,7 +168,7 @@ class _Worker:
     def _apply_view(self, view: View) -> None:
         self._downloads.clear()
         self._identity.set_members(view.members.values())
-        self._store.set_members(view.members)
+        self._store.set_members(view.members, view.absent_nodes, view.lost_domains)
         allocator = self._store.writer.allocator
         if view.incarnation and (allocator is None or allocator.incarnation != view.incarnation):
             self._store.start_writing(view.incarnation).skip_numbers(view.minimum_file_number)

@@ -1,0 +1,124 @@
+"""Counts how much of the retained history has how few copies on reachable nodes.
+
+Nodes report which byte ranges their files have, without reading them. Corrupt copies are left to
+the scrubber, and the copies of a node that is no holder are not counted.
+"""
+
+import asyncio
+import math
+from collections import Counter, defaultdict
+from collections.abc import AsyncIterator, Callable, Iterator, Mapping, Sequence
+from contextlib import suppress
+from itertools import pairwise
+
+from fedpace.errors import FedpaceError
+from fedpace.extents.placement import COPY_COUNT
+from fedpace.extents.runs import Span, build_span, split_into_contiguous_runs
+from fedpace.extents.store import ExtentStore
+from fedpace.history.reader import LedgerView
+from fedpace.history.retention import (
+    RetainedSet,
+    Retention,
+    get_retention_start_sequence,
+    iterate_history_extents,
+)
+from fedpace.history.seal_spans import read_spans
+from fedpace.ledger.records import Extent, Seal
+from fedpace.protocol.storage_status import CopyCounts
+
+# The newest extents' last copies are still in flight, or about to be fetched.
+_SETTLE_SECONDS = 2.0
+_BATCH_SPAN_COUNT = 512
+
+# A span, with the sequence at which pruning or archiving lets the nodes delete it.
+_RetainedSpan = tuple[float, Span]
+
+
+async def count_copies(
+    store: ExtentStore, ledger: LedgerView, is_reachable: Callable[[str], bool]
+) -> CopyCounts:
+    retention = Retention(store, ledger)
+    retained = retention.capture_retained_set()
+    await asyncio.sleep(_SETTLE_SECONDS)
+    # By sequence, then by the numbers of copies and of domains.
+    byte_counts: defaultdict[float, Counter[tuple[int, int]]] = defaultdict(Counter)
+
+    async def count_batch(batch: list[_RetainedSpan]) -> None:
+        domains = store.locations.placement.domains
+        stored_ranges = await _query_holders(store, [span for _, span in batch], is_reachable)
+        for sequence, span in batch:
+            for length, names in _split_by_holders(span, stored_ranges[span]):
+                byte_counts[sequence][len(names), domains.count_domains(names)] += length
+
+    batch: list[_RetainedSpan] = []
+    with suppress(FedpaceError):  # An unreadable page of seals has been counted itself.
+        async for item in _iterate_spans(store, retained):
+            batch.append(item)
+            if len(batch) == _BATCH_SPAN_COUNT:
+                await count_batch(batch)
+                batch = []
+    await count_batch(batch)
+    # What the nodes were allowed to delete meanwhile is not missing.
+    await ledger.run_read_barrier()
+    start_sequence = get_retention_start_sequence(ledger.state.metadata)
+    bytes_by_copy_count, single_domain_bytes = [0] * (COPY_COUNT + 1), 0
+    for sequence, counts in byte_counts.items():
+        for (copy_count, domain_count), length in counts.items():
+            if sequence > start_sequence:
+                bytes_by_copy_count[min(copy_count, COPY_COUNT)] += length
+                single_domain_bytes += length * (domain_count == 1)
+    return CopyCounts(bytes_by_copy_count, single_domain_bytes)
+
+
+async def _iterate_spans(store: ExtentStore, retained: RetainedSet) -> AsyncIterator[_RetainedSpan]:
+    unsealed_extents: set[Extent] = set()
+    async for extents in iterate_history_extents(retained.decode_unsealed_records()):
+        unsealed_extents.update(extents)
+    for run in split_into_contiguous_runs(unsealed_extents):
+        yield retained.history.seals[-1].sequence + 1, build_span(run)
+    async for entry in retained.seals.iterate_entries(lambda _: True, is_newest_first=True):
+        ledger_extents = set(entry.get_ledger_extents())
+        for extent in ledger_extents:
+            yield math.inf, build_span([extent])
+        if isinstance(entry, Seal) and entry.sequence > retained.retention_start_sequence:
+            for extent in set(entry.get_extents()) - ledger_extents:
+                yield entry.sequence, build_span([extent])
+            for span in await read_spans(store.read, entry) or ():
+                yield entry.sequence, span
+
+
+async def _query_holders(
+    store: ExtentStore, spans: list[Span], is_reachable: Callable[[str], bool]
+) -> dict[Span, dict[str, list[tuple[int, int]]]]:
+    """Return for each span, by node, the parts of it that the node has."""
+    placement, requests = store.locations.placement, defaultdict[str, list[Span]](list)
+    stored_ranges: dict[Span, dict[str, list[tuple[int, int]]]] = {span: {} for span in spans}
+    for span in stored_ranges:
+        # A node that is leaving is no holder, but still has what was written to it.
+        names = placement.members.keys() & {*placement.get_holders(span), *span.holders}
+        for name in filter(is_reachable, names):
+            requests[name].append(span)
+
+    async def query_node(name: str) -> None:
+        with suppress(FedpaceError):
+            results = await store.list_stored_ranges(name, requests[name])
+            for span, ranges in zip(requests[name], results, strict=True):
+                stored_ranges[span][name] = ranges
+
+    await asyncio.gather(*map(query_node, requests))
+    return stored_ranges
+
+
+def _split_by_holders(
+    span: Span, stored_ranges: Mapping[str, Sequence[tuple[int, int]]]
+) -> Iterator[tuple[int, set[str]]]:
+    """Yield the length of each part of `span`, and the nodes that have that part."""
+    toggled_names: defaultdict[int, set[str]] = defaultdict(set)
+    for name, ranges in stored_ranges.items():
+        for start, end in ranges:
+            toggled_names[start] ^= {name}
+            toggled_names[end] ^= {name}
+    names: set[str] = set()
+    for start, end in pairwise(sorted({span.offset, span.offset + span.length, *toggled_names})):
+        names = names ^ toggled_names[start]
+        yield end - start, names

@@ -1,0 +1,117 @@
+"""Logs which members are absent, and ends the declared loss of a domain that has returned.
+
+A wrong absence only makes extra copies, so one node's heartbeats are evidence enough. Only an
+operator declares a domain lost, because that weakens what an acknowledgement means.
+"""
+
+import asyncio
+from collections.abc import Iterator
+from contextlib import suppress
+from typing import NoReturn
+
+import structlog
+
+from fedpace.errors import FedpaceError
+from fedpace.extents.placement import COPY_COUNT
+from fedpace.extents.store import ExtentStore
+from fedpace.ledger.absences import can_log_absences
+from fedpace.ledger.failure_domains import get_failure_domain
+from fedpace.ledger.records import AbsenceRecord, DomainLossRecord
+from fedpace.ledger.state import Metadata
+from fedpace.server.replica.heartbeats import HeartbeatMonitor
+from fedpace.server.replica.replica import Replica
+
+# Durations are counted in these intervals, so a pause of this process counts against no member.
+_INTERVAL_SECONDS = 0.5
+
+_logger = structlog.get_logger()
+
+
+def _can_rebuild_copies(metadata: Metadata) -> bool:
+    return can_log_absences(metadata) and len(metadata.members) > COPY_COUNT
+
+
+async def log_clean_stop(replica: Replica) -> None:
+    """Postpone the rebuild of this node's copies to `repair.rebuild_after_stop_seconds`."""
+    metadata, name = replica.state.metadata, replica.node_name
+    if _can_rebuild_copies(metadata) and name not in metadata.absences:
+        with suppress(FedpaceError):
+            await replica.commit_record(AbsenceRecord(name, replica.incarnation, "stopped"))
+
+
+class AbsenceTracker:
+    """Every node that may publish measures the durations, so that a takeover restarts none."""
+
+    def __init__(self, replica: Replica, store: ExtentStore, monitor: HeartbeatMonitor) -> None:
+        self._replica, self._store, self._monitor = replica, store, monitor
+        self._unreachable_seconds: dict[tuple[str, int], float] = {}  # By name and incarnation.
+        self._working_seconds: dict[str, float] = {}  # By lost domain.
+
+    async def run(self) -> NoReturn:
+        while True:
+            await asyncio.sleep(_INTERVAL_SECONDS)
+            if not self._replica.has_quorum:  # It may be this node that is cut off.
+                continue
+            await self._update_durations()
+            if self._replica.state.publisher == self._replica.node_name:
+                with suppress(FedpaceError):  # The next interval repeats it.
+                    await asyncio.gather(*map(self._commit_record, self._build_records()))
+
+    async def _update_durations(self) -> None:
+        metadata = self._replica.state.metadata
+        keys = [(name, metadata.incarnations.get(name, 0)) for name in metadata.members]
+        self._unreachable_seconds = {
+            key: self._unreachable_seconds.get(key, 0.0) + _INTERVAL_SECONDS
+            for key in keys
+            if not self._monitor.is_reachable(key[0])
+        }
+        self._working_seconds = {
+            domain: self._working_seconds.get(domain, 0.0) + _INTERVAL_SECONDS
+            for domain in metadata.lost_domains
+            if await self._can_confirm_writes(domain)
+        }
+
+    async def _can_confirm_writes(self, domain: str) -> bool:
+        """Return whether uploads would go on if they needed `domain` again."""
+        state, available_bytes = self._replica.state, self._store.peer_available_bytes
+        members = [item for item in state.members.values() if get_failure_domain(item) == domain]
+        if not any(
+            self._monitor.has_answered(item.name) and available_bytes.get(item.name, 1) > 0
+            for item in members
+        ):
+            return False
+        has_sequence = self._replica.ledger_copies.has_sequence
+        voters = [item for item in members if item.is_voter]
+        return all(await asyncio.gather(*(has_sequence(item, state.sequence) for item in voters)))
+
+    def _build_records(self) -> Iterator[AbsenceRecord | DomainLossRecord]:
+        metadata = self._replica.state.metadata
+        settings = metadata.settings.repair
+        for name in metadata.members:
+            incarnation, reason = metadata.incarnations.get(name, 0), metadata.absences.get(name)
+            timeout_seconds = (
+                settings.rebuild_after_stop_seconds
+                if reason == "stopped"
+                else settings.rebuild_after_seconds
+            )
+            if reason == "unreachable" and self._monitor.has_answered(name):
+                yield AbsenceRecord(name, incarnation, None)
+            elif (
+                reason in (None, "stopped")
+                and self._unreachable_seconds.get((name, incarnation), 0.0) >= timeout_seconds
+                and _can_rebuild_copies(metadata)
+            ):
+                yield AbsenceRecord(name, incarnation, "unreachable")
+        for domain, seconds in self._working_seconds.items():
+            if domain in metadata.lost_domains and seconds >= settings.rebuild_after_seconds:
+                yield DomainLossRecord(metadata.control_epoch, domain, is_lost=False)
+
+    async def _commit_record(self, record: AbsenceRecord | DomainLossRecord) -> None:
+        if not await self._replica.commit_record(record):
+            return
+        if isinstance(record, DomainLossRecord):
+            _logger.info("failure domain is back", domain=record.domain)
+        elif record.reason is None:
+            _logger.info("node is back", name=record.node)
+        else:
+            _logger.warning("rebuilding the copies of an unreachable node", name=record.node)
