@@ -191,9 +191,9 @@ class StreamServer:
                     self._handshake_finished.clear()
                     await self._handshake_finished.wait()
                 elif queue:
-                    start_time = time.monotonic()
+                    start_time = time.thread_time()
                     await asyncio.sleep(0)
-                    is_slow = time.monotonic() - start_time > _TARGET_ITERATION_SECONDS
+                    is_slow = time.thread_time() - start_time > _TARGET_ITERATION_SECONDS
                     start_count += -1 if is_slow else 1
                     start_count = min(max(start_count, minimum_start_count), max_start_count)
                 elif len(self._streams) >= max_count:

@@ -43,8 +43,7 @@ class TlsFiles:
         context = ssl.create_default_context(purpose, cafile=self.authority_path)
         context.verify_mode = ssl.CERT_REQUIRED
         context.load_cert_chain(self.certificate_path, self.key_path)
-        if purpose is ssl.Purpose.SERVER_AUTH:
-            context.set_ecdh_curve("prime256v1")  # A system's P-384 costs eight times as much.
+        context.set_ecdh_curve("prime256v1")  # A system's P-384 costs eight times as much.
         return context
 
 

@@ -14,8 +14,8 @@ from functools import partial
 from fedpace.transport.socket_stream import SocketStream
 from fedpace.transport.tls import ReloadingContext, TlsFiles
 
-# At 3.5 ms each, costly handshakes then take at most 7% of a process's time.
-_COSTLY_INTERVAL_SECONDS = 0.05
+# At 3.5 ms each, costly handshakes then take under 2% of a process's time.
+_COSTLY_INTERVAL_SECONDS = 0.25
 # Identifiers from RFC 8446, sections 4.2 and 4.2.7.
 _SUPPORTED_GROUPS_EXTENSION, _KEY_SHARE_EXTENSION = b"\x00\x0a", b"\x00\x33"
 _P256_GROUP, _COSTLY_GROUPS = b"\x00\x17", (b"\x00\x18", b"\x00\x19")
