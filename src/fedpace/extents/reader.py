@@ -29,6 +29,9 @@ from fedpace.ledger.records import Extent
 from fedpace.transport.buffers import allocate_aligned
 
 HEDGE_SECONDS = 0.25
+# No request waits for a repair. On busy nodes every read takes longer than HEDGE_SECONDS, and a
+# hedge would transfer it twice and close the slower connection; see journal/bugs/slow-restore.md.
+_REPAIR_HEDGE_SECONDS = 3.0
 _MAX_READS_PER_SOURCE = 8
 # A local read is one call, which is given this long before it counts as stalled.
 _LOCAL_BYTES_PER_SECOND = 100 << 20
@@ -55,12 +58,13 @@ class _Source:
 class _Attempt:
     name: str
     source: _Source
+    hedge_seconds: float = HEDGE_SECONDS
     progress_time: float = field(default_factory=time.monotonic)
     is_queued: bool = True
 
     def get_hedge_time(self) -> float:
         answer_time = self.source.answer_time if self.is_queued else 0.0
-        return max(self.progress_time, answer_time) + HEDGE_SECONDS
+        return max(self.progress_time, answer_time) + self.hedge_seconds
 
 
 # Reads from the node or archive of the given name, or returns None if that has no good copy.
@@ -109,6 +113,7 @@ class ExtentReader:
     ) -> memoryview:
         names, errors = self._list_sources(extent), dict[str, str]()
         archives, retry_time = self._locations.archives, time.monotonic() + _RETRY_SECONDS
+        hedge_seconds = HEDGE_SECONDS if includes_local else _REPAIR_HEDGE_SECONDS
         if not includes_local:
             names.remove(self._locations.node_name)
         running: dict[asyncio.Task[memoryview | None], _Attempt] = {}
@@ -124,7 +129,7 @@ class ExtentReader:
                     for attempt in running.values():
                         attempt.source.demote_source()
                     name = names.pop(0)
-                    attempt = _Attempt(name, self._sources[name])
+                    attempt = _Attempt(name, self._sources[name], hedge_seconds)
                     running[asyncio.create_task(self._read_source(name, read_copy, attempt))] = (
                         attempt
                     )
