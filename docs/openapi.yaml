@@ -42,6 +42,11 @@ paths:
       parameters:
         - {name: Fedpace-Features, in: header, schema: {type: string}, example: "validation, compact"}
         - {name: Fedpace-Cohort, in: header, schema: {type: string, pattern: "^[A-Za-z0-9._-]{1,32}$"}}
+        - &schema_digest
+          name: Fedpace-Schema-Digest
+          in: header
+          description: Of the device's own tensor layout. Another than the model's is refused.
+          schema: {$ref: "#/components/schemas/Digest"}
         - {name: Fedpace-Highest-Version, in: header, schema: {type: integer, minimum: 0}}
       responses:
         "200":
@@ -138,6 +143,7 @@ paths:
           in: header
           required: true
           schema: {type: integer, minimum: 1, maximum: 4294967295}
+        - *schema_digest
         - name: Fedpace-Training-Loss
           in: header
           description: The base version's loss on the device's data, before training.
@@ -238,6 +244,7 @@ components:
     NextAction: {enum: [check_in, retry, fix_request]}
     Reason:
       enum: [payload_unavailable, step_failed, rolled_back, too_stale, superseded, conflict,
+        schema_mismatch,
         invalid_request, wrong_length, digest_mismatch, non_finite, norm_too_large, zero_samples,
         unknown_base, invalid_range, precondition_failed, headers_too_large, body_too_large,
         not_found, unknown_path,

@@ -17,6 +17,7 @@ from flwr.client import NumPyClient
 
 from fedpace.client.device import DeviceClient
 from fedpace.client.flower import run_flower_client
+from fedpace.model.schema import ModelSchema, TensorSpec
 
 TRUE_WEIGHTS, TRUE_BIAS = np.array([1.0, -2.0, 0.5]), 0.3
 
@@ -47,7 +48,10 @@ def create_model(path):
 
 def run_meter(url, device_id, token, update_count="20"):
     flower_client = RegressionClient(zlib.crc32(device_id.encode()))
-    with DeviceClient(url, "default", device_id, token) as client:
+    # The coordinator refuses the device if this layout is not the model's.
+    arrays = enumerate(flower_client.get_parameters({}))
+    schema = ModelSchema(tuple(TensorSpec(f"arr_{index}", array.shape) for index, array in arrays))
+    with DeviceClient(url, "default", device_id, token, schema=schema) as client:
         summary = run_flower_client(
             client, flower_client, config={"epoch_count": 5}, update_count=int(update_count)
         )

@@ -30,4 +30,4 @@ The client's first key share decides a TLS 1.3 handshake, and the test machine's
 | P-256 | 0.73, 0.72, 0.74 |
 | X25519 | 0.61, 0.61, 0.59 |
 
-An earlier run on an idle machine gave 3.3, 0.41 and 0.34. Restricting the server instead would cost such clients a second round trip. Python 3.11 can set only one group, so `create_ssl_context` offers P-256, which every TLS 1.3 server must support. That also gives up the post-quantum hybrid of newer OpenSSL releases; a caller who wants it passes another context, which is never modified. The C library has no TLS of its own, and its host platform offers X25519 and P-256.
+An earlier run on an idle machine gave 3.3, 0.41 and 0.34. Restricting the server instead would cost such clients a second round trip. Python 3.11 can set only one group, so `create_ssl_context` offered P-256, which every TLS 1.3 server must support, until that [made some proxies unreachable](bugs/client-offers-one-curve.md). It also gave up the post-quantum hybrid of newer OpenSSL releases. The C library has no TLS of its own, and its host platform offers X25519 and P-256.

@@ -60,6 +60,8 @@ class LoadSession:
 
     def __init__(self, directory: Path, start_time: float, seed: int) -> None:
         self._connection = load_connection(directory)
+        # As firmware should offer. A system's default of P-384 costs seven times as much.
+        self._connection.ssl_context.set_ecdh_curve("prime256v1")
         self._pools = [
             ConnectionPool(url, self._connection.ssl_context) for url in self._connection.urls
         ]

@@ -10,7 +10,7 @@
 
 **Failed attempt.** The first fix also counted earlier calls towards `minimum_sample_count`. An independent tester (a model) showed a job that trained on 3 rows and reported 32. Each call now reaches the minimum by itself.
 
-**Still open.** A caller that leaves its epoch loop early reports too much work, since the library does not know the planned epochs. Loops of two and of five epochs that end in the second make identical calls, so no fix is possible without `epoch_count`. That test is expected to fail.
+**A loop that ends early.** A caller that left its own epoch loop at the deadline reported 0.75 instead of 0.3. Within one job nothing can reveal the rest: loops of two and of five epochs make the same calls until then. So `iterate_epochs` lets a caller state them, and for an unchanged program the runner compares a late job with the number of calls in the device's last complete one. A device that has never completed a job is measured against the most epochs that it has started. That case stays an expected failure.
 
 **Cost.** A whole pass of `iterate_batches` that only evaluates counts as work.
 

@@ -12,9 +12,9 @@
 
 A first delay in proportion to the interval was rejected: at a small cap, a restart of the cluster would silence the fleet for minutes.
 
-**Cost.** Under a cap, a device returns up to the outage's duration late, and at most one interval for each node that it tries. The interval is at most a day, and the first 20 to 40 attempts come sooner, which exceeds the shares of a cap below about 1.5 MB. Released clients, and restarted ones before their first check-in, retry as before.
+**Cost.** Under a cap, a device returns up to the outage's duration late, and at most one interval for each node that it tries. The interval is at most a day, and the first 20 to 40 attempts come sooner, which exceeds the shares of a cap below about 1.5 MB. Released clients retry as before.
 
-**Still open.** A developer (a model) ran the Python client through a 31-day outage of three nodes, with scripted responses and virtual time, a cap of 10 MB and an update of 100 KB. Check-ins and the reserve have 20% of the cap. No fix was attempted, and the C client was not measured.
+**Second round.** A developer (a model) ran the Python client through a 31-day outage of three nodes, with scripted responses and virtual time, a cap of 10 MB and an update of 100 KB. Check-ins and the reserve have 20% of the cap.
 
 | Case | Traffic, as a multiple of the cap | Cause |
 |---|---|---|
@@ -25,4 +25,15 @@ A first delay in proportion to the interval was rejected: at a small cap, a rest
 
 Three real nodes with their peer ports blocked did report different offsets. Once each had the whole body, it refused the offset query too. So the last two cases also need bodies that never arrive.
 
-**Tests.** `tests/server/test_outage_retries.py`, and `test_data_cap_lengthens_retries_across_calls` in `tests/client/test_c_client.py`. The open cases are expected failures in `tests/client/test_outage_traffic.py`.
+| Change, in both clients | Case | Python, as a multiple of the cap |
+|---|---|---|
+| Before the first check-in, the delay doubles every fourth failure, up to a day | Restart, then uploads | 0.05 to 0.14 |
+| Each lost body after the first halves the next, down to 256 bytes | Lost bodies | 0.16 |
+| Only a transfer's highest offset is progress | Different offsets | 0.13 |
+| An attempt with an offset query waits two intervals | One offset | 0.13 |
+
+The changes were measured together. The C client stays below 0.2 in the same cases. Delays in proportion to the lost bytes were rejected by calculation: the share allows 18 bodies of 100 KB a month, so two lost ones would silence a device for a day. An option to restore the interval would not have helped a program that does not set it. Without a cap, a restarted device now returns late by about a fifth of the outage.
+
+**Still open.** Each restart begins the count again, and a client without storage has no evidence of the earlier ones. A download that is corrupt every time costs a whole model per attempt; even one attempt a day exceeds the share, and no fix was tried.
+
+**Tests.** `tests/server/test_outage_retries.py`, and `test_data_cap_lengthens_retries_across_calls` in `tests/client/test_c_client.py`. The month-long cases are in `tests/client/test_outage_traffic.py`.

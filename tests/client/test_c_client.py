@@ -12,6 +12,7 @@ from functools import partial
 import numpy as np
 import pytest
 
+from fedpace.ledger.data_usage import REQUEST_RECEIVED_BYTES, REQUEST_SENT_BYTES
 from fedpace.model.c_header import format_c_header
 from fedpace.model.encoding import Encoding, compute_digest, decode_vector, encode_vector
 from fedpace.model.schema import ModelSchema, TensorSpec
@@ -177,11 +178,13 @@ def test_exported_header_initializes_the_layout(tmp_path):
         int main(void) {
             for (int index = 0; index < 4; index++)
                 printf("%u:%d ", tensors[index].value_count, tensors[index].is_parameter);
+            puts(tensors[1].description);
         }"""
     include_directory = REPOSITORY_DIRECTORY / "clients" / "c" / "include"
     command = ["cc", "-std=c99", "-Wall", "-Werror", "-I.", f"-I{include_directory}", "-xc", "-"]
     subprocess.run(command, input=source, text=True, cwd=tmp_path, check=True)
-    assert subprocess.check_output(tmp_path / "a.out") == b"40000:1 3:0 1:1 25532:1 "
+    expected = b"40000:1 3:0 1:1 25532:1 statistic statistic [3]\n"
+    assert subprocess.check_output(tmp_path / "a.out") == expected
 
 
 def test_every_float16_is_decoded(program_directory, tmp_path):
@@ -330,6 +333,7 @@ def test_cycle_with_every_feature(run_call, report_status, sample_count):
         "updates/7/m",
     ]
     assert dict(re.findall(r"fedpace-(\S+): (\S+)", requests)) == {
+        "schema-digest": DRIVER_SCHEMA.digest,
         "features": "compact,deadline,validation",
         "cohort": "rural",
         "served-loss": "inf",
@@ -390,8 +394,58 @@ def test_data_cap_lengthens_retries_across_calls(run_call, interval_seconds):
     script = format_vector("train", **fields) + DISCONNECT + DISCONNECT.join(responses)
     result = run_call("outage", script, attempt_count=12)
     delays = [1000 * min(16 * 2**index, interval_seconds, 86400) for index in range(16)]
-    expected = [*[0] * 17, *delays, 0, delays[-1], 0, 0]
+    # An attempt with an offset query has two requests.
+    doubled_delay = 1000 * min(2 * interval_seconds, 86400)
+    expected = [*[0] * 17, *delays, doubled_delay, delays[-1], 0, 0]
     assert (result["result"], result["sleeps"]) == ("ok", expected)
+
+
+@pytest.mark.parametrize(
+    "offsets", [[0], [99_999], [99_997, 99_999, 99_998]], ids=["lost", "equal", "differing"]
+)
+def test_month_of_lost_bodies_fits_the_data_cap(program_directory, tmp_path, offsets):
+    """The cap is 10 MB, of which check-ins and the reserve have a fifth."""
+    month_seconds, request_bytes = 31 * 86400, REQUEST_SENT_BYTES + REQUEST_RECEIVED_BYTES
+    check_in = format_vector("train", retry_interval_seconds=month_seconds * request_bytes / 1e6)
+    attempts = [format_progress(offset) + format_response(502, "") for offset in offsets * 1200]
+    (tmp_path / "storage.bin").write_bytes(bytes(100_000))
+    arguments = ["outage", "m", 4096, 12, 0, BASE_VERSION, DIGEST, 100_000, 0]
+    output = subprocess.check_output(
+        [program_directory / "driver", *map(str, arguments)],
+        input=DISCONNECT.join([check_in, *attempts]),
+        cwd=tmp_path,
+    )
+    sleeps = json.loads(output)["sleeps"][:-1]
+    # The driver stops after 100 calls, so the last delay is repeated for the rest of the month.
+    remaining_count = max(1000 * month_seconds - sum(sleeps), 0) // sleeps[-1]
+    lengths = re.findall(rb"content-length: (\d+)", (tmp_path / "requests.bin").read_bytes())
+    sizes = [request_bytes + int(length) for length in lengths]
+    assert sum(sizes) + remaining_count * sum(sizes[-2:]) < 2_000_000
+
+
+def test_retries_before_the_first_check_in_slow_down_with_the_outage(run_call):
+    sleeps = run_call("restarted", b"", attempt_count=12)["sleeps"]
+    elapsed_milliseconds = np.cumsum(sleeps)
+    assert elapsed_milliseconds[:150].max() > 31 * 86400_000
+    assert (sleeps < 1000 + elapsed_milliseconds / 3).all()
+
+
+def test_check_in_and_upload_have_the_digest_of_the_configured_layout(run_call):
+    pattern = rb"fedpace-schema-digest: (\w+)"
+    requests = run_call("cycle", format_cycle())["requests"]
+    assert re.findall(pattern, requests) == [DRIVER_SCHEMA.digest.encode()] * 2
+    assert not re.search(pattern, run_call("check-in", format_vector("train"))["requests"])
+
+
+def test_meter_with_another_layout_gets_no_weights(program_directory, start_cluster, tmp_path):
+    connection = start_cluster(parameter_count=48).connection
+    command = [program_directory / "meter", connection.model_name, "m", "32", "1"]
+    command.append(connection.urls[0].removeprefix("http://"))
+    environment = os.environ | {"FEDPACE_TOKEN": connection.get_device_token("m")}
+    run = partial(subprocess.run, command, cwd=tmp_path, capture_output=True, timeout=120)
+    assert b"'schema_mismatch'" in run(env=environment | {"FEDPACE_VALUE_COUNT": "96"}).stderr
+    assert not (tmp_path / "weights.bin").read_bytes()
+    assert b"acknowledged" in run(env=environment | {"FEDPACE_VALUE_COUNT": "48"}).stdout
 
 
 def test_long_retry_after_is_left_to_the_firmware(run_call):

@@ -2,12 +2,14 @@
 
 import asyncio
 import base64
+import contextlib
 import datetime
 import multiprocessing
 import ssl
 
 import pytest
 from cryptography import x509
+from cryptography.hazmat.primitives.asymmetric import ec
 
 from fedpace.client.connections import create_ssl_context, select_proxy
 from fedpace.client.device import AsyncDeviceClient, DeviceClient
@@ -67,13 +69,23 @@ def test_unsupported_proxy_is_refused_without_its_password():
     assert "hunter2" not in str(error.value)
 
 
-def test_client_offers_a_p256_key_share():
-    outgoing = ssl.MemoryBIO()
-    endpoint = create_ssl_context().wrap_bio(ssl.MemoryBIO(), outgoing, server_hostname="node")
-    with pytest.raises(ssl.SSLWantReadError):
-        endpoint.do_handshake()
-    # The key_share extension (0x33) with one share: group 0x17, and a point of 0x41 bytes.
-    assert bytes.fromhex("0033 0047 0045 0017 0041") in outgoing.read()
+@pytest.mark.parametrize("curve", [ec.SECP256R1(), ec.SECP384R1()], ids=["p256", "p384"])
+def test_client_accepts_a_tls_1_2_certificate_on_either_curve(tmp_path, monkeypatch, curve):
+    monkeypatch.setattr(ec, "SECP256R1", lambda: curve)
+    files = certificates.create_authority().issue_node_files(tmp_path, "node1", ["proxy.example"])
+    server_context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    server_context.maximum_version = ssl.TLSVersion.TLSv1_2
+    server_context.load_cert_chain(files.certificate_path, files.key_path)
+    requests, responses = ssl.MemoryBIO(), ssl.MemoryBIO()
+    server = server_context.wrap_bio(requests, responses, server_side=True)
+    client = create_ssl_context(files.authority_path).wrap_bio(
+        responses, requests, server_hostname="proxy.example"
+    )
+    for endpoint in (client, server) * 3:
+        with contextlib.suppress(ssl.SSLWantReadError):
+            endpoint.do_handshake()
+    certificate = x509.load_der_x509_certificate(client.getpeercert(binary_form=True))
+    assert (client.version(), certificate.public_key().curve.name) == ("TLSv1.2", curve.name)
 
 
 def test_certificates_are_valid_for_a_device_whose_clock_shows_1970(tmp_path):

@@ -154,8 +154,17 @@ def test_earlier_call_does_not_count_towards_the_minimum(consume_batches, sample
     assert (len(list(job.iterate_batches(96, 1))), job.sample_count) == (16, sample_count)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the planned epochs are unknown")
 def test_epoch_loop_that_ends_at_the_deadline_reports_its_share_of_all_epochs():
+    job = Job({}, 0)
+    for epoch_index in job.iterate_epochs(5):
+        if epoch_index == 1:
+            job.deadline_seconds = 0
+        list(job.iterate_batches(100, 50))
+    assert job.work_fraction == pytest.approx(0.3)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the planned epochs are unknown")
+def test_own_epoch_loop_of_a_first_job_reports_its_share_of_all_epochs():
     job = Job({}, 0)
     for epoch_index in range(5):
         if epoch_index == 1:
@@ -164,6 +173,33 @@ def test_epoch_loop_that_ends_at_the_deadline_reports_its_share_of_all_epochs():
         if job.should_stop(job.sample_count):
             break
     assert job.work_fraction == 0.3
+
+
+async def test_own_epoch_loop_is_measured_against_the_last_complete_job(nodes, create_client):
+    # The epochs that each job plans, and the one in which its deadline passes.
+    plans = [(5, None), (5, 1), (5, 2), (2, None), (2, 0)]
+    client = create_client(*[format_check_in(), DOWNLOAD, ZERO_RECEIPT] * 5, schema=SCHEMA)
+
+    def train(job):
+        epoch_count, late_index = plans.pop(0)
+        for epoch_index in range(epoch_count):
+            if epoch_index == late_index:
+                job.deadline_seconds = 0
+            list(job.iterate_batches(100, 50))
+            if job.should_stop(job.sample_count):
+                break
+        return TrainingResult(job.tensors)
+
+    await run_device_async(client, train, update_count=5)
+    fractions = [float(text or 1) for text in nodes.get_headers("fedpace-work-fraction")[2::3]]
+    assert fractions == pytest.approx([1, 0.3, 0.5, 1, 0.25])
+
+
+async def test_requested_schema_is_not_sent_back_as_a_digest(nodes, create_client):
+    client = create_client(format_response(200, msgspec.json.encode(SCHEMA)), format_check_in())
+    assert await client.get_schema() == SCHEMA
+    await client.check_in()
+    assert nodes.get_headers("fedpace-schema-digest") == [None, None]
 
 
 async def test_runner_validates_installs_and_trains(nodes, create_client):

@@ -16,7 +16,8 @@ from hypothesis import strategies as st
 from fedpace.errors import InputError
 from fedpace.model import containers
 from fedpace.model.encoding import compute_digest
-from fedpace.model.files import infer_role, load_model, parse_roles, read_model_file, save_model
+from fedpace.model.files import load_model, parse_roles, read_model_file, save_model
+from fedpace.model.named_roles import infer_role
 from fedpace.model.schema import ModelSchema, TensorSpec
 
 ARRAYS = {
@@ -255,3 +256,59 @@ def test_adjacent_positional_statistics_are_all_named(tmp_path):
             load_model(path, assigned_roles)
     schema, _ = load_model(path, roles | {"arr_8": "statistic", "arr_9": "variance"})
     assert len(schema.parameter_shapes) == 8
+
+
+def create_layer(pattern, **arrays):
+    return {"dense.kernel": MATRIX} | {pattern.format(key): array for key, array in arrays.items()}
+
+
+@pytest.mark.parametrize(
+    "arrays",
+    [
+        create_layer("norm/{}", bias=SIGNED, scale=ONES, mean=SIGNED, var=ONES),
+        create_layer("layers.0.{}.value", bias=SIGNED, mean=SIGNED, var=ONES),
+        create_layer("normalization/{}:0", count=np.array(0), mean=SIGNED, variance=ONES),
+        create_layer("norm/{}", gamma=ONES, beta=SIGNED, moving_mean=SIGNED, moving_variance=ONES),
+        create_layer("norm.{}", weight=ONES, bias=SIGNED, running_mean=SIGNED, running_var=ONES),
+    ],
+    ids=["nnx", "nnx_without_scale", "keras_normalization", "keras", "pytorch"],
+)
+def test_normalization_layers_of_the_frameworks_need_no_roles(tmp_path, arrays):
+    schema, _ = load_model(write_arrays(tmp_path / "model.npz", arrays))
+    assert [tensor.role for tensor in schema.tensors[-2:]] == ["statistic", "variance"]
+
+
+@pytest.mark.parametrize(
+    "arrays",
+    [
+        create_layer("norm/{}", mean=SIGNED, var=ONES),
+        create_layer("norm.{}", weight=ONES, bias=SIGNED, _mean=SIGNED, _variance=ONES),
+        create_layer("norm.{}", weight=ONES, bias=SIGNED, mu=SIGNED, sigma2=ONES),
+        create_layer("norm_{}", gamma=ONES, beta=SIGNED, m=SIGNED, v=ONES),
+        create_layer("norm.{}", rollingMean=SIGNED, runningStd=ONES),
+        create_layer("norm/~/{}/average", mean_ema=0 * ONES, var_ema=0 * ONES),
+    ],
+    ids=["bare", "paddle", "symbols", "flat", "camel_case", "haiku"],
+)
+def test_possible_statistics_need_explicit_roles(tmp_path, arrays):
+    path, (*_, mean, variance) = write_arrays(tmp_path / "model.npz", arrays), arrays
+    with pytest.raises(InputError, match=f"--role '?{mean}=ROLE'? --role '?{variance}=ROLE"):
+        load_model(path)
+    schema, _ = load_model(path, {mean: "statistic", variance: "variance"})
+    assert [tensor.role for tensor in schema.tensors[-2:]] == ["statistic", "variance"]
+    assert len(load_model(path, {"*": "parameter"})[0].parameter_shapes) == len(arrays)
+
+
+@pytest.mark.parametrize(
+    "arrays",
+    [
+        create_layer("fc_var.{}", weight=MATRIX, bias=0 * ONES),
+        create_layer("posterior.{}", mean=SIGNED, log_var=0 * ONES),
+        create_layer("input.{}", mean=ONES, std=ONES),
+        create_layer("lstm.{}", bias_ih=ONES, bias_hh=ONES, weight_ih=MATRIX, weight_hh=MATRIX),
+        create_layer("ema.{}", cls_token=ONES),
+    ],
+)
+def test_ordinary_parameters_need_no_roles(tmp_path, arrays):
+    schema, _ = load_model(write_arrays(tmp_path / "model.npz", arrays))
+    assert len(schema.parameter_shapes) == len(arrays)

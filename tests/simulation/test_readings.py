@@ -93,7 +93,7 @@ def test_differences_of_a_large_register_keep_their_precision(tmp_path: Path) ->
 def test_interleaved_channels_are_refused_but_repeated_rows_are_not(tmp_path: Path) -> None:
     text = format_rows(LAYOUTS["long"])
     assert read_text(tmp_path, text + format_rows(LAYOUTS["long"][1:])) == SERIES
-    with pytest.raises(InputError, match="meter 'a' has 96 readings for 48 distinct times"):
+    with pytest.raises(InputError, match=r"line 98: meter 'a' has another reading .* in line 2;"):
         read_text(tmp_path, text + format_rows([[meter, time, 0] for meter, time, _ in POINTS]))
 
 
@@ -239,3 +239,115 @@ def test_repeated_day_rows_count_once(tmp_path):
 def test_clock_columns_are_read_in_order_of_time(tmp_path, time_format, hours, expected):
     rows = [["id", *(TIMES[hour].strftime(time_format) for hour in hours)], ["a", *hours]]
     assert read_text(tmp_path, format_rows(rows)) == {"a": list(expected)}
+
+
+def test_one_conflicting_reading_is_refused(tmp_path):
+    with pytest.raises(InputError, match="2026-03-01 02:00:00 in line 6; set row_filter"):
+        read_text(tmp_path, format_rows([*LAYOUTS["long"], ["a", TIMES[2], 7]]))
+
+
+@pytest.mark.parametrize(("day", "hour"), [("2026-10-25", 2), ("2026-11-01", 1)])
+def test_hour_that_daylight_saving_repeats_is_averaged(tmp_path, day, hour):
+    rows = [["time", "a"], *([f"{day} {index:02d}:00", 1] for index in range(24))]
+    rows.append([f"{day} {hour:02d}:00", 3])
+    assert read_text(tmp_path, format_rows(rows))["a"] == [1 + (i == hour) for i in range(24)]
+    with pytest.raises(InputError, match="another reading"):
+        read_text(tmp_path, format_rows([*rows, [rows[-1][0], 5]]))
+
+
+@pytest.mark.parametrize(
+    ("column", "first", "second"),
+    [("Type", "Active Import", "Active Export"), ("Channel", "E1", "B1"), ("Unit", "kWh", "Wh")],
+)
+@pytest.mark.parametrize("hour", [47, 48], ids=["same_time", "other_time"])
+def test_second_channel_needs_a_row_filter(tmp_path, column, first, second, hour):
+    rows = [["id", "time", "kwh", column], *([*point, first] for point in POINTS)]
+    text = format_rows([*rows, ["a", TIMES[0] + timedelta(hours=hour), 9, second]])
+    with pytest.raises(InputError, match=f"line 98: .* '{first}' and '{second}' .* set row_filter"):
+        read_text(tmp_path, text)
+    assert read_text(tmp_path, text, row_filter={column: first.upper()}) == SERIES
+    for row_filter, message in [({column: "none"}, "no row has"), ({"x": ""}, "names 'x'")]:
+        with pytest.raises(InputError, match=message):
+            read_text(tmp_path, text, row_filter=row_filter)
+
+
+def format_register(replacements):
+    rows = [[time, replacements.get(hour, 20_000 + hour)] for hour, time in enumerate(TIMES)]
+    return format_rows([["time", "a"], *rows])
+
+
+@pytest.mark.parametrize(
+    "replacements",
+    [{0: 0}, {5: 0}, {23: 0}, {0: 0, 1: ""}, {23: 99_999}, {hour: hour for hour in range(9, 24)}],
+    ids=["first_zero", "zero", "last_zero", "zero_before_gap", "last_spike", "reset"],
+)
+def test_register_fault_is_refused_or_its_day_dropped(tmp_path, replacements):
+    text = format_register(replacements)
+    with pytest.raises(InputError, match=r"meter 'a' goes from .* set register_faults=drop"):
+        read_text(tmp_path, text, cumulative=True)
+    assert read_text(tmp_path, text, cumulative=True, register_faults="drop") == {"a": [1] * 24}
+    assert len(read_text(tmp_path, text, cumulative=True, register_faults="keep")["a"]) == 48
+
+
+def test_missing_register_readings_at_the_ends_of_a_day_are_no_zero_load(tmp_path):
+    text = format_register({0: "", 23: "", 30: ""})
+    assert read_text(tmp_path, text, cumulative=True) == {"a": [1] * 48}
+    text = format_register({4: ""}).replace("20005", "")
+    assert read_text(tmp_path, text, cumulative=True) == {"a": [1] * 48}
+    text = format_register({5: ""})
+    assert read_text(tmp_path, text, cumulative=True, readings_per_day=12) == {"a": [2] * 24}
+
+
+def test_one_register_among_interval_meters_is_refused(tmp_path):
+    rows = [[time, hour % 3, hour % 5, 900 + hour] for hour, time in enumerate(TIMES)]
+    with pytest.raises(InputError, match="1 of 3 meters, such as 'c'"):
+        read_text(tmp_path, format_rows([["time", "a", "b", "c"], *rows]), cumulative=None)
+
+
+def test_change_of_a_meters_interval_needs_the_kind_of_value(tmp_path):
+    rows = [[time, 2] for time in TIMES[:24]]
+    rows += [[TIMES[24] + timedelta(minutes=30 * index), 1] for index in range(48)]
+    text = format_rows([["time", "a"], *rows])
+    with pytest.raises(InputError, match=r"every 1800 s .* every 3600 s .* set is_energy"):
+        read_text(tmp_path, text)
+    assert read_text(tmp_path, text, is_energy=True) == {"a": [2] * 48}
+    assert read_text(tmp_path, text, is_energy=False) == {"a": [2] * 24 + [1] * 24}
+
+
+@pytest.mark.parametrize(
+    "names", [("Import T1 kWh", "Import T2 kWh"), ("a import", "a export"), ("L1 (W)", "L1 (V)")]
+)
+def test_columns_of_different_quantities_are_not_meters(tmp_path, names):
+    text = format_rows([["time", *names], *LAYOUTS["meter_per_column"][1:]])
+    with pytest.raises(InputError, match="different quantities, not meters; set meter_pattern"):
+        read_text(tmp_path, text)
+    assert list(read_text(tmp_path, text, meter_pattern=names[0]).values()) == [SERIES["a"]]
+
+
+@pytest.mark.parametrize("names", [("a import kWh", "b import kWh"), ("M2", "M3"), ("T3", "T4")])
+def test_columns_of_one_quantity_are_meters(tmp_path, names):
+    text = format_rows([["time", *names], *LAYOUTS["meter_per_column"][1:]])
+    assert list(read_text(tmp_path, text).values()) == list(SERIES.values())
+
+
+@pytest.mark.parametrize("layout", LAYOUTS)
+@pytest.mark.parametrize("title", ["Meter,17", "Date,2026-03-01,,,"])
+def test_title_with_the_name_of_a_column_is_skipped(tmp_path, layout, title):
+    assert read_text(tmp_path, f"{title}\n{format_rows(LAYOUTS[layout])}") == SERIES
+
+
+@pytest.mark.parametrize(
+    ("pattern", "time_format"),
+    [
+        ("2024-03-{day}T{hour:02d}:00:00", ""),
+        ("{day}.03.24 {hour}:00", "%d.%m.%y %H:%M"),
+        ("202403{day} {hour:02d}00", "%Y%m%d %H%M"),
+    ],
+)
+def test_intervals_that_end_at_hour_24_belong_to_their_day(tmp_path, pattern, time_format):
+    rows = [
+        [pattern.format(day=24 + hour // 24, hour=hour % 24 + 1), SERIES["a"][hour]]
+        for hour in HOURS
+    ]
+    text = format_rows([["time", "a"], *rows])
+    assert read_text(tmp_path, text, time_format=time_format) == {"a": SERIES["a"]}

@@ -204,7 +204,9 @@ int main(int argument_count, char **arguments) {
         fputs("usage: meter MODEL DEVICE_ID auto|32|16|8 UPDATE_COUNT HOST:PORT...\n"
               "  auto: validation, deadlines and compact transfers. 32|16|8: only that encoding.\n"
               "  Environment: FEDPACE_TOKEN; optionally FEDPACE_CA_FILE for TLS, and "
-              "FEDPACE_COHORT.\n",
+              "FEDPACE_COHORT.\n"
+              "  FEDPACE_VALUE_COUNT declares the layout of `init --parameter-count`; without it,\n"
+              "  the meter treats any model as one tensor.\n",
               stderr);
         return EXIT_FAILURE;
     }
@@ -214,6 +216,13 @@ int main(int argument_count, char **arguments) {
                                                         : FEDPACE_FLOAT32;
     const fedpace_platform platform = create_host_platform();
     if (getenv("FEDPACE_CA_FILE")) enable_host_tls(&platform, getenv("FEDPACE_CA_FILE"));
+    /* Real firmware has a constant table, such as FEDPACE_MODEL_LAYOUT. */
+    const char *count_text = getenv("FEDPACE_VALUE_COUNT");
+    const uint32_t value_count = count_text ? (uint32_t)strtoul(count_text, NULL, 10) : 0;
+    char description[40];
+    snprintf(description, sizeof description, "weights parameter [%" PRIu32 "]", value_count);
+    const fedpace_tensor tensor = {value_count, true, description};
+    const fedpace_layout layout = {&tensor, 1};
     const fedpace_config config = {
         .hosts = (const char *const *)arguments + 5,
         .host_count = (uint32_t)argument_count - 5,
@@ -227,6 +236,7 @@ int main(int argument_count, char **arguments) {
                               : FEDPACE_FEATURE_COMPACT | FEDPACE_FEATURE_DEADLINE |
                                     FEDPACE_FEATURE_VALIDATION,
         .cohort = getenv("FEDPACE_COHORT"),
+        .layout = count_text ? &layout : NULL,
     };
     require_success(fedpace_initialize(&client, &config, &platform) == FEDPACE_OK,
                     "initialization");

@@ -20,6 +20,7 @@ extern "C" {
 #endif
 #define FEDPACE_DIGEST_BYTES 32
 #define FEDPACE_REASON_BYTES 24
+#define FEDPACE_UNKNOWN_INTERVAL UINT32_MAX
 
 typedef enum {
     FEDPACE_OK,
@@ -80,6 +81,19 @@ typedef struct {
 } fedpace_storage;
 
 typedef struct {
+    uint32_t value_count;
+    bool is_parameter; /* Whether the schema's role is "parameter". */
+    /* The name, role and shape, such as "dense.weight parameter [2,3]". For the schema digest. */
+    const char *description;
+} fedpace_tensor;
+
+/* The model's tensors in the firmware's order. An exported header has FEDPACE_MODEL_LAYOUT. */
+typedef struct {
+    const fedpace_tensor *tensors;
+    uint32_t tensor_count;
+} fedpace_layout;
+
+typedef struct {
     const char *const *hosts; /* "name:port" of each node; also the Host header. */
     uint32_t host_count;
     const char *model_name;
@@ -94,18 +108,10 @@ typedef struct {
     uint32_t features; /* What the firmware supports. */
     /* NULL, or a group for which validation must not find a worse model, such as "tariff-2". */
     const char *cohort;
+    /* The layout with which the firmware reads weights and writes updates. If it is not the
+     * model's, check-ins and uploads are refused as "schema_mismatch". NULL: it is not checked. */
+    const fedpace_layout *layout;
 } fedpace_config;
-
-typedef struct {
-    uint32_t value_count;
-    bool is_parameter; /* Whether the schema's role is "parameter". */
-} fedpace_tensor;
-
-/* The model's tensors in the schema's order. An exported header has FEDPACE_MODEL_LAYOUT. */
-typedef struct {
-    const fedpace_tensor *tensors;
-    uint32_t tensor_count;
-} fedpace_layout;
 
 typedef struct {
     uint64_t version;
@@ -184,7 +190,8 @@ typedef struct {
     /* Valid after FEDPACE_REFUSED or FEDPACE_UNAVAILABLE. */
     fedpace_refusal refusal;
     /* Each check-in sets it: the delay that retries grow to under a data cap, or 0 without one.
-     * Restore it after a reboot, so that it also applies before the next check-in succeeds. */
+     * Until then it is FEDPACE_UNKNOWN_INTERVAL, and the delay grows with an outage's duration.
+     * Restoring it after a reboot saves some of those attempts. */
     uint32_t retry_interval_milliseconds;
 
     /* Private. */
@@ -197,14 +204,19 @@ typedef struct {
     /* Failed attempts since the latest answer or progress. Check-ins can succeed alone. */
     uint32_t check_in_failure_count;
     uint32_t transfer_failure_count;
-    uint32_t progress_offset; /* What the current attempt has reached, or 0 without progress. */
-    uint32_t failure_offset;  /* The latest nonzero progress_offset of a failed attempt. */
+    /* The highest offset of the transfer since the latest answer, and its digest's first bytes. */
+    uint32_t transfer_offset;
+    uint32_t transfer_key;
     size_t buffer_start;
     size_t buffer_end;
     /* The inference downloads after which a rollback has reached the firmware. */
     uint8_t rollback_download_count;
+    uint8_t lost_body_count; /* Upload bodies that failed, less those acknowledged since. */
+    bool has_progressed;     /* Whether the current attempt has raised transfer_offset. */
+    bool has_queried_offset; /* Whether a node has answered an offset query in this attempt. */
     bool is_connected;
     bool has_failed;
+    uint8_t schema_digest[FEDPACE_DIGEST_BYTES];
     uint8_t buffer[FEDPACE_BUFFER_BYTES];
 } fedpace_client;
 

@@ -80,6 +80,7 @@ static fedpace_status attempt_check_in(fedpace_client *client, fedpace_offer *of
     fedpace_start_headers(client);
     write_highest_version(client);
     write_features(client);
+    fedpace_write_schema_digest(client);
     fedpace_finish_headers(client);
     const fedpace_status status = fedpace_read_json_response(client, &message);
     if (status != FEDPACE_OK) return status;
@@ -98,7 +99,8 @@ static fedpace_status attempt_check_in(fedpace_client *client, fedpace_offer *of
         }
     }
     convert_offer(&message, offer);
-    client->retry_interval_milliseconds = GET_MILLISECONDS(&message, RETRY_INTERVAL_SECONDS);
+    client->retry_interval_milliseconds = get_minimum(
+        GET_MILLISECONDS(&message, RETRY_INTERVAL_SECONDS), FEDPACE_UNKNOWN_INTERVAL - 1);
     if (client->rollback_download_count || client->installed_versions[FEDPACE_INFERENCE] <
                                                message.integers[FIELD_MINIMUM_INFERENCE_VERSION]) {
         /* A download for a validation may pass through spare flash without being installed. */

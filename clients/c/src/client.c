@@ -8,6 +8,9 @@
 #define INITIAL_CAP_DELAY_MILLISECONDS UINT32_C(16000)
 #define MAX_CAP_DELAY_MILLISECONDS UINT32_C(86400000)
 #define MAX_CAP_DOUBLING_COUNT 13
+/* While there may be a cap, the delay stays at about a fifth of the outage's duration. */
+#define UNKNOWN_CAP_FAILURES_PER_DOUBLING 4
+#define MAX_UNKNOWN_CAP_DOUBLING_COUNT 19
 #define MAX_DEVICE_ID_BYTES 128
 #define MAX_COHORT_BYTES 32
 
@@ -16,6 +19,21 @@ static bool is_valid_text(const char *text, size_t maximum_length) {
     size_t length = 0;
     while (text && (uint8_t)text[length] >= ' ') length++;
     return length > 0 && length <= maximum_length && !text[length];
+}
+
+/* Hashes each tensor's description and a line feed. Returns false if one has no description. */
+static bool compute_schema_digest(fedpace_client *client, const fedpace_layout *layout) {
+    const fedpace_platform *platform = client->platform;
+    uint32_t index = 0;
+    platform->start_hash(platform->context);
+    for (; index < layout->tensor_count && layout->tensors[index].description; index++) {
+        for (const char *text = layout->tensors[index].description; *text; text++) {
+            platform->update_hash(platform->context, (const uint8_t *)text, 1);
+        }
+        platform->update_hash(platform->context, (const uint8_t *)"\n", 1);
+    }
+    platform->finish_hash(platform->context, client->schema_digest);
+    return index > 0 && index == layout->tensor_count;
 }
 
 fedpace_status fedpace_initialize(fedpace_client *client, const fedpace_config *config,
@@ -34,6 +52,10 @@ fedpace_status fedpace_initialize(fedpace_client *client, const fedpace_config *
     client->config = config;
     client->platform = platform;
     client->host_index = platform->get_random(platform->context) % config->host_count;
+    client->retry_interval_milliseconds = FEDPACE_UNKNOWN_INTERVAL;
+    if (config->layout && !compute_schema_digest(client, config->layout)) {
+        return FEDPACE_INVALID_ARGUMENT;
+    }
     return FEDPACE_OK;
 }
 
@@ -42,15 +64,23 @@ static uint32_t compute_cap_delay(const fedpace_client *client, uint32_t failure
     const uint32_t exempt_count =
         EXEMPT_FAILURES_PER_HOST * get_minimum(client->config->host_count, MAX_EXEMPT_HOST_COUNT);
     if (failure_count < exempt_count) return 0;
-    const uint32_t shift = get_minimum(failure_count - exempt_count, MAX_CAP_DOUBLING_COUNT);
-    const uint32_t maximum =
+    const uint32_t count = failure_count - exempt_count;
+    if (client->retry_interval_milliseconds == FEDPACE_UNKNOWN_INTERVAL) {
+        const uint32_t shift =
+            get_minimum(count / UNKNOWN_CAP_FAILURES_PER_DOUBLING, MAX_UNKNOWN_CAP_DOUBLING_COUNT);
+        return get_minimum((uint32_t)INITIAL_BACKOFF_MILLISECONDS << shift,
+                           MAX_CAP_DELAY_MILLISECONDS);
+    }
+    /* The interval allows one request, and an attempt with an offset query has two. */
+    const uint32_t interval =
         get_minimum(client->retry_interval_milliseconds, MAX_CAP_DELAY_MILLISECONDS);
-    return get_minimum(INITIAL_CAP_DELAY_MILLISECONDS << shift, maximum);
+    const uint32_t maximum =
+        get_minimum(interval * (client->has_queried_offset ? 2 : 1), MAX_CAP_DELAY_MILLISECONDS);
+    return get_minimum(INITIAL_CAP_DELAY_MILLISECONDS << get_minimum(count, MAX_CAP_DOUBLING_COUNT),
+                       maximum);
 }
 
 static bool prepare_retry(fedpace_client *client, fedpace_status status, uint32_t *outage_count) {
-    const bool has_progressed = client->progress_offset;
-    client->progress_offset = 0;
     const fedpace_config *config = client->config;
     const fedpace_platform *platform = client->platform;
     fedpace_disconnect(client);
@@ -61,7 +91,8 @@ static bool prepare_retry(fedpace_client *client, fedpace_status status, uint32_
             get_minimum((uint32_t)INITIAL_BACKOFF_MILLISECONDS << doubling_count, maximum);
         const uint32_t jitter = platform->get_random(platform->context) % (backoff + 1);
         uint32_t *delay = &client->refusal.retry_after_milliseconds;
-        const uint32_t minimum = has_progressed ? 0 : compute_cap_delay(client, (*outage_count)++);
+        const uint32_t minimum =
+            client->has_progressed ? 0 : compute_cap_delay(client, (*outage_count)++);
         if (*delay < minimum) *delay = minimum > maximum ? minimum + jitter : minimum;
         const bool is_short_delay = *delay <= maximum;
         if (is_short_delay) *delay += get_minimum(jitter, maximum - *delay);
@@ -78,24 +109,29 @@ static bool prepare_retry(fedpace_client *client, fedpace_status status, uint32_
 }
 
 bool fedpace_continue_call(fedpace_client *client, fedpace_status status) {
-    /* The same offset again is no progress: each call of a resumed upload reports it. */
-    if (client->progress_offset && client->progress_offset != client->failure_offset) {
-        client->failure_offset = client->progress_offset;
-        client->transfer_failure_count = 0;
-    }
-    if (status != FEDPACE_UNAVAILABLE) client->failure_offset = 0;
-    return prepare_retry(client, status, &client->transfer_failure_count);
+    const bool should_retry = prepare_retry(client, status, &client->transfer_failure_count);
+    client->has_progressed = client->has_queried_offset = false;
+    if (status != FEDPACE_UNAVAILABLE) client->transfer_offset = client->lost_body_count = 0;
+    return should_retry;
 }
 
 bool fedpace_continue_check_in(fedpace_client *client, fedpace_status status) {
     return prepare_retry(client, status, &client->check_in_failure_count);
 }
 
-void fedpace_record_progress(fedpace_client *client, uint32_t offset, uint32_t *highest_offset) {
+void fedpace_record_progress(fedpace_client *client, const uint8_t *digest, uint32_t offset,
+                             uint32_t *highest_offset) {
     if (offset <= *highest_offset) return;
     *highest_offset = offset;
-    client->progress_offset = offset;
     client->failure_count = 0;
+    /* Each call of a resumed upload reports its offset again, and nodes can report other ones. */
+    uint32_t key;
+    fedpace_copy_bytes(&key, digest, sizeof key);
+    if (key == client->transfer_key && offset <= client->transfer_offset) return;
+    client->transfer_key = key;
+    client->transfer_offset = offset;
+    client->transfer_failure_count = 0;
+    client->has_progressed = true;
 }
 
 bool fedpace_is_same_digest(const uint8_t *left, const uint8_t *right) {

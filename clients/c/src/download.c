@@ -68,7 +68,7 @@ static fedpace_status attempt_download(fedpace_client *client, const fedpace_mod
     uint8_t digest[FEDPACE_DIGEST_BYTES];
     while (*offset < length) {
         const fedpace_status status = download_range(client, model, storage, offset);
-        fedpace_record_progress(client, *offset, highest_offset);
+        fedpace_record_progress(client, get_download_digest(model), *offset, highest_offset);
         if (status != FEDPACE_OK) return status;
     }
     if (!fedpace_hash_storage(client, storage, length, digest, NULL)) return FEDPACE_STORAGE_ERROR;

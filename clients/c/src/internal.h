@@ -32,6 +32,8 @@ void fedpace_start_headers(fedpace_client *client);
 /* Starts "METHOD .../COLLECTION/NUMBER/DEVICE_ID" and its headers. `collection` ends with "/". */
 void fedpace_start_device_request(fedpace_client *client, const char *method,
                                   const char *collection, uint64_t number);
+/* Writes the header, if the firmware has configured its layout. */
+void fedpace_write_schema_digest(fedpace_client *client);
 void fedpace_finish_headers(fedpace_client *client);
 void fedpace_send_buffer(fedpace_client *client, size_t length);
 void fedpace_disconnect(fedpace_client *client);
@@ -128,7 +130,8 @@ bool fedpace_read_message(fedpace_client *client, fedpace_response *response,
 bool fedpace_continue_call(fedpace_client *client, fedpace_status status);
 bool fedpace_continue_check_in(fedpace_client *client, fedpace_status status);
 /* Only a new maximum resets failure_count, so a transfer that keeps restarting terminates. */
-void fedpace_record_progress(fedpace_client *client, uint32_t offset, uint32_t *highest_offset);
+void fedpace_record_progress(fedpace_client *client, const uint8_t *digest, uint32_t offset,
+                             uint32_t *highest_offset);
 bool fedpace_is_same_digest(const uint8_t *left, const uint8_t *right);
 void fedpace_copy_bytes(void *destination, const void *source, size_t length);
 bool fedpace_has_fields(const fedpace_message *message, uint32_t field_mask);

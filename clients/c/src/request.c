@@ -114,6 +114,12 @@ void fedpace_start_device_request(fedpace_client *client, const char *method,
     fedpace_start_headers(client);
 }
 
+void fedpace_write_schema_digest(fedpace_client *client) {
+    if (!client->config->layout) return;
+    fedpace_write_text(client, "\r\nfedpace-schema-digest: ");
+    fedpace_write_digest(client, client->schema_digest);
+}
+
 void fedpace_finish_headers(fedpace_client *client) {
     fedpace_write_text(client, "\r\n\r\n");
     fedpace_send_buffer(client, client->buffer_end);

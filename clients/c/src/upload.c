@@ -3,6 +3,9 @@
 
 #include "internal.h"
 
+#define MINIMUM_BODY_BYTES 256
+#define MAX_LOST_BODY_COUNT 16
+
 static fedpace_status convert_receipt(const fedpace_message *message, uint64_t base_version,
                                       fedpace_receipt *receipt) {
     if (!fedpace_has_fields(message, FIELD_BIT(STATUS) | FIELD_BIT(BASE_VERSION) |
@@ -25,14 +28,25 @@ typedef struct {
     uint8_t digest[FEDPACE_DIGEST_BYTES];
     uint32_t highest_offset;
     bool is_first_request; /* No node can hold any bytes yet. */
+    bool has_sent_body;    /* In the latest request. */
 } upload_state;
+
+/* Where there may be a data cap, each lost body after the first halves the next one, and each
+ * acknowledged one doubles it again. An outage of any length then wastes few bytes. */
+static uint32_t get_body_end(const fedpace_client *client, uint32_t first, uint32_t length) {
+    const uint32_t end = fedpace_get_range_end(client, first, length);
+    if (!client->retry_interval_milliseconds || !client->lost_body_count) return end;
+    const uint32_t limit = fedpace_get_range_end(client, 0, length) >> (client->lost_body_count - 1);
+    return first + get_minimum(end - first, limit < MINIMUM_BODY_BYTES ? MINIMUM_BODY_BYTES : limit);
+}
 
 /* Sends the head for one range from `first`, and returns the range's end.
  * With first == update->length, the request only asks for the offset. */
 static uint32_t send_head(fedpace_client *client, const upload_state *state, uint32_t first) {
     const fedpace_update *update = state->update;
-    const uint32_t end = fedpace_get_range_end(client, first, update->length);
+    const uint32_t end = get_body_end(client, first, update->length);
     fedpace_start_device_request(client, "PUT", "updates/", update->base.version);
+    fedpace_write_schema_digest(client);
     fedpace_write_text(client, "\r\nfedpace-digest: ");
     fedpace_write_digest(client, state->digest);
     fedpace_write_text(client, "\r\nfedpace-base-digest: ");
@@ -90,6 +104,7 @@ static fedpace_status send_range(fedpace_client *client, upload_state *state, ui
         client->buffer_start = client->buffer_end = 0;
     }
     while (first < end && !client->has_failed) {
+        state->has_sent_body = true;
         const uint32_t count = get_minimum(end - first, FEDPACE_BUFFER_BYTES);
         if (!storage->read(storage->context, first, client->buffer, count))
             return FEDPACE_STORAGE_ERROR;
@@ -104,6 +119,7 @@ static fedpace_status attempt_upload(fedpace_client *client, upload_state *state
     const uint32_t length = state->update->length;
     fedpace_message message;
     for (uint32_t first = state->is_first_request ? 0 : length;;) {
+        state->has_sent_body = false;
         const fedpace_status status = send_range(client, state, first, &message);
         if (status == FEDPACE_REFUSED && fedpace_equal_text(message.reason, "digest_mismatch")) {
             return FEDPACE_UNAVAILABLE; /* The bytes were corrupted after they were hashed. */
@@ -117,8 +133,10 @@ static fedpace_status attempt_upload(fedpace_client *client, upload_state *state
         /* A complete payload without a receipt is finished by sending its last byte again. */
         const uint32_t next = get_minimum((uint32_t)offset, length - 1);
         if (first < length && next <= first) return FEDPACE_UNAVAILABLE;
+        if (first == length) client->has_queried_offset = true;
+        if (first < length && client->lost_body_count) client->lost_body_count--;
         first = next;
-        fedpace_record_progress(client, first, &state->highest_offset);
+        fedpace_record_progress(client, state->digest, first, &state->highest_offset);
     }
     if (!fedpace_is_same_digest(message.digests[0], state->digest)) return FEDPACE_UNAVAILABLE;
     return convert_receipt(&message, state->update->base.version, receipt);
@@ -142,8 +160,12 @@ fedpace_status fedpace_upload(fedpace_client *client, const fedpace_update *upda
         client->refusal = (fedpace_refusal){.reason = "corrupt_payload", .should_check_in = true};
         return FEDPACE_REFUSED;
     }
-    do status = attempt_upload(client, &state, receipt);
-    while (fedpace_continue_call(client, status));
+    do {
+        status = attempt_upload(client, &state, receipt);
+        if (state.has_sent_body && client->lost_body_count < MAX_LOST_BODY_COUNT) {
+            client->lost_body_count++; /* An answer resets it. */
+        }
+    } while (fedpace_continue_call(client, status));
     if (status == FEDPACE_OK) client->downloaded_bytes = 0;
     return status;
 }

@@ -9,7 +9,8 @@
  * separator. An upload resumes if OFFSET is not 0. Requests go to requests.bin, and storage.bin is
  * the flash. The result is JSON. The call "cycle" announces every feature, and then downloads,
  * validates and uploads as the offer says. The call "inference" downloads OFFSET times. The call
- * "outage" checks in, and then repeats an upload until it is answered, at most 100 times.
+ * "outage" checks in, and then repeats an upload until it is answered, at most 100 times. The
+ * call "restarted" repeats a check-in likewise.
  */
 #include <inttypes.h>
 #include <math.h>
@@ -89,7 +90,10 @@ static int encode_values(int bit_count) {
     return EXIT_SUCCESS;
 }
 
-static const fedpace_tensor TENSORS[] = {{40000, true}, {3, false}, {1, true}, {25532, true}};
+static const fedpace_tensor TENSORS[] = {{40000, true, "first parameter [40000]"},
+                                         {3, false, "statistic statistic [3]"},
+                                         {1, true, "scalar parameter [1]"},
+                                         {25532, true, "last parameter [25532]"}};
 static const fedpace_layout LAYOUT = {TENSORS, 4};
 
 static float get_value(void *context, uint32_t index) {
@@ -164,6 +168,16 @@ static fedpace_status repeat_upload(fedpace_client *client, const fedpace_update
     return status;
 }
 
+static fedpace_status repeat_check_in(fedpace_client *client, fedpace_offer *offer) {
+    fedpace_status status;
+    for (int count = 0; count < 100; count++) {
+        status = fedpace_check_in(client, offer);
+        if (status != FEDPACE_UNAVAILABLE) break;
+        record_sleep(NULL, client->refusal.retry_after_milliseconds);
+    }
+    return status;
+}
+
 int main(int argument_count, char **arguments) {
     static const char *const hosts[] = {"node1:80", "node2:80"};
     static const char *const statuses[] = {"ok",       "refused",       "unavailable",
@@ -182,7 +196,8 @@ int main(int argument_count, char **arguments) {
                                    (uint32_t)atoi(arguments[4]),
                                    30000,
                                    is_cycle ? 7 : 0,
-                                   is_cycle ? "rural" : NULL};
+                                   is_cycle ? "rural" : NULL,
+                                   is_cycle ? &LAYOUT : NULL};
     fedpace_platform platform = create_host_platform();
     platform.connect = connect_script;
     platform.send = record_request;
@@ -213,6 +228,7 @@ int main(int argument_count, char **arguments) {
         status = is_cycle                    ? run_cycle(&client, &storage, &offer, &receipt)
                  : !strcmp(call, "check-in") ? fedpace_check_in(&client, &offer)
                  : !strcmp(call, "outage")   ? repeat_upload(&client, &update, &storage, &receipt)
+                 : !strcmp(call, "restarted") ? repeat_check_in(&client, &offer)
                  : !strcmp(call, "inference")
                      ? download_between_check_ins(&client, &storage, &offer, offset)
                  : !strcmp(call, "download")

@@ -34,14 +34,12 @@ class IsolatedResolver(AbstractResolver):
 
 
 def create_ssl_context(cafile: str | os.PathLike[str] | None = None) -> ssl.SSLContext:
-    """Return a context that trusts `cafile`, or the system's authorities, and offers P-256.
+    """Return a context that trusts `cafile`, or the system's authorities.
 
-    Some systems offer P-384 first, which costs a node seven times the CPU per handshake. Every
-    TLS 1.3 server supports P-256 (RFC 8446, 9.1).
+    It offers the system's key exchange groups. `set_ecdh_curve` would remove all but one, and
+    with them, in TLS 1.2, every proxy whose certificate has a key on another curve.
     """
-    context = ssl.create_default_context(cafile=cafile)
-    context.set_ecdh_curve("prime256v1")
-    return context
+    return ssl.create_default_context(cafile=cafile)
 
 
 @functools.cache

@@ -79,7 +79,8 @@ class DeviceOptions(TypedDict, total=False):
     expect_continue: bool
     # A group, such as a firmware generation, for which validation must not find a worse model.
     cohort: str | None
-    # Saves the request for it, and lets the clients of a gateway share one object.
+    # The tensor layout that the caller uses. The coordinator refuses it unless it is the model's.
+    # Default: the client requests the model's schema, and the caller finds its tensors by name.
     schema: ModelSchema | None
     # The versions that the device had installed before it restarted.
     training_version: int
@@ -112,6 +113,7 @@ class AsyncDeviceClient:
             on_retry=options.get("on_retry"),
             proxy=options.get("proxy", True),
         )
+        self._transport.retry_interval_seconds = None
         self._model_path = f"/v1/models/{quote(model_name, safe='')}"
         self._quoted_id = quote(device_id, safe="")
         self._chunk_bytes = options.get("chunk_bytes")
@@ -124,6 +126,10 @@ class AsyncDeviceClient:
         }
         self._offered_versions = dict(self._installed_versions)
         self._schema = options.get("schema")
+        # The digest of a requested schema would only confirm the coordinator's own.
+        self._layout_headers = (
+            {} if self._schema is None else {messages.SCHEMA_DIGEST_HEADER: self._schema.digest}
+        )
         self._cohort = options.get("cohort")
         if self._cohort is not None:
             validation.validate_cohort(self._cohort)
@@ -154,7 +160,7 @@ class AsyncDeviceClient:
 
         `features` names what the caller supports: "compact", "deadline" and "validation".
         """
-        headers = {}
+        headers = dict(self._layout_headers)
         if feature_names := sorted(parse_features(features)):
             headers[messages.FEATURES_HEADER] = ",".join(feature_names)
         if self._cohort is not None:
@@ -230,7 +236,7 @@ class AsyncDeviceClient:
         )
         try:
             content = await self._transport.run_with_retries(
-                download.attempt_transfer, download.get_offset
+                download.attempt_transfer, download.get_offset, transfer_path=offer.path
             )
         finally:
             self._downloaded_bytes += download.received_byte_count
@@ -337,6 +343,7 @@ class AsyncDeviceClient:
             raise InputError(f"work_fraction must be above 0 and at most 1, got {work_fraction}")
         digest = compute_digest(payload).hex()
         headers = {
+            **self._layout_headers,
             messages.DIGEST_HEADER: digest,
             messages.BASE_DIGEST_HEADER: base.digest,
             messages.SAMPLE_COUNT_HEADER: str(sample_count),
@@ -349,16 +356,19 @@ class AsyncDeviceClient:
         # Without the header, as after a restart, the coordinator assumes one float32 download.
         if downloaded_bytes := self._downloaded_bytes:
             headers[messages.DOWNLOADED_BYTES_HEADER] = str(downloaded_bytes)
+        path = self._get_update_path(base.version)
         upload = Upload(
             self._transport,
-            self._get_update_path(base.version),
+            path,
             headers,
             memoryview(payload).cast("B"),
             chunk_bytes=self._chunk_bytes,
             expect_continue=self._expect_continue,
             resume=resume,
         )
-        receipt = await self._transport.run_with_retries(upload.attempt_transfer, upload.get_offset)
+        receipt = await self._transport.run_with_retries(
+            upload.attempt_transfer, upload.get_offset, transfer_path=path
+        )
         if (receipt.base_version, receipt.digest) != (base.version, digest):
             raise ProtocolError(
                 f"expected a receipt for base_version={base.version} and digest={digest}, "

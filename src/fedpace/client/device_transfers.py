@@ -83,17 +83,21 @@ class Upload:
 
     async def attempt_transfer(self, url: str) -> Receipt:
         """Send the missing bytes to the node at `url`, and return the receipt."""
+        backoff, request_count = self._transport.transfer_backoff, 1
         while True:
             first = self._offset
             exchange = self._build_exchange()
             try:
                 await self._transport.send_request(url, exchange)
-            except (TransientError, ProtocolError):
+            except (TransientError, ProtocolError) as error:
                 if exchange.status == 417 and exchange.expect_continue:
                     self._expect_continue = False
                     continue
+                if isinstance(error, TransientError):
+                    error.request_count = request_count
                 if exchange.sent_byte_count:
                     self._offset = None
+                    backoff.record_body(is_acknowledged=False)
                 elif exchange.expect_continue and not exchange.status:
                     # aiohttp waits for `100 Continue` forever, and some proxies never relay it.
                     self._expect_continue = False
@@ -111,7 +115,11 @@ class Upload:
                 raise ProtocolError(f"offset={offset} is outside {len(self._payload)} bytes")
             # A complete payload without a receipt is finished by sending its last byte again.
             self._offset = self._reported_offset = min(offset, len(self._payload) - 1)
-            if first is not None and self._offset <= first:
+            if first is None:
+                request_count = 2
+                continue
+            backoff.record_body(is_acknowledged=self._offset > first)
+            if self._offset <= first:
                 raise TransientError(f"the upload went back from offset {first} to {offset}")
 
     def _build_exchange(self) -> Exchange:
@@ -120,7 +128,10 @@ class Upload:
         if first is None:
             headers["content-range"] = f"bytes */{length}"
             return Exchange("PUT", self._path, headers)
-        body = self._payload[first : first + self._chunk_bytes]
+        byte_count = self._transport.transfer_backoff.limit_body(
+            self._transport.retry_interval_seconds, min(self._chunk_bytes, length)
+        )
+        body = self._payload[first : first + byte_count]
         if len(body) < length:
             headers["content-range"] = f"bytes {first}-{first + len(body) - 1}/{length}"
         return Exchange("PUT", self._path, headers, body, self._expect_continue and first == 0)

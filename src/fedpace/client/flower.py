@@ -1,6 +1,8 @@
 """Runs a Flower `NumPyClient` as a device. This module does not import Flower."""
 
 import functools
+import re
+from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from typing import Any, Protocol, Unpack
@@ -12,8 +14,11 @@ from fedpace.client.job import Job, TrainingResult
 from fedpace.client.runner import DeviceSummary, RunOptions, Tensors, run_device
 from fedpace.errors import InputError, UnavailableError
 from fedpace.model.encoding import HALF_DTYPES
-from fedpace.model.schema import ModelSchema
+from fedpace.model.schema import ModelSchema, Shape
 from fedpace.protocol.messages import Feature
+
+# As `np.savez(path, *arrays)` names them, or a dictionary of `enumerate(arrays)`.
+_POSITIONAL_NAME = re.compile(r"(?:arr_)?(\d{1,9})")
 
 _Arrays = list[NDArray[Any]]
 _Metrics = dict[str, Any]
@@ -39,9 +44,9 @@ def run_flower_client(
 ) -> DeviceSummary:
     """Call `run_device` with `fit` as the training function, and `evaluate` for validation.
 
-    `config` is passed to both. `tensor_names` gives the order of Flower's arrays where it is not
-    the schema's. Set `should_validate=False` if `evaluate` uses training rows. `loss_metric` names
-    the metric of `fit` that holds the loss before training, if there is one.
+    `config` is passed to both. `tensor_names` gives the order of Flower's arrays, unless the
+    schema's names are their indexes. Set `should_validate=False` if `evaluate` uses training rows.
+    `loss_metric` names the metric of `fit` that holds the loss before training, if there is one.
     """
     # `NumPyClient.to_client()`, which a `client_fn` returns, keeps the original here.
     flower_client = getattr(flower_client, "numpy_client", flower_client)
@@ -67,6 +72,25 @@ def run_flower_client(
     )
 
 
+def _derive_order(schema: ModelSchema) -> list[str]:
+    """Return the names in the order of Flower's arrays, if a wrong order cannot go unnoticed."""
+    names = [tensor.name for tensor in schema.tensors]
+    indexes = {name: int(match[1]) for name in names if (match := _POSITIONAL_NAME.fullmatch(name))}
+    if len(indexes) == len(names):
+        return sorted(names, key=indexes.__getitem__)
+    names_by_shape: dict[Shape, list[str]] = defaultdict(list)
+    for tensor in schema.tensors:
+        names_by_shape[tensor.shape].append(tensor.name)
+    for shape, group in names_by_shape.items():
+        if len(group) > 1:
+            raise InputError(
+                f"Flower's arrays have no names, and the tensors {group[0]!r} and {group[1]!r} "
+                f"both have shape={shape}; pass tensor_names in the order of get_parameters, "
+                "such as list(network.state_dict())"
+            )
+    return names
+
+
 class _Adapter:
     def __init__(
         self,
@@ -78,7 +102,7 @@ class _Adapter:
     ) -> None:
         self._client, self._config, self._loss_metric = flower_client, config, loss_metric
         tensors = {tensor.name: tensor for tensor in schema.tensors}
-        names = list(tensors if tensor_names is None else tensor_names)
+        names = _derive_order(schema) if tensor_names is None else list(tensor_names)
         if sorted(names) != sorted(tensors):
             raise InputError(f"tensor_names must be an order of {list(tensors)}, got {names}")
         self._tensors = [tensors[name] for name in names]

@@ -23,18 +23,36 @@ class Job:
     version: int
     deadline_seconds: float = math.inf
     minimum_sample_count: int = 1
+    # How often the device's usual job calls `iterate_batches`, as of its earlier jobs.
+    usual_call_count: int = 1
     # `iterate_batches` maintains these two. They are the defaults of a TrainingResult.
     sample_count: int = field(default=0, init=False)
     work_fraction: float = field(default=1.0, init=False)
     # The rows that the finished calls of `iterate_batches` used and planned, as of earlier epochs.
     _finished_counts: tuple[int, int] = field(default=(0, 0), init=False)
     _finished_sample_count: int = field(default=0, init=False)
+    _finished_call_count: int = field(default=0, init=False)
+    # The part of all epochs that `iterate_epochs` has started. None: the caller has its own loop.
+    _started_epoch_share: float | None = field(default=None, init=False)
     _start_seconds: float = field(default_factory=time.monotonic, init=False)
 
     def should_stop(self, sample_count: int) -> bool:
         """Whether the deadline has passed, and `sample_count` samples are enough to upload."""
-        is_late = time.monotonic() - self._start_seconds >= self.deadline_seconds
-        return is_late and sample_count >= max(self.minimum_sample_count, 1)
+        return self._is_late() and sample_count >= max(self.minimum_sample_count, 1)
+
+    def iterate_epochs(self, epoch_count: int) -> Iterator[int]:
+        """Yield epoch indexes until `should_stop`, around calls of `iterate_batches`."""
+        if epoch_count < 1:
+            raise InputError(f"{epoch_count=} must be at least 1")
+        for index in range(epoch_count):
+            self._started_epoch_share = (index + 1) / epoch_count
+            yield index
+            if self.should_stop(self.sample_count):
+                return
+
+    def compute_usual_call_count(self) -> int:
+        """Return the next job's `usual_call_count`. A late job gives only a lower bound."""
+        return max(self._finished_call_count, self.usual_call_count if self._is_late() else 1)
 
     def iterate_batches(
         self, row_count: int, batch_size: int, epoch_count: int = 1
@@ -50,12 +68,27 @@ class Job:
             used_count += len(rows)
             sample_count = min(used_count, row_count)
             self.sample_count = max(self._finished_sample_count, sample_count)
-            self.work_fraction = (earlier_count + used_count) / planned_count
+            fraction = (earlier_count + used_count) / planned_count
+            self.work_fraction = fraction * self._compute_started_share()
             yield rows
+            # The deadline may have passed during the batch.
+            self.work_fraction = fraction * self._compute_started_share()
             if self.should_stop(sample_count):  # An earlier call may only have evaluated.
                 break
         self._finished_sample_count = self.sample_count
         self._finished_counts = earlier_count + used_count, planned_count
+        self._finished_call_count += 1
+
+    def _is_late(self) -> bool:
+        return time.monotonic() - self._start_seconds >= self.deadline_seconds
+
+    def _compute_started_share(self) -> float:
+        """Return the part of the whole job that the calls of `iterate_batches` have planned."""
+        if self._started_epoch_share is not None:
+            return self._started_epoch_share
+        # After the deadline, the caller may leave its epoch loop before the usual calls.
+        is_partial = self._is_late() and self._finished_call_count < self.usual_call_count
+        return (self._finished_call_count + 1) / self.usual_call_count if is_partial else 1.0
 
 
 def _shuffle_batches(row_count: int, batch_size: int, epoch_count: int) -> Iterator[list[int]]:

@@ -1,5 +1,6 @@
 """Which node to try next, and when. No I/O: time is an argument."""
 
+import math
 import random
 from dataclasses import dataclass
 
@@ -12,6 +13,10 @@ MAX_RETRY_AFTER_SECONDS = 86400.0  # A wrong value must not silence a device for
 # The data cap does not delay these failures, which outlast a failover or a restart.
 _EXEMPT_FAILURES_PER_NODE, _MAX_EXEMPT_FAILURES = 8, 24
 _INITIAL_CAP_DELAY_SECONDS = 16.0
+# While no check-in has said whether there is a cap, the delay doubles this much more slowly. It
+# is then about a fifth of the outage's duration, and a month's outage has about 120 attempts.
+_UNKNOWN_CAP_FAILURES_PER_DOUBLING = 4
+_MINIMUM_BODY_BYTES, _MAX_LOST_BODY_COUNT = 256, 16
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -37,6 +42,8 @@ class RetryPolicy:
 class TransientError(Exception):
     """One attempt failed, and another may succeed. The request may have taken effect."""
 
+    request_count = 1  # Of the attempt: 2 if a node answered an offset query before it failed.
+
     def __init__(
         self, message: str, *, reason: Reason | None = None, retry_after_seconds: float = 0.0
     ) -> None:
@@ -45,29 +52,61 @@ class TransientError(Exception):
 
 
 class DataCapBackoff:
-    """The least delay of a retry under a data cap. It spans calls, until one gets its answer."""
+    """Bounds the traffic of retries under a data cap. It spans calls, until one gets its answer.
+
+    An `interval_seconds` is the latest check-in's `retry_interval_seconds`: 0 without a cap, and
+    None before the first check-in, as after a restart during an outage.
+    """
 
     def __init__(self, policy: RetryPolicy, node_count: int) -> None:
         self._exempt_count = min(_EXEMPT_FAILURES_PER_NODE * node_count, _MAX_EXEMPT_FAILURES)
-        self._initial_seconds = min(_INITIAL_CAP_DELAY_SECONDS, policy.maximum_backoff_seconds)
-        self._failure_count = self._offset = 0
+        self._policy = policy
+        self.record_answer()
 
     def record_answer(self) -> None:
-        self._failure_count = self._offset = 0
+        self._failure_count = self._lost_body_count = self._highest_offset = 0
+        self._transfer_path = ""
 
-    def record_progress(self, offset: int) -> None:
-        """The same `offset` again is no progress: each call of a resumed upload reports it."""
-        if offset != self._offset:
-            self._failure_count, self._offset = 0, offset
+    def record_offset(self, transfer_path: str, offset: int) -> bool:
+        """Return whether `offset` is progress, which only a transfer's new maximum is.
 
-    def record_failure(self, interval_seconds: float) -> float:
-        """Return a delay that doubles up to the check-in's `retry_interval_seconds`."""
-        doubling_count = min(self._failure_count - self._exempt_count, 64)
+        Each call of a resumed upload reports its offset again, and nodes can report other ones.
+        """
+        if offset <= (self._highest_offset if transfer_path == self._transfer_path else 0):
+            return False
+        self._transfer_path, self._highest_offset, self._failure_count = transfer_path, offset, 0
+        return True
+
+    def record_failure(self, interval_seconds: float | None, request_count: int) -> float:
+        """Return the least delay. It doubles up to `interval_seconds` for each request."""
+        counted_failures = self._failure_count - self._exempt_count
         self._failure_count += 1
-        if doubling_count < 0:
+        if counted_failures < 0:
             return 0.0
-        delay_seconds = self._initial_seconds * 2.0**doubling_count
-        return min(delay_seconds, interval_seconds, MAX_RETRY_AFTER_SECONDS)
+        if interval_seconds is None:
+            seconds, maximum_seconds = self._policy.initial_backoff_seconds, math.inf
+            doubling_count = counted_failures // _UNKNOWN_CAP_FAILURES_PER_DOUBLING
+        else:
+            seconds = min(_INITIAL_CAP_DELAY_SECONDS, self._policy.maximum_backoff_seconds)
+            maximum_seconds, doubling_count = interval_seconds * request_count, counted_failures
+        seconds *= 2.0 ** min(doubling_count, 64)
+        return min(seconds, maximum_seconds, MAX_RETRY_AFTER_SECONDS)
+
+    def record_body(self, *, is_acknowledged: bool) -> None:
+        self._lost_body_count = min(
+            max(self._lost_body_count + (-1 if is_acknowledged else 1), 0), _MAX_LOST_BODY_COUNT
+        )
+
+    def limit_body(self, interval_seconds: float | None, byte_count: int) -> int:
+        """Halve `byte_count` for each lost body after the first, which a failover explains.
+
+        An outage of any length then wastes at most three times `byte_count`, and a minimum body
+        for each attempt. Each acknowledged body doubles the result again.
+        """
+        if interval_seconds == 0:
+            return byte_count
+        halving_count = max(self._lost_body_count - 1, 0)
+        return max(byte_count >> halving_count, min(byte_count, _MINIMUM_BODY_BYTES))
 
 
 class RetrySchedule:

@@ -108,7 +108,7 @@ class _Runner:
         self._summary = DeviceSummary()
         self._pause_seconds = _INITIAL_PAUSE_SECONDS
         self._installed_digest, self._install_seconds = "", -math.inf
-        self._installed_version = 0
+        self._installed_version, self._usual_call_count = 0, 1
         # The served model and the last candidate, which becomes the served one if it is accepted.
         self._held_models: list[tuple[WeightsOffer, Model]] = []
 
@@ -235,6 +235,7 @@ class _Runner:
                 model.version,
                 math.inf if check_in.deadline_seconds is None else check_in.deadline_seconds,
                 check_in.minimum_sample_count or 1,
+                self._usual_call_count,
             )
             return job, self._train(job)
 
@@ -247,6 +248,7 @@ class _Runner:
             raise InputError("train must return sample_count, or use job.iterate_batches")
         if result.sample_count == 0:
             return False
+        self._usual_call_count = job.compute_usual_call_count()
         upload_update = partial(
             self._client.upload_update,
             model,

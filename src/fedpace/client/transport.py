@@ -124,10 +124,11 @@ class Transport:
         self._failover_seconds = self._policy.failover_seconds
         # Set once a coordinator has answered at these URLs; see `is_outage`.
         self.has_reached_coordinator = False
-        self.retry_interval_seconds = 0.0  # From the latest check-in. 0: there is no data cap.
+        # From the latest check-in. 0: there is no data cap. None: there may be one.
+        self.retry_interval_seconds: float | None = 0.0
         # Separate, since check-ins can succeed while transfers fail.
         self._check_in_backoff = DataCapBackoff(self._policy, len(self._urls))
-        self._transfer_backoff = DataCapBackoff(self._policy, len(self._urls))
+        self.transfer_backoff = DataCapBackoff(self._policy, len(self._urls))
         self._on_retry = on_retry
         self._node_index = random.randrange(len(self._urls))
 
@@ -168,6 +169,7 @@ class Transport:
         attempt: Callable[[str], Awaitable[_Result]],
         get_offset: Callable[[], int] = lambda: 0,
         *,
+        transfer_path: str = "",
         is_check_in: bool = False,
     ) -> _Result:
         """Call `attempt` with node URLs until it does not raise TransientError.
@@ -178,7 +180,7 @@ class Transport:
         """
         start_seconds, node_index = time.monotonic(), self._node_index
         schedule, highest_offset, unusable_urls = None, 0, set()
-        cap_backoff = self._check_in_backoff if is_check_in else self._transfer_backoff
+        cap_backoff = self._check_in_backoff if is_check_in else self.transfer_backoff
         while True:
             url = self._urls[node_index]
             try:
@@ -196,12 +198,15 @@ class Transport:
                     if unusable_urls == set(self._urls):
                         raise
                     error = TransientError(str(failure))
-                minimum_seconds = 0.0
                 if (offset := get_offset()) > highest_offset:
                     schedule, highest_offset, start_seconds = None, offset, time.monotonic()
-                    cap_backoff.record_progress(offset)
-                else:
-                    minimum_seconds = cap_backoff.record_failure(self.retry_interval_seconds)
+                minimum_seconds = (
+                    0.0
+                    if cap_backoff.record_offset(transfer_path, offset)
+                    else cap_backoff.record_failure(
+                        self.retry_interval_seconds, error.request_count
+                    )
+                )
                 schedule = schedule or RetrySchedule(self._policy, len(self._urls), random.Random())
                 elapsed_seconds = time.monotonic() - start_seconds
                 node_index, delay_seconds = schedule.schedule_retry(

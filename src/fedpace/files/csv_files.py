@@ -7,7 +7,7 @@ from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from itertools import chain, islice
 from pathlib import Path
-from typing import TextIO
+from typing import NamedTuple, TextIO
 
 from fedpace.errors import InputError
 from fedpace.files.text_files import open_text, report_read_failure
@@ -35,6 +35,13 @@ class CsvTable:
     rows: Iterator[tuple[int, list[str]]]
 
 
+class _Header(NamedTuple):
+    line_index: int
+    delimiter: str
+    key_name: str
+    column_count: int
+
+
 def normalize_column_name(name: str) -> str:
     """Return `name` in lower case, with an underscore for each run of spaces and hyphens."""
     return re.sub(r"[\s-]+", "_", name.strip().casefold())
@@ -47,21 +54,26 @@ def open_csv(
     column_option: str = "",
     *,
     allows_unnamed_key: bool = False,
+    prefers_widest: bool = False,
 ) -> Iterator[CsvTable]:
     """Stream a CSV file, which may be compressed as .gz or .xz.
 
     The header is the first line with a column named as one of `key_columns`, which are in order
     of preference, or else with `allows_unnamed_key` the first whose only unnamed column is the
-    first. Lines above it and blank rows are skipped. If there is no header, the error names
-    `column_option`, with which the user selects another column.
+    first. With `prefers_widest`, it is the first of the widest such lines, so that a title such as
+    `Meter,17` is none. Lines above it and blank rows are skipped. If there is no header, the error
+    names `column_option`, with which the user selects another column.
     """
     key_names = [normalize_column_name(name) for name in key_columns]
     with open_text(path) as file:
         lines = _read_lines(file, path)
         first_lines = list(islice(lines, MAX_TITLE_LINE_COUNT + 1))
-        header = _find_header(first_lines, key_names)
-        if header is None and allows_unnamed_key:
-            header = _find_header(first_lines, [""])
+        header = _find_header(first_lines, key_names, prefers_widest)
+        if allows_unnamed_key and (header is None or header.column_count <= 2):
+            unnamed = _find_header(first_lines, [""], prefers_widest=False)
+            # A line of two cells above a wider header is a title, such as `Date,2026-03-01`.
+            if header is None or (unnamed and unnamed.column_count > 2):
+                header = unnamed
         if header is None:
             error = MissingHeaderError(
                 f"{path}: no header row has a column named {' or '.join(key_names)}"
@@ -70,27 +82,40 @@ def open_csv(
             )
             error.first_lines = first_lines
             raise error
-        index, delimiter, key_name = header
+        index, delimiter, key_name, _ = header
         records = _read_records(path, chain(first_lines[index:], lines), index + 1, delimiter)
         yield _create_table(path, records, delimiter, key_name)
 
 
-def _find_header(lines: Sequence[str], key_names: Sequence[str]) -> tuple[int, str, str] | None:
-    """Return the header's index in `lines`, its delimiter and its key column's name.
-
-    The delimiter is the one that makes the key a column. Counting delimiters instead would fail
-    on commas in other columns' names, and on decimal commas.
-    """
+def _find_header(
+    lines: Sequence[str], key_names: Sequence[str], prefers_widest: bool
+) -> _Header | None:
+    header = None
     for index, line in enumerate(lines):
-        candidates = {}
-        for delimiter in _DELIMITERS:
-            with suppress(csv.Error):  # With a wrong delimiter, a wide line is one oversized cell.
-                cells = next(csv.reader([line], delimiter=delimiter, skipinitialspace=True))
-                candidates[delimiter] = _normalize_columns(cells)
-        for name in key_names:
-            for delimiter, columns in candidates.items():
-                if name in columns and (name or (not columns[0] and all(columns[1:]))):
-                    return index, delimiter, name
+        if header is not None and max(map(line.count, _DELIMITERS)) < header.column_count:
+            continue
+        candidate = _parse_header(index, line, key_names)
+        if candidate and (header is None or candidate.column_count > header.column_count):
+            header = candidate
+            if not prefers_widest:
+                break
+    return header
+
+
+def _parse_header(index: int, line: str, key_names: Sequence[str]) -> _Header | None:
+    """The delimiter is the one that makes the key a column.
+
+    Counting delimiters instead would fail on commas in other columns' names, and on decimal commas.
+    """
+    candidates = {}
+    for delimiter in _DELIMITERS:
+        with suppress(csv.Error):  # With a wrong delimiter, a wide line is one oversized cell.
+            cells = next(csv.reader([line], delimiter=delimiter, skipinitialspace=True))
+            candidates[delimiter] = _normalize_columns(cells)
+    for name in key_names:
+        for delimiter, columns in candidates.items():
+            if name in columns and (name or (not columns[0] and all(columns[1:]))):
+                return _Header(index, delimiter, name, len(columns))
     return None
 
 

@@ -61,7 +61,9 @@ def format_c_header(schema: ModelSchema, weights: Vector, version: int) -> str:
         value_count=schema.size,
         tensor_count=len(schema.tensors),
         layout=", \\\n    ".join(
-            f"{{{tensor.size}, {tensor.role == 'parameter':d}}}" for tensor in schema.tensors
+            f"{{{tensor.size}, {tensor.role == 'parameter':d}, "
+            f"{_format_string(tensor.description)}}}"
+            for tensor in schema.tensors
         ),
         maximum_rank=max(1, *(len(tensor.shape) for tensor in schema.tensors)),
         tensor_lines="\n".join(tensor_lines),
@@ -74,5 +76,5 @@ def format_c_header(schema: ModelSchema, weights: Vector, version: int) -> str:
 
 def _format_string(text: str) -> str:
     """Return a string literal, with octal escapes for quotes, trigraphs and non-ASCII bytes."""
-    escaped = re.sub(rb"[^\w./: -]", lambda match: b"\\%03o" % match[0][0], text.encode())
+    escaped = re.sub(rb"[^\w./:,[\] -]", lambda match: b"\\%03o" % match[0][0], text.encode())
     return f'"{escaped.decode()}"'

@@ -1,7 +1,6 @@
 """Import and export: between a model file and a schema with its flat float32 vector."""
 
 import fnmatch
-import re
 from collections.abc import Container, Iterable, Mapping
 from pathlib import Path
 from typing import Any, NamedTuple, cast, get_args
@@ -15,6 +14,7 @@ from fedpace.model import containers
 from fedpace.model.c_header import format_c_header
 from fedpace.model.containers import StoredTensor
 from fedpace.model.encoding import round_to_half
+from fedpace.model.named_roles import infer_named_roles
 from fedpace.model.positional_roles import infer_positional_roles
 from fedpace.model.schema import ModelSchema, TensorRole, TensorSpec, Vector, join_tensors
 
@@ -22,11 +22,6 @@ EXPORT_SUFFIXES = (".safetensors", ".npz", ".h")
 
 # safetensors reorders tensors, so an exported file records their order and roles here.
 _ROLES_METADATA_KEY = "fedpace.roles"
-# The names that PyTorch, Keras (with TensorFlow's ":0") and Flax give to normalization statistics.
-_STATISTIC_NAME = re.compile(
-    r"(?:(?:running|moving)_|batch_stats(?:[./_].*)?[./_])(mean|var|variance)(?::\d+)?$",
-    re.IGNORECASE,
-)
 _ADVICE_BY_SUFFIXES = {
     (".pt", ".pth", ".bin", ".ckpt"): (
         "save a PyTorch model with "
@@ -73,15 +68,6 @@ def parse_roles(assignments: Iterable[str]) -> dict[str, TensorRole]:
     return roles
 
 
-def infer_role(name: str, dtype: str) -> TensorRole:
-    """Return the role that a tensor's name and dtype suggest."""
-    if "float" not in dtype:
-        return "constant"
-    if match := _STATISTIC_NAME.search(name):
-        return "statistic" if match[1].lower() == "mean" else "variance"
-    return "parameter"
-
-
 def load_model(
     path: Path | str, roles: Mapping[str, TensorRole] | None = None
 ) -> tuple[ModelSchema, Vector]:
@@ -104,7 +90,7 @@ def read_model_file(path: Path, roles: Mapping[str, TensorRole] | None = None) -
             if not names:
                 raise InputError(f"pattern {pattern!r} matches none of {list(tensors)}")
             assigned_roles |= dict.fromkeys(names, role)
-        inferred_roles = {name: infer_role(name, item.dtype) for name, item in tensors.items()}
+        inferred_roles = infer_named_roles(tensors, assigned_roles)
         inferred_roles |= infer_positional_roles(tensors, assigned_roles)
         # The union has the recorded order, and the last operand's values.
         all_roles = recorded_roles | inferred_roles | assigned_roles

@@ -1,5 +1,6 @@
 """The named tensors of a model, and their layout in one flat float32 vector."""
 
+import hashlib
 import math
 from collections.abc import Iterable, Sequence
 from functools import cached_property
@@ -32,6 +33,11 @@ class TensorSpec(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     def size(self) -> int:
         return math.prod(self.shape)
 
+    @property
+    def description(self) -> str:
+        """The tensor's line in a schema digest, such as "dense.weight parameter [2,3]"."""
+        return f"{self.name} {self.role} [{','.join(map(str, self.shape))}]"
+
 
 class ModelSchema(msgspec.Struct, frozen=True, dict=True, forbid_unknown_fields=True):
     """Tensors in the order in which the flat vector holds them."""
@@ -52,6 +58,12 @@ class ModelSchema(msgspec.Struct, frozen=True, dict=True, forbid_unknown_fields=
     def size(self) -> int:
         """The number of values in the flat vector."""
         return sum(tensor.size for tensor in self.tensors)
+
+    @cached_property
+    def digest(self) -> str:
+        """Identifies the layout. It omits `dtype`, which no transfer depends on."""
+        text = "".join(f"{tensor.description}\n" for tensor in self.tensors)
+        return hashlib.sha256(text.encode()).hexdigest()
 
     @cached_property
     def parameter_shapes(self) -> tuple[Shape, ...]:

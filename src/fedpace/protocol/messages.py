@@ -30,6 +30,9 @@ FEATURES_HEADER = "fedpace-features"
 # Check-in header. Optional: the highest version that the device knows.
 HIGHEST_VERSION_HEADER = "fedpace-highest-version"
 
+# Check-in and upload header. Optional: `ModelSchema.digest` of the device's own tensor layout.
+SCHEMA_DIGEST_HEADER = "fedpace-schema-digest"
+
 # Upload headers. Digests are SHA-256 in hexadecimal.
 DIGEST_HEADER = "fedpace-digest"
 BASE_DIGEST_HEADER = "fedpace-base-digest"

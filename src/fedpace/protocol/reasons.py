@@ -16,6 +16,7 @@ class Reason(enum.StrEnum):
     CONFLICT = "conflict"
     # Malformed requests. They do not consume the update's identity.
     INVALID_REQUEST = "invalid_request"
+    SCHEMA_MISMATCH = "schema_mismatch"
     WRONG_LENGTH = "wrong_length"
     DIGEST_MISMATCH = "digest_mismatch"
     NON_FINITE = "non_finite"
@@ -46,6 +47,7 @@ HTTP_STATUS = {
     Reason.SUPERSEDED: 410,
     Reason.CONFLICT: 409,
     Reason.INVALID_REQUEST: 400,
+    Reason.SCHEMA_MISMATCH: 422,
     Reason.WRONG_LENGTH: 422,
     Reason.DIGEST_MISMATCH: 422,
     Reason.NON_FINITE: 422,

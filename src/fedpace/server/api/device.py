@@ -19,6 +19,7 @@ from fedpace.server.http.downloads import build_download_response
 from fedpace.server.http.routing import Route, get_model_prefix
 from fedpace.server.ingest.uploads import UPDATE_PATTERN
 from fedpace.server.replica.receipts import build_receipt, find_update
+from fedpace.server.schema_digest import validate_schema_digest
 from fedpace.server.services import Services
 from fedpace.server.workers.check_ins import CHECK_IN_PATTERN
 from fedpace.transport.http.messages import Request, Response, build_json_response, parse_integer
@@ -63,7 +64,8 @@ class DeviceApi:
         ]
 
     async def _check_in(self, request: Request, device_id: str) -> Response:
-        subject = self._admit_request(request, device_id)
+        subject, state = self._admit_request(request, device_id), self._replica.state
+        validate_schema_digest(state.schema, request.headers, state.metadata.format_version)
         return build_json_response(
             await self.check_ins.answer_request(device_id, subject, request.headers)
         )

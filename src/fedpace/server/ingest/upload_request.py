@@ -17,9 +17,9 @@ from fedpace.model.encoding import (
 from fedpace.model.schema import ModelSchema
 from fedpace.protocol import messages
 from fedpace.protocol.reasons import Reason, RefusedError
+from fedpace.server.schema_digest import parse_digest
 from fedpace.transport.http.messages import parse_integer, shorten_text
 
-_DIGEST_PATTERN = re.compile(r"[0-9a-fA-F]{64}")
 _RANGE_PATTERN = re.compile(r"bytes (?:([0-9]{1,19})-([0-9]{1,19})|\*)/([0-9]{1,19})", re.I)
 _ENCODINGS = {encoding.name.lower(): encoding for encoding in Encoding}
 _MAX_TRAINING_LOSS = 3.5e38
@@ -69,8 +69,8 @@ def parse_upload_request(
     if (text := headers.get(name := messages.DOWNLOADED_BYTES_HEADER)) is not None:
         # In a header of the ledger, 0 means that the device reported nothing.
         downloaded_bytes = max(1, parse_integer(name, text, _MAX_DOWNLOADED_BYTES))
-    base_digest = _parse_digest(messages.BASE_DIGEST_HEADER, headers)
-    digest = _parse_digest(messages.DIGEST_HEADER, headers)
+    base_digest = parse_digest(messages.BASE_DIGEST_HEADER, headers)
+    digest = parse_digest(messages.DIGEST_HEADER, headers)
     name = messages.SAMPLE_COUNT_HEADER
     sample_count = parse_integer(name, headers.get(name), messages.MAX_SAMPLE_COUNT)
     if sample_count == 0:
@@ -126,16 +126,6 @@ def validate_payload(
             Reason.NORM_TOO_LARGE,
             f"the payload's norm={norm:g} exceeds max_update_norm={max_update_norm:g}",
         )
-
-
-def _parse_digest(name: str, headers: Mapping[str, str]) -> bytes:
-    text = headers.get(name)
-    if text is None or not _DIGEST_PATTERN.fullmatch(text):
-        raise RefusedError(
-            Reason.INVALID_REQUEST,
-            f"{name} must be 64 hexadecimal digits, got {shorten_text(text)}",
-        )
-    return bytes.fromhex(text)
 
 
 def _parse_training_loss(text: str | None) -> float | None:

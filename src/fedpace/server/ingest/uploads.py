@@ -18,6 +18,7 @@ from fedpace.server.ingest.segment_writer import SegmentWriter
 from fedpace.server.ingest.spool_files import SpoolFiles
 from fedpace.server.ingest.upload_request import UploadRequest, parse_upload_request
 from fedpace.server.replica.view import View, ViewReader
+from fedpace.server.schema_digest import validate_schema_digest
 from fedpace.transport.channel import Channel
 from fedpace.transport.http.messages import (
     Request,
@@ -56,9 +57,10 @@ class Ingest:
 
     async def handle_upload(self, request: Request, version_text: str, device_id: str) -> Response:
         validate_device_id(device_id)
-        await self._authorize_request(request, device_id)
+        view = await self._authorize_request(request, device_id)
         base_version = parse_integer("base_version", version_text)
         try:
+            validate_schema_digest(self._schema, request.headers, view.format_version)
             upload = parse_upload_request(self._schema, device_id, base_version, request.headers)
             result = await self._accept_upload(upload, request)
         except Exception as error:

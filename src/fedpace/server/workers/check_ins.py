@@ -3,10 +3,12 @@
 from dataclasses import dataclass
 from typing import NoReturn
 
+from fedpace.model.schema import ModelSchema
 from fedpace.protocol.messages import validate_device_id
 from fedpace.server.authentication import Authenticator
 from fedpace.server.replica.batching import Batcher
 from fedpace.server.replica.view import ViewReader
+from fedpace.server.schema_digest import validate_schema_digest
 from fedpace.server.workers import calls
 from fedpace.server.workers.calls import CheckInRequest
 from fedpace.server.workers.forwarding import Forwarder
@@ -32,12 +34,13 @@ class CheckInBatcher:
 
     def __init__(
         self,
+        schema: ModelSchema,
         authenticator: Authenticator,
         reader: ViewReader,
         ledger: Channel,
         forwarder: Forwarder,
     ) -> None:
-        self._authenticator, self._reader = authenticator, reader
+        self._schema, self._authenticator, self._reader = schema, authenticator, reader
         self._ledger, self._forwarder = ledger, forwarder
         self._batcher = Batcher(
             self._send_batch,
@@ -51,9 +54,11 @@ class CheckInBatcher:
 
     async def handle_check_in(self, request: Request, device_id: str) -> Response:
         validate_device_id(device_id)
+        view = await self._reader.read_view()
         subject = self._authenticator.authorize_device(
-            await self._reader.read_view(), request.headers.get("authorization"), device_id
+            view, request.headers.get("authorization"), device_id
         )
+        validate_schema_digest(self._schema, request.headers, view.format_version)
         headers = {name: value for name, value in request.headers.items() if name[:8] == "fedpace-"}
         await self._batcher.submit(
             check_in := _CheckIn(CheckInRequest(device_id, subject, headers))

@@ -119,7 +119,9 @@ class _Worker:
             authenticator, self._reader, ledger, node.limits, config.worker_count
         )
         self._router, self._forwarder = Router(self._activity), Forwarder(ledger)
-        self._check_ins = CheckInBatcher(authenticator, self._reader, ledger, self._forwarder)
+        self._check_ins = CheckInBatcher(
+            self._schema, authenticator, self._reader, ledger, self._forwarder
+        )
         self._extents = LocalExtents(self._store.locations.disk, self._forwarder)
         self._responses = ResponseTracker(self._handle_request)
         self._is_open, self._reported_error_count = False, 0

@@ -44,9 +44,10 @@ def create_task(spec: TaskSpec, seed: int = 0) -> Task:
 
 def load_task_weights(task: Task, path: Path) -> Vector:
     """Return the weights in the model file at `path`, which must have the tensors of `task`."""
-    schema, weights = load_model(path)
+    schema, weights = load_model(path, {"*": "parameter"})  # The task has the roles.
     shapes = {tensor.name: tensor.shape for tensor in task.schema.tensors}
-    if set(schema.tensors) != set(task.schema.tensors):
+    expected = {(tensor.name, tensor.shape, tensor.dtype) for tensor in task.schema.tensors}
+    if {(tensor.name, tensor.shape, tensor.dtype) for tensor in schema.tensors} != expected:
         raise InputError(f"{path} must have the task's float32 tensors: {shapes}")
     arrays = schema.split_vector(weights)  # A safetensors file has no order.
     return np.concatenate([arrays[name].ravel() for name in shapes])
