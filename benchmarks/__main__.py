@@ -10,6 +10,7 @@ import typer
 
 from benchmarks import (
     burst,
+    cluster_outage,
     devices,
     history,
     overload,
@@ -27,6 +28,7 @@ _COMMANDS: dict[str, Callable[..., None]] = {
     "throughput": throughput.measure_throughput,
     "overload": overload.measure_overload,
     "burst": burst.measure_burst,
+    "outage": cluster_outage.measure_cluster_outage,
     "restart": restart.measure_restart,
     "devices": devices.measure_devices,
     "verify": verification.measure_verification,

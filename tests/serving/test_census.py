@@ -146,3 +146,11 @@ def test_census_continues_from_its_stored_form_with_the_same_bits():
         fleet.is_offline = fleet.is_region
         assert fleet.run(2)[-1]
     assert msgspec.msgpack.encode(first.census) == msgspec.msgpack.encode(second.census)
+
+
+def test_check_ins_show_an_outage_while_hardly_any_device_has_a_job():
+    fleet = start_fleet(1000)
+    fleet.job_share = 0.02
+    assert not fleet.run(3).any()
+    fleet.is_offline = fleet.is_region
+    assert fleet.run(1)[-1]

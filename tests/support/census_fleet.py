@@ -3,7 +3,7 @@
 import numpy as np
 
 from fedpace.serving.census import panel
-from fedpace.serving.census.machine import MAX_SKETCH_COUNT, record_version
+from fedpace.serving.census.machine import MAX_SKETCH_COUNT, record_presence, record_version
 from fedpace.serving.census.sketch import SKETCH_SIZE
 from fedpace.serving.census.state import Census
 
@@ -26,6 +26,7 @@ class CensusFleet:
         self.gaps = 300 * 12 ** generator.random(device_count)
         self.is_offline = np.zeros(device_count, bool)
         self.has_loss = np.ones(device_count, bool)
+        self.job_share = 1.0  # The other check-ins are told to wait.
         # A device's upload waits for a multiple of its period.
         self.batch_seconds = np.full(device_count, 1e-3)
         self._ready_seconds = self.gaps * generator.random(device_count)
@@ -41,6 +42,10 @@ class CensusFleet:
             jitter = self.generator.uniform(0.9, 1.1, len(indexes))
             self._ready_seconds[indexes] = times[indexes] + self.gaps[indexes] * jitter
             indexes = indexes[~self.is_offline[indexes]]
+            has_job = self.generator.random(len(indexes)) < self.job_share
+            if not has_job.all():
+                record_presence(self.census, self.keys[indexes[~has_job]], self.now_seconds)
+            indexes = indexes[has_job]
             if len(indexes := indexes[np.argsort(times[indexes])]):
                 self._publish_version(indexes, times[indexes], delays[indexes])
             is_held.append(self.census.absence is not None)

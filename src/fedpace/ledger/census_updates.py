@@ -1,7 +1,8 @@
-"""Connects the ledger's updates with the census: which to sketch, and what a version shows."""
+"""Connects the ledger's updates with the census: which to sketch, and what to record."""
 
 import numpy as np
 
+from fedpace.ledger.devices import compute_device_key
 from fedpace.ledger.records import PublicationRecord
 from fedpace.ledger.rows import Rows
 from fedpace.ledger.state import LedgerState
@@ -9,9 +10,11 @@ from fedpace.ledger.updates import UpdateNumbers
 from fedpace.serving.census import panel
 from fedpace.serving.census.machine import MAX_SKETCH_COUNT, record_version
 from fedpace.serving.census.sketch import SKETCH_SIZE
+from fedpace.serving.census.state import MAX_PANEL_COUNT
 
 # `offset` counts from the record's `first_update`.
 SKETCH_DTYPE = np.dtype([("offset", "<u4"), ("sketch", "i1", SKETCH_SIZE)])
+_ASSUMED_JOB_RATE = 1.0  # Per second, if the policy sets no limit.
 
 
 def select_sketched_numbers(
@@ -43,6 +46,20 @@ def record_updates(state: LedgerState, record: PublicationRecord, rows: Rows) ->
         sketches["sketch"],
         state.settings.validation.absence_timeout_seconds,
     )
+
+
+def find_presence_key(state: LedgerState, device_id: str, now_seconds: float) -> int | None:
+    """Return the key to log for a device that is told to wait, or None.
+
+    In a large fleet, a device gets a job only every few days, so its updates alone would show an
+    outage too late. The logged check-ins are at most as frequent as the fleet's jobs.
+    """
+    metadata, key = state.metadata, compute_device_key(device_id)[0]
+    if metadata.is_paused or (row := panel.find_row(metadata.census, key)) is None:
+        return None
+    job_rate = metadata.settings.scheduling.get_job_rate(state.get_current_entry().pace)
+    elapsed_seconds = now_seconds - row["seen_seconds"]
+    return key if elapsed_seconds * (job_rate or _ASSUMED_JOB_RATE) >= MAX_PANEL_COUNT else None
 
 
 def _get_keys(state: LedgerState, rows: Rows) -> panel.Integers:

@@ -18,6 +18,7 @@ from fedpace.ledger.state import LedgerState, Metadata
 from fedpace.ledger.timeline import machine as timeline
 from fedpace.ledger.updates import RESOLUTION_DTYPE, Outcome, UpdateNumbers
 from fedpace.released.rules import RELEASED_RULES
+from fedpace.serving.census.machine import record_presence
 
 _MAX_ARCHIVE_GAP_COUNT = 1024
 _CURRENT_RULES = Rules()
@@ -72,6 +73,8 @@ def _apply_other_record(state: LedgerState, record: Record) -> bool:
             | records.DomainLossRecord()
         ):
             return _apply_control_record(state, record)
+        case records.PresenceRecord():
+            record_presence(state.metadata.census, record.keys, record.time_seconds)
         case records.SealRecord():
             return add_seal(state, record.seal)
         case records.RestoreRecord():

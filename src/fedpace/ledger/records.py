@@ -437,6 +437,13 @@ class RefusalRecord(WriterRecord, frozen=True, tag="refusal"):
     check_ins: CheckInCount | None = None  # From format 3 on, while admission may limit them.
 
 
+class PresenceRecord(_Record, frozen=True, tag="presence"):
+    """Devices of the census's panel checked in, and were told to wait. From format 4 on."""
+
+    time_seconds: float
+    keys: list[int]
+
+
 class SealRecord(WriterRecord, frozen=True, tag="seal"):
     seal: Seal
 
@@ -581,6 +588,7 @@ Record = (
     | ValidationRequestRecord
     | ValidationReportRecord
     | RefusalRecord
+    | PresenceRecord
     | SealRecord
     | ArchiveRecord
     | ArchiveGapRecord

@@ -28,6 +28,7 @@ class Activity:
         self.delay_refusal_counts = [0] * len(_DELAY_BOUNDS)
         self.recent_refusals: deque[RecentRefusal] = deque(maxlen=_RECENT_REFUSAL_COUNT)
         self.admission = JobAdmission()
+        self.presence_keys: set[int] = set()  # For the next PresenceRecord.
         self.commit_seconds = Histogram(
             "fedpace_segment_commit_seconds",
             "Time to store a batch of uploads and apply its record.",

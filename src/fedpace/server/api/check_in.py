@@ -9,6 +9,7 @@ from contextlib import suppress
 import msgspec
 
 from fedpace.errors import FedpaceError
+from fedpace.ledger.census_updates import find_presence_key
 from fedpace.ledger.check_in import build_check_in, compute_wait_seconds, has_missed_rollback
 from fedpace.protocol.messages import (
     FEATURES_HEADER,
@@ -100,11 +101,9 @@ class CheckInService:
         return False
 
     def _compute_wait_seconds(self, device_id: str, features: Set[Feature]) -> float:
-        state = self._replica.state
-        return compute_wait_seconds(
-            state,
-            self._services.activity.admission,
-            state.find_device(device_id),
-            features,
-            self._replica.clock.get_time(),
-        )
+        state, activity = self._replica.state, self._services.activity
+        device, now_seconds = state.find_device(device_id), self._replica.clock.get_time()
+        seconds = compute_wait_seconds(state, activity.admission, device, features, now_seconds)
+        if seconds and device and (key := find_presence_key(state, device_id, now_seconds)):
+            activity.presence_keys.add(key)
+        return seconds

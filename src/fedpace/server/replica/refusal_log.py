@@ -5,7 +5,7 @@ from contextlib import suppress
 from typing import NoReturn
 
 from fedpace.errors import FedpaceError
-from fedpace.ledger.records import RefusalRecord
+from fedpace.ledger.records import PresenceRecord, RefusalRecord
 from fedpace.ledger.timeline.machine import count_unlogged_refusals
 from fedpace.policy.admission import CheckInCount
 from fedpace.server.activity import Activity
@@ -28,6 +28,7 @@ class RefusalLog:
             await asyncio.sleep(self._get_interval_seconds())
             self.read_check_in_counts()
             await self.commit_counts()
+            await self.commit_presence()
 
     def read_check_in_counts(self) -> None:
         """Tell admission how the check-ins are spread over the nodes."""
@@ -62,6 +63,14 @@ class RefusalLog:
         if timeline is not None and (check_ins or any(count_unlogged_refusals(timeline, record))):
             with suppress(FedpaceError, OSError):
                 await replica.commit_record(record)
+
+    async def commit_presence(self) -> None:
+        """A lost record only makes a few devices of the census look late."""
+        keys, self._activity.presence_keys = sorted(self._activity.presence_keys), set()
+        if keys:
+            record = PresenceRecord(self._replica.clock.get_time(), keys)
+            with suppress(FedpaceError, OSError):
+                await self._replica.commit_record(record)
 
     def _get_check_in_counts(self) -> dict[str, CheckInCount]:
         timeline = self._replica.state.timeline

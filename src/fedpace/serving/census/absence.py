@@ -1,7 +1,7 @@
 """Finds devices with similar updates that have stopped reporting together.
 
-In a window that ends now, a device has either uploaded, missed an update that was due, or neither.
-A group is absent if its share of uploads among those events is far below that of the others. An
+In a window that ends now, a device has either made contact, missed one that was due, or neither.
+A group is absent if its share of contacts among those events is far below that of the others. An
 outage of random devices, a pause or a lower job rate affects all groups alike, and is no absence.
 """
 
@@ -13,7 +13,7 @@ from fedpace.serving.census.panel import Integers, Mask, PanelRows, compute_expe
 from fedpace.serving.census.scan import count_labels, find_deficit
 from fedpace.serving.census.state import Census
 
-# The group's share of uploads over the others' at which an absence starts, and at which it ends.
+# The group's share of contacts over the others' at which an absence starts, and at which it ends.
 _START_RATIO, _END_RATIO = 0.4, 0.6
 _START_SCORE, _END_SCORE = 10.0, 6.0
 _FIRST_WINDOW_DEVICE_COUNT, _MAX_WINDOW_COUNT = 16, 12
@@ -55,7 +55,7 @@ def find_absent_devices(census: Census, now_seconds: float) -> Mask | None:
 
 
 def _list_windows(seen_ages: Float64Array) -> Float64Array:
-    """Return durations that double, from the shortest in which enough devices have uploaded."""
+    """Return durations that double, from the shortest in which enough devices were seen."""
     shortest = np.sort(seen_ages)[:_FIRST_WINDOW_DEVICE_COUNT].max(initial=0.0)
     return np.asarray(np.ldexp(shortest, np.arange(_MAX_WINDOW_COUNT)))
 

@@ -12,8 +12,8 @@ from fedpace.serving.census.state import MAX_CLUSTERING_COUNT, Absence, Census
 
 # It bounds a version's extra work and bytes. Only a burst of the panel's devices exceeds it.
 MAX_SKETCH_COUNT = 256
-# A review follows this many of the panel's updates, or an eighth of the panel if that is fewer.
-_REVIEW_UPDATE_COUNT, _REVIEWS_PER_PANEL = 16, 8
+# A review follows this many of the panel's updates, within bounds that depend on its size.
+_REVIEW_UPDATE_COUNT, _REVIEWS_PER_PANEL_RANGE = 16, (8, 128)
 _EXPIRY_GAP_RATIO = 4
 
 
@@ -34,7 +34,8 @@ def record_version(
     census.unreviewed_count += count
     rows = panel.get_rows(census)
     now_seconds = float(rows["seen_seconds"].max(initial=arrivals.time_seconds[-1]))
-    review_count = min(_REVIEW_UPDATE_COUNT, len(rows) / _REVIEWS_PER_PANEL)
+    lower, upper = (len(rows) / count for count in _REVIEWS_PER_PANEL_RANGE[::-1])
+    review_count = min(max(_REVIEW_UPDATE_COUNT, lower), upper)
     if census.unreviewed_count < review_count and not _has_expired(
         census, now_seconds, timeout_seconds
     ):
@@ -46,6 +47,13 @@ def record_version(
         _discard_old_state(census, now_seconds, timeout_seconds)
         add_clustering(census, now_seconds)
         census.unclustered_count = 0
+
+
+def record_presence(census: Census, keys: list[int], time_seconds: float) -> None:
+    """Add check-ins that started no job. Only the next version can change `census.absence`."""
+    count = panel.record_check_ins(census, np.unique(np.array(keys, np.int64)), time_seconds)
+    census.unclustered_count += count
+    census.unreviewed_count += count
 
 
 def _has_expired(census: Census, now_seconds: float, timeout_seconds: float) -> bool:

@@ -24,7 +24,7 @@ PanelRows = NDArray[np.void]
 Mask = NDArray[np.bool_]
 Integers = NDArray[np.int64]
 
-_DURATION_WINDOW, _SIGNATURE_WINDOW, _MEAN_WINDOW = 3, 4, 64
+_DURATION_WINDOW, _SIGNATURE_WINDOW, _MEAN_WINDOW = 3, 8, 64
 # One outage must not become a device's usual gap or delay.
 _MAX_DURATION_RATIO = 4
 _SIGNATURE_SCALE = 8192  # The difference of two unit vectors then fits in int16.
@@ -91,18 +91,25 @@ def record_arrivals(census: Census, arrivals: Arrivals) -> int:
     _add_devices(census, arrivals.keys, float(arrivals.time_seconds[0]))
     indexes, rows = find_last_indexes(census, arrivals.keys), get_rows(census)
     positions = np.searchsorted(rows["key"], arrivals.keys[indexes])
-    # An update whose segment was unreadable can be resolved after a later one.
     changed = rows[positions]
-    gaps = np.maximum(arrivals.time_seconds[indexes] - changed["seen_seconds"], 0)
-    is_repeat = has_trait(changed, Trait.UPLOADS) & (gaps > 0)
-    changed["gap_seconds"][is_repeat] = _average_durations(changed["gap_seconds"], gaps)[is_repeat]
+    _record_contacts(changed, arrivals.time_seconds[indexes])
     delays = arrivals.delay_seconds[indexes]
     changed["delay_seconds"] = _average_durations(changed["delay_seconds"], delays)
-    changed["seen_seconds"] = np.maximum(changed["seen_seconds"], arrivals.time_seconds[indexes])
     traits = changed["traits"] | Trait.UPLOADS.value
     changed["traits"] = _set_trait(traits, Trait.REPORTS_LOSS, arrivals.has_loss[indexes])
     rows[positions] = changed
     return len(indexes)
+
+
+def record_check_ins(census: Census, keys: Integers, time_seconds: float) -> int:
+    """Return how many of the distinct `keys` are of panel devices that have uploaded."""
+    rows = get_rows(census)
+    positions = np.searchsorted(rows["key"], keys[_is_known(rows, keys)])
+    positions = positions[has_trait(rows[positions], Trait.UPLOADS)]
+    changed = rows[positions]
+    _record_contacts(changed, np.full(len(changed), time_seconds))
+    rows[positions] = changed
+    return len(positions)
 
 
 def record_sketches(census: Census, keys: Integers, sketches: Sketches) -> None:
@@ -169,10 +176,7 @@ def normalize_rows(integers: NDArray[np.int8] | NDArray[np.int16]) -> Float64Arr
 def _add_devices(census: Census, keys: Integers, now_seconds: float) -> None:
     """Enter the sampled ones of `keys`, and halve the sample while the panel is too large."""
     rows, keys = get_rows(census), keys[is_sampled(census, keys)]
-    if len(rows):
-        known_keys = rows["key"]
-        keys = keys[known_keys.take(np.searchsorted(known_keys, keys), mode="clip") != keys]
-    if not len(keys := np.unique(keys)):
+    if not len(keys := np.unique(keys[~_is_known(rows, keys)])):
         return
     while len(rows) + len(keys) > MAX_PANEL_COUNT:
         census.level += 1
@@ -183,6 +187,21 @@ def _add_devices(census: Census, keys: Integers, now_seconds: float) -> None:
     opaque = np.dtype((np.void, PANEL_DTYPE.itemsize))
     positions = np.searchsorted(rows["key"], keys)
     census.rows = bytearray(np.insert(rows.view(opaque), positions, added.view(opaque)).data)
+
+
+def _is_known(rows: PanelRows, keys: Integers) -> Mask:
+    if not len(rows):
+        return np.zeros(len(keys), np.bool_)
+    known_keys = np.ascontiguousarray(rows["key"])
+    return np.asarray(known_keys.take(np.searchsorted(known_keys, keys), mode="clip") == keys)
+
+
+def _record_contacts(rows: PanelRows, time_seconds: Float64Array) -> None:
+    # A pending update can be older than the last contact, and a record can be appended twice.
+    gaps = time_seconds - rows["seen_seconds"]
+    is_repeat = has_trait(rows, Trait.UPLOADS) & (gaps > 0)
+    rows["gap_seconds"][is_repeat] = _average_durations(rows["gap_seconds"], gaps)[is_repeat]
+    rows["seen_seconds"] = np.maximum(rows["seen_seconds"], time_seconds)
 
 
 def _average_durations(usual: NDArray[np.float32], measured: Float64Array) -> Float64Array:

@@ -22,8 +22,8 @@ class Trait(enum.IntFlag):
 PANEL_DTYPE = np.dtype(
     [
         ("key", "<i8"),  # The first half of the device's key. The rows are sorted by it.
-        ("seen_seconds", "<f8"),  # The arrival of its last update, or else its first check-in.
-        ("gap_seconds", "<f4"),  # The usual time between its updates; 0 before the second.
+        ("seen_seconds", "<f8"),  # Of its last contact: an update or a logged check-in.
+        ("gap_seconds", "<f4"),  # The usual time between its contacts; 0 before the second.
         ("delay_seconds", "<f4"),  # The usual time from its base version to the arrival.
         ("cohort", "u1"),  # An index into `Census.cohorts`.
         ("traits", "u1"),
@@ -60,7 +60,7 @@ class Census(msgspec.Struct, forbid_unknown_fields=True):
     mean_direction: list[float] = []  # Of the recent sketches.
     sketch_count: int = 0
     clusterings: list[Clustering] = []  # Oldest first.
-    # The panel's updates since the last clustering, and since the last search for an absence.
+    # The panel's contacts since the last clustering, and since the last search for an absence.
     unclustered_count: int = 0
     unreviewed_count: int = 0
     absence: Absence | None = None

@@ -17,6 +17,7 @@ from fedpace.aggregation.selection import Selection, select_updates
 from fedpace.aggregation.step import Publication, StepFailedError, finish_step, plan_step, skip_step
 from fedpace.errors import InvariantError
 from fedpace.ledger import records
+from fedpace.ledger.census_updates import find_presence_key
 from fedpace.ledger.check_in import compute_wait_seconds
 from fedpace.ledger.machine import apply_record, discard_history
 from fedpace.ledger.settings import EvaluationSettings, Settings
@@ -77,7 +78,10 @@ class VirtualCoordinator:
     def check_in(self, device_id: str, features: Set[Feature], now_seconds: float) -> float:
         """Return the seconds that the device should wait; 0 means train now."""
         device = self.state.find_device(device_id)
-        return compute_wait_seconds(self.state, self._admission, device, features, now_seconds)
+        seconds = compute_wait_seconds(self.state, self._admission, device, features, now_seconds)
+        if seconds and device and (key := find_presence_key(self.state, device_id, now_seconds)):
+            self._append_record(records.PresenceRecord(now_seconds, [key]))
+        return seconds
 
     def get_training_weights(self, encoding: int) -> Vector:
         """Return what a device decodes from a download in the `encoding` of its job's terms."""
