@@ -1,13 +1,22 @@
-# With erasure, `node wait` fails throughout an archive outage (open)
+# With erasure, `node wait` failed throughout an archive outage
 
 **Found by:** a lead of an independent tester (a model), storage; reproduced on real processes by a developer (a model).
 
 **How it showed.** With the archive directory missing, all three nodes reported `under_replicated`, and `node wait` timed out. It succeeded once the directory was back.
 
-**Cause.** Erasure does not wait for the archive. It moves the start of replay to a seal whose snapshot the nodes have deleted, and must now fetch.
+**Cause.** Erasure, and pruning too, moved the start of replay to a seal whose snapshot the nodes had deleted, and now had to fetch.
 
-**Why it is open.** That snapshot also lists what replay needs from earlier seals, which may never have been archived. If `node wait` ignored it, a refilled disk could pass without those extents. Delaying erasure instead would break its deadline on the nodes. Neither was built.
+| Option | Verdict |
+|---|---|
+| `node wait` ignores the snapshot | It lists what replay needs from earlier seals, which may never have been archived. A refilled disk could pass without those extents |
+| `node wait` relies on the archive if every seal was archived | An `archive` record [does not prove that the object still exists](deletion-trusts-old-archive-record.md) |
+| Each seal keeps that list in a permanent extent | A change of format that helps no earlier seal |
+| **The holders fetch the start before the record is committed** | Chosen |
 
-A third option was considered, and not built: a field of the state that says whether any seal was pruned unarchived, so that `node wait` could otherwise rely on the archive. But an `archive` record [does not prove that the object still exists](deletion-trusts-old-archive-record.md), least of all in an outage, and `node wait` permits the loss of the next disk.
+The last option was first rejected, because a delay seemed to break the erasure deadline on the nodes. That was wrong: without the snapshot, garbage collection already keeps every file that began before the seal. Once a seal expires that the nodes still have, erasure moves on to it.
 
-**Test.** The expected failure `test_node_has_all_copies_after_an_erasure_in_an_archive_outage` in `tests/extents/test_erasure.py`.
+**A wrong guess.** Fetching before and after the record seemed enough. The test failed twice in two runs, because a garbage pass deleted the fetched file in between. A node with an archive now holds a file for 5 s after it was asked to verify it.
+
+**Cost.** If a seal's snapshot is on the nodes but the weights that it served are only in an unreachable archive, erasure waits for a later seal, and status says so.
+
+**Test.** `tests/extents/test_replay_start.py`.

@@ -495,26 +495,3 @@ async def test_expired_object_of_an_unknown_installation_is_reported(start_maint
     await erase_through(cluster, seal, 30, str(directory))
     errors = cluster.stores["node1"].status.errors
     await wait_until_async(lambda: file_name in errors.get("erasure_deadline", ""))
-
-
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="only the archive has the start of replay"
-)
-async def test_node_has_all_copies_after_an_erasure_in_an_archive_outage(
-    start_maintained, tmp_path
-):
-    (directory := tmp_path / "archive").mkdir()
-    cluster, url = await start_maintained(1), str(directory)
-    _, first_seal = await publish_at_age(cluster, 40)
-    await cluster.wait_for_archive((await publish_at_age(cluster, 1))[1], url)
-    await cluster.wait_for_copies([first_seal.snapshot], [])
-    directory.rename(tmp_path / "unmounted")
-    await cluster.set_retention(RetentionSettings(url, erase_after_days=30))
-    await wait_until_async(lambda: cluster.metadata.pruned_sequence == first_seal.sequence)
-    sequence = cluster.metadata.sequence
-    await cluster.stop_node("node1")
-    await cluster.start_node("node1")
-    store = cluster.stores["node1"]
-    await wait_until_async(lambda: store.get_status().verified_sequence >= sequence)
-    if missing_count := store.get_status().missing_count:
-        pytest.fail(f"{missing_count=}, so `node wait` does not return")

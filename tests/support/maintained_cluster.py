@@ -24,7 +24,7 @@ from fedpace.ledger.state import Metadata, create_state
 from fedpace.ledger.updates import RESOLUTION_DTYPE, Outcome
 from fedpace.log.sqlite_log import SqliteLog
 from fedpace.maintenance.garbage import GarbageCollector, PolicyStateCollector
-from fedpace.maintenance.jobs import advance_retention, run_maintenance
+from fedpace.maintenance.jobs import close_payload_files, run_maintenance
 from fedpace.maintenance.pruning import Pruner
 from fedpace.policy.interface import Pace
 from fedpace.server.activity import Activity
@@ -202,7 +202,8 @@ class MaintainedCluster:
     async def advance_retention(self) -> None:
         for name, node in self._nodes.items():
             store = self.stores[name]
-            await advance_retention(store, node.replica, Pruner(store, node.replica))
+            await close_payload_files(store, node.replica)
+            await Pruner(store, node.replica).prune_history()
 
     async def collect_garbage(self) -> None:
         """Run complete passes on every node, so that a test can assert what they kept."""

@@ -351,7 +351,11 @@ def _create_store(url: str) -> LocalStore | S3Store:
         bucket,
         prefix=prefix or None,
         # A bucket with Object Lock refuses a put that has no checksum header.
-        config=cast("S3Config", {**parameters, "checksum_algorithm": "SHA256"}),
+        # Some stores lack DeleteObjects, through which obstore would delete even a single key.
+        config=cast(
+            "S3Config",
+            {**parameters, "checksum_algorithm": "SHA256", "disable_bulk_delete": True},
+        ),
         client_options={
             "allow_http": parameters.get("endpoint", "").startswith("http://"),
             "timeout": timedelta(seconds=120),

@@ -8,6 +8,7 @@ from collections.abc import Callable, Sequence
 import structlog
 
 from fedpace.errors import FedpaceError
+from fedpace.extents.allocation import COMMIT_TIMEOUT_SECONDS
 from fedpace.extents.bandwidth import BandwidthLimiter
 from fedpace.extents.copy_locations import CopyLocations
 from fedpace.extents.local import describe_extent
@@ -98,14 +99,26 @@ class Repairer:
         self._small_run_slots = asyncio.Semaphore(_CONCURRENT_SMALL_RUN_COUNT)
         self._large_run_slots = asyncio.Semaphore(_CONCURRENT_LARGE_RUN_COUNT)
         self._reported_extents: set[Extent] = set()  # Corrupt, and not repaired yet.
+        self._hold_end_times: dict[str, float] = {}  # By file name.
 
     async def verify_copy(self, extent: Extent) -> None:
         """Read the copy back, repairing it first if necessary. It is not rate-limited."""
+        self._hold_file(extent.file_name)
         if await self.find_damaged([extent]):
             if failures := await self._fetch_copies([extent]):
                 raise failures[extent]
         else:
             await self.sync_copies([extent])
+        self._hold_file(extent.file_name)
+
+    def is_file_held(self, file_name: str) -> bool:
+        """Return whether a caller of `verify_copy` may still commit a record that relies on it."""
+        return time.monotonic() < self._hold_end_times.get(file_name, 0.0)
+
+    def _hold_file(self, file_name: str) -> None:
+        now = time.monotonic()
+        self._hold_end_times = {key: end for key, end in self._hold_end_times.items() if end > now}
+        self._hold_end_times[file_name] = now + COMMIT_TIMEOUT_SECONDS
 
     async def sync_copies(self, extents: Sequence[Extent]) -> None:
         for file_name in {extent.file_name for extent in extents if extent.length}:

@@ -17,8 +17,8 @@ from dataclasses import dataclass
 from fedpace.extents.names import has_kind
 from fedpace.extents.store import ExtentStore
 from fedpace.history.reader import History, LedgerView, capture_history
-from fedpace.history.seal_index import SealIndex, open_seal_index
-from fedpace.ledger.records import ALL_NODES, Extent, Record, SealRecord, decode_record
+from fedpace.history.seal_index import ReadExtentFunction, SealIndex, open_seal_index
+from fedpace.ledger.records import ALL_NODES, Extent, Record, Seal, SealRecord, decode_record
 from fedpace.ledger.snapshot import decode_snapshot_metadata
 from fedpace.ledger.state import Metadata
 
@@ -91,10 +91,15 @@ class Retention:
         history = retained.history
         if self._replay_start is None or self._replay_start[0] != history.pruned_sequence:
             seal = await history.find_start_seal(self._store.read)
-            metadata = decode_snapshot_metadata(await self._store.read(seal.snapshot_metadata))
-            extents = exclude_policy_states(list_live_extents(metadata))
-            self._replay_start = history.pruned_sequence, [*seal.get_extents(), *extents]
+            extents = await list_replay_extents(self._store.read, seal)
+            self._replay_start = history.pruned_sequence, extents
         return self._replay_start[1]
+
+
+async def list_replay_extents(read_extent: ReadExtentFunction, seal: Seal) -> list[Extent]:
+    """Return what a replay that starts at `seal` needs, apart from the later records."""
+    metadata = decode_snapshot_metadata(await read_extent(seal.snapshot_metadata))
+    return [*seal.get_extents(), *exclude_policy_states(list_live_extents(metadata))]
 
 
 def get_retention_start_sequence(metadata: Metadata) -> int:

@@ -44,6 +44,7 @@ from fedpace.maintenance.erasure_delay import (
     read_first_write_time,
     read_last_upload_time,
 )
+from fedpace.maintenance.replay_start import move_replay_start
 
 _INTERVAL_SECONDS = 0.5
 # Bounds the memory and the duration of a pass.
@@ -62,6 +63,8 @@ class Eraser:
         self._searched: tuple[float, int, int] | None = None
         # Of the last search: the first record that was not valid, and the oldest time of its data.
         self._next_erasure: tuple[EraseRecord, float] | None = None
+        # The newest expired seal. A search continues from it while its erasure has to wait.
+        self._expired: tuple[Seal, EraseRecord] | None = None
         self._unowned_names: dict[str, list[str]] = {}  # By URL, expired files of its last sweep.
         self._archives: dict[str, Archive] = {}
         self._sweep_times: dict[str, float] = {}  # By URL, when the next sweep is due.
@@ -76,9 +79,16 @@ class Eraser:
         searched = now_seconds, metadata.control_epoch, metadata.seals[-1].sequence
         if searched == self._searched:
             return _INTERVAL_SECONDS
-        seals, expired_record, next_erasure = list(metadata.seals), None, None
-        upload_seconds = metadata.erased_upload_seconds
-        async for seal in self._iterate_seals(metadata.erased_sequence, seals[-1].sequence):
+        seals, next_erasure = list(metadata.seals), None
+        sequence, upload_seconds = metadata.erased_sequence, metadata.erased_upload_seconds
+        if self._expired is not None and _is_due(metadata, self._expired[1]):
+            sequence, upload_seconds = (
+                self._expired[0].sequence,
+                self._expired[1].upload_time_seconds,
+            )
+        else:
+            self._expired = None
+        async for seal in self._iterate_seals(sequence, seals[-1].sequence):
             try:
                 record = await self._build_record(seal, upload_seconds)
             except CorruptionError:
@@ -86,10 +96,10 @@ class Eraser:
             if not _is_due(metadata, record):
                 next_erasure = record, await self._read_oldest_time(seal, record, upload_seconds)
                 break
-            expired_record, upload_seconds = record, record.upload_time_seconds
-        if expired_record is not None:
-            await self._ledger.commit_record(expired_record)
-        self._searched, self._next_erasure = None if expired_record else searched, next_erasure
+            self._expired, upload_seconds = (seal, record), record.upload_time_seconds
+        if self._expired is not None:
+            await move_replay_start(self._store, self._ledger, *self._expired)
+        self._searched, self._next_erasure = None if self._expired else searched, next_erasure
         return _INTERVAL_SECONDS
 
     async def check_deadline(self) -> float:

@@ -175,6 +175,9 @@ class GarbageCollector:
             await self._delete_file(file_name)
 
     async def _delete_file(self, file_name: str) -> None:
+        # An archived file may be about to start replay; see `fedpace.maintenance.replay_start`.
+        if self._store.locations.archives and self._store.repairer.is_file_held(file_name):
+            return
         await self._store.locations.disk.delete_file(file_name)
         self._archived_files.remove_file(file_name)
 

@@ -40,8 +40,13 @@ async def run_maintenance(store: ExtentStore, ledger: LedgerView) -> None:
     eraser, archive_scrubber = Eraser(store, ledger), ArchiveScrubber(store, ledger)
 
     async def update_retention() -> float:
-        await advance_retention(store, ledger, pruner)
+        await close_payload_files(store, ledger)
         await retention.refresh_manifest()
+        return _RETENTION_INTERVAL_SECONDS
+
+    async def prune_history() -> float:
+        """It is a job of its own, since it can wait for an archive."""
+        await pruner.prune_history()
         return _RETENTION_INTERVAL_SECONDS
 
     jobs = {
@@ -61,16 +66,11 @@ async def run_maintenance(store: ExtentStore, ledger: LedgerView) -> None:
         "file_erasure": ExpiredFileEraser(store, ledger, collector).erase_expired_files,
         "archive_erasure": eraser.erase_archives,
         "retention": update_retention,
+        "pruning": prune_history,
     }
     async with asyncio.TaskGroup() as group:
         for name, run_step in jobs.items():
             group.create_task(_repeat_job(name, run_step, store.status.errors))
-
-
-async def advance_retention(store: ExtentStore, ledger: LedgerView, pruner: Pruner) -> None:
-    """Commit the records that let garbage collection go further."""
-    await _close_payload_files(store, ledger)
-    await pruner.prune_history()
 
 
 async def _repeat_job(
@@ -93,7 +93,8 @@ async def _repeat_job(
         await asyncio.sleep(delay_seconds)
 
 
-async def _close_payload_files(store: ExtentStore, ledger: LedgerView) -> None:
+async def close_payload_files(store: ExtentStore, ledger: LedgerView) -> None:
+    """Commit the record that lets garbage collection delete this node's finished files."""
     metadata, allocator = ledger.state.metadata, store.writer.allocator
     retention, node_name = metadata.settings.retention, store.locations.node_name
     if allocator is not None:

@@ -8,6 +8,7 @@ from fedpace.history.seal_index import open_intact_seal_index, open_seal_index
 from fedpace.history.seal_reader import SealReader
 from fedpace.ledger.machine import is_prunable
 from fedpace.ledger.records import PruneRecord, SealEntry
+from fedpace.maintenance.replay_start import move_replay_start
 
 
 class Pruner:
@@ -32,7 +33,8 @@ class Pruner:
             lambda entry: not self._is_prunable(entry)
         )
         if seal is not None and seal.sequence > metadata.pruned_sequence:
-            await self._ledger.commit_record(PruneRecord(seal.sequence, seal.version))
+            record = PruneRecord(seal.sequence, seal.version)
+            await move_replay_start(self._store, self._ledger, seal, record)
 
     def _is_prunable(self, entry: SealEntry) -> bool:
         metadata = self._ledger.state.metadata
