@@ -14,6 +14,7 @@ from tests.faults.checks import CHECKS
 from tests.faults.history import (
     LIBRARY_NODE_INDEX,
     METERED_PREFIX,
+    CopySearch,
     Event,
     History,
     LedgerDecision,
@@ -38,12 +39,14 @@ from tests.faults.recording.validation import MINORITY_COHORT, get_cohort, get_q
 from tests.faults.scenario import (
     ARCHIVE_OUTAGE_GUARANTEE,
     DATA_CAP_GUARANTEE,
+    DOMAIN_GUARANTEE,
     ERASURE_GUARANTEE,
     EVALUATION_GUARANTEE,
     GATE_GUARANTEE,
     IMPORT_GUARANTEE,
     LIBRARY_GUARANTEE,
     PRUNING_GUARANTEE,
+    REBUILD_GUARANTEE,
 )
 
 _MODEL_DIGESTS = ["model0", "model1", "model2", "model3", "model1"]
@@ -275,7 +278,18 @@ def create_erased_history() -> History:
     return history
 
 
+def create_domain_loss_history() -> History:
+    """Domain c is lost. The two copies in a and the one in b are all that can remain."""
+    history = create_history()
+    history.run.failure_domains = ["a", "b", "c", "a", "a"]
+    history.run.events.append(Event("lose_domain", 5, 25, [2]))
+    history.run.copy_searches = [CopySearch(1, [0, 1, 3, 4], [0, 1, 3])]
+    return history
+
+
 HISTORY_VARIANTS = {
+    DOMAIN_GUARANTEE: create_domain_loss_history,
+    REBUILD_GUARANTEE: create_domain_loss_history,
     ERASURE_GUARANTEE: create_erased_history,
     GATE_GUARANTEE: create_gated_history,
     DATA_CAP_GUARANTEE: create_capped_history,

@@ -250,6 +250,14 @@ class PayloadSearch(msgspec.Struct, array_like=True):
     is_found: bool
 
 
+class CopySearch(msgspec.Struct, array_like=True):
+    """Which of the running nodes held an acknowledged payload, once a rebuild had to be over."""
+
+    acknowledgement_time: float
+    searched_indexes: list[int]
+    found_indexes: list[int]
+
+
 class Run(msgspec.Struct, kw_only=True):
     """Everything in a history except the requests and the exported ledger."""
 
@@ -266,6 +274,8 @@ class Run(msgspec.Struct, kw_only=True):
     prune_after_versions: int = 0
     erase_after_seconds: float = 0.0
     payload_searches: list[PayloadSearch] = []
+    failure_domains: list[str] = []  # By node index, if they are declared.
+    copy_searches: list[CopySearch] = []
     # Settings of the `scheduling` section. A deadline of 0 is left to the policy.
     job_deadline_seconds: float = 0.0
     minimum_sample_count: int = 0

@@ -17,7 +17,7 @@ from tests.faults.injection.cluster import Cluster
 from tests.faults.injection.faults import Fault, crash_at_failpoint, ensure_partition
 from tests.faults.injection.isolation import Disk, Network, ThinDisk
 from tests.faults.injection.operator import STATUS_TIMEOUT_SECONDS, Changes, Operator, run_fedpace
-from tests.faults.injection.stored_payloads import read_stored_bytes, search_payloads
+from tests.faults.injection.stored_payloads import read_stored_bytes, search_copies, search_payloads
 from tests.faults.recording.devices import Workload
 from tests.faults.report import Report, create_report
 
@@ -28,6 +28,7 @@ OPERATOR_GUARANTEES = (18, 19)
 RETIREMENT_GUARANTEE, EVALUATION_GUARANTEE, IMPORT_GUARANTEE = 23, 24, 25
 LIBRARY_GUARANTEE, ARCHIVE_OUTAGE_GUARANTEE = 26, 27
 GATE_GUARANTEE, DATA_CAP_GUARANTEE, ERASURE_GUARANTEE = 28, 31, 32
+DOMAIN_GUARANTEE, REBUILD_GUARANTEE = 33, 34
 INITIAL_MAX_STALENESS = 20
 # The resolution deadline is maximum_interval_seconds plus this.
 DEADLINE_MARGIN_SECONDS = 15.0
@@ -47,6 +48,8 @@ class Scenario:
     # It is a violation if no node crashed at one of these.
     required_failpoints: tuple[str, ...] = ()
     node_count: int = 3
+    # One for each node. The first three must be those that `init` makes the voters.
+    failure_domains: tuple[str, ...] = ()
     worker_count: int = 2
     # Arguments of `fedpace init`.
     model_arguments: tuple[str, ...] = ("--parameter-count", "256")
@@ -118,6 +121,8 @@ def run_scenario(
         if ERASURE_GUARANTEE in scenario.guarantees:
             for stored in (stored_under_load, read_stored_bytes(directories)):
                 run.payload_searches += search_payloads(evidence, stored)
+        for disks in cluster.disk_readings:
+            run.copy_searches += search_copies(evidence, disks)
     finally:
         cluster.stop_nodes()
         write_run(directory, run)
@@ -153,6 +158,7 @@ def create_cluster(scenario: Scenario, directory: Path, seed: int) -> Cluster:
     run_fedpace(
         *("init", installation, "--nodes", scenario.node_count, *scenario.model_arguments),
         *(("--hosts", ",".join(network.hosts)) if network else ("--base-port", 0)),
+        f"--failure-domains={','.join(scenario.failure_domains)}",
         *(f"--set={setting}" for setting in settings),
         f"--node-set=worker_count={scenario.worker_count}",
         *(f"--node-set={setting}" for setting in scenario.node_settings),
@@ -163,6 +169,7 @@ def create_cluster(scenario: Scenario, directory: Path, seed: int) -> Cluster:
         resolution_deadline_seconds=scenario.maximum_interval_seconds + DEADLINE_MARGIN_SECONDS,
         max_failure_fraction=scenario.max_failure_fraction,
         guarantees=list(scenario.guarantees),
+        failure_domains=list(scenario.failure_domains),
         prune_after_versions=scenario.prune_after_versions,
     )
     # As 7 does, it needs the whole history.

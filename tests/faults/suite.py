@@ -11,6 +11,7 @@ from fedpace.ledger.validation.requests import MAX_TRIAL_COUNT
 from tests.faults.injection import (
     archive_faults,
     disk_faults,
+    domain_faults,
     faults,
     firewalls,
     imports,
@@ -30,6 +31,7 @@ from tests.faults.scenario import (
     ARCHIVE_OUTAGE_GUARANTEE,
     COMMON_GUARANTEES,
     DATA_CAP_GUARANTEE,
+    DOMAIN_GUARANTEE,
     ERASURE_GUARANTEE,
     EVALUATION_GUARANTEE,
     IMPORT_GUARANTEE,
@@ -37,6 +39,7 @@ from tests.faults.scenario import (
     OPERATOR_GUARANTEES,
     PARTITION_GUARANTEE,
     PRUNING_GUARANTEE,
+    REBUILD_GUARANTEE,
     RESUMPTION_GUARANTEE,
     RETIREMENT_GUARANTEE,
     Scenario,
@@ -221,6 +224,16 @@ _FAILOVER = Scenario(
     exclusive_core_count=8,
     check_report=check_failover_times,
 )
+# Without the operator, since no command may be needed, and no pause may hide a stall.
+_LOSING_NODES = Scenario(
+    faults=[],
+    settings=FAST_SETTINGS,
+    node_settings=("storage.max_file_bytes=1000000",),
+    has_operator=False,
+    worker_count=1,
+    workloads=(Workload(sessions_per_second=60),),
+    guarantees=(*COMMON_GUARANTEES, REBUILD_GUARANTEE),
+)
 _MEMORY = Scenario(
     faults=[functools.partial(accumulate_versions, version_count=100_000)],
     round_count=1,
@@ -315,6 +328,19 @@ DEFAULT_SCENARIOS = {
         _UNARCHIVED,
         node_settings=(),
         faults=disk_faults.DATA_LOSS_FAULTS + sequences.SEQUENCES,
+    ),
+    **{
+        f"sites.{name}": replace(
+            _run_once(_LOSING_NODES, functools.partial(domain_faults.lose_domain, domain="b")),
+            node_count=len(domains),
+            failure_domains=tuple(domains),
+            is_isolated=True,
+            guarantees=(*_LOSING_NODES.guarantees, DOMAIN_GUARANTEE),
+        )
+        for name, domains in (("two", "aababb"), ("three", "acbabc"))
+    },
+    "successive_losses": replace(
+        _run_once(_LOSING_NODES, domain_faults.lose_nodes_in_turn), node_count=7
     ),
     "membership": replace(
         _UNARCHIVED,

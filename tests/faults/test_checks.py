@@ -322,6 +322,19 @@ DOCTORED_HISTORIES: list[tuple[int, str, Change]] = [
     (32, "search finds nothing", lambda history: history.run.payload_searches.pop()),
     (32, "erased too early", change_request("download", 44.5, "o", version=2)),
     (32, "receipt forgotten", change_response("final_receipt", 48, "a", 404, digest=None)),
+    (
+        33,
+        "payload lost",
+        lambda history: set_fields(get_row(history, "a"), reason="payload_unavailable"),
+    ),
+    (33, "header lost", lambda history: history.updates.remove(get_row(history, "a"))),
+    (33, "service stopped", lambda history: set_fields(history.run.events[-1], end=40)),
+    (34, "two copies", lambda history: history.run.copy_searches[0].found_indexes.pop()),
+    (
+        34,
+        "one domain",
+        lambda history: set_fields(history.run.copy_searches[0], found_indexes=[0, 3, 4]),
+    ),
 ]
 
 

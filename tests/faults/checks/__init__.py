@@ -7,6 +7,7 @@ from tests.faults.checks import (
     commands,
     evaluation,
     outcomes,
+    redundancy,
     retention,
     scheduling,
     staleness,
@@ -49,6 +50,8 @@ CHECKS: dict[int, Callable[[Evidence], Verdict]] = {
     30: scheduling.check_compact_weights,
     31: scheduling.check_data_cap,
     32: retention.check_erasure,
+    33: redundancy.check_domain_losses,
+    34: redundancy.check_rebuilt_copies,
 }
 
 

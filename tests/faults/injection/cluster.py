@@ -12,6 +12,7 @@ from tests.faults.history import Event, Run
 from tests.faults.injection.isolation import Network
 from tests.faults.injection.node import Node
 from tests.faults.injection.operator import Operator
+from tests.faults.injection.stored_payloads import StoredBytes
 from tests.faults.node_logs import find_log_errors
 
 _RECOVERY_TIMEOUT_SECONDS = 90.0
@@ -36,6 +37,8 @@ class Cluster:
         self.voters = self.nodes[:3]
         # Nodes whose disk fails writes. They may stop, but must recover afterwards.
         self.failing_nodes: set[Node] = set()
+        # The running nodes' payload files by index, each time that a rebuild had to be over.
+        self.disk_readings: list[dict[int, StoredBytes]] = []
 
     def create_node(self) -> Node:
         index = len(self._log_paths)
