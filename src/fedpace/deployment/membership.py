@@ -109,7 +109,9 @@ async def _move_copies(
         )
     async with create_admin_client(connection) as client:
         # A restart of the node ends its absence, and the others may then delete their new copies.
-        while can_log_absences(metadata := await client.get_metadata()):
+        while (
+            can_log_absences(metadata := await client.get_metadata()) and name in metadata.members
+        ):
             incarnation = metadata.incarnations.get(name, 0)
             await client.commit_record(AbsenceRecord(name, incarnation, "leaving"))
             await wait_for_other_copies(connection, name, timeout_seconds)

@@ -5,7 +5,7 @@ operator declares a domain lost, because that weakens what an acknowledgement me
 """
 
 import asyncio
-from collections.abc import Iterator
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from typing import NoReturn
 
@@ -47,17 +47,20 @@ class AbsenceTracker:
         self._unreachable_seconds: dict[tuple[str, int], float] = {}  # By name and incarnation.
         self._working_seconds: dict[str, float] = {}  # By lost domain.
 
-    async def run(self) -> NoReturn:
+    async def run(self) -> None:
+        # Separately, since the check of a domain can wait for a voter.
+        async with asyncio.TaskGroup() as group:
+            group.create_task(self._repeat_step(self._track_nodes))
+            group.create_task(self._repeat_step(self._track_lost_domains))
+
+    async def _repeat_step(self, run_step: Callable[[], Awaitable[None]]) -> NoReturn:
         while True:
             await asyncio.sleep(_INTERVAL_SECONDS)
-            if not self._replica.has_quorum:  # It may be this node that is cut off.
-                continue
-            await self._update_durations()
-            if self._replica.state.publisher == self._replica.node_name:
+            if self._replica.has_quorum:  # Otherwise it may be this node that is cut off.
                 with suppress(FedpaceError):  # The next interval repeats it.
-                    await asyncio.gather(*map(self._commit_record, self._build_records()))
+                    await run_step()
 
-    async def _update_durations(self) -> None:
+    async def _track_nodes(self) -> None:
         metadata = self._replica.state.metadata
         keys = [(name, metadata.incarnations.get(name, 0)) for name in metadata.members]
         self._unreachable_seconds = {
@@ -65,11 +68,38 @@ class AbsenceTracker:
             for key in keys
             if not self._monitor.is_reachable(key[0])
         }
+        settings = metadata.settings.repair
+        for name, incarnation in keys:
+            reason = metadata.absences.get(name)
+            timeout_seconds = (
+                settings.rebuild_after_stop_seconds
+                if reason == "stopped"
+                else settings.rebuild_after_seconds
+            )
+            if reason == "unreachable" and self._monitor.has_answered(name):
+                if await self._commit_as_publisher(AbsenceRecord(name, incarnation, None)):
+                    _logger.info("node is back", name=name)
+            elif (
+                reason in (None, "stopped")
+                and self._unreachable_seconds.get((name, incarnation), 0.0) >= timeout_seconds
+                and _can_rebuild_copies(metadata)
+                and await self._commit_as_publisher(AbsenceRecord(name, incarnation, "unreachable"))
+            ):
+                _logger.warning("rebuilding the copies of an unreachable node", name=name)
+
+    async def _track_lost_domains(self) -> None:
+        metadata = self._replica.state.metadata
+        control_epoch = metadata.control_epoch  # A later declaration voids the record.
         self._working_seconds = {
             domain: self._working_seconds.get(domain, 0.0) + _INTERVAL_SECONDS
             for domain in metadata.lost_domains
             if await self._can_confirm_writes(domain)
         }
+        for domain, seconds in self._working_seconds.items():
+            record = DomainLossRecord(control_epoch, domain, is_lost=False)
+            is_due = seconds >= metadata.settings.repair.rebuild_after_seconds
+            if is_due and await self._commit_as_publisher(record):
+                _logger.info("failure domain is back", domain=domain)
 
     async def _can_confirm_writes(self, domain: str) -> bool:
         """Return whether uploads would go on if they needed `domain` again."""
@@ -84,34 +114,6 @@ class AbsenceTracker:
         voters = [item for item in members if item.is_voter]
         return all(await asyncio.gather(*(has_sequence(item, state.sequence) for item in voters)))
 
-    def _build_records(self) -> Iterator[AbsenceRecord | DomainLossRecord]:
-        metadata = self._replica.state.metadata
-        settings = metadata.settings.repair
-        for name in metadata.members:
-            incarnation, reason = metadata.incarnations.get(name, 0), metadata.absences.get(name)
-            timeout_seconds = (
-                settings.rebuild_after_stop_seconds
-                if reason == "stopped"
-                else settings.rebuild_after_seconds
-            )
-            if reason == "unreachable" and self._monitor.has_answered(name):
-                yield AbsenceRecord(name, incarnation, None)
-            elif (
-                reason in (None, "stopped")
-                and self._unreachable_seconds.get((name, incarnation), 0.0) >= timeout_seconds
-                and _can_rebuild_copies(metadata)
-            ):
-                yield AbsenceRecord(name, incarnation, "unreachable")
-        for domain, seconds in self._working_seconds.items():
-            if domain in metadata.lost_domains and seconds >= settings.rebuild_after_seconds:
-                yield DomainLossRecord(metadata.control_epoch, domain, is_lost=False)
-
-    async def _commit_record(self, record: AbsenceRecord | DomainLossRecord) -> None:
-        if not await self._replica.commit_record(record):
-            return
-        if isinstance(record, DomainLossRecord):
-            _logger.info("failure domain is back", domain=record.domain)
-        elif record.reason is None:
-            _logger.info("node is back", name=record.node)
-        else:
-            _logger.warning("rebuilding the copies of an unreachable node", name=record.node)
+    async def _commit_as_publisher(self, record: AbsenceRecord | DomainLossRecord) -> bool:
+        replica = self._replica
+        return replica.state.publisher == replica.node_name and await replica.commit_record(record)

@@ -84,13 +84,13 @@ def find_redundancy_problems(metadata: Metadata, nodes: _Nodes) -> Iterator[Prob
 
 def describe_copy_counts(counts: CopyCounts, domains: FailureDomains) -> str:
     """Return an empty string if all data has its copies."""
-    expected_counts = counts.bytes_by_copy_count[:-1][: len(domains.by_node)]
     parts = [
-        f"{byte_count:,} bytes have {_COPY_COUNT_NAMES[copy_count]}"
-        for copy_count, byte_count in enumerate(expected_counts)
+        f"{byte_count:,} bytes have {name}"
+        for name, byte_count in zip(_COPY_COUNT_NAMES, counts.bytes_by_copy_count, strict=False)
         if byte_count
     ]
-    if counts.single_domain_bytes and domains.count_domains(domains.by_node) > 1:
+    has_domains = domains.are_declared and domains.count_domains(domains.by_node) > 1
+    if counts.single_domain_bytes and has_domains:
         parts.append(f"{counts.single_domain_bytes:,} bytes are in only one failure domain")
     return "; ".join(parts)
 
