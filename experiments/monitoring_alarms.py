@@ -15,8 +15,7 @@ import msgspec
 
 from benchmarks.policy.suite.catalog import list_cases
 from fedpace.ledger.timeline.state import Timeline
-from fedpace.monitoring.movement import classify_movement, select_compared_versions
-from fedpace.monitoring.progress import Movement
+from fedpace.monitoring.movement import Movement, classify_movement, select_compared_versions
 from fedpace.monitoring.quality import QualityAssessment
 from fedpace.policy.interface import PolicySpec
 from fedpace.simulation.virtual import engine
@@ -70,10 +69,10 @@ def run_case(name, variant):
         coordinator, movement = MonitoredCoordinator.latest, Movement.UNKNOWN
         if versions := select_compared_versions(coordinator.state):
             movement = classify_movement(*(coordinator.trainings[item] for item in versions))
-        assessment = QualityAssessment(coordinator.state)
-        quality = assessment.build_status(movement, {})
+        assessment = QualityAssessment(coordinator.state, sample.time_seconds)
+        quality, problems = assessment.build_report(movement, {})
         trends.append(quality.trend)
-        for problem in assessment.find_problems(quality, sample.time_seconds):
+        for problem in problems:
             codes[problem.code] += 1
             messages[problem.code] = problem.message
 

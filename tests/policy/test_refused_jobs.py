@@ -5,10 +5,9 @@ import numpy as np
 from fedpace.ledger.records import RefusalRecord
 from fedpace.ledger.settings import Settings
 from fedpace.model.schema import ModelSchema, TensorSpec
-from fedpace.monitoring.progress import Movement
-from fedpace.monitoring.quality import QualityAssessment
 from fedpace.policy.interface import PolicySpec
 from tests.support.core import MemoryCoordinator
+from tests.support.monitoring import assess_quality
 
 MAX_STALENESS, ADMITTED_SECONDS, JOB_SECONDS = 30, 40, 200
 
@@ -38,9 +37,7 @@ class FastFleet(MemoryCoordinator):
         return MAX_STALENESS * self.state.get_pace().minimum_interval_seconds > JOB_SECONDS
 
     def list_problem_codes(self):
-        assessment = QualityAssessment(self.state)
-        status = assessment.build_status(Movement.UNKNOWN, {})
-        return [problem.code for problem in assessment.find_problems(status, self.get_time())]
+        return list(assess_quality(self.state, now_seconds=self.get_time())[1])
 
 
 def test_pace_covers_jobs_whose_uploads_were_refused():

@@ -17,12 +17,11 @@ from fedpace.ledger.settings import (
 )
 from fedpace.ledger.validation import evaluations
 from fedpace.monitoring.problems import find_ledger_problems
-from fedpace.monitoring.progress import Movement
-from fedpace.monitoring.quality import QualityAssessment
 from fedpace.protocol.quality_status import LossEstimate
 from fedpace.server.publication.evaluation import Evaluator
 from fedpace.server.publication.hook_process import HookError, HookProcess, HookResultError
 from tests.support.core import MEAN_POLICY, MemoryCoordinator
+from tests.support.monitoring import assess_quality
 
 
 class HookDriver:
@@ -213,5 +212,5 @@ def test_served_loss_is_the_hooks_after_its_evaluation_has_left_the_state(monkey
     driver = HookDriver()
     assert driver.is_value_served(0.5)
     assert not any(driver.is_value_served(9.0) for _ in range(5))
-    served = QualityAssessment(driver.state).build_status(Movement.UNKNOWN, {}).served
+    served = assess_quality(driver.state)[0].served
     assert served == LossEstimate("hook", 0.5, 1, 1)

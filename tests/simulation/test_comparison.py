@@ -17,7 +17,12 @@ from fedpace.simulation.comparison.metrics import (
     compute_time_to_target,
     get_horizons,
 )
-from fedpace.simulation.comparison.report import describe_result, format_row, is_fastest
+from fedpace.simulation.comparison.report import (
+    describe_result,
+    describe_seeds,
+    format_row,
+    is_fastest,
+)
 from fedpace.simulation.comparison.run import Comparison, Entry, Score, rank_entries
 from fedpace.simulation.comparison.search import GeometricAxis, ListedAxis, Point, search_minimum
 from fedpace.simulation.comparison.tuning import TrialRunner, TunedBaseline, tune_family
@@ -187,6 +192,14 @@ def test_headline_names_every_baseline_that_a_ratio_was_measured_against() -> No
     ranking = rank_entries(entries, HORIZON)
     text = describe_result(Comparison(load_scenario("demo"), [1, 2], [ranking]))
     assert "1.00 times as fast as the best published baseline (fedbuff_adam or fedasync" in text
+
+
+@pytest.mark.parametrize(
+    ("seeds", "expected_text"),
+    [([1], "from seed 1."), ([1, 2], "the worse of the two."), ([1, 2, 3], "in parentheses.")],
+)
+def test_report_says_when_a_figure_is_no_median(seeds, expected_text) -> None:
+    assert describe_seeds(Comparison(load_scenario("demo"), seeds, [])).endswith(expected_text)
 
 
 def test_printed_range_contains_the_printed_median() -> None:

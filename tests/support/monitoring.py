@@ -1,12 +1,14 @@
 """Feeds a `MemoryCoordinator` with updates whose losses, norms and times a test chooses."""
 
+from collections import Counter
+
 import msgspec
 import numpy as np
 
 from fedpace.ledger import records
 from fedpace.ledger.settings import Settings
 from fedpace.ledger.updates import RESOLUTION_DTYPE, Outcome
-from fedpace.monitoring.progress import Movement
+from fedpace.monitoring.movement import Movement
 from fedpace.monitoring.quality import QualityAssessment
 from tests.support.core import MEAN_POLICY, MemoryCoordinator
 
@@ -17,6 +19,7 @@ class TimelineDriver:
     def __init__(self, coordinator=None):
         self.coordinator = coordinator or MemoryCoordinator(Settings(policy=MEAN_POLICY))
         self.state, self.now_seconds = self.coordinator.state, 1000.0
+        self._refusal_counts = Counter()
 
     def upload_updates(self, losses, norms=None, device_ids=None):
         device_ids = device_ids or [f"meter-{index}" for index in range(len(losses))]
@@ -38,7 +41,6 @@ class TimelineDriver:
         outcome=Outcome.APPLIED,
         interval_seconds=5.0,
         held_seconds=0.0,
-        is_probe=False,
         **options,
     ):
         self.now_seconds += interval_seconds
@@ -55,7 +57,7 @@ class TimelineDriver:
         )
         if held_seconds:
             other = msgspec.structs.replace(entry.inference, digest=bytes(32))
-            entry = msgspec.structs.replace(entry, training=entry.inference if is_probe else other)
+            entry = msgspec.structs.replace(entry, training=other)
         record = records.PublicationRecord(
             "first",
             state.incarnations["first"],
@@ -65,6 +67,14 @@ class TimelineDriver:
             state.updates.first_pending_number,
             resolutions.tobytes(),
         )
+        assert self.coordinator.apply_record(record)
+
+    def refuse_requests(self, reason, count, interval_seconds=10.0):
+        """Log further refusals, as a node does."""
+        self.now_seconds += interval_seconds
+        self._refusal_counts[reason] += count
+        incarnation, counts = self.state.incarnations["first"], dict(self._refusal_counts)
+        record = records.RefusalRecord("first", incarnation, self.now_seconds, 1, counts, {})
         assert self.coordinator.apply_record(record)
 
     def evaluate_version(self, loss):
@@ -77,10 +87,27 @@ class TimelineDriver:
         assert self.coordinator.apply_record(record)
 
 
+class ReportingFleet(TimelineDriver):
+    """Random devices report. Their usual losses differ by `spread`, and each report by `noise`."""
+
+    def __init__(self, device_count=150, *, spread=0.3, noise=0.1, seed=0):
+        super().__init__()
+        self._generator, self._noise = np.random.default_rng(seed), noise
+        self._scales = self._generator.lognormal(-(spread**2) / 2, spread, device_count)
+
+    def report_losses(self, level, group_level=None, *, group_count=30, **options):
+        """Publish 25 reports. The first `group_count` devices have `group_level`, if it is set."""
+        count = min(25, len(self._scales))
+        indexes = self._generator.choice(len(self._scales), count, replace=False)
+        levels = np.where(indexes < group_count, group_level or level, level)
+        losses = levels * self._scales[indexes] * self._generator.lognormal(0, self._noise, count)
+        device_ids = [f"meter-{index}" for index in indexes]
+        self.publish_version(losses.tolist(), device_ids=device_ids, **options)
+
+
 def assess_quality(state, movement=Movement.UNKNOWN, now_seconds=None):
     """Return the quality, and the messages of its problems by code."""
-    assessment = QualityAssessment(state)
+    assessment = QualityAssessment(state, now_seconds or state.time_seconds)
     names = {index: f"index-{index}" for index in range(len(state.devices))}
-    quality = assessment.build_status(movement, names)
-    problems = assessment.find_problems(quality, now_seconds or state.time_seconds)
+    quality, problems = assessment.build_report(movement, names)
     return quality, {problem.code: problem.message for problem in problems}

@@ -181,9 +181,11 @@ def _describe_quality(quality: "QualityStatus") -> dict[str, str]:
     served, groups = quality.served, []
     for name, item in quality.groups.items():
         is_earlier = served and item.source == "validation" and item.version != served.version
-        groups.append(f"{name} {item.loss:.4g}" + f" (version {item.version})" * bool(is_earlier))
+        suffix = f" on version {item.version}" if is_earlier else ""
+        groups.append(f"{name} {item.loss:.4g} (n={item.report_count:,}{suffix})")
     lines = {
         "loss": f"{served.loss:.4g}, {tables.describe_estimate(served)}" if served else "none yet",
+        "training": tables.describe_unserved_loss(quality),
         "by group": ", ".join(groups),
         "trend": f"{quality.trend}: {quality.explanation}",
         "gate": quality.gate_explanation,
@@ -203,7 +205,7 @@ def _describe_scheduling(status: "SchedulingStatus") -> dict[str, str]:
     return {
         "schedule": f"deadline {format_limit(status.deadline_seconds, 's')}, "
         f"rate limit {format_limit(status.job_rate_per_second, 'jobs/s')}, "
-        f"{status.admission_share:.0%} admitted, "
+        f"{100 * status.admission_share:.3g}% admitted, "
         f"data cap {format_limit(status.monthly_data_cap_bytes / 1e6, 'MB')}",
         **{
             direction: f"MB per device this month: mean {item.mean / 1e6:,.2f}, "
@@ -226,14 +228,22 @@ def _print_status(status: "ClusterStatus") -> None:
         "quorum": "yes" if status.has_quorum else f"NO; this is what {status.node} last knew",
         "publisher": status.publisher or "none",
         "version": f"{status.version}, {status.version_age_seconds:,.1f} s old; "
-        f"inference version {status.inference_version}",
+        + ", ".join(
+            filter(
+                None,
+                [
+                    f"inference version {status.inference_version}",
+                    tables.describe_served_version(status),
+                ],
+            )
+        ),
         **(
             {"pinned": tables.describe_pin(status.inference_version, status.pin)}
             if status.pin
             else {}
         ),
         **(_describe_quality(status.quality) if status.quality else {}),
-        "buffer": f"{status.pending_count:,} of {status.buffer_size:,}",
+        "buffer": f"{status.pending_count:,} pending, size {status.buffer_size:,}",
         "staleness": f"{staleness}; bound {status.max_staleness}",
         "updates": format_counts(status.outcome_counts),
         "refusals": format_counts(
@@ -252,7 +262,7 @@ def _print_status(status: "ClusterStatus") -> None:
         {
             "node": name,
             "domain": status.redundancy and status.redundancy.node_domains.get(name),
-            "state": ("up" if node.has_quorum else "no quorum") if node else "down",
+            "state": tables.describe_node_state(node),
             "version": node and node.version,
             "free GB": node and round(node.storage.free_bytes / 1e9, 1),
             "days until full": node and node.storage.days_until_full,

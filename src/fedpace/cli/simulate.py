@@ -144,6 +144,7 @@ def run_compare_command(
         for score in ranking.scores:
             table.add_row(*report.format_row(score))
         console.print(report.format_title(ranking), table, "")
+    typer.echo(report.describe_seeds(comparison))
     typer.echo(f"{report.describe_result(comparison)}\nReport: {output}")
 
 

@@ -61,7 +61,7 @@ def apply_record(state: LedgerState, sequence: int, record: Record) -> bool:
 def _apply_other_record(state: LedgerState, record: Record) -> bool:
     match record:
         case records.RefusalRecord():
-            pass  # Only the timeline counts refusals.
+            get_rules(state.metadata).observe_refusals(state.metadata, record)
         case records.PublicationRecord():
             return _apply_publication(state, record)
         case (
@@ -405,7 +405,7 @@ def _publish_version(
     _release_erased_upload(metadata)
     _raise_minimum_base_version(metadata)
     if metadata.timeline is not None:
-        timeline.observe_version(metadata, metadata.timeline, updates.copy_rows(numbers))
+        get_rules(metadata).observe_version(metadata, metadata.timeline, updates.copy_rows(numbers))
 
 
 def _raise_minimum_base_version(metadata: Metadata) -> None:

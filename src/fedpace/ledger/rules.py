@@ -14,7 +14,9 @@ from fedpace.ledger.records import ClockRecord, Extent, Record, VersionEntry
 from fedpace.ledger.rows import Rows
 from fedpace.ledger.settings import Settings
 from fedpace.ledger.state import LedgerState, Metadata
+from fedpace.ledger.timeline import machine as timeline_machine
 from fedpace.ledger.timeline.events import count_versions_after
+from fedpace.ledger.timeline.state import Timeline
 from fedpace.ledger.updates import UpdateNumbers
 from fedpace.ledger.validation import evaluations
 from fedpace.ledger.validation import machine as validation
@@ -136,6 +138,15 @@ class Rules:
             case records.EvaluationStartRecord() | records.EvaluationRecord():
                 return evaluations.apply_evaluation(state.metadata, record)
         return False
+
+    def observe_refusals(self, metadata: Metadata, record: records.RefusalRecord) -> None:
+        if metadata.timeline is not None:
+            timeline_machine.record_refusal_reasons(metadata, metadata.timeline, record)
+
+    def observe_version(self, metadata: Metadata, timeline: Timeline, rows: Rows) -> None:
+        """`rows` are the updates that the current version has resolved."""
+        timeline_machine.observe_version(metadata, timeline, rows)
+        timeline_machine.record_panel_losses(metadata, timeline, rows)
 
     def observe_publication(self, state: LedgerState, record: records.PublicationRecord) -> None:
         validation.apply_publication(state.metadata, record, len(state.devices))

@@ -9,14 +9,14 @@ from typing import NamedTuple
 import numpy as np
 
 from fedpace.ledger.timeline.state import Event, EventKind, LossSum, Period
-from fedpace.monitoring.high_losses import compute_cut_share
-from fedpace.monitoring.losses import compute_smoothing_count
+from fedpace.monitoring.history import get_training_loss
+from fedpace.monitoring.loss_estimates import compute_smoothing_count
 from fedpace.monitoring.tables import format_time
 
 _SERIES_LABELS = {
     "training": "Training loss that devices report",
     "hook": "Evaluation hook",
-    "validation": "Served model, on the devices' validation rows",
+    "validation": "Served model, in the gate's trials",
 }
 _UNMARKED_KINDS = (EventKind.START, EventKind.RETENTION, EventKind.CREDENTIALS)
 _MAX_POINT_COUNT = 60
@@ -58,7 +58,8 @@ class _Point(NamedTuple):
 
 def build_chart(periods: Sequence[Period], events: Sequence[Event]) -> Chart | None:
     """Return None if `periods` hold no loss. Events that precede them get no mark."""
-    if not periods:
+    # Refusals alone must not stretch the time axis.
+    if not (periods := [item for item in periods if item.speeds or not item.refusal_counts]):
         return None
     start = periods[0].start_seconds
     events = [
@@ -124,16 +125,17 @@ class _LossScale:
 
 def _build_lines(periods: Sequence[Period], name: str, step_seconds: float) -> list[list[_Point]]:
     """Average over `step_seconds`, or longer where training losses are too few to be smooth."""
-    lines, is_uncut = [], name == "training" and compute_cut_share(periods) > 0
-    for _, group in groupby(periods, attrgetter("restart_version")):
+    lines, get_loss = [], get_training_loss if name == "training" else attrgetter(f"{name}_loss")
+    for _, items in groupby(periods, attrgetter("restart_version")):
+        group = list(items)
         observations = [
             ((period.start_seconds + period.end_seconds) / 2, loss)
             for period in group
-            if (loss := (is_uncut and period.uncut_loss) or getattr(period, f"{name}_loss"))
+            if (loss := get_loss(period))
         ]
         minimum_count = 1
         if name == "training":
-            minimum_count = compute_smoothing_count(loss for _, loss in observations) // 4
+            minimum_count = compute_smoothing_count(group) // 4
         line, total, times = list[_Point](), LossSum(), list[float]()
         for index, (time_seconds, loss) in enumerate(observations, 1):
             total, times = total + loss, [*times, time_seconds]

@@ -17,7 +17,7 @@ from fedpace.ledger.timeline.periods import merge_periods
 from fedpace.ledger.timeline.state import Period
 from fedpace.monitoring import tables
 from fedpace.monitoring.chart import build_chart
-from fedpace.monitoring.losses import get_timeline
+from fedpace.monitoring.history import get_timeline
 from fedpace.monitoring.wall_times import convert_to_wall_times
 from fedpace.protocol.admin_messages import (
     DELAY_BUCKETS,
@@ -28,6 +28,7 @@ from fedpace.protocol.admin_messages import (
 
 RANGE_SECONDS = {"hour": 3600.0, "day": 86_400.0, "week": 604_800.0, "all": float("inf")}
 ROW_COUNT = 10
+_MAX_LINK_COUNT = 8
 
 
 @dataclass
@@ -73,6 +74,11 @@ def render_dashboard(
         total=total,
         staleness_counts=_label_staleness(total.staleness_counts if total else {}),
         speed_rows=_build_speed_rows(total) if total else [],
+        alternative_nodes=[
+            name
+            for name, node in status.nodes.items()
+            if node and node.has_quorum and name != status.node and name in state.members
+        ][:_MAX_LINK_COUNT],
         node_links={
             name: _build_node_link(member, has_proxy) for name, member in state.members.items()
         },

@@ -8,9 +8,10 @@ from itertools import takewhile
 from fedpace.ledger.records import DecisionReason
 from fedpace.ledger.state import LedgerState
 from fedpace.ledger.timeline.machine import HARMFUL_REASONS
-from fedpace.ledger.validation.machine import is_gating
+from fedpace.ledger.validation import machine
+from fedpace.ledger.validation.history import REASONS_WITHOUT_RESULT, list_trial_summaries
 from fedpace.ledger.validation.state import Estimate, TrialSummary
-from fedpace.monitoring.hold import explain_hold
+from fedpace.monitoring.policy_hold import explain_hold
 from fedpace.protocol.admin_messages import Problem
 from fedpace.protocol.quality_status import DecisionReport
 
@@ -20,6 +21,50 @@ _HARMFUL_RUN_COUNT, _GROUP_RUN_COUNT = 5, 3
 # Candidates around a converged model are a little worse than the luckiest one, which is served.
 _HARMFUL_CHANGE, _HARMFUL_CHANGE_AFTER_LEARNING = 0.1, 0.5
 _FORGONE_GAIN = 0.05
+
+
+def is_gating(state: LedgerState) -> bool:
+    return machine.is_gating(state.metadata)
+
+
+def list_summaries(state: LedgerState) -> list[TrialSummary]:
+    """Return the latest decided trials, oldest first."""
+    return list_trial_summaries(state.validation)
+
+
+def select_results(summaries: Sequence[TrialSummary], restart_version: int) -> list[TrialSummary]:
+    """Return the trials since the last rollback that had enough reports."""
+    return [
+        item
+        for item in summaries
+        if item.decision.served_version >= restart_version
+        and item.decision.reason not in REASONS_WITHOUT_RESULT
+    ]
+
+
+def sum_certain_gains(trials: Sequence[TrialSummary]) -> float:
+    """Return a low estimate of the accepted gains, as shares of the served loss."""
+    return sum(
+        max(0.0, -item.overall.difference - 2 * item.overall.standard_error)
+        / (abs(item.overall.served_loss) or 1.0)
+        for item in trials
+        if item.overall and item.decision.reason == DecisionReason.ACCEPTED
+    )
+
+
+def describe_levels(trials: Sequence[TrialSummary]) -> str:
+    """Return a clause with the served model's loss in the first and the last trial, or "".
+
+    It gives no percentage. Each trial asks other devices, and a product of the accepted gains
+    overstates the total, because a candidate is more often accepted on a lucky sample.
+    """
+    levels = [
+        f"{item.overall.served_loss:.3g} on version {item.decision.served_version} "
+        f"({item.overall.report_count:,} reports)"
+        for item in trials
+        if item.overall
+    ]
+    return f"; trials measured {levels[0]} and {levels[-1]}" if len(levels) > 1 else ""
 
 
 def build_decision_report(summary: TrialSummary) -> DecisionReport:
@@ -37,7 +82,7 @@ def build_decision_report(summary: TrialSummary) -> DecisionReport:
 
 
 def explain_gate(state: LedgerState, summaries: Sequence[TrialSummary]) -> str:
-    if not is_gating(state.metadata):
+    if not is_gating(state):
         is_off = state.settings.validation.mode == "off"
         mode = "off" if is_off else "inactive, because no device validates"
         return "; ".join(filter(None, [mode, explain_hold(state.get_current_entry().pace)]))
@@ -51,8 +96,8 @@ def explain_gate(state: LedgerState, summaries: Sequence[TrialSummary]) -> str:
         parts.append(f"withheld since then: {reasons}")
     if (trial := state.validation.get_open_trial()) is not None:
         parts.append(
-            f"version {trial.candidate.version} is on trial, with {trial.report_count} of "
-            f"{len(trial.requests)} reports"
+            f"version {trial.candidate.version} is on trial, and needs more than its "
+            f"{trial.report_count} reports"
         )
     elif (candidate := state.validation.candidate) is not None:
         parts.append(f"version {candidate.version} waits for a trial")
@@ -61,13 +106,11 @@ def explain_gate(state: LedgerState, summaries: Sequence[TrialSummary]) -> str:
     return "; ".join(parts)
 
 
-def explain_harm(
-    state: LedgerState, summaries: Sequence[TrialSummary], *, has_learned: bool
-) -> str | None:
+def explain_harm(trials: Sequence[TrialSummary], *, has_learned: bool) -> str | None:
     """Describe a run of candidates that are all much worse than the served version."""
     estimates = [
         item.overall
-        for item in _list_measured_trials(state, summaries)[:_HARMFUL_RUN_COUNT]
+        for item in trials[::-1][:_HARMFUL_RUN_COUNT]
         if item.overall and item.decision.reason in HARMFUL_REASONS
     ]
     if len(estimates) < _HARMFUL_RUN_COUNT:
@@ -85,7 +128,7 @@ def explain_harm(
 def find_gate_problems(
     state: LedgerState, summaries: Sequence[TrialSummary], now_seconds: float
 ) -> Iterator[Problem]:
-    if not is_gating(state.metadata):
+    if not is_gating(state):
         return
     settings, silence_start = state.settings.validation, state.validation.silence_start_seconds
     silence_seconds = 0.0 if silence_start is None else now_seconds - silence_start

@@ -1,16 +1,26 @@
 """Tells from three versions' weights whether training stands still, creeps or fluctuates."""
 
+import enum
+
 import numpy as np
 
 from fedpace.ledger.state import LedgerState
 from fedpace.model.schema import Vector
-from fedpace.monitoring.losses import get_timeline
-from fedpace.monitoring.progress import Movement
+from fedpace.monitoring.history import get_timeline
 
 # Two successive displacements have a cosine near 1 on a slope, and at most 0 around an optimum.
 _STRAIGHT_COSINE = 0.9
 # In versions. Over fewer than the first, momentum alone keeps the direction.
 _MINIMUM_STRIDE, _MAX_STRIDE = 16, 2048
+
+
+class Movement(enum.Enum):
+    """How the training weights changed over the latest versions."""
+
+    UNKNOWN = enum.auto()
+    NONE = enum.auto()
+    STRAIGHT = enum.auto()
+    IRREGULAR = enum.auto()
 
 
 def select_compared_versions(state: LedgerState) -> range | None:

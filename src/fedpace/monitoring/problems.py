@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from fedpace.ledger.data_usage import CLOCK_CONFIRMATION_SECONDS, get_month
 from fedpace.ledger.records import FORMAT_VERSION
 from fedpace.ledger.state import LedgerState
-from fedpace.monitoring.hold import find_hold_problems
+from fedpace.monitoring.policy_hold import find_hold_problems
 from fedpace.monitoring.tables import describe_pin
 from fedpace.protocol.admin_messages import PinStatus, Problem
 from fedpace.protocol.storage_status import StorageStatus

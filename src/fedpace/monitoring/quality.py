@@ -1,146 +1,98 @@
 """The served model's quality and its trend, from the ledger state, and the problems that follow."""
 
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterator, Mapping
 
 from fedpace.ledger.state import LedgerState
-from fedpace.ledger.validation.history import list_trial_summaries
-from fedpace.ledger.validation.machine import is_gating
-from fedpace.ledger.validation.state import TrialSummary
-from fedpace.monitoring import gate, losses, refused_groups, suspects
-from fedpace.monitoring.hold import find_weights_version
-from fedpace.monitoring.progress import (
-    Movement,
-    Progress,
-    apply_cut_losses,
-    apply_movement,
-    assess_progress,
-    compute_window_count,
-    take_last_updates,
-)
+from fedpace.ledger.timeline.state import EventKind
+from fedpace.monitoring import gate, history, loss_estimates, refusals, suspects
+from fedpace.monitoring.movement import Movement
+from fedpace.monitoring.policy_hold import find_weights_version
+from fedpace.monitoring.trend import Progress, apply_movement, assess_progress
 from fedpace.protocol.admin_messages import Problem
 from fedpace.protocol.quality_status import LossEstimate, QualityStatus
 
 _DECISION_COUNT = 5
-_LAG_RATIO = 0.2
 
 
 class QualityAssessment:
-    """Reads the state only in its constructor and `build_status`, neither of which awaits."""
+    """The state must not change between the constructor and `build_report`."""
 
-    def __init__(self, state: LedgerState) -> None:
-        self._state, self._timeline = state, losses.get_timeline(state)
-        self._periods = losses.list_current_periods(self._timeline)
-        self._summaries = list_trial_summaries(state.validation)
+    def __init__(self, state: LedgerState, now_seconds: float) -> None:
+        self._state, self._now_seconds = state, now_seconds
+        self._timeline = history.get_timeline(state)
+        self._summaries = gate.list_summaries(state)
+        self._trials = gate.select_results(self._summaries, self._timeline.restart_version)
         self._weights_version = find_weights_version(state, state.inference_version)
-        self._served = self._estimate_served_loss()
-        estimate = self._served or losses.estimate_training_loss(self._periods)
-        source = estimate.source if estimate else None
-        periods = losses.list_hook_periods(self._timeline) if source == "hook" else self._periods
-        self.progress = assess_progress(periods, source, len(state.devices))
-        if source == "training":
-            self.progress = apply_cut_losses(self.progress, periods, len(state.devices))
-        has_learned = self.progress.trend in ("improving", "converged")
-        if source == "validation" and (
-            harm := gate.explain_harm(state, self._summaries, has_learned=has_learned)
-        ):
-            self.progress = Progress("stalled", harm)
+        self._refusals = refusals.list_dominant_refusals(state, now_seconds)
+        self.progress = assess_progress(state, self._trials)
 
-    def build_status(self, movement: Movement, names: Mapping[int, str]) -> QualityStatus:
-        state, served, progress = self._state, self._served, self.progress
-        if progress.depends_on_movement:
-            progress = apply_movement(progress, movement)
-        explanation = progress.explanation + self._describe_lag()
-        if state.timeline is None:
-            explanation = "the ledger keeps losses once every member runs this release"
-        elif restart_version := self._timeline.restart_version:
-            explanation = f"since the rollback at version {restart_version}, {explanation}"
-        return QualityStatus(
-            served=served or self._estimate_restored_loss(),
+    def build_report(
+        self, movement: Movement, names: Mapping[int, str]
+    ) -> tuple[QualityStatus, list[Problem]]:
+        """`names` are the identifiers of the abnormal devices, by device index."""
+        state, progress = self._state, apply_movement(self.progress, movement)
+        progress = progress._replace(explanation=self._describe_restart() + progress.explanation)
+        trend, explanation = progress.trend, progress.explanation
+        if trend != "rising" and (total := self._find_total_refusal()):
+            trend, explanation = "stalled", total.describe()
+        latest_summaries = self._summaries[::-1][:_DECISION_COUNT]
+        quality = QualityStatus(
+            served=self._estimate_served_loss(),
             groups=self._estimate_groups(),
-            trend=progress.trend,
+            trend=trend,
             explanation=explanation,
-            gate_explanation=gate.explain_gate(state, self._summaries),
-            decisions=list(
-                map(gate.build_decision_report, self._summaries[::-1][:_DECISION_COUNT])
-            ),
+            gate_explanation=gate.explain_gate(state, self._trials),
+            decisions=list(map(gate.build_decision_report, latest_summaries)),
             abnormal_share=suspects.compute_abnormal_share(state),
             abnormal_devices=suspects.list_abnormal_devices(state, names),
+            weights_version=self._weights_version,
+            training=loss_estimates.estimate_training_loss(
+                history.list_current_periods(self._timeline)
+            ),
         )
+        return quality, list(self._find_problems(quality, progress))
 
-    def find_problems(self, quality: QualityStatus, now_seconds: float) -> Iterator[Problem]:
+    def _find_problems(self, quality: QualityStatus, progress: Progress) -> Iterator[Problem]:
+        state = self._state
+        yield from (Problem("requests_refused", item.describe()) for item in self._refusals)
         # With a held model, `training_diverges` names the cause.
-        is_held = self._state.get_current_entry().pace.is_model_held
-        if (
-            quality.trend in ("stalled", "rising")
-            and not self.progress.is_minor_rise
-            and not is_held
-        ):
-            yield Problem("training_stalled", quality.explanation)
-        if self.progress.is_majority_worse and not is_held:
-            yield Problem("majority_regressed", quality.explanation)
-        yield from gate.find_gate_problems(self._state, self._summaries, now_seconds)
-        yield from refused_groups.find_refused_groups(self._state, now_seconds)
+        if progress.problem_code and not state.get_current_entry().pace.is_model_held:
+            yield Problem(progress.problem_code, progress.explanation)
+        yield from gate.find_gate_problems(state, self._trials, self._now_seconds)
+        yield from refusals.find_refused_groups(state, self._now_seconds)
         yield from suspects.find_device_problems(quality)
 
+    def _find_total_refusal(self) -> refusals.Refusals | None:
+        return next((item for item in self._refusals if not item.accepted_count), None)
+
+    def _describe_restart(self) -> str:
+        if not (version := self._timeline.restart_version):
+            return ""
+        events = self._timeline.events
+        is_import = any(
+            item.kind is EventKind.IMPORT and item.version == version for item in events
+        )
+        return f"since the {'import' if is_import else 'rollback'} at version {version}, "
+
     def _estimate_served_loss(self) -> LossEstimate | None:
-        state, estimate = self._state, None
-        versions = [state.inference_version, *self._list_restored_versions()]
-        for version in versions if is_gating(state.metadata) else []:
-            estimate = estimate or losses.estimate_validation_loss(self._summaries, version)
-        for version in versions if state.settings.evaluation.hook else []:
-            estimate = estimate or losses.find_hook_loss(state, version)
-        if estimate is None and self._weights_version < state.version:
-            # The latest training losses describe weights that are not served.
-            return losses.estimate_weights_loss(state, self._weights_version)
-        return estimate or losses.estimate_training_loss(self._periods)
-
-    def _describe_lag(self) -> str:
-        """Return a clause if the trend's training losses are far from the served model's."""
-        latest, served = losses.estimate_training_loss(self._periods), self._served
-        if latest is None or self._weights_version == self._state.version:
-            return ""
-        if served and (
-            served.source != "training"
-            or abs(served.loss - latest.loss) <= _LAG_RATIO * abs(served.loss)
-        ):
-            return ""
-        return (
-            f"; this is the loss in training, now {latest.loss:.3g}, whereas devices are served "
-            f"the weights of version {self._weights_version}"
-        )
-
-    def _estimate_restored_loss(self) -> LossEstimate | None:
-        versions = self._list_restored_versions()
-        return (
-            estimate_version_loss(self._state, self._summaries, versions[0]) if versions else None
-        )
-
-    def _list_restored_versions(self) -> list[int]:
-        """Return the earlier versions that have the served weights, the latest first."""
-        versions = [self._state.inference_version]
+        """After a rollback, and until new reports arrive, it is that of the restored version."""
+        state, summaries, estimate = self._state, self._summaries, None
+        versions = [state.inference_version]
         for event in reversed(self._timeline.events):
             if event.version == versions[-1] and event.restored_version is not None:
                 versions.append(event.restored_version)
-        return versions[1:]
+        for version in versions if gate.is_gating(state) else []:
+            estimate = estimate or loss_estimates.estimate_trial_loss(summaries, version)
+        for version in versions if state.settings.evaluation.hook else []:
+            estimate = estimate or loss_estimates.find_hook_loss(state, version)
+        timeline, weights_version = self._timeline, self._weights_version
+        estimate = estimate or loss_estimates.estimate_past_training_loss(timeline, weights_version)
+        for version in versions[1:]:
+            estimate = estimate or loss_estimates.estimate_version_loss(state, summaries, version)
+        return estimate
 
     def _estimate_groups(self) -> dict[str, LossEstimate]:
-        if self._served is None or self._served.source != "validation":
-            # A delay that no update has had lately would show the loss of a much earlier version.
-            update_count = sum(period.applied_count for period in self._periods)
-            count = max(compute_window_count(len(self._state.devices)), update_count // 4)
-            return losses.estimate_training_groups(take_last_updates(self._periods, count))
-        first_version = self._timeline.restart_version
-        summaries = [
-            item for item in self._summaries if item.decision.served_version >= first_version
-        ]
-        return losses.estimate_validation_groups(summaries)
-
-
-def estimate_version_loss(
-    state: LedgerState, summaries: Sequence[TrialSummary], version: int
-) -> LossEstimate | None:
-    return (
-        losses.estimate_validation_loss(summaries, version)
-        or losses.find_hook_loss(state, version)
-        or losses.estimate_weights_loss(state, find_weights_version(state, version))
-    )
+        panel, served_version = self._timeline.loss_panel, self._state.inference_version
+        groups = loss_estimates.estimate_trial_groups(self._trials, served_version)
+        groups = groups if gate.is_gating(self._state) else {}
+        return groups | (loss_estimates.estimate_training_groups(panel) if panel else {})

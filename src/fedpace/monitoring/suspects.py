@@ -6,8 +6,7 @@ from collections.abc import Iterator, Mapping
 from fedpace.ledger.state import LedgerState
 from fedpace.ledger.timeline.state import Suspect
 from fedpace.ledger.timeline.updates import MAX_SUSPECT_COUNT
-from fedpace.monitoring.losses import get_timeline
-from fedpace.monitoring.progress import compute_window_count, take_last_updates
+from fedpace.monitoring.history import compute_window_count, get_timeline, take_last_updates
 from fedpace.protocol.admin_messages import Problem
 from fedpace.protocol.quality_status import AbnormalDevice, QualityStatus
 

@@ -7,12 +7,19 @@ from typing import TYPE_CHECKING
 if TYPE_CHECKING:
     from fedpace.ledger.timeline.state import Event
     from fedpace.protocol.admin_messages import (
+        ClusterStatus,
+        NodeStatus,
         PinStatus,
         ReceiptReport,
         RecentRefusal,
         VersionReport,
     )
-    from fedpace.protocol.quality_status import AbnormalDevice, DecisionReport, LossEstimate
+    from fedpace.protocol.quality_status import (
+        AbnormalDevice,
+        DecisionReport,
+        LossEstimate,
+        QualityStatus,
+    )
 
 Row = Mapping[str, object]
 
@@ -38,7 +45,31 @@ def describe_estimate(estimate: "LossEstimate") -> str:
         return f"the evaluation hook's score of version {version}"
     if estimate.source == "validation":
         return f"from {count:,} validation reports on version {version}"
-    return f"smoothed over {count:,} training losses up to version {version}"
+    error = f", standard error {estimate.standard_error:.2g}" if estimate.standard_error else ""
+    return f"the mean of {count:,} training losses up to version {version}{error}"
+
+
+def describe_unserved_loss(quality: "QualityStatus") -> str:
+    """Return "" if the latest training losses are those of the served model."""
+    if (estimate := quality.training) is None or estimate == quality.served:
+        return ""
+    return f"{estimate.loss:.4g}, {describe_estimate(estimate)}"
+
+
+def describe_served_version(status: "ClusterStatus") -> str:
+    """Return "" unless a policy has republished the same weights under later numbers."""
+    version = status.quality and status.quality.weights_version
+    return "" if version in (None, status.inference_version) else f"unchanged since {version}"
+
+
+def describe_node_state(node: "NodeStatus | None") -> str:
+    if node is None:
+        return "down"
+    if not node.has_quorum:
+        return "no quorum"
+    if node.problems:
+        return node.problems[0].code
+    return "not voting" if node.is_voting is False else "up"
 
 
 def describe_pin(version: int, pin: "PinStatus") -> str:
@@ -53,6 +84,7 @@ def build_group_row(name: str, estimate: "LossEstimate") -> Row:
     return {
         "group": name,
         "loss": estimate.loss,
+        "source": estimate.source,
         "reports": estimate.report_count,
         "version": estimate.version,
     }

@@ -15,6 +15,7 @@ class LossEstimate(msgspec.Struct, frozen=True):
     loss: float
     report_count: int
     version: int
+    standard_error: float | None = None  # Only of a mean of training losses.
 
 
 class DecisionReport(msgspec.Struct, frozen=True):
@@ -43,10 +44,12 @@ class AbnormalDevice(msgspec.Struct, frozen=True):
 class QualityStatus(msgspec.Struct, frozen=True, kw_only=True):
     # After a rollback, and until new reports arrive, it is that of the restored version.
     served: LossEstimate | None
-    groups: dict[str, LossEstimate]  # By `speed:`, `cohort:` or `delay:` and the group's name.
+    groups: dict[str, LossEstimate]  # By `speed:`, `cohort:`, `delay:` or `loss:`, and a name.
     trend: Trend
     explanation: str
     gate_explanation: str
     decisions: list[DecisionReport]  # The latest ones, newest first.
     abnormal_share: float  # Of the recent updates.
     abnormal_devices: list[AbnormalDevice]  # The most persistent first.
+    weights_version: int | None = None  # The first version that had the served weights.
+    training: LossEstimate | None = None  # Of the latest training weights, served or not.

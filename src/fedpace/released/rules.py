@@ -8,8 +8,11 @@ from fedpace.ledger.records import ClockRecord, Extent, Record, VersionEntry
 from fedpace.ledger.rows import Rows
 from fedpace.ledger.rules import Rules
 from fedpace.ledger.state import LedgerState, Metadata
+from fedpace.ledger.timeline import machine as timeline_machine
+from fedpace.ledger.timeline.state import Timeline
 from fedpace.ledger.updates import UpdateNumbers
 from fedpace.released import clock_rules
+from fedpace.released.timeline import add_held_losses
 
 
 class Format3Rules(Rules):
@@ -47,6 +50,13 @@ class Format3Rules(Rules):
 
     def convert_clock_state(self, metadata: Metadata) -> None:
         pass
+
+    def observe_refusals(self, metadata: Metadata, record: records.RefusalRecord) -> None:
+        """The periods have no counts by reason."""
+
+    def observe_version(self, metadata: Metadata, timeline: Timeline, rows: Rows) -> None:
+        timeline_machine.observe_version(metadata, timeline, rows)
+        add_held_losses(metadata, timeline, rows)
 
 
 class Format2Rules(Format3Rules):

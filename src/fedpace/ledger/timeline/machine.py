@@ -11,15 +11,23 @@ from fedpace.ledger.settings import Settings
 from fedpace.ledger.state import Metadata
 from fedpace.ledger.timeline import updates
 from fedpace.ledger.timeline.events import append_event, describe_record
+from fedpace.ledger.timeline.loss_panel import record_losses
 from fedpace.ledger.timeline.periods import limit_periods
-from fedpace.ledger.timeline.state import Event, EventKind, LossSum, Period, SpeedTotals, Timeline
+from fedpace.ledger.timeline.state import (
+    Event,
+    EventKind,
+    LossPanel,
+    LossSum,
+    Period,
+    SpeedTotals,
+    Timeline,
+)
 from fedpace.ledger.updates import Outcome
 from fedpace.ledger.validation.history import list_decisions
 from fedpace.ledger.validation.statistics import limit_loss
 from fedpace.protocol.reasons import Reason
 
 HARMFUL_REASONS = (DecisionReason.WORSE, DecisionReason.GROUP_WORSE)
-_HELD_LOSS_COUNT = 600
 
 
 def start_timeline(metadata: Metadata) -> None:
@@ -40,6 +48,7 @@ def observe_version(metadata: Metadata, timeline: Timeline, rows: Rows) -> None:
     if entry.restored_version is not None:
         timeline.restart_version, timeline.recent_losses = entry.version, []
         timeline.recent_norms, timeline.peak_norm = [], 0.0
+        timeline.loss_panel = None
     if entry.restored_version is not None or not (
         entry.pace.held_seconds or entry.pace.is_model_held
     ):
@@ -50,8 +59,6 @@ def observe_version(metadata: Metadata, timeline: Timeline, rows: Rows) -> None:
         timeline.held_version = metadata.inference_version if is_served else entry.version - 1
         timeline.hold_start_version = entry.version
     applied, applied_count = rows.compress(is_applied), metadata.outcome_counts.get("applied", 0)
-    if timeline.held_version is not None:
-        _add_held_losses(metadata, timeline, applied)
     _add_period(
         metadata,
         timeline,
@@ -61,20 +68,17 @@ def observe_version(metadata: Metadata, timeline: Timeline, rows: Rows) -> None:
     )
 
 
-def _add_held_losses(metadata: Metadata, timeline: Timeline, applied: Rows) -> None:
-    """Keep the losses of the updates whose base model has the current inference weights."""
-    digest = metadata.versions[metadata.version].inference.digest
-    # Which older entries are in memory depends on when this node applied the last seal.
-    versions = [
-        version
-        for version in np.unique(applied["base_version"]).tolist()
-        if version >= metadata.minimum_base_version
-        and version in metadata.versions
-        and metadata.versions[version].training.digest == digest
-    ]
-    losses = applied["training_loss"][np.isin(applied["base_version"], versions)]
-    timeline.held_losses += losses[np.isfinite(losses)].tolist()
-    del timeline.held_losses[:-_HELD_LOSS_COUNT]
+def record_panel_losses(metadata: Metadata, timeline: Timeline, rows: Rows) -> None:
+    is_report = (rows["outcome"] == Outcome.APPLIED.value) & np.isfinite(rows["training_loss"])
+    if is_report.any():
+        panel = timeline.loss_panel = timeline.loss_panel or LossPanel()
+        record_losses(panel, rows.compress(is_report), metadata.version, metadata.time_seconds)
+
+
+def record_refusal_reasons(metadata: Metadata, timeline: Timeline, record: RefusalRecord) -> None:
+    """Call this before `observe_record`, which marks the record's counts as logged."""
+    if counts := count_unlogged_refusals(timeline, record)[0]:
+        _add_period(metadata, timeline, time_seconds=record.time_seconds, refusal_counts=counts)
 
 
 def observe_record(

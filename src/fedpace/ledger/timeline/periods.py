@@ -16,6 +16,7 @@ _MERGE_COUNT = 32
 # this share of the whole history.
 _START_DISTANCE_RATIO, _MINIMUM_START_SHARE = 4.0, 0.001
 
+_Key = TypeVar("_Key", int, str)
 _Total = TypeVar("_Total", int, SpeedTotals)
 
 
@@ -40,6 +41,7 @@ def merge_periods(periods: Sequence[Period]) -> Period:
         sum_losses(period.uncut_loss for period in periods),
         sum(period.cut_count for period in periods),
         sum(period.discarded_count for period in periods),
+        _sum_by_key(period.refusal_counts for period in periods),
     )
 
 
@@ -71,8 +73,8 @@ def limit_periods(periods: list[Period]) -> list[Period]:
     return limited
 
 
-def _sum_by_key(tables: Iterable[dict[int, _Total]]) -> dict[int, _Total]:
-    totals: dict[int, _Total] = {}
+def _sum_by_key(tables: Iterable[dict[_Key, _Total]]) -> dict[_Key, _Total]:
+    totals: dict[_Key, _Total] = {}
     for table in tables:
         for key, value in table.items():
             totals[key] = totals[key] + value if key in totals else value

@@ -78,6 +78,7 @@ class Period(_Value, frozen=True):
     uncut_loss: LossSum | None = None
     cut_count: int = 0
     discarded_count: int = 0  # Of the absurd training losses, which neither sum has.
+    refusal_counts: dict[str, int] = {}  # From format 4 on: the refused requests, by reason.
 
     @property
     def applied_count(self) -> int:
@@ -127,6 +128,23 @@ class Suspect(_Value, frozen=True):
     applied_count: int  # Of the whole fleet, up to `version`.
 
 
+class LossSnapshot(_Value, frozen=True):
+    """The `loss` column of the panel's rows after `version`."""
+
+    time_seconds: float
+    version: int
+    losses: bytes
+
+
+class LossPanel(msgspec.Struct, forbid_unknown_fields=True):
+    """See `fedpace.ledger.timeline.loss_panel`."""
+
+    stride: int = 1
+    rows: bytes = b""
+    snapshots: list[LossSnapshot] = []  # Oldest first.
+    report_count: int = 0  # Since the last snapshot.
+
+
 class Timeline(msgspec.Struct, forbid_unknown_fields=True):
     periods: list[Period] = []  # Oldest first.
     events: list[Event] = []  # Oldest first.
@@ -146,7 +164,8 @@ class Timeline(msgspec.Struct, forbid_unknown_fields=True):
     check_in_counts: dict[str, CheckInCount] = {}  # The last one of each member.
     held_version: int | None = None  # The version whose inference weights the policy is holding.
     hold_start_version: int = 0  # The first version of that hold.
-    held_losses: list[float] = []  # The latest training losses on those weights.
+    held_losses: list[float] = []  # Only at format 3: the latest training losses on them.
+    loss_panel: LossPanel | None = None  # From format 4 on, and since the last rollback.
 
 
 def sum_losses(losses: Iterable[LossSum | None]) -> LossSum | None:

@@ -44,11 +44,15 @@ class UpdateTotals(NamedTuple):
     discarded_count: int = 0
 
 
+def find_delay_buckets(rows: Rows) -> NDArray[np.intp]:
+    return _DELAY_BOUNDS.searchsorted(rows["delay_seconds"], side="right")
+
+
 def sum_speeds(
     timeline: Timeline, rows: Rows, is_applied: NDArray[np.bool_], format_version: int
 ) -> UpdateTotals:
     """Return the totals by delay bucket. `np.bincount` adds in order, so every CPU agrees."""
-    buckets = _DELAY_BOUNDS.searchsorted(rows["delay_seconds"], side="right")
+    buckets = find_delay_buckets(rows)
     has_loss = is_applied & np.isfinite(rows["training_loss"])
     losses = np.where(has_loss, rows["training_loss"], 0.0)
     magnitudes = _extend_reference(timeline.recent_losses, np.abs(losses[has_loss]))

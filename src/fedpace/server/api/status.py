@@ -13,7 +13,7 @@ from fedpace.monitoring.dashboard import (
     render_dashboard,
 )
 from fedpace.monitoring.gate import build_decision_report
-from fedpace.monitoring.losses import get_timeline
+from fedpace.monitoring.history import get_timeline
 from fedpace.monitoring.problems import BLOCKING_CODES
 from fedpace.monitoring.wall_times import convert_to_wall_times
 from fedpace.protocol.storage_status import ScanScope

@@ -10,7 +10,7 @@ import numpy as np
 from fedpace.errors import UnavailableError
 from fedpace.ledger.records import RefusalRecord
 from fedpace.ledger.timeline.machine import count_unlogged_refusals
-from fedpace.monitoring.losses import get_timeline
+from fedpace.monitoring.history import get_timeline
 from fedpace.monitoring.problems import (
     find_clock_problems,
     find_ledger_problems,

@@ -12,7 +12,7 @@ from fedpace.ledger.records import DecisionReason
 from fedpace.ledger.timeline.state import Timeline
 from fedpace.ledger.timeline.updates import MAX_SUSPECT_COUNT
 from fedpace.ledger.updates import Outcome
-from fedpace.monitoring.losses import get_timeline
+from fedpace.monitoring.history import get_timeline
 from fedpace.protocol.admin_messages import NodeStatus, Problem, StalenessSummary
 from fedpace.protocol.quality_status import QualityStatus, Trend
 from fedpace.protocol.reasons import Reason

@@ -9,10 +9,10 @@ from fedpace.errors import FedpaceError
 from fedpace.history.device_names import read_device_ids
 from fedpace.history.reader import HistorySource, capture_history
 from fedpace.model.encoding import decode_vector
-from fedpace.monitoring.movement import classify_movement, select_compared_versions
-from fedpace.monitoring.progress import Movement, Progress
+from fedpace.monitoring.movement import Movement, classify_movement, select_compared_versions
 from fedpace.monitoring.quality import QualityAssessment
 from fedpace.monitoring.suspects import list_active_suspects
+from fedpace.monitoring.trend import Progress
 from fedpace.protocol.admin_messages import Problem
 from fedpace.protocol.quality_status import QualityStatus
 from fedpace.server.services import Services
@@ -71,16 +71,18 @@ class QualityCollector:
         self._movement, self._reading = Movement.UNKNOWN, set[asyncio.Task[None]]()
 
     async def collect_quality(self) -> tuple[QualityStatus, list[Problem]]:
-        sequence, assessment = self._replica.state.sequence, QualityAssessment(self._replica.state)
+        sequence, assessment = self._replica.state.sequence, self._assess_quality()
         if not self._reading:  # Requests must not queue up behind an archive that hangs.
             task = asyncio.create_task(self._read_details(assessment.progress))
             task.add_done_callback(self._reading.discard)
             self._reading.add(task)
         await asyncio.wait(self._reading, timeout=_READ_TIMEOUT_SECONDS)
         if self._replica.state.sequence != sequence:
-            assessment = QualityAssessment(self._replica.state)
-        quality = assessment.build_status(self._movement, self._suspect_names.names)
-        return quality, list(assessment.find_problems(quality, self._replica.clock.get_time()))
+            assessment = self._assess_quality()
+        return assessment.build_report(self._movement, self._suspect_names.names)
+
+    def _assess_quality(self) -> QualityAssessment:
+        return QualityAssessment(self._replica.state, self._replica.clock.get_time())
 
     async def _read_details(self, progress: Progress) -> None:
         with suppress(FedpaceError):

@@ -7,8 +7,8 @@ import msgspec
 from fedpace.ledger.timeline.events import find_undoing_version
 from fedpace.ledger.validation.history import list_trial_summaries
 from fedpace.monitoring.gate import build_decision_report
-from fedpace.monitoring.losses import get_timeline
-from fedpace.monitoring.quality import estimate_version_loss
+from fedpace.monitoring.history import get_timeline
+from fedpace.monitoring.loss_estimates import estimate_version_loss
 from fedpace.monitoring.wall_times import convert_to_wall_times
 from fedpace.protocol.admin_messages import (
     DeviceReport,

@@ -23,6 +23,18 @@ COLUMNS = {
 }
 
 
+def describe_seeds(comparison: Comparison) -> str:
+    """Return one sentence on how the figures summarize the seeds."""
+    seeds = ", ".join(map(str, comparison.seeds))
+    if len(comparison.seeds) == 1:
+        return f"Figures are from seed {seeds}."
+    text = f"Figures are medians over seeds {seeds}, with the range in parentheses"
+    if len(comparison.seeds) % 2:
+        return f"{text}."
+    middle = "the two" if len(comparison.seeds) == 2 else "the two middle values"
+    return f"{text}; time to target and speed-up are the worse of {middle}."
+
+
 def describe_result(comparison: Comparison) -> str:
     """Return one sentence on how the scenario's own policy did at the final target."""
     ranking = comparison.rankings[-1]
@@ -114,6 +126,7 @@ def write_report(path: Path, comparison: Comparison, *, command: str, warning: s
         command=command,
         warning=warning,
         result=describe_result(comparison),
+        describe_seeds=describe_seeds,
         is_fastest=is_fastest,
         columns=COLUMNS,
         format_hours=_format_hours,

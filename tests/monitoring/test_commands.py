@@ -88,7 +88,7 @@ def test_rollback_after_the_hook_is_removed_shows_the_current_loss(start_cluster
         wait_until(lambda expected=version: get_status(connection).inference_version == expected)
     assert 'fedpace_served_loss{source="hook"} 1.0' in read_page(connection, "/metrics")
     run_fedpace("config", "set", directory, "evaluation.hook=", "--yes")
-    run_fedpace("rollback", directory, 1, "--yes")
+    run_fedpace("rollback", directory, 1, "--yes", "--no-pin")
     assert (
         "1.75, the evaluation hook's score of version 1" in run_fedpace("status", directory).stdout
     )
@@ -147,3 +147,24 @@ def test_flat_loss_is_a_stall_only_far_from_the_optimum(start_cluster, optimum, 
     wait_until(lambda: ";" in get_status(connection).quality.explanation)
     assert get_status(connection).quality.trend == expected_trend
     assert list(get_problems(connection)) == ["training_stalled"] * (expected_trend == "stalled")
+
+
+def test_lookup_takes_values_as_they_are_copied_from_the_page(start_cluster):
+    connection = start_cluster().connection
+    path = "/dashboard?device=+meter+&version=1,000"
+    page = send_request(connection, path, token=connection.monitor_token).body.decode()
+    assert "Device meter " in page
+    assert "version=1000 was not published" in page
+
+
+def test_dashboard_advises_only_nodes_that_answer(start_cluster):
+    cluster = start_cluster(node_count=3)
+    cluster.kill_node("node3")
+
+    def list_advised_nodes():
+        advice = re.search(
+            r'<div id="stale".*?</div>', read_page(cluster.connection, "/dashboard"), re.S
+        )
+        return re.findall(r">(node\d)</a>", advice[0])
+
+    wait_until(lambda: list_advised_nodes() == ["node2"])

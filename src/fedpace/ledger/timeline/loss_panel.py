@@ -1,0 +1,79 @@
+"""Keeps the training losses of a fixed sample of devices, so that each is compared with itself.
+
+A mean over whoever reports changes with the reporters. A change of the same devices' losses does
+not, however unequal those are.
+"""
+
+import numpy as np
+
+from fedpace.ledger.rows import Rows
+from fedpace.ledger.timeline.state import LossPanel, LossSnapshot
+from fedpace.ledger.timeline.updates import find_delay_buckets
+
+# A `first_version` of 0 means that the device has not reported.
+ROW_DTYPE = np.dtype(
+    [
+        ("first_version", "<i8"),
+        ("first_loss", "<f4"),
+        ("version", "<i8"),
+        ("loss", "<f4"),
+        ("delay_bucket", "u1"),
+    ]
+)
+LOSS_DTYPE = ROW_DTYPE["loss"]
+# With 48 snapshots, the panel takes at most 220 KB.
+MAX_DEVICE_COUNT, MAX_SNAPSHOT_COUNT = 1024, 48
+_LATEST_SNAPSHOT_COUNT = 4  # These are never removed.
+_MAX_AGE_SECONDS = 26 * 3600.0  # It covers the same hour of the previous day.
+_MIN_REPORT_COUNT = 8  # Between two snapshots.
+_MAX_LOSS = 1e30
+
+
+def get_rows(panel: LossPanel) -> Rows:
+    """Row `index` is the device with the index `index * panel.stride`."""
+    return np.frombuffer(panel.rows, ROW_DTYPE)
+
+
+def record_losses(panel: LossPanel, reports: Rows, version: int, time_seconds: float) -> None:
+    """`reports` are the applied updates of `version` that have a finite training loss."""
+    devices = reports["device_index"].astype(np.int64)
+    while devices.max() >= MAX_DEVICE_COUNT * panel.stride:
+        _halve_panel(panel)
+    reports = reports.compress(devices % panel.stride == 0)[::-1]
+    if not len(reports):
+        return
+    indexes, latest = np.unique(reports["device_index"] // panel.stride, return_index=True)
+    previous_rows, reports = get_rows(panel), reports[latest]
+    rows = np.zeros(max(len(previous_rows), int(indexes[-1]) + 1), ROW_DTYPE)
+    rows[: len(previous_rows)] = previous_rows
+    rows["version"][indexes] = version
+    rows["loss"][indexes] = reports["training_loss"].clip(-_MAX_LOSS, _MAX_LOSS)
+    rows["delay_bucket"][indexes] = find_delay_buckets(reports)
+    new = indexes[rows["first_version"][indexes] == 0]
+    rows["first_version"][new], rows["first_loss"][new] = version, rows["loss"][new]
+    panel.rows, panel.report_count = rows.tobytes(), panel.report_count + len(indexes)
+    device_count = int(np.count_nonzero(rows["version"]))
+    if panel.report_count >= max(_MIN_REPORT_COUNT, device_count // 2):
+        panel.snapshots.append(LossSnapshot(time_seconds, version, rows["loss"].tobytes()))
+        panel.report_count = 0
+        _limit_snapshots(panel.snapshots)
+
+
+def _halve_panel(panel: LossPanel) -> None:
+    panel.stride, panel.rows = 2 * panel.stride, get_rows(panel)[::2].tobytes()
+    panel.snapshots = [
+        LossSnapshot(
+            item.time_seconds, item.version, np.frombuffer(item.losses, LOSS_DTYPE)[::2].tobytes()
+        )
+        for item in panel.snapshots
+    ]
+
+
+def _limit_snapshots(snapshots: list[LossSnapshot]) -> None:
+    """Remove the old snapshots, and then the one that leaves the shortest gap."""
+    oldest_seconds = snapshots[-1].time_seconds - _MAX_AGE_SECONDS
+    while len(snapshots) > _LATEST_SNAPSHOT_COUNT and snapshots[0].time_seconds < oldest_seconds:
+        del snapshots[0]
+    if len(snapshots) > MAX_SNAPSHOT_COUNT:
+        times = np.array([item.time_seconds for item in snapshots[: 1 - _LATEST_SNAPSHOT_COUNT]])
+        del snapshots[1 + int(np.argmin(times[2:] - times[:-2]))]

@@ -1,0 +1,193 @@
+"""Whether the model improves: the gate's trials say so, or without any the reported losses.
+
+A rise of the reported losses overrides the trials, which cannot see it. A model that does not
+improve is no fault, since it may be at its optimum. journal/monitoring.md has the measurements.
+"""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from fedpace.ledger.records import DecisionReason
+from fedpace.ledger.state import LedgerState
+from fedpace.ledger.timeline.state import LossSum, Period
+from fedpace.ledger.validation.state import TrialSummary
+from fedpace.monitoring import gate, history
+from fedpace.monitoring.loss_changes import LossChanges, compare_panel, compare_series
+from fedpace.monitoring.movement import Movement
+from fedpace.protocol.quality_status import Trend
+
+# Before these versions and `compute_window_count` updates, nothing counts as a stall.
+_MIN_VERSION_COUNT = 40
+_REJECTED_RUN_COUNT = 50
+_RECENT_TRIAL_COUNT = 3
+# The fewest observations in a window, where the devices cannot be paired.
+_WINDOW_COUNT = 16
+# Relative falls of the loss: since the start, over the latter half, and the largest that the noise
+# may hide in a stall.
+_LEARNED_GAIN, _RECENT_GAIN, _HIDDEN_GAIN = 0.02, 0.01, 0.1
+# Relative rises: the least that is reported, and a problem above the start or any earlier level.
+_REPORTED_RISE, _RISE_ABOVE_START, _LARGE_RISE = 0.15, 0.25, 1.0
+_CONVERGED_SHARE = 0.05  # Of the first loss. Below it, no fluctuation is a problem.
+
+
+class Progress(NamedTuple):
+    trend: Trend
+    explanation: str
+    problem_code: str | None = None
+    # Whether `apply_movement` could find a stall. Reading the weights is not worth it otherwise.
+    depends_on_movement: bool = False
+    is_loss_flat: bool = False  # The reports rule out a large gain.
+
+
+def assess_progress(state: LedgerState, trials: Sequence[TrialSummary]) -> Progress:
+    """`trials` are those with a result since the last rollback, oldest first."""
+    periods = history.list_current_periods(history.get_timeline(state))
+    if (count := _count_latest_rejections(periods)) >= _REJECTED_RUN_COUNT:
+        return _report_stall(f"the last {count:,} updates were all rejected")
+    if not (update_count := sum(period.applied_count for period in periods)):
+        return Progress("unknown", "no update has been applied yet")
+    first_version = max(periods[0].first_version - 1, periods[0].restart_version)
+    version_count = periods[-1].last_version - first_version
+    extent = f"{version_count:,} versions and {update_count:,} updates"
+    is_mature = version_count >= _MIN_VERSION_COUNT and (
+        update_count >= history.compute_window_count(len(state.devices))
+    )
+    losses = list(map(history.get_training_loss, periods))
+    pooled = compare_series("the training loss", losses, _WINDOW_COUNT)
+    sources = _list_loss_changes(state, periods, pooled)
+    if rise := next(filter(None, map(_find_rise, sources)), None):
+        return rise
+    changes = sources[0] if sources else None
+    progress = _assess_trials(trials) or _assess_losses(changes, extent, is_mature=is_mature)
+    has_learned = gate.sum_certain_gains(trials) >= _LEARNED_GAIN or bool(
+        changes and changes.total.has_fallen(_LEARNED_GAIN)
+    )
+    if has_learned or not is_mature or progress.problem_code:
+        return progress
+    # The second window of the pooled reports is the earliest long one.
+    earliest = [*(item.total for item in sources), *(pooled.others[1:2] if pooled else [])]
+    is_flat = any(item.rules_out_fall(_HIDDEN_GAIN) for item in earliest)
+    return progress._replace(depends_on_movement=True, is_loss_flat=is_flat)
+
+
+def apply_movement(progress: Progress, movement: Movement) -> Progress:
+    if not progress.depends_on_movement:
+        return progress
+    if movement is Movement.NONE:
+        return _report_stall("updates are applied, but the weights stay the same")
+    if movement is Movement.STRAIGHT and progress.is_loss_flat:
+        return _report_stall(
+            "the loss has not measurably fallen; the weights creep in one direction, so the steps "
+            "are probably too small"
+        )
+    if movement is Movement.IRREGULAR and progress.trend == "flat":
+        cause = "the weights move in no steady direction, as they do at an optimum"
+        return progress._replace(explanation=f"{progress.explanation}; {cause}")
+    return progress
+
+
+def _report_stall(explanation: str) -> Progress:
+    return Progress("stalled", explanation, "training_stalled")
+
+
+def _count_latest_rejections(periods: Sequence[Period]) -> int:
+    count = 0
+    for period in reversed(periods):
+        # The updates that a rollback rejects say nothing about training.
+        if period.applied_count or period.first_version == period.restart_version:
+            break
+        count += sum(totals.rejected_count for totals in period.speeds.values())
+    return count
+
+
+def _list_loss_changes(
+    state: LedgerState, periods: Sequence[Period], pooled: LossChanges | None
+) -> list[LossChanges]:
+    """Return the changes of the hook's loss and of the devices' loss, as far as they are known."""
+    timeline = history.get_timeline(state)
+    hook_periods = history.list_hook_periods(timeline) if state.settings.evaluation.hook else []
+    hook = compare_series("the hook's loss", [item.hook_loss for item in hook_periods], 1)
+    reported = (
+        (timeline.loss_panel and compare_panel(timeline.loss_panel, pooled))
+        or _compare_unpaired_training(periods)
+        or _compare_trial_losses(periods)
+    )
+    return [changes for changes in (hook, reported) if changes]
+
+
+def _compare_unpaired_training(periods: Sequence[Period]) -> LossChanges | None:
+    """Use only the commonest delay, since the arrival of slower devices is no change."""
+    counts: dict[int, int] = {}
+    for period in history.take_last_updates(periods, history.compute_window_count(0)):
+        for bucket, totals in period.speeds.items():
+            counts[bucket] = counts.get(bucket, 0) + totals.training_loss.count
+    bucket = max(counts, key=counts.__getitem__, default=0)
+    series = [item.speeds[bucket].training_loss for item in periods if bucket in item.speeds]
+    return compare_series("the training loss", series, _WINDOW_COUNT)
+
+
+def _compare_trial_losses(periods: Sequence[Period]) -> LossChanges | None:
+    """A trial gives no spread of its reports, so each is taken to deviate by its mean."""
+    series = [
+        LossSum(round(loss.weight), loss.weight, loss.total, 2 * loss.square_total)
+        for period in periods
+        if (loss := period.validation_loss)
+    ]
+    return compare_series("the served model's loss in trials", series, 1)
+
+
+def _find_rise(changes: LossChanges) -> Progress | None:
+    total, recent, daily, majority = changes.total, changes.recent, changes.daily, changes.majority
+    if daily is not None and not (
+        daily.has_risen(_RISE_ABOVE_START) or daily.has_fallen(_RISE_ABOVE_START)
+    ):
+        return None  # The loss is that of the same hour yesterday, so this is its daily cycle.
+    if rises := [
+        item for item in (total, recent, *changes.others) if item.has_risen(_REPORTED_RISE)
+    ]:
+        rise = max(rises, key=lambda item: item.after - item.before - 3 * item.standard_error)
+        first_loss = min(abs(item.before) for item in (total, majority) if item)
+        is_problem = total.has_risen(_RISE_ABOVE_START) or (
+            rise.has_risen(_LARGE_RISE) and abs(total.after) > _CONVERGED_SHARE * first_loss
+        )
+        code = "training_stalled" if is_problem else None
+        return Progress("rising", changes.describe(rise, "rose"), code)
+    if majority is not None and majority.has_risen(_RISE_ABOVE_START) and total.ratio < 0:
+        explanation = (
+            f"{changes.describe(total, 'went')}, but without the devices with the highest losses "
+            f"it rose from {majority.before:.3g} to {majority.after:.3g}"
+        )
+        return Progress("unknown", explanation, "majority_regressed")
+    if recent.ratio >= _LARGE_RISE:
+        return Progress("unknown", f"{changes.describe(recent, 'rose')}, but in too few reports")
+    return None
+
+
+def _assess_trials(trials: Sequence[TrialSummary]) -> Progress | None:
+    accepted = [item for item in trials if item.decision.reason == DecisionReason.ACCEPTED]
+    if harm := gate.explain_harm(trials, has_learned=bool(accepted)):
+        return _report_stall(harm)
+    if not accepted:
+        explanation = f"the gate has found none of {len(trials)} candidates better"
+        return Progress("flat", explanation) if len(trials) >= _RECENT_TRIAL_COUNT else None
+    explanation = f"the gate has accepted {len(accepted)} of the last {len(trials)} candidates"
+    withheld_count = len(trials) - 1 - trials.index(accepted[-1])
+    if withheld_count < _RECENT_TRIAL_COUNT:
+        return Progress("improving", explanation + gate.describe_levels(trials))
+    explanation += f", but none of the last {withheld_count}"
+    return Progress("converged", explanation + gate.describe_levels(trials))
+
+
+def _assess_losses(changes: LossChanges | None, extent: str, *, is_mature: bool) -> Progress:
+    if changes is None:
+        return Progress("unknown", f"{extent} have brought too few losses and trials for a trend")
+    total, recent = changes.total, changes.recent
+    if total.has_fallen(_LEARNED_GAIN):
+        text = f"{changes.describe(total, 'fell')} over {extent}"
+        if recent.has_fallen(_RECENT_GAIN) or not is_mature:
+            return Progress("improving", text)
+        return Progress("converged", f"{text}, and not measurably in the latter half")
+    text = f"{changes.describe(total, 'went')} over {extent}"
+    if not is_mature or abs(total.ratio) >= _RISE_ABOVE_START:
+        return Progress("unknown", f"{text}, which shows no trend yet")
+    return Progress("flat", f"{text}, which is no measurable gain")
