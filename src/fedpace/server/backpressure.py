@@ -26,12 +26,52 @@ _GRACE_INTERVAL_SECONDS = 8.0
 _MINIMUM_PENDING_COUNT = 256
 # A poll that is later than this shows a saturated event loop.
 _SATURATED_LAG_SECONDS = 0.05
+# A worker's loop is meant to be fully busy, and its lower priority adds to its lag.
+_WORKER_LAG_SECONDS = 0.1
 # A loop that is saturated for this share of a window is overloaded. Heartbeats, repair and etcd's
 # rejoin starve then, even if versions are on time.
 _OVERLOAD_SHARE = 0.6
 _WINDOW_SECONDS = 10.0
 
 _logger = structlog.get_logger()
+
+
+class LoopSaturation:
+    """The recent share of time in which this process's event loop ran a poll late."""
+
+    def __init__(self, max_lag_seconds: float) -> None:
+        self._max_lag_seconds, self.share = max_lag_seconds, 0.0
+
+    def add_poll(self, elapsed_seconds: float) -> None:
+        """`elapsed_seconds` is the time that a sleep of POLL_SECONDS took."""
+        is_saturated = elapsed_seconds > POLL_SECONDS + self._max_lag_seconds
+        self.share += (is_saturated - self.share) * min(elapsed_seconds / _WINDOW_SECONDS, 1.0)
+
+    def is_overloaded(self) -> bool:
+        return self.share > _OVERLOAD_SHARE
+
+
+class WorkerBackpressure:
+    """A worker also limits its requests for its own loop, which can lag while the ledger's is idle.
+
+    Health checks and peers' copies pass through that loop too. Keep `run` running.
+    """
+
+    def __init__(self, shared: SharedValues) -> None:
+        self._shared, self._saturation = shared, LoopSaturation(_WORKER_LAG_SECONDS)
+
+    def is_limiting_requests(self) -> bool:
+        return self._shared.is_limiting_requests or self._saturation.is_overloaded()
+
+    async def run(self) -> NoReturn:
+        next_log_time = 0.0
+        while True:
+            start_time = time.monotonic()
+            await asyncio.sleep(POLL_SECONDS)
+            self._saturation.add_poll((now := time.monotonic()) - start_time)
+            if self._saturation.is_overloaded() and now >= next_log_time:
+                next_log_time, share = now + _WINDOW_SECONDS, round(self._saturation.share, 2)
+                _logger.warning("limiting requests", worker_saturated_share=share)
 
 
 class Backpressure:
@@ -44,7 +84,7 @@ class Backpressure:
         self.total_seconds = 0.0  # Under either limit.
         self._version = replica.state.version
         self._version_time = self._poll_time = time.monotonic()
-        self._saturated_share = self._next_log_time = 0.0
+        self._saturation, self._next_log_time = LoopSaturation(_SATURATED_LAG_SECONDS), 0.0
 
     async def run(self, shared: SharedValues) -> NoReturn:
         while True:
@@ -61,9 +101,7 @@ class Backpressure:
             self.total_seconds += elapsed_seconds
         if version != self._version:
             self._version, self._version_time = version, now
-        is_saturated = elapsed_seconds > POLL_SECONDS + _SATURATED_LAG_SECONDS
-        weight = min(elapsed_seconds / _WINDOW_SECONDS, 1.0)
-        self._saturated_share += (is_saturated - self._saturated_share) * weight
+        self._saturation.add_poll(elapsed_seconds)
 
         self.excess_seconds = self._compute_excess_seconds()
         is_overdue = self.excess_seconds > 0
@@ -72,14 +110,14 @@ class Backpressure:
             and (now - self._version_time) % _GRACE_INTERVAL_SECONDS > _GRACE_SECONDS
             and self._replica.state.updates.pending_count >= _MINIMUM_PENDING_COUNT
         )
-        self.is_limiting_requests = is_overdue or self._saturated_share > _OVERLOAD_SHARE
+        self.is_limiting_requests = is_overdue or self._saturation.is_overloaded()
         # A held request times out at its client, so nothing else tells the operator why.
         if self.is_limiting_requests and now >= self._next_log_time:
             self._next_log_time = now + _WINDOW_SECONDS
             _logger.warning(
                 "limiting requests",
                 excess_seconds=round(self.excess_seconds, 1),
-                saturated_share=round(self._saturated_share, 2),
+                saturated_share=round(self._saturation.share, 2),
             )
 
     def _compute_excess_seconds(self) -> float:

@@ -68,7 +68,7 @@ class StatusApi:
             raise UnavailableError("this voter's etcd member has not rejoined yet")
         if supervisor is not None and await supervisor.is_member_stalled():
             raise UnavailableError("this voter's etcd member does not commit")
-        await self._replica.run_read_barrier()
+        await self._replica.confirm_quorum()
         return build_json_response({"status": "ok"})
 
     async def _get_health(self, request: Request) -> Response:

@@ -81,7 +81,7 @@ class Replica:
         # For each record being committed, the number of updates that each copy applied so far has
         # added. None stands for an invalid copy.
         self._commit_results: dict[bytes, list[int | None]] = {}
-        self._changed = asyncio.Event()
+        self._changed, self._answered = asyncio.Event(), asyncio.Event()
         # None is a barrier. An append that starts later is a barrier too, so one operation on the
         # log serves a whole batch.
         self._operations: Batcher[_SegmentCommit | None] = Batcher(
@@ -195,6 +195,21 @@ class Replica:
         """Call it between reading a receipt from the state and sending it."""
         await self.ledger_copies.confirm_sequence(self.state.sequence)
 
+    async def confirm_quorum(self) -> None:
+        """Return once any operation on the log has succeeded, also one that began earlier.
+
+        Unlike a read barrier, it does not wait behind an overloaded node's operations.
+        """
+        barrier = asyncio.create_task(self.run_read_barrier())
+        answer = asyncio.create_task(self._answered.wait())
+        try:
+            await asyncio.wait([barrier, answer], return_when=asyncio.FIRST_COMPLETED)
+            if barrier.done():
+                barrier.result()
+        finally:
+            barrier.cancel()
+            answer.cancel()
+
     async def catch_up(self) -> None:
         """As `run_read_barrier`, but a starting embedded node also replays its log."""
         await (self._run_barrier() if self.is_embedded else self.run_read_barrier())
@@ -280,6 +295,8 @@ class Replica:
             ) from None
         self.has_quorum, self._is_cut_off = True, False
         self._answer_count += 1
+        self._answered.set()
+        self._answered.clear()
 
     async def _follow_log(self) -> NoReturn:
         while True:

@@ -22,6 +22,7 @@ from fedpace.model.schema import ModelSchema, TensorSpec
 from fedpace.runtime.allocator import release_memory_periodically
 from fedpace.server.activity import Activity
 from fedpace.server.authentication import Authenticator
+from fedpace.server.backpressure import WorkerBackpressure
 from fedpace.server.config import NodeConfig
 from fedpace.server.directory import NodeDirectory
 from fedpace.server.http.extent_messages import EXTENTS_PATTERN
@@ -87,6 +88,7 @@ class _Worker:
         self._tls, self._activity = TlsFiles(directory.credentials_directory), Activity()
         self._ledger = ledger = SocketChannel(_FRAME_INTERVAL_SECONDS)
         self._reader = ViewReader(ledger, shared, self._apply_view)
+        self._backpressure = WorkerBackpressure(shared)
         self._peer_server = peer_client = None
         self._identity = InstallationIdentity(node.members)
         if node.get_voters():
@@ -137,6 +139,7 @@ class _Worker:
             self._http_task = group.create_task(self._serve_http(listener))
             group.create_task(self._run_ingest())
             group.create_task(self._check_ins.run())
+            group.create_task(self._backpressure.run())
             group.create_task(release_memory_periodically())
             await self._ledger.connect(ledger_socket)
             if self._peer_server is not None:
@@ -188,7 +191,7 @@ class _Worker:
             ]
             for name, pattern in view.download_patterns:
                 routes.append(Route(name, pattern, {"GET": self._downloads.handle_download}))
-            self._router.open_routes(routes, lambda: self._reader.shared.is_limiting_requests)
+            self._router.open_routes(routes, self._backpressure.is_limiting_requests)
 
     async def _build_report(self, poll: calls.Poll) -> calls.WorkerReport:
         await self._reader.read_view()
