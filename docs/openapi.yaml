@@ -47,6 +47,7 @@ paths:
           in: header
           description: Of the device's own tensor layout. Another than the model's is refused.
           schema: {$ref: "#/components/schemas/Digest"}
+        - {name: Fedpace-Position, in: header, schema: {type: string, maxLength: 63}}
         - {name: Fedpace-Highest-Version, in: header, schema: {type: integer, minimum: 0}}
       responses:
         "200":
@@ -155,6 +156,7 @@ paths:
           in: header
           description: With 1, the integers -128 in int8 and -32768 in int16 stand for NaN.
           schema: {type: integer, enum: [0, 1], default: 0}
+        - {name: Fedpace-Position, in: header, schema: {type: string, maxLength: 63}}
         - name: Fedpace-Work-Fraction
           in: header
           description: The part of its usual job that the device did.
@@ -276,6 +278,7 @@ components:
         inference_version: {$ref: "#/components/schemas/Version"}
         inference_digest: {$ref: "#/components/schemas/Digest"}
         retry_interval_seconds: {type: number, minimum: 0}
+        position: {type: string, maxLength: 63}
         deadline_seconds: {type: number, exclusiveMinimum: 0}
         minimum_sample_count: {type: integer, minimum: 1}
         upload_encoding: {$ref: "#/components/schemas/Encoding"}
@@ -310,6 +313,7 @@ components:
         version: {$ref: "#/components/schemas/Version"}
         staleness: {type: integer, minimum: 0}
         weight: {type: number}
+        position: {type: string, maxLength: 63}
         reason: {$ref: "#/components/schemas/Reason"}
     UploadProgress:
       type: object

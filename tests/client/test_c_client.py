@@ -336,6 +336,7 @@ def test_cycle_with_every_feature(run_call, report_status, sample_count):
         "schema-digest": DRIVER_SCHEMA.digest,
         "features": "compact,deadline,validation",
         "cohort": "rural",
+        "position": "0",
         "served-loss": "inf",
         "candidate-loss": "nan",
         "digest": COMPACT_DIGEST,
@@ -356,6 +357,16 @@ def test_features_are_optional_in_a_reply(run_call):
     assert b"versions/7/training" in result["requests"]
     assert b"fedpace-encoding: float32" in result["requests"]
     assert b"work-fraction" not in result["requests"]
+
+
+@pytest.mark.parametrize(
+    ("position", "expected"), [("a-_" * 21, "a-_" * 21), ("a" * 64, "0"), ("a b", "0"), (None, "0")]
+)
+def test_position_is_returned_if_a_header_can_carry_it(run_call, position, expected):
+    offer = format_vector("train", digest=DIGEST, length=28, position=position)
+    script = DISCONNECT.join([offer, format_range(0), CONTINUE + format_vector("pending")])
+    requests = run_call("cycle", script)["requests"].decode("latin-1")
+    assert re.findall(r"fedpace-position: (.*)\r", requests) == ["0", expected]
 
 
 @pytest.mark.parametrize("device_id", ["", "a\r\nb", "a" * 129])

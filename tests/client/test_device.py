@@ -109,6 +109,15 @@ async def test_check_in_sends_the_highest_version(nodes, create_client):
     assert nodes.get_headers("fedpace-highest-version") == [None, "5", "7"]
 
 
+async def test_requests_return_the_last_position(nodes, create_client):
+    answers = [format_vector("train", position="b"), format_vector("pending", position="c")]
+    client = create_client(*answers, format_vector("train"), position="a")
+    await client.check_in()
+    await client.upload_payload(OFFER, PAYLOAD, sample_count=1)
+    await client.check_in()
+    assert [*nodes.get_headers("fedpace-position"), client.position] == list("abcc")
+
+
 @pytest.mark.parametrize("method", ["upload_update", "upload_payload"])
 async def test_unknown_encoding_is_refused(nodes, create_client, method):
     upload = getattr(create_client(), method)

@@ -5,7 +5,7 @@ import re
 import msgspec
 import pytest
 
-from fedpace.server.old_copy.next_version import compute_unreachable_version
+from fedpace.server.stale_data.next_version import compute_unreachable_version
 from tests.support.core import MemoryCoordinator
 from tests.support.installations import run_fedpace
 from tests.support.traffic import FAST_SETTINGS, upload_and_resolve

@@ -1,6 +1,6 @@
 """Only another process's archived snapshot is evidence of an old copy."""
 
-from fedpace.server.old_copy.archived_state import read_later_metadata
+from fedpace.server.stale_data.archived_state import read_later_metadata
 from tests.extents.test_erasure import publish_at_age
 
 

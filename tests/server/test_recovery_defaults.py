@@ -9,6 +9,7 @@ import pytest
 from fedpace.deployment.launcher import LocalCluster
 from fedpace.deployment.overrides import override_settings
 from fedpace.ledger.settings import Settings
+from tests.server.test_stale_data import send_position
 from tests.support.installations import copy_admin_directory, run_fedpace
 from tests.support.protocol_vectors import REPOSITORY_DIRECTORY
 from tests.support.raw_device import RawDevice, assert_refusal
@@ -76,32 +77,35 @@ def test_move_refuses_an_export_from_before_a_change_of_hook(start_cluster, tmp_
     run_fedpace("import", tmp_path / "late", tmp_path / "moved", *options)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="only the other admin/ records the change"
-)
-@pytest.mark.parametrize("is_rollback", [False, True])
-def test_move_detects_a_change_from_another_admin_directory(start_cluster, tmp_path, is_rollback):
+@pytest.mark.parametrize(("is_rollback", "node_count"), [(False, 1), (True, 3)])
+def test_move_detects_a_change_from_another_admin_directory(
+    start_cluster, tmp_path, is_rollback, node_count
+):
     source = start_cluster(settings=[*FAST_SETTINGS, "evaluation.hook=math:sqrt"])
     upload_and_resolve(source.connection, "meter")
     wait_until(lambda: run_json("versions", source.directory)[0].get("is_accepted") is False)
     copy = copy_admin_directory(source, tmp_path / "operator")
     run_fedpace("pause", copy, "--yes")
     run_fedpace("export", copy, export := tmp_path / "export")
+    early = send_position(source).decode_json()
     if is_rollback:
         run_fedpace("rollback", source.directory, 0, "--yes")
     else:
         run_fedpace("config", "set", source.directory, "evaluation.hook=builtins:len", "--yes")
-    old_version = wait_until(lambda: RawDevice(source.connection).check_in()["inference_version"])
-    source.stop_nodes()
+    wait_until(lambda: RawDevice(source.connection).check_in()["inference_version"])
+    late = send_position(source).decode_json()
+    arguments = "import", export, tmp_path / "moved", "--base-port=0", f"--nodes={node_count}"
+    arguments += "--keep-version", "--credentials-from", copy
+    assert "the old installation has" in run_fedpace(*arguments, expected_status=1).stderr
 
-    options = "--base-port=0", "--keep-version", "--credentials-from", copy
-    result = run_fedpace("import", export, tmp_path / "moved", *options, expected_status=None)
-    if result.returncode:
-        assert "--next-version" in result.stderr
-        return
+    source.stop_nodes()
+    run_fedpace(*arguments)
     with LocalCluster(tmp_path / "moved") as moved:
-        if (version := RawDevice(moved.connection).check_in()["inference_version"]) < old_version:
-            pytest.fail(f"inference_version fell from {old_version} to {version}")
+        assert send_position(moved, early["position"]).decode_json()["version"] == 1
+        assert send_position(moved, late["position"]).status == 503
+        wait_until(lambda: send_position(moved, late["position"]).status == 200)
+        assert send_position(moved).decode_json()["inference_version"] > late["version"]
+        assert "after the export" in str(run_json("status", moved.directory)["problems"])
 
 
 def test_token_revoked_after_the_export_stays_revoked(start_cluster, tmp_path):

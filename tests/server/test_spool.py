@@ -152,7 +152,7 @@ async def test_abandoned_parts_neither_take_the_reserve_nor_keep_the_disk_full(
     disk = space.DiskSpace(tmp_path, 800)
     node = Node(tmp_path, disk.check_free_space, body_idle_timeout_seconds=1e-9)
     replica = SimpleNamespace(state=MemoryCoordinator().state, unsealed_bytes=0)
-    admission = Admission(replica, disk, None, node.spool, None, None, node.limits)
+    admission = Admission(replica, disk, None, node.spool, None, None, node.limits, None)
     await node.send_range("first", 0, 300)
     with pytest.raises(space.DiskFullError):
         await node.send_range("second", 0, 300)

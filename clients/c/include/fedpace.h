@@ -21,6 +21,7 @@ extern "C" {
 #define FEDPACE_DIGEST_BYTES 32
 #define FEDPACE_REASON_BYTES 24
 #define FEDPACE_UNKNOWN_INTERVAL UINT32_MAX
+#define FEDPACE_POSITION_BYTES 64
 
 typedef enum {
     FEDPACE_OK,
@@ -193,6 +194,9 @@ typedef struct {
      * Until then it is FEDPACE_UNKNOWN_INTERVAL, and the delay grows with an outage's duration.
      * Restoring it after a reboot saves some of those attempts. */
     uint32_t retry_interval_milliseconds;
+    /* Check-ins and uploads set it. It proves to a node that was restored from an old copy what
+     * that node has lost. Restoring any earlier value after a reboot is optional. */
+    char position[FEDPACE_POSITION_BYTES];
 
     /* Private. */
     const fedpace_config *config;

@@ -78,6 +78,7 @@ static fedpace_status attempt_check_in(fedpace_client *client, fedpace_offer *of
     fedpace_write_text(client, "check-in/");
     fedpace_write_path_segment(client, client->config->device_id);
     fedpace_start_headers(client);
+    fedpace_write_position(client);
     write_highest_version(client);
     write_features(client);
     fedpace_write_schema_digest(client);
@@ -107,6 +108,7 @@ static fedpace_status attempt_check_in(fedpace_client *client, fedpace_offer *of
         client->rollback_download_count = offer->should_validate ? 2 : 1;
         offer->inference_interval_milliseconds = 0;
     }
+    fedpace_store_position(client, &message);
     client->offered_versions[FEDPACE_TRAINING] = offer->training.version;
     client->offered_versions[FEDPACE_INFERENCE] = offer->inference.version;
     return FEDPACE_OK;

@@ -207,3 +207,21 @@ void fedpace_write_range(fedpace_client *client, uint32_t first, uint32_t end) {
     fedpace_write_text(client, "-");
     fedpace_write_integer(client, end - 1);
 }
+
+size_t fedpace_measure_position(const char *text) {
+    for (size_t length = 0; length < FEDPACE_POSITION_BYTES; length++) {
+        if (!text[length]) return length;
+        if (text[length] <= ' ' || text[length] > '~') break;
+    }
+    return 0;
+}
+
+void fedpace_write_position(fedpace_client *client) {
+    fedpace_write_text(client, "\r\nfedpace-position: ");
+    fedpace_write_text(client, fedpace_measure_position(client->position) ? client->position : "0");
+}
+
+void fedpace_store_position(fedpace_client *client, const fedpace_message *message) {
+    if (!message->position[0]) return;
+    fedpace_copy_bytes(client->position, message->position, FEDPACE_POSITION_BYTES);
+}

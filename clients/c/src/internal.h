@@ -94,7 +94,8 @@ typedef enum {
     FIELD_ACTION,
     FIELD_NEXT_ACTION,
     FIELD_REASON,
-    FIELD_COUNT /* At most 32, the bits of field_mask. */
+    FIELD_POSITION, /* At most 32 fields precede it. It has no bit in field_mask. */
+    FIELD_COUNT
 } fedpace_field;
 
 #define FIELD_BIT(name) (UINT32_C(1) << FIELD_##name)
@@ -116,6 +117,7 @@ typedef struct {
     bool should_train;
     bool should_check_in;
     char reason[FEDPACE_REASON_BYTES];
+    char position[FEDPACE_POSITION_BYTES];
 } fedpace_message;
 
 extern const char *const fedpace_encoding_names[FEDPACE_MIXED_INT16 + 1];
@@ -132,6 +134,11 @@ bool fedpace_continue_check_in(fedpace_client *client, fedpace_status status);
 /* Only a new maximum resets failure_count, so a transfer that keeps restarting terminates. */
 void fedpace_record_progress(fedpace_client *client, const uint8_t *digest, uint32_t offset,
                              uint32_t *highest_offset);
+/* Returns the length of a position, or 0 if a header cannot carry `text`. */
+size_t fedpace_measure_position(const char *text);
+void fedpace_write_position(fedpace_client *client);
+/* Call it only for an answer that the client has accepted. */
+void fedpace_store_position(fedpace_client *client, const fedpace_message *message);
 bool fedpace_is_same_digest(const uint8_t *left, const uint8_t *right);
 void fedpace_copy_bytes(void *destination, const void *source, size_t length);
 bool fedpace_has_fields(const fedpace_message *message, uint32_t field_mask);

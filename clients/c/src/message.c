@@ -38,6 +38,7 @@ static const char *const FIELD_NAMES[FIELD_COUNT] = {
     [FIELD_ACTION] = "action",
     [FIELD_NEXT_ACTION] = "next_action",
     [FIELD_REASON] = "reason",
+    [FIELD_POSITION] = "position",
 };
 static const char *const STATUS_NAMES[STATUS_COUNT] = {"pending", "applied", "rejected", "recorded",
                                                        "ignored"};
@@ -90,6 +91,11 @@ static bool parse_field(fedpace_message *message, fedpace_field field, const cha
             message->reason[index] = token[index];
         }
         return true;
+    case FIELD_POSITION:
+        if (!fedpace_equal_text(token, "null")) {
+            fedpace_copy_bytes(message->position, token, fedpace_measure_position(token));
+        }
+        return false;
     default:
         return false;
     }

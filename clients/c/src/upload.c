@@ -55,6 +55,7 @@ static uint32_t send_head(fedpace_client *client, const upload_state *state, uin
     fedpace_write_integer(client, update->sample_count);
     fedpace_write_text(client, "\r\nfedpace-encoding: ");
     fedpace_write_text(client, fedpace_encoding_names[update->encoding]);
+    fedpace_write_position(client);
     /* The integer encoders write their minimum for a value that is not finite. */
     if (update->encoding != FEDPACE_FLOAT32 && update->encoding != FEDPACE_FLOAT16 &&
         update->encoding != FEDPACE_MIXED_FLOAT16) {
@@ -139,6 +140,7 @@ static fedpace_status attempt_upload(fedpace_client *client, upload_state *state
         fedpace_record_progress(client, state->digest, first, &state->highest_offset);
     }
     if (!fedpace_is_same_digest(message.digests[0], state->digest)) return FEDPACE_UNAVAILABLE;
+    fedpace_store_position(client, &message);
     return convert_receipt(&message, state->update->base.version, receipt);
 }
 

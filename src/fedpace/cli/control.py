@@ -156,7 +156,7 @@ def _record_serving_change(directory: Path) -> None:
     """Call this before the change, since that may take effect although the command fails."""
     from fedpace.deployment.connection import load_connection
     from fedpace.deployment.sources import call_admin_api
-    from fedpace.server.old_copy.admin_state import record_serving_change
+    from fedpace.server.stale_data.admin_state import record_serving_change
 
     metadata = call_admin_api(directory, lambda client: client.get_metadata())
     record_serving_change(load_connection(directory).admin_directory, metadata)
@@ -165,6 +165,6 @@ def _record_serving_change(directory: Path) -> None:
 def _record_version(directory: Path, version: int) -> None:
     """An import with `--credentials-from` then refuses to reuse `version`."""
     from fedpace.deployment.connection import load_connection
-    from fedpace.server.old_copy.admin_state import raise_highest_version
+    from fedpace.server.stale_data.admin_state import raise_highest_version
 
     raise_highest_version(load_connection(directory).admin_directory, version)

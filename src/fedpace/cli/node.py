@@ -184,7 +184,7 @@ def confirm_node_data(
 ) -> None:
     """Let an embedded node start that was wrongly reported as an old copy of its directory."""
     from fedpace.deployment.node_files import find_node_directory
-    from fedpace.server.old_copy.guard import confirm_current_data
+    from fedpace.server.stale_data.guard import confirm_current_data
 
     confirm_current_data(find_node_directory(directory))
-    typer.echo("Dismissed the reports. Next: start the node, and fix or revoke those devices.")
+    typer.echo("Dismissed the evidence. Next: start the node.")

@@ -12,6 +12,7 @@ from typing import Protocol, Self, TypedDict, Unpack
 from urllib.parse import quote
 
 import aiohttp
+import msgspec
 import numpy as np
 
 from fedpace.client import payloads
@@ -85,6 +86,8 @@ class DeviceOptions(TypedDict, total=False):
     # The versions that the device had installed before it restarted.
     training_version: int
     inference_version: int
+    # The client's `position` before the device restarted.
+    position: str
 
 
 class AsyncDeviceClient:
@@ -130,6 +133,8 @@ class AsyncDeviceClient:
         self._layout_headers = (
             {} if self._schema is None else {messages.SCHEMA_DIGEST_HEADER: self._schema.digest}
         )
+        # It proves to a node that was restored from an old copy what that node has lost.
+        self.position = options.get("position") or messages.NO_POSITION
         self._cohort = options.get("cohort")
         if self._cohort is not None:
             validation.validate_cohort(self._cohort)
@@ -170,7 +175,7 @@ class AsyncDeviceClient:
         )
 
     async def _attempt_check_in(self, headers: dict[str, str], url: str) -> CheckIn:
-        # It shows a node that was restored from an old copy of its directory what it has lost.
+        headers[messages.POSITION_HEADER] = self.position
         if version := max(*self._offered_versions.values(), *self._installed_versions.values()):
             headers[messages.HIGHEST_VERSION_HEADER] = str(version)
         exchange = Exchange("GET", f"{self._model_path}/check-in/{self._quoted_id}", headers)
@@ -186,6 +191,7 @@ class AsyncDeviceClient:
             if version < known_version:
                 raise TransientError(f"{kind} version {version} is older than {known_version}")
         self._offered_versions = versions
+        self.position = check_in.position or self.position
         self._transport.retry_interval_seconds = check_in.retry_interval_seconds or 0.0
         return check_in
 
@@ -344,6 +350,7 @@ class AsyncDeviceClient:
         digest = compute_digest(payload).hex()
         headers = {
             **self._layout_headers,
+            messages.POSITION_HEADER: self.position,
             messages.DIGEST_HEADER: digest,
             messages.BASE_DIGEST_HEADER: base.digest,
             messages.SAMPLE_COUNT_HEADER: str(sample_count),
@@ -375,7 +382,8 @@ class AsyncDeviceClient:
                 f"got {receipt}"
             )
         self._downloaded_bytes = max(self._downloaded_bytes - downloaded_bytes, 0)
-        return receipt
+        self.position = receipt.position or self.position
+        return msgspec.structs.replace(receipt, position=None)  # Retries then compare equal.
 
     async def get_receipt(self, base_version: int) -> Receipt | None:
         """Return the receipt of this device's update, or None if none was acknowledged."""
@@ -412,6 +420,10 @@ class DeviceClient:
         self._client = AsyncDeviceClient(urls, model_name, device_id, token, **options)
         self._loop_thread = LoopThread()
         self.device_id = device_id
+
+    @property
+    def position(self) -> str:
+        return self._client.position
 
     def __enter__(self) -> Self:
         return self

@@ -22,7 +22,7 @@ from fedpace.files.toml_files import read_toml
 from fedpace.protocol.admin_messages import OPERATOR_PROTOCOL
 from fedpace.protocol.tokens import Role
 from fedpace.server.authentication import ROOT_SECRET_NAME
-from fedpace.server.old_copy.admin_state import ADMIN_DIRECTORY_NAME
+from fedpace.server.stale_data.admin_state import ADMIN_DIRECTORY_NAME
 from fedpace.transport.tls import TlsFiles
 
 __all__ = ["ADMIN_DIRECTORY_NAME", "Connection", "create_directory_error", "load_connection"]

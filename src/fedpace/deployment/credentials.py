@@ -25,7 +25,7 @@ from fedpace.protocol.tokens import (
     verify_token,
 )
 from fedpace.server.authentication import ROOT_SECRET_NAME, read_root_secret
-from fedpace.server.old_copy.admin_state import TOKEN_STATE_NAME
+from fedpace.server.stale_data.admin_state import TOKEN_STATE_NAME
 
 # The name in the tokens that initialization generates.
 DEFAULT_NAME = "default"

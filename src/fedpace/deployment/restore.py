@@ -17,7 +17,8 @@ from fedpace.deployment.installation import create_installation
 from fedpace.deployment.layout import Layout
 from fedpace.deployment.link_records import build_link_record, get_logged_links
 from fedpace.deployment.links import list_linked_directories
-from fedpace.errors import CorruptionError, InputError, InvariantError
+from fedpace.deployment.sources import create_admin_client
+from fedpace.errors import CorruptionError, FedpaceError, InputError, InvariantError
 from fedpace.history.export import FILES_DIRECTORY_NAME, open_export
 from fedpace.history.export_contents import (
     check_current_models,
@@ -43,16 +44,16 @@ from fedpace.policy.registry import check_policy_is_allowed
 from fedpace.protocol.tokens import Role, format_readmission_subject, format_subject
 from fedpace.runtime.private_copy import copy_private_tree
 from fedpace.server.bootstrap import open_offline_store, write_bootstrap
-from fedpace.server.old_copy.admin_state import (
+from fedpace.server.publication.upgrader import build_upgrade_record
+from fedpace.server.replica.clock import LedgerClock
+from fedpace.server.stale_data.admin_state import (
     HIGHEST_VERSION_NAME,
     SERVING_CHANGE_NAME,
     has_later_serving_change,
     raise_highest_version,
     read_highest_version,
 )
-from fedpace.server.old_copy.next_version import MAX_VERSION, compute_unreachable_version
-from fedpace.server.publication.upgrader import build_upgrade_record
-from fedpace.server.replica.clock import LedgerClock
+from fedpace.server.stale_data.next_version import MAX_VERSION, compute_unreachable_version
 
 
 def import_installation(
@@ -80,6 +81,7 @@ def import_installation(
     _check_next_version(state, next_version, keep_version)
     if keep_version and credentials_from is not None:
         _check_serving_change(state, load_connection(credentials_from).admin_directory)
+        asyncio.run(_check_running_source(state, load_connection(credentials_from)))
     if len(state.members) > 1 and layout.node_count is None and not layout.hosts:
         raise InputError(
             f"the export is from a cluster of {len(state.members)} nodes; pass --hosts, "
@@ -325,6 +327,30 @@ def _check_serving_change(state: LedgerState, admin_directory: Path) -> None:
             "inference weights; "
             "run `fedpace pause` and `fedpace export` again, or set --next-version above "
             f"{state.version}"
+        )
+
+
+async def _check_running_source(state: LedgerState, old: Connection) -> None:
+    """Raise if the old installation still runs, and has changed since the export.
+
+    If it does not answer, the devices' positions reveal such a change to the new one.
+    """
+    if not old.is_any_node_listening():
+        return
+    try:
+        async with create_admin_client(old) as client:
+            current = await client.get_metadata()
+    except FedpaceError:
+        return
+    exported = state.metadata
+    if current.installation_id == exported.installation_id and (
+        current.version > exported.version or current.inference_version > exported.inference_version
+    ):
+        raise InputError(
+            f"the old installation has version={current.version} and inference_version="
+            f"{current.inference_version}, but the export has {exported.version} and "
+            f"{exported.inference_version}; run `fedpace pause` and `fedpace export` again, or set "
+            f"--next-version above {current.version}"
         )
 
 

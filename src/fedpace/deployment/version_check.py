@@ -10,7 +10,7 @@ import msgspec
 from fedpace.deployment.connection import Connection
 from fedpace.errors import FedpaceError, InputError
 from fedpace.protocol.messages import HIGHEST_VERSION_HEADER, CheckIn
-from fedpace.server.old_copy import admin_state
+from fedpace.server.stale_data import admin_state
 
 _Result = TypeVar("_Result")
 
@@ -32,8 +32,8 @@ def check_node_version(connection: Connection) -> None:
             f"version={highest_version}. It stops, and its log names the recovery command. If "
             "that file belongs to another installation, delete it"
         )
+    check_node_position(connection)  # First, since an old copy may have skipped version numbers.
     admin_state.raise_highest_version(connection.admin_directory, version)
-    check_node_position(connection)
 
 
 def check_node_position(connection: Connection) -> None:

@@ -80,7 +80,7 @@ async def trace_lineage(
                 device_ids |= get_device_ids(record, sequence)
             case records.PublicationRecord():
                 numbers = decode_resolutions(record)[0]
-            case records.RollbackRecord() | records.RestoreRecord():
+            case records.RollbackRecord() | records.RestoreRecord() | records.SkipVersionsRecord():
                 numbers = state.updates.get_pending_numbers()
         replay_record(state, sequence, record)
         if state.metadata.version == previous_version:

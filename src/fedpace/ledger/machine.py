@@ -13,6 +13,7 @@ from fedpace.ledger.arrivals import add_updates
 from fedpace.ledger.records import Record, Seal, VersionEntry
 from fedpace.ledger.rows import Rows
 from fedpace.ledger.rules import Rules
+from fedpace.ledger.runs import ExportEnd, RunHistory
 from fedpace.ledger.seal_pages import replace_with_page
 from fedpace.ledger.state import LedgerState, Metadata
 from fedpace.ledger.timeline import machine as timeline
@@ -75,6 +76,8 @@ def _apply_other_record(state: LedgerState, record: Record) -> bool:
             return _apply_control_record(state, record)
         case records.PresenceRecord():
             record_presence(state.metadata.census, record.keys, record.time_seconds)
+        case records.SkipVersionsRecord():
+            return _apply_skip(state, record)
         case records.SealRecord():
             return add_seal(state, record.seal)
         case records.RestoreRecord():
@@ -264,11 +267,31 @@ def _apply_control_record(
     return True
 
 
+def _apply_skip(state: LedgerState, record: records.SkipVersionsRecord) -> bool:
+    metadata = state.metadata
+    if record.control_epoch != metadata.control_epoch or record.version <= metadata.version:
+        return False
+    metadata.control_epoch += 1
+    metadata.runs.last_skip = record
+    entry = msgspec.structs.replace(
+        state.get_current_entry(),
+        version=record.version,
+        time_seconds=record.time_seconds,
+        inference=metadata.inference,
+        restored_version=metadata.inference_version,
+    )
+    _restart_from_version(state, entry, keeps_policy_state=True)
+    return True
+
+
 def _apply_restore(state: LedgerState, record: records.RestoreRecord) -> None:
     metadata = state.metadata
     metadata.members = {member.name: member for member in record.members}
     metadata.incarnations, metadata.publisher = {}, None
     metadata.absences, metadata.lost_domains = {}, []
+    if (reading := metadata.clock.reading) is not None:  # From format 4 on, an import logs one.
+        end = ExportEnd(metadata.get_import_time(), metadata.version, metadata.inference_version)
+        metadata.runs = RunHistory([], reading.wall_seconds, None if record.version else end)
     metadata.former_archive_urls = get_rules(metadata).list_archives_after_import(metadata)
     # The import holds the whole history, and the old archive may be what was lost.
     metadata.archived_sequences, metadata.archive_urls, metadata.archive_gaps = {}, [], []
@@ -299,6 +322,8 @@ def _apply_metadata_record(metadata: Metadata, record: Record) -> bool:
         case records.StartRecord() if record.node in metadata.members:
             metadata.incarnations[record.node] = metadata.sequence
             metadata.closed_file_numbers.pop(record.node, None)
+            if record.run_id:
+                metadata.runs.add_run(metadata.sequence, record.run_id)
             if not record.is_fence:
                 metadata.absences.pop(record.node, None)
         case records.AbsenceRecord():

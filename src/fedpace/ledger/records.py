@@ -222,6 +222,7 @@ class StartRecord(TimedRecord, frozen=True, tag="start"):
 
     node: str
     is_fence: bool = False  # From format 3 on: erasure wrote it, so the node may still be down.
+    run_id: int = 0  # From format 4 on; see `fedpace.ledger.runs`.
 
 
 class SegmentRecord(WriterRecord, frozen=True, tag="segment"):
@@ -315,6 +316,18 @@ class PinRecord(WriterRecord, frozen=True, tag="pin"):
 
     def get_extents(self) -> list[Extent]:
         return [self.target[1].extent] if self.target else []
+
+
+class SkipVersionsRecord(_Record, frozen=True, tag="skip_versions"):
+    """Republishes the served model as `version`, since devices may hold lower numbers' lost models.
+
+    It rejects every pending update, as a rollback does.
+    """
+
+    time_seconds: float
+    control_epoch: int
+    version: int
+    cause: str
 
 
 class SettingsRecord(TimedRecord, frozen=True, tag="settings"):
@@ -576,6 +589,7 @@ Record = (
     | PublicationRecord
     | RollbackRecord
     | PinRecord
+    | SkipVersionsRecord
     | SettingsRecord
     | UpgradeRecord
     | PauseRecord

@@ -4,6 +4,7 @@
 class by `Metadata.format_version`. It therefore compares no format versions itself.
 """
 
+import zlib
 from collections.abc import Collection
 
 import msgspec
@@ -26,6 +27,7 @@ from fedpace.released.erasure_clock import sum_periods
 
 class Rules:
     counts_data_usage = True
+    has_run_ids = True
     keeps_policy_state_at_rollback = True
 
     def get_max_update_norm(self, metadata: Metadata) -> float:
@@ -83,10 +85,15 @@ class Rules:
 
     def apply_clock_record(self, metadata: Metadata, record: Record) -> bool:
         """Return False if the record is invalid, as a delayed one of format 3 is."""
-        if not isinstance(record, ClockRecord) or not metadata.clock.add_reading(
+        if not isinstance(record, ClockRecord):
+            return False
+        clock, is_step = metadata.clock, metadata.clock.is_offset_changed(record)
+        if not clock.add_reading(
             record, metadata.time_seconds, is_cluster=len(metadata.members) > 1
         ):
             return False
+        if is_step:  # A virtual machine that is reverted with its memory has no other start.
+            metadata.runs.add_run(metadata.sequence, zlib.crc32(records.encode_value(record)))
         metadata.time_seconds = max(metadata.time_seconds, record.time_seconds)
         return True
 

@@ -29,9 +29,10 @@ from fedpace.ledger.records import (
     StoredWeights,
     VersionEntry,
 )
+from fedpace.ledger.runs import RunHistory
 from fedpace.ledger.seal_pages import get_last_seal
 from fedpace.ledger.settings import MAX_UPDATES_PER_VERSION, Settings
-from fedpace.ledger.timeline.state import Timeline
+from fedpace.ledger.timeline.state import EventKind, Timeline
 from fedpace.ledger.updates import UPDATE_DTYPE, UpdateTable
 from fedpace.ledger.validation.state import Gate
 from fedpace.model.encoding import Encoding, get_payload_length
@@ -114,6 +115,13 @@ class Metadata(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     # From format 4 on: see AbsenceRecord and DomainLossRecord.
     absences: dict[str, AbsenceReason] = {}
     lost_domains: list[str] = []
+    runs: RunHistory = msgspec.field(default_factory=RunHistory)  # From format 4 on.
+
+    def get_import_time(self) -> float:
+        """Return what identifies the last import, or 0. Before format 4, only its event has it."""
+        events = reversed(self.timeline.events if self.timeline else [])
+        times = (event.time_seconds for event in events if event.kind is EventKind.IMPORT)
+        return self.runs.import_time_seconds or next(times, 0.0)
 
     def list_known_archive_urls(self) -> list[str]:
         """Return every archive that may hold data, the retired ones too."""

@@ -29,6 +29,11 @@ DEFAULT_PORT = 8700
 FEATURES_HEADER = "fedpace-features"
 # Check-in header. Optional: the highest version that the device knows.
 HIGHEST_VERSION_HEADER = "fedpace-highest-version"
+# Check-in and upload header. Optional: the last `position` that the device received, or
+# NO_POSITION. Only a request with this header gets one.
+POSITION_HEADER = "fedpace-position"
+NO_POSITION = "0"
+MAX_POSITION_LENGTH = 63
 
 # Check-in and upload header. Optional: `ModelSchema.digest` of the device's own tensor layout.
 SCHEMA_DIGEST_HEADER = "fedpace-schema-digest"
@@ -103,6 +108,7 @@ class CheckIn(msgspec.Struct, frozen=True, omit_defaults=True):
     candidate_compact_encoding: EncodingName | None = None
     candidate_compact_digest: str | None = None
     candidate_compact_length: int | None = None
+    position: str | None = None  # See POSITION_HEADER.
 
 
 class Receipt(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -121,6 +127,7 @@ class Receipt(msgspec.Struct, frozen=True, omit_defaults=True):
     staleness: int | None = None
     weight: float | None = None
     reason: Reason | None = None
+    position: str | None = None  # See POSITION_HEADER. Only an embedded node's receipt has one.
 
 
 class UploadProgress(msgspec.Struct, frozen=True):

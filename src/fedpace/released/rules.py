@@ -18,6 +18,8 @@ from fedpace.released.timeline import add_held_losses
 class Format3Rules(Rules):
     """Release 0.3.0. Nodes also apply these rules during a rolling upgrade from it."""
 
+    has_run_ids = False
+
     def select_sketched_numbers(
         self, state: LedgerState, numbers: UpdateNumbers, rows: Rows
     ) -> UpdateNumbers:

@@ -14,13 +14,13 @@ from fedpace.server.http.rate_limit import RateLimiter
 from fedpace.server.ingest.admission import Admission
 from fedpace.server.ingest.spool import Spool
 from fedpace.server.ingest.uploads import Ingest
-from fedpace.server.old_copy.guard import OldCopyGuard
 from fedpace.server.publication.leadership import Leadership
 from fedpace.server.replica.broadcast import Broadcast
 from fedpace.server.replica.heartbeats import HeartbeatMonitor
 from fedpace.server.replica.refusal_log import RefusalLog
 from fedpace.server.replica.replica import Replica
 from fedpace.server.replica.versions import VersionCatalog
+from fedpace.server.stale_data.guard import StaleDataGuard
 
 
 @dataclass(frozen=True)
@@ -43,4 +43,4 @@ class Services:
     broadcast: Broadcast
     supervisor: EtcdSupervisor | None
     certificates: CertificateMonitor | None  # None if no port uses TLS.
-    old_copy_guard: OldCopyGuard | None  # Only on an embedded node.
+    stale_data_guard: StaleDataGuard

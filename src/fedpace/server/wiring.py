@@ -24,7 +24,6 @@ from fedpace.server.ingest.admission import Admission
 from fedpace.server.ingest.spool import Spool
 from fedpace.server.ingest.spool_files import SpoolFiles
 from fedpace.server.ingest.uploads import Ingest
-from fedpace.server.old_copy.guard import OldCopyGuard
 from fedpace.server.publication.evaluation import Evaluator
 from fedpace.server.publication.hook_process import HookProcess
 from fedpace.server.publication.leadership import Leadership
@@ -43,6 +42,7 @@ from fedpace.server.replica.replica import Replica
 from fedpace.server.replica.versions import VersionCatalog
 from fedpace.server.replica.wall_clocks import serve_wall_clock
 from fedpace.server.services import Services
+from fedpace.server.stale_data.guard import StaleDataGuard
 from fedpace.server.workers.front_end import FrontEnd
 from fedpace.transport.http.server import check_port_is_free
 from fedpace.transport.peer_identity import InstallationIdentity
@@ -130,11 +130,8 @@ def start_services(
     loaded_sequence: int,
 ) -> Services:
     # First, because it refuses an old copy before any job can publish or delete.
-    old_copy_guard = (
-        OldCopyGuard(directory, replica, loaded_sequence) if replica.is_embedded else None
-    )
-    if old_copy_guard is not None:
-        group.create_task(old_copy_guard.run(storage.store.writer.file_tokens))
+    stale_data_guard = StaleDataGuard(directory, replica, loaded_sequence)
+    group.create_task(stale_data_guard.run(storage.store.writer.file_tokens))
     store, seal_reader = storage.store, SealReader(storage.store.read)
     broadcast = Broadcast(replica, storage.peer_server, storage.peer_client)
     schema, activity = replica.state.schema, front_end.activity
@@ -210,7 +207,7 @@ def start_services(
             activity,
             front_end.rate_limiter,
             config.limits,
-            old_copy_guard,
+            stale_data_guard,
         ),
         rate_limiter=front_end.rate_limiter,
         monitor=monitor,
@@ -226,5 +223,5 @@ def start_services(
             if config.is_tls_enabled() or not replica.is_embedded
             else None
         ),
-        old_copy_guard=old_copy_guard,
+        stale_data_guard=stale_data_guard,
     )

@@ -113,7 +113,10 @@ def count_versions_after(timeline: Timeline, version: int, last_version: int) ->
     """
     version_count = 0
     for event in reversed(timeline.events):
-        if event.kind is EventKind.IMPORT and event.restored_version is not None:
+        if (
+            event.kind in (EventKind.IMPORT, EventKind.VERSION_SKIP)
+            and event.restored_version is not None
+        ):
             version_count += max(last_version - max(event.version - 1, version), 0)
             last_version = min(last_version, event.restored_version)
     return version_count + max(last_version - version, 0)

@@ -97,6 +97,8 @@ def observe_record(
             description = f"Version {metadata.inference_version} was {verb}"
             time_seconds = max(metadata.time_seconds, time_seconds)
             append_event(timeline.events, Event(time_seconds, entry.version, kind, description))
+        case records.SkipVersionsRecord():
+            _add_restart(timeline, entry, EventKind.VERSION_SKIP)
         case records.RestoreRecord() if record.version == entry.version and (
             entry.restored_version is not None
         ):

@@ -92,6 +92,7 @@ class Period(_Value, frozen=True):
 class EventKind(enum.StrEnum):
     ROLLBACK = "rollback"
     IMPORT = "import"
+    VERSION_SKIP = "version_skip"
     SETTINGS = "settings"
     UPGRADE = "upgrade"
     PAUSE = "pause"

@@ -14,6 +14,7 @@ from fedpace.ledger.check_in import build_check_in, compute_wait_seconds, has_mi
 from fedpace.protocol.messages import (
     FEATURES_HEADER,
     HIGHEST_VERSION_HEADER,
+    POSITION_HEADER,
     CheckIn,
     Feature,
     parse_features,
@@ -35,20 +36,21 @@ class CheckInService:
         self, device_id: str, subject: str, headers: Mapping[str, str]
     ) -> CheckIn:
         """The caller has checked the credential of `subject`, and the rate limit."""
-        self._check_highest_version(device_id, subject, headers)
         await self._replica.run_read_barrier()
+        self._services.stale_data_guard.check_check_in(subject, device_id, headers)
         features, trial = parse_features(headers.get(FEATURES_HEADER)), None
         if Feature.VALIDATION in features:
             cohort = parse_cohort(headers)
             trial = await self._validation.request_validation(device_id, cohort, features)
         wait_seconds = self._compute_wait_seconds(device_id, features)
-        return build_check_in(
+        reply = build_check_in(
             self._replica.state,
             features,
             wait_seconds,
             trial,
             is_rollback_new=self._is_rollback_new(headers),
         )
+        return self._add_position(reply, headers)
 
     async def answer_batch(self, requests: list[CheckInRequest]) -> list[bytes | None]:
         """Return each body, or None for a request that is refused or needs a record of its own.
@@ -58,7 +60,7 @@ class CheckInService:
         await self._replica.run_read_barrier()
         state, bodies = self._replica.state, list[bytes | None]()
         # Nothing awaits from here on, so equal arguments give equal replies.
-        encoded_replies: dict[tuple[frozenset[Feature], float, bool], bytes] = {}
+        encoded_replies: dict[tuple[frozenset[Feature], float, bool, bool], bytes] = {}
         for request in requests:
             features = parse_features(request.headers.get(FEATURES_HEADER))
             if not self._can_answer_at_once(request, features):
@@ -66,11 +68,14 @@ class CheckInService:
                 continue
             wait_seconds = self._compute_wait_seconds(request.device_id, features)
             is_rollback_new = self._is_rollback_new(request.headers)
-            if (key := (features, wait_seconds, is_rollback_new)) not in encoded_replies:
+            key = features, wait_seconds, is_rollback_new, POSITION_HEADER in request.headers
+            if key not in encoded_replies:
                 reply = build_check_in(
                     state, features, wait_seconds, is_rollback_new=is_rollback_new
                 )
-                encoded_replies[key] = _JSON_ENCODER.encode(reply)
+                encoded_replies[key] = _JSON_ENCODER.encode(
+                    self._add_position(reply, request.headers)
+                )
             bodies.append(encoded_replies[key])
         return bodies
 
@@ -82,16 +87,16 @@ class CheckInService:
             ):
                 return False
             self._services.rate_limiter.count_request(device_id)
-            self._check_highest_version(device_id, request.subject, headers)
+            self._services.stale_data_guard.check_check_in(request.subject, device_id, headers)
         except FedpaceError:
             return False
         return True
 
-    def _check_highest_version(
-        self, device_id: str, subject: str, headers: Mapping[str, str]
-    ) -> None:
-        if (guard := self._services.old_copy_guard) is not None:
-            guard.check_highest_version(subject, device_id, headers.get(HIGHEST_VERSION_HEADER))
+    def _add_position(self, reply: CheckIn, headers: Mapping[str, str]) -> CheckIn:
+        if POSITION_HEADER not in headers:
+            return reply
+        position = self._services.stale_data_guard.sign_position()
+        return msgspec.structs.replace(reply, position=position)
 
     def _is_rollback_new(self, headers: Mapping[str, str]) -> bool:
         if (text := headers.get(HIGHEST_VERSION_HEADER)) is not None:

@@ -14,8 +14,8 @@ from fedpace.protocol.admin_messages import (
 from fedpace.protocol.reasons import Reason, RefusedError
 from fedpace.server.api.admin import authorize_administrator
 from fedpace.server.http.routing import Route, get_model_prefix
-from fedpace.server.old_copy.admin_state import PositionRequest
 from fedpace.server.services import Services
+from fedpace.server.stale_data.admin_state import PositionRequest
 from fedpace.transport.http.messages import Request, Response, build_json_response
 
 # The command gives up after 20 s. A much later rollback or pin would surprise its operator.
@@ -36,10 +36,10 @@ class OperationsApi:
 
     async def _check_position(self, request: Request) -> Response:
         await authorize_administrator(self._services, request)
-        if (guard := self._services.old_copy_guard) is None:
+        if not self._replica.is_embedded:
             raise RefusedError(Reason.NOT_FOUND, "only an embedded node can be an old copy")
         recorded = (await request.read_json(PositionRequest)).recorded
-        return build_json_response(guard.check_position(recorded))
+        return build_json_response(self._services.stale_data_guard.check_position(recorded))
 
     async def _roll_back(self, request: Request) -> Response:
         await authorize_administrator(self._services, request)

@@ -23,9 +23,9 @@ from fedpace.server.ingest import calls
 from fedpace.server.ingest.calls import StoredSegment
 from fedpace.server.ingest.spool import Spool
 from fedpace.server.ingest.upload_request import UploadRequest
-from fedpace.server.old_copy.guard import OldCopyGuard
 from fedpace.server.replica.receipts import build_pending_receipt, build_receipt, find_update
 from fedpace.server.replica.replica import Replica
+from fedpace.server.stale_data.guard import StaleDataGuard
 from fedpace.transport.channel import Channel
 
 # Twice the largest seal_bytes. A full etcd would refuse even the seal record that could free it.
@@ -42,26 +42,26 @@ class Admission:
         activity: Activity,
         rate_limiter: RateLimiter,
         limits: Limits,
-        old_copy_guard: OldCopyGuard | None = None,
+        stale_data_guard: StaleDataGuard,
     ) -> None:
         self._replica, self._store, self._seal_reader = replica, store, seal_reader
         self._spool, self._activity = spool, activity
-        self._old_copy_guard = old_copy_guard
+        self._stale_data_guard = stale_data_guard
         self._rate_limiter, self._limits = rate_limiter, limits
 
     def add_handlers(self, channel: Channel) -> None:
         channel.add_handler(calls.ADMIT_UPLOAD, self._admit_upload)
         channel.add_handler(calls.RESOLVE_UPLOAD, self._resolve_upload)
         channel.add_handler(calls.COMMIT_SEGMENT, self._commit_segment)
+        channel.add_handler(calls.SIGN_POSITION, lambda _: self._stale_data_guard.sign_position())
         channel.add_handler(calls.RECORD_REFUSAL, self._record_refusal)
         self._spool.add_handlers(channel)
 
     def _admit_upload(self, upload: UploadRequest) -> bool:
         self._rate_limiter.count_request(upload.device_id)
-        if self._old_copy_guard is not None:
-            self._old_copy_guard.check_claim(
-                upload.device_id, upload.base_version, upload.base_digest
-            )
+        self._stale_data_guard.check_upload(
+            upload.device_id, upload.base_version, upload.base_digest, upload.position
+        )
         state = self._replica.state
         # Without a quorum, retries would fill the disks with segments that no record refers to.
         if (

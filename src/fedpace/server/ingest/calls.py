@@ -37,6 +37,8 @@ RESOLVE_UPLOAD = Call[UploadRequest, Receipt | None](
 COMMIT_SEGMENT = Call[StoredSegment, list[Receipt | None]](
     "commit_segment", StoredSegment, list[Receipt | None]
 )
+# A position that is not before any receipt so far.
+SIGN_POSITION = Call[None, str]("sign_position", None, str)
 # The device, the base version and the reason.
 RECORD_REFUSAL = Call[tuple[str, int, Reason], None](
     "record_refusal", tuple[str, int, Reason], None

@@ -45,6 +45,7 @@ class UploadRequest(msgspec.Struct, array_like=True, gc=False):
     work_fraction: float = 1.0
     downloaded_bytes: int = 0
     has_nan_marker: bool = False  # Whether the minimum int8 or int16 stands for NaN.
+    position: str | None = None
 
     def compute_spool_key(self) -> str:
         identity = f"{self.base_version}/{self.encoding.value}/{self.device_id}".encode()
@@ -95,6 +96,7 @@ def parse_upload_request(
         work_fraction=work_fraction,
         downloaded_bytes=downloaded_bytes,
         has_nan_marker=parse_integer(marker_name, headers.get(marker_name, "0"), 1) == 1,
+        position=headers.get(messages.POSITION_HEADER),
     )
 
 

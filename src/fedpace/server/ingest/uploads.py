@@ -3,6 +3,8 @@
 It runs in a worker process, or in the ledger process of a node without workers.
 """
 
+import msgspec
+
 from fedpace.errors import UnavailableError
 from fedpace.extents.store import ExtentStore
 from fedpace.model.encoding import ByteBuffer
@@ -63,6 +65,10 @@ class Ingest:
             validate_schema_digest(self._schema, request.headers, view.format_version)
             upload = parse_upload_request(self._schema, device_id, base_version, request.headers)
             result = await self._accept_upload(upload, request)
+            # Only an embedded node can lose an acknowledged update to the restoration of a disk.
+            if upload.position and len(view.members) == 1 and isinstance(result, Receipt):
+                position = await self._ledger.call(calls.SIGN_POSITION, None)
+                result = msgspec.structs.replace(result, position=position)
         except Exception as error:
             reason = convert_to_refusal(error).reason
             self._ledger.notify(calls.RECORD_REFUSAL, (device_id, base_version, reason))

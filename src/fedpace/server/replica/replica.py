@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import secrets
 import sys
 from collections.abc import Callable
 from contextlib import aclosing, suppress
@@ -17,8 +18,9 @@ from fedpace.history.reader import EncodedRecords, read_sealed_state
 from fedpace.history.sealing import Root
 from fedpace.ledger import records
 from fedpace.ledger.absences import list_absent_nodes
-from fedpace.ledger.machine import apply_record, decode_resolutions
+from fedpace.ledger.machine import apply_record, decode_resolutions, get_rules
 from fedpace.ledger.records import Record, decode_record, decode_value, encode_record
+from fedpace.ledger.runs import RUN_ID_BITS
 from fedpace.ledger.segments import Segment, build_segment_records
 from fedpace.ledger.state import LedgerState
 from fedpace.log.etcd.gateway import NoSpaceError
@@ -130,8 +132,9 @@ class Replica:
 
     async def start_incarnation(self) -> None:
         """Catch up, fence this node's earlier writes, and allow new ones."""
+        run_id = secrets.randbits(RUN_ID_BITS) if get_rules(self.state.metadata).has_run_ids else 0
         is_valid = await retry_until_available(
-            lambda: self.commit_record(records.StartRecord(self.node_name)),
+            lambda: self.commit_record(records.StartRecord(self.node_name, run_id=run_id)),
             RETRY_SECONDS,
             lambda error: _logger.warning("catching up with the ledger", cause=str(error)),
         )

@@ -99,8 +99,7 @@ class StatusCollector:
             message = "node.toml lists an old address of a voter; update it before the next start"
             problems.append(Problem("config_outdated", message))
         problems += find_clock_problems(self._replica.state, self._replica.clock.get_time())
-        if services.old_copy_guard is not None:
-            problems += services.old_copy_guard.find_problems()
+        problems += services.stale_data_guard.find_problems()
         if services.certificates is not None:
             problems += services.certificates.find_problems()
         if (failure := services.leadership.get_failure()) is not None:

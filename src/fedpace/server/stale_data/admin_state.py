@@ -10,7 +10,6 @@ import msgspec
 from fedpace.errors import InputError
 from fedpace.ledger.records import CredentialsRecord
 from fedpace.ledger.state import Metadata
-from fedpace.ledger.timeline.state import EventKind
 from fedpace.runtime.durability import replace_file
 from fedpace.server.authentication import read_root_secret
 from fedpace.server.directory import NodeDirectory
@@ -97,12 +96,9 @@ def has_later_serving_change(admin_directory: Path, metadata: Metadata) -> bool:
 def build_position(
     metadata: Metadata, run_id: str, incarnation: int, start_version: int
 ) -> Position:
-    events = list(metadata.timeline.events) if metadata.timeline else []
-    import_times = [event.time_seconds for event in events if event.kind is EventKind.IMPORT]
-    import_time = import_times[-1] if import_times else 0.0
     return Position(
         metadata.installation_id,
-        import_time,
+        metadata.get_import_time(),
         run_id,
         incarnation,
         metadata.sequence,
