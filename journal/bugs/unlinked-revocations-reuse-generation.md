@@ -12,4 +12,6 @@
 
 **Cost.** Revoking on both, reissuing and then linking gives the same state, so that token is revoked too. Each revocation keeps one more entry per name in the ledger and in `admin/`. Revocations before format 3 have no identifier, since earlier releases would count it in their events.
 
-**Tests.** `test_revocation_covers_a_token_that_was_reissued_while_unlinked` and the next one in `tests/deployment/test_second_model.py`. Expected failures: `test_retirement_covers_a_key_from_an_earlier_rotation_while_unlinked` there, and `test_link_merges_separate_revocations_from_before_the_upgrade` in `tests/compatibility/test_linked_models.py`.
+**Tests.** `test_revocation_covers_a_token_that_was_reissued_while_unlinked` and the next one in `tests/deployment/test_second_model.py`. `test_link_merges_separate_revocations_from_before_the_upgrade` in `tests/compatibility/test_linked_models.py` has release 0.2.0.
+
+**Rotations and earlier releases.** A rotation now logs an identifier too, and `link` answers a conflict with another rotation, which refuses no device until the operator retires. Random key identifiers were rejected: whichever is higher would become current, and half of the time that is the leaked one. Changes without an identifier count as separate at a new link. For revocations that applies only if neither ledger ever logged the link, since the relinking after a recovery would otherwise revoke every token that was reissued under release 0.2.0. Giving old changes identifiers first was written and dropped: a new identifier at an equal generation is itself a conflict, even on its own ledger.

@@ -44,9 +44,6 @@ def check_revocation(clusters, token):
         assert status == 401
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="format 2 has no revocation identifiers"
-)
 def test_link_merges_separate_revocations_from_before_the_upgrade(old_release, clusters):
     first, second = (cluster.directory for cluster in clusters)
     old_release.run_fedpace("link", first, second, "--remove")
@@ -59,22 +56,8 @@ def test_link_merges_separate_revocations_from_before_the_upgrade(old_release, c
     check_revocation(clusters, token)
 
 
-UNLOGGED_LINK = pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="release 0.2.0 logs no links"
-)
-
-
-@pytest.mark.parametrize("is_linked_again", [True, pytest.param(False, marks=UNLOGGED_LINK)])
-def test_second_operator_detects_a_link_from_before_the_upgrade(
-    clusters, tmp_path, is_linked_again
-):
+def test_second_operator_detects_a_link_from_before_the_upgrade(clusters, tmp_path):
     for cluster in clusters:
         upgrade_installation(cluster)
-    if is_linked_again:
-        run_fedpace("link", *(cluster.directory for cluster in clusters))
-    token = clusters[0].connection.get_device_token("meter")
-    result = run_fedpace("revoke", tmp_path / "operator", "meter", "--yes", expected_status=None)
-    if result.returncode:
-        assert "the linked model 'second' does not" in result.stderr
-    else:
-        check_revocation(clusters, token)
+    result = run_fedpace("revoke", tmp_path / "operator", "meter", "--yes", expected_status=1)
+    assert "the linked model 'second' does not" in result.stderr

@@ -1,5 +1,6 @@
 """A second installation with the first one's credentials and tensors."""
 
+import asyncio
 import shutil
 import socket
 import subprocess
@@ -10,14 +11,23 @@ import numpy as np
 import pytest
 import safetensors.numpy
 
-from fedpace.deployment.connection import load_connection
+from fedpace.deployment.connection import Connection, load_connection
 from fedpace.deployment.launcher import LocalCluster
+from fedpace.deployment.offline import read_stopped_settings
 from fedpace.deployment.ports import find_free_ports
+from fedpace.deployment.second_model import read_first_settings
+from fedpace.errors import UnavailableError
+from fedpace.ledger.records import CredentialsRecord
 from fedpace.model.files import read_model_file
 from fedpace.protocol.tokens import Role
 from tests.support.installations import create_test_installation, run_fedpace
 from tests.support.protocol_vectors import REPOSITORY_DIRECTORY
-from tests.support.raw_device import IMMEDIATE_PUBLICATION, RawDevice, create_payload
+from tests.support.raw_device import (
+    IMMEDIATE_PUBLICATION,
+    RawDevice,
+    commit_control_record,
+    create_payload,
+)
 from tests.support.waiting import wait_until
 
 
@@ -246,22 +256,48 @@ def test_init_warns_if_it_cannot_read_the_revocations(tmp_path):
     assert "fedpace link" in run_fedpace("init", tmp_path / "second", *options).stderr
 
 
-UNRECORDED_LINK = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="neither the copy nor the ledger has the link"
-)
+@pytest.mark.parametrize("state", ["running", "stopped", "new"])
+def test_second_model_has_the_first_ones_data_cap_and_validation(tmp_path, state):
+    first, options = tmp_path / "first", ("--base-port=0", "--parameter-count=4")
+    settings = "scheduling.monthly_data_cap_bytes=9000000", "validation.mode=required"
+    settings += ("retention.erase_after_days=30",)
+    run_fedpace("init", first, *options, *(f"--set={item}" for item in settings if state == "new"))
+    options += "--name=second", "--credentials-from", first, "--set=max_staleness=7"
+    with ExitStack() as stack:
+        if state != "new":
+            stack.enter_context(LocalCluster(first))
+            run_fedpace("config", "set", first, *settings, "--yes")
+        if state == "stopped":
+            stack.close()
+        output = run_fedpace("init", tmp_path / "second", *options).stdout
+    assert "It lacks the first model's retention.erase_after_days=30." in output
+    logged = asyncio.run(read_stopped_settings(tmp_path / "second"))
+    assert (logged.scheduling.monthly_data_cap_bytes, logged.validation.mode) == (9e6, "required")
+    assert (logged.max_staleness, logged.retention.erase_after_days) == (7, 0)
 
 
-@pytest.mark.parametrize("is_copied_first", [False, pytest.param(True, marks=UNRECORDED_LINK)])
+def test_init_refuses_a_first_installation_on_other_hosts_that_is_down(tmp_path, monkeypatch):
+    run_fedpace("init", tmp_path, "--parameter-count=4", "--hosts=a.invalid")
+    monkeypatch.setattr(Connection, "is_any_node_listening", lambda _: False)
+    with pytest.raises(UnavailableError, match="start them"):
+        read_first_settings(load_connection(tmp_path))
+
+
+@pytest.mark.parametrize("is_admin_beside", [True, False])
 def test_second_operator_detects_a_link_to_a_stopped_installation(
-    start_cluster, tmp_path, is_copied_first
+    start_cluster, tmp_path, is_admin_beside
 ):
     first = start_cluster()
     first.stop_nodes()
-    copy = is_copied_first and copy_operator_files(first, tmp_path)
+    copy = copy_operator_files(first, tmp_path)
     options = ("--base-port=0", "--parameter-count=4", "--credentials-from", first.directory)
     run_fedpace("init", tmp_path / "second", "--name=second", *options)
+    if not is_admin_beside:
+        (first.directory / "admin" / "linked.json").rename(first.directory / "remote")
     with LocalCluster(first.directory):
-        copy = copy or copy_operator_files(first, tmp_path)
+        if not is_admin_beside:
+            (first.directory / "remote").rename(first.directory / "admin" / "linked.json")
+            run_fedpace("node", "wait", first.directory)
         result = run_fedpace("revoke", copy, "meter", "--yes", expected_status=1)
     assert "the linked model 'second' does not" in result.stderr
 
@@ -303,16 +339,24 @@ def test_import_merges_separate_revocations_and_is_not_linked(clusters, tmp_path
         run_fedpace("verify", new.directory)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="separate rotations derive the same key"
-)
-def test_retirement_covers_a_key_from_an_earlier_rotation_while_unlinked(clusters):
+@pytest.mark.parametrize("has_identifiers", [True, False])
+def test_retirement_covers_a_key_from_an_earlier_rotation_while_unlinked(clusters, has_identifiers):
+    def rotate_key(cluster):
+        if has_identifiers:
+            run_fedpace("rotate-key", cluster.directory)
+        else:  # As release 0.3.0 does.
+            commit_control_record(cluster.connection, CredentialsRecord(current_key_id=1))
+            run_fedpace("token", cluster.directory, "meter", "--refresh")
+
     first, second = clusters
     run_fedpace("link", first.directory, second.directory, "--remove")
-    run_fedpace("rotate-key", first.directory)
+    rotate_key(first)
     token = issue_token(first, "meter")
-    run_fedpace("rotate-key", second.directory)
-    run_fedpace("link", first.directory, second.directory)
+    rotate_key(second)
+    assert "key 2 is now current" in run_fedpace("link", first.directory, second.directory).stderr
+    assert get_statuses(clusters, "meter", token) == [200, 200]
+    run_fedpace("link", first.directory, second.directory, "--remove")
+    assert not run_fedpace("link", first.directory, second.directory).stderr
     run_fedpace("rotate-key", second.directory, "--retire", "--yes")
-    if (statuses := get_statuses(clusters, "meter", token)) != [401, 401]:
-        pytest.fail(f"a token from before the last rotation gets {statuses=}")
+    assert get_statuses(clusters, "meter", token) == [401, 401]
+    assert get_statuses(clusters, "meter", issue_token(first, "meter")) == [200, 200]

@@ -164,8 +164,7 @@ def link_credentials(
     """Give two installations each other's revocations and key rotations, now and from now on."""
     from fedpace.deployment.connection import load_connection
     from fedpace.deployment.link_records import remove_link
-    from fedpace.deployment.links import link_installations
-    from fedpace.deployment.revocation import synchronize_token_state
+    from fedpace.deployment.revocation import link_and_synchronize
 
     connection = load_connection(directory)
     if remove:
@@ -173,8 +172,7 @@ def link_credentials(
             _print_warning(message)
         typer.echo(f"Unlinked {other}. Its secrets can still issue tokens for {directory}.")
     else:
-        link_installations(connection, load_connection(other))
-        asyncio.run(synchronize_token_state(connection, restore_links=True))
+        asyncio.run(link_and_synchronize(connection, load_connection(other)))
         typer.echo(f"{directory} and {other} have the same revocations and keys.")
 
 

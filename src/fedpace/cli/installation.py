@@ -61,7 +61,9 @@ def initialize_directory(
     node_assignments: NodeAssignmentsOption = None,
     credentials_from: Annotated[
         Path | None,
-        typer.Option(help="Share this installation's tokens, revocations and key rotations."),
+        typer.Option(
+            help="Share this installation's tokens, and take its data cap and validation."
+        ),
     ] = None,
     weights_from: Annotated[
         Path | None,
@@ -99,12 +101,16 @@ def initialize_directory(
 
         source_model = load_served_model(weights_from)
         weights, copied_names = copy_matching_tensors(schema, weights, *source_model)
-    refresh_failure = None
+    refresh_failure = first_settings = None
     if credentials_from is not None:
         from fedpace.deployment.connection import load_connection
         from fedpace.deployment.revocation import refresh_token_state
+        from fedpace.deployment.second_model import inherit_settings, read_first_settings
 
-        refresh_failure = refresh_token_state(load_connection(credentials_from))
+        first_settings = read_first_settings(first := load_connection(credentials_from))
+        settings = inherit_settings(settings, first_settings)
+        refresh_failure = refresh_token_state(first)
+    settings = override_settings(settings, assignments or [])
     layout = Layout(
         node_count=nodes,
         hosts=split_list(hosts),
@@ -118,7 +124,7 @@ def initialize_directory(
         layout=layout,
         schema=schema,
         weights=weights,
-        settings=override_settings(settings, assignments or []),
+        settings=settings,
         model_name=name,
         model_metadata=model_metadata,
         credentials_from=credentials_from,
@@ -130,18 +136,21 @@ def initialize_directory(
             f"Copied {len(copied_names)} of {len(schema.tensors)} tensors from {weights_from}; "
             f"not copied: {', '.join(other_names) or 'none'}"
         )
-    if credentials_from is not None:
+    if first_settings is not None:
         from fedpace.deployment.link_records import try_commit_links
         from fedpace.deployment.links import load_group
+        from fedpace.deployment.second_model import describe_inheritance
 
         for member in load_group(connection)[1:]:
             failure = asyncio.run(try_commit_links(member, [name], is_linked=True))
             refresh_failure = refresh_failure or failure
         typer.echo(f"It accepts the tokens of {credentials_from}, and revocations reach both.")
+        for notice in describe_inheritance(settings, first_settings):
+            typer.echo(notice)
     if refresh_failure is not None:
         typer.echo(
-            f"warning: cannot reach a linked installation ({refresh_failure}), so revocations from "
-            f"earlier copies of its admin/ may miss {directory}; once all installations run, "
+            f"warning: cannot reach a linked installation ({refresh_failure}), so {directory} may "
+            f"lack revocations from other copies of its admin/; once all installations run, "
             f"run `fedpace link {shlex.join([str(credentials_from), str(directory)])}`",
             err=True,
         )

@@ -128,6 +128,7 @@ def wait_for_members(
     ] = False,
 ) -> None:
     """Wait until any one node may stop: all serve, vote and hold their copies."""
+    from fedpace.deployment.link_records import commit_missing_links
     from fedpace.deployment.readiness import wait_for_redundancy
     from fedpace.deployment.sources import load_and_probe_connection
     from fedpace.files.number_bounds import check_number_bounds
@@ -139,12 +140,13 @@ def wait_for_members(
 
     asyncio.run(
         wait_for_redundancy(
-            load_and_probe_connection(directory),
+            connection := load_and_probe_connection(directory),
             timeout,
             show_problems,
             allows_lost_data=allows_lost_data,
         )
     )
+    asyncio.run(commit_missing_links(connection))  # Every upgrade runs this command.
     typer.echo("Every node is ready.")
 
 

@@ -22,12 +22,11 @@ from fedpace.files.toml_files import read_toml
 from fedpace.protocol.admin_messages import OPERATOR_PROTOCOL
 from fedpace.protocol.tokens import Role
 from fedpace.server.authentication import ROOT_SECRET_NAME
+from fedpace.server.links import CONNECTION_FILE_NAME
 from fedpace.server.stale_data.admin_state import ADMIN_DIRECTORY_NAME
 from fedpace.transport.tls import TlsFiles
 
 __all__ = ["ADMIN_DIRECTORY_NAME", "Connection", "create_directory_error", "load_connection"]
-
-_CONNECTION_FILE_NAME = "connection.toml"
 
 _Url = Annotated[str, msgspec.Meta(pattern=r"^https?://[^\s/@?#]+$")]
 
@@ -133,7 +132,7 @@ class Connection:
         content: dict[str, object] = {"model_name": self.model_name, "nodes": self.node_urls}
         if self.linked_models:
             content["linked_models"] = sorted(self.linked_models)
-        write_private_file(self.admin_directory / _CONNECTION_FILE_NAME, tomli_w.dumps(content))
+        write_private_file(self.admin_directory / CONNECTION_FILE_NAME, tomli_w.dumps(content))
 
     def _read_token(self, role: Role) -> str:
         path = self.admin_directory / TOKEN_FILE_NAMES[role]
@@ -146,19 +145,19 @@ class Connection:
 def load_connection(directory: Path) -> Connection:
     """`directory` is what `fedpace init` wrote, or its `admin/` subdirectory."""
     for admin_directory in (directory / ADMIN_DIRECTORY_NAME, directory):
-        if (path := admin_directory / _CONNECTION_FILE_NAME).is_file():
+        if (path := admin_directory / CONNECTION_FILE_NAME).is_file():
             content = read_toml(path, _ConnectionFile)
             return Connection(
                 admin_directory, content.model_name, content.nodes, content.linked_models
             )
-    raise create_directory_error(directory, f"{ADMIN_DIRECTORY_NAME}/{_CONNECTION_FILE_NAME}")
+    raise create_directory_error(directory, f"{ADMIN_DIRECTORY_NAME}/{CONNECTION_FILE_NAME}")
 
 
 def create_directory_error(directory: Path, file_name: str) -> InputError:
     """Return the error for a `directory` without `file_name`, with any installation nearby."""
     if not directory.is_dir():
         return InputError(f"{directory} is not a directory; name one that `fedpace init` wrote")
-    pattern = f"{ADMIN_DIRECTORY_NAME}/{_CONNECTION_FILE_NAME}"
+    pattern = f"{ADMIN_DIRECTORY_NAME}/{CONNECTION_FILE_NAME}"
     paths = [*directory.resolve().parent.glob(pattern), *sorted(directory.glob(f"*/{pattern}"))]
     suggestion = " or ".join(str(path.parent.parent) for path in paths[:3])
     return InputError(

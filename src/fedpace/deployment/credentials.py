@@ -1,5 +1,6 @@
 """Issues tokens from the root secret in an installation's `admin/` directory."""
 
+import itertools
 import secrets
 from collections.abc import Sequence
 from contextlib import suppress
@@ -29,6 +30,8 @@ from fedpace.server.stale_data.admin_state import TOKEN_STATE_NAME
 
 # The name in the tokens that initialization generates.
 DEFAULT_NAME = "default"
+# The subject in the identifier of a key rotation, whose value is the new key_id.
+KEY_SUBJECT = "key"
 _LOCK_FILE_NAME = "token_state.lock"
 # When an import replaced its export's root secret with this one.
 _REPLACEMENT_TIME_NAME = "root_key_time"
@@ -135,22 +138,55 @@ def build_conflict_revocation(
 ) -> CredentialsRecord:
     """Revoke again each subject whose tokens of `own` would survive a revocation new to `own`.
 
-    Installations that revoke one subject separately count from the same generation.
+    Installations that revoke one subject separately count from the same generation. Separate
+    rotations likewise derive the same key, so the key is then rotated again.
     """
     own_generations, other_generations = own.minimum_generations, other.minimum_generations
-    generations = {}
+    generations, key_id = {}, 0
     for key in other_generations.keys() - own_generations.keys():
         subject = get_revoked_subject(key)
-        if (generation := own_generations.get(subject, 0)) >= other_generations.get(subject, 0) > 0:
+        if subject == KEY_SUBJECT and own.current_key_id >= other.current_key_id:
+            key_id = own.current_key_id + 1
+        elif (
+            (generation := own_generations.get(subject, 0)) >= other_generations.get(subject, 0) > 0
+        ):
             generations[subject] = generation + 1
-    return CredentialsRecord(minimum_generations=generations)
+    return CredentialsRecord(key_id, minimum_generations=generations)
+
+
+def build_unidentified_conflicts(*states: CredentialsRecord) -> CredentialsRecord:
+    """As `build_conflict_revocation`, for an earlier release's changes, which lack identifiers.
+
+    Those are revocations before format 3, and rotations before format 4. Nothing shows whether two
+    ledgers share such a change, so it counts as separate.
+    """
+    counters = [state.minimum_generations | {KEY_SUBJECT: state.current_key_id} for state in states]
+    raised = {}
+    for own, other in itertools.permutations(counters):
+        identified = {
+            (get_revoked_subject(key), value)
+            for key, value in own.items()
+            if key.startswith(REVOCATION_PREFIX)
+        }
+        for key, value in own.items() - identified:
+            if key.partition(":")[0] in (*Role, KEY_SUBJECT) and other.get(key, 0) >= value > 0:
+                raised[key] = other[key] + 1
+    return CredentialsRecord(raised.pop(KEY_SUBJECT, 0), minimum_generations=raised)
 
 
 def describe_conflicts(revocation: CredentialsRecord) -> str:
-    return (
-        "Separate revocations of the same names were merged, so their reissued tokens are revoked "
-        f"too. Issue new ones for {', '.join(map(repr, sorted(revocation.minimum_generations)))}."
-    )
+    messages = []
+    if names := sorted(revocation.minimum_generations):
+        messages.append(
+            "Separate revocations of the same names were merged, so their reissued tokens are "
+            f"revoked too. Issue new ones for {', '.join(map(repr, names))}."
+        )
+    if revocation.current_key_id:
+        messages.append(
+            f"Separate rotations had derived the same key, so key {revocation.current_key_id} is "
+            "now current. Distribute its tokens before the next `fedpace rotate-key --retire`."
+        )
+    return " ".join(messages)
 
 
 def validate_name(name: str) -> None:

@@ -1,4 +1,4 @@
-"""The linked models in an installation's ledger, for operators whose directory lacks the links."""
+"""Commits and removes links in an installation's ledger; see `fedpace.server.links`."""
 
 import shlex
 from collections.abc import Iterable
@@ -7,44 +7,24 @@ from pathlib import Path
 from fedpace.deployment.connection import Connection
 from fedpace.deployment.links import (
     find_connection,
-    list_linked_directories,
     save_linked_models,
     unlink_installation,
 )
 from fedpace.deployment.sources import create_admin_client
 from fedpace.errors import FedpaceError, InputError
-from fedpace.ledger.records import CredentialsRecord
 from fedpace.ledger.state import Metadata
-from fedpace.protocol.tokens import LINK_PREFIX
-
-
-def get_logged_links(metadata: Metadata) -> dict[str, bool]:
-    """Return whether each model that was ever linked still is."""
-    return {
-        key.removeprefix(LINK_PREFIX): counter % 2 == 1
-        for key, counter in metadata.minimum_generations.items()
-        if key.startswith(LINK_PREFIX)
-    }
+from fedpace.server.links import (
+    build_link_record,
+    build_missing_link_record,
+    get_logged_links,
+    list_linked_directories,
+)
 
 
 def get_linked_models(connection: Connection, metadata: Metadata) -> set[str]:
     """The ledger overrides `connection.toml`, which may be a copy from before an unlinking."""
     links = dict.fromkeys(connection.linked_models, True) | get_logged_links(metadata)
     return {name for name, is_linked in links.items() if is_linked}
-
-
-def build_link_record(
-    metadata: Metadata, model_names: Iterable[str], *, is_linked: bool
-) -> CredentialsRecord | None:
-    """Return None if nothing changes, or if the ledger's format would report a revocation."""
-    links, counters = get_logged_links(metadata), {}
-    for name in sorted(model_names):
-        if name != metadata.model_name and links.get(name) != is_linked:
-            counter = metadata.minimum_generations.get(LINK_PREFIX + name, 0 if is_linked else 1)
-            counters[LINK_PREFIX + name] = counter + 1
-    if not counters or metadata.format_version < 3:
-        return None
-    return CredentialsRecord(minimum_generations=counters)
 
 
 async def commit_links(
@@ -56,6 +36,14 @@ async def commit_links(
             raise FedpaceError(f"{connection.model_name!r} has not finished its upgrade")
         if record := build_link_record(metadata, model_names, is_linked=is_linked):
             await client.commit_record(record)
+
+
+async def commit_missing_links(connection: Connection) -> None:
+    if list_linked_directories(connection.admin_directory):
+        async with create_admin_client(connection) as client:
+            metadata = await client.get_metadata()
+            if record := build_missing_link_record(metadata, connection.admin_directory):
+                await client.commit_record(record)
 
 
 async def try_commit_links(

@@ -16,18 +16,7 @@ from fedpace.deployment.connection import ADMIN_DIRECTORY_NAME, Connection, load
 from fedpace.deployment.private_files import write_private_file
 from fedpace.errors import FedpaceError, InputError
 from fedpace.protocol.tokens import verify_token
-
-_LINKS_FILE_NAME = "linked.json"
-
-
-def list_linked_directories(admin_directory: Path) -> list[Path]:
-    """Return the resolved `admin/` directories of the group's other members."""
-    path = admin_directory / _LINKS_FILE_NAME
-    try:
-        names = msgspec.json.decode(path.read_bytes(), type=list[str]) if path.exists() else []
-    except (msgspec.DecodeError, UnicodeError) as error:
-        raise InputError(f"{path} must hold a JSON list of directories: {error}") from error
-    return [(admin_directory / name).resolve() for name in names]
+from fedpace.server.links import LINKS_FILE_NAME, list_linked_directories
 
 
 def load_linked_connection(connection: Connection, directory: Path) -> Connection:
@@ -124,4 +113,4 @@ def validate_group(members: Iterable[Connection]) -> None:
 def _save_links(admin_directory: Path, linked: Iterable[Path]) -> None:
     """Relative paths stay valid when the installations' parent directory is moved or copied."""
     names = sorted(os.path.relpath(path, admin_directory) for path in linked)
-    write_private_file(admin_directory / _LINKS_FILE_NAME, msgspec.json.encode(names).decode())
+    write_private_file(admin_directory / LINKS_FILE_NAME, msgspec.json.encode(names).decode())

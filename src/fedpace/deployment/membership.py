@@ -13,7 +13,6 @@ import msgspec
 
 from fedpace.deployment.connection import Connection, load_connection
 from fedpace.deployment.layout import MAX_NODE_COUNT, Layout, plan_member, validate_failure_domain
-from fedpace.deployment.links import list_linked_directories
 from fedpace.deployment.node_files import (
     list_node_directories,
     load_node_config,
@@ -30,6 +29,7 @@ from fedpace.ledger.records import AbsenceRecord, DomainLossRecord, Member, Memb
 from fedpace.ledger.state import Metadata
 from fedpace.server.config import NodeConfig, is_loopback
 from fedpace.server.directory import NodeDirectory, lock_directory
+from fedpace.server.links import list_linked_directories
 from fedpace.server.member_addresses import (
     describe_address_conflict,
     get_member_ports,

@@ -22,9 +22,9 @@ from fedpace.history.salvage import salvage_state
 from fedpace.history.sealing import Root
 from fedpace.ledger.machine import apply_record
 from fedpace.ledger.records import Extent, SealRecord, SettingsRecord, decode_record, decode_value
-from fedpace.ledger.settings import RetentionSettings
+from fedpace.ledger.settings import RetentionSettings, Settings
 from fedpace.log.etcd.recovery import open_offline_log
-from fedpace.log.ledger_log import LedgerLog
+from fedpace.log.ledger_log import LedgerLog, Manifest
 from fedpace.log.sqlite_recovery import open_offline_database
 from fedpace.server.directory import NodeDirectory, lock_directory_for_reading
 from fedpace.transport.tls import TlsFiles
@@ -65,6 +65,19 @@ async def open_stopped_node(
                 "updates that they acknowledged, and the import needs --next-version"
             )
         yield await _build_history(root, records, file_directories)
+
+
+async def read_stopped_settings(path: Path) -> Settings:
+    """The node may never have started."""
+    directory = find_node_directory(path)
+    if not directory.bootstrap_path.exists():
+        async with open_stopped_node(path, [], lambda _: None) as source:
+            return (await source.read_final_state()).settings
+    manifest = decode_value(directory.bootstrap_path.read_bytes(), Manifest)
+    source = await _build_history(
+        decode_value(manifest.data, Root), [], [directory.files_directory]
+    )
+    return (await source.read_final_state()).settings
 
 
 def _find_files_directory(path: Path) -> Path:

@@ -15,8 +15,6 @@ from fedpace.deployment.credentials import (
 )
 from fedpace.deployment.installation import create_installation
 from fedpace.deployment.layout import Layout
-from fedpace.deployment.link_records import build_link_record, get_logged_links
-from fedpace.deployment.links import list_linked_directories
 from fedpace.deployment.sources import create_admin_client
 from fedpace.errors import CorruptionError, FedpaceError, InputError, InvariantError
 from fedpace.history.export import FILES_DIRECTORY_NAME, open_export
@@ -44,6 +42,7 @@ from fedpace.policy.registry import check_policy_is_allowed
 from fedpace.protocol.tokens import Role, format_readmission_subject, format_subject
 from fedpace.runtime.private_copy import copy_private_tree
 from fedpace.server.bootstrap import open_offline_store, write_bootstrap
+from fedpace.server.links import build_link_record, get_logged_links, list_linked_directories
 from fedpace.server.publication.upgrader import build_upgrade_record
 from fedpace.server.replica.clock import LedgerClock
 from fedpace.server.stale_data.admin_state import (
@@ -173,7 +172,7 @@ def import_installation(
                     build_conflict_revocation(issuer.state, exported),
                 ]
             )
-            if conflicts.minimum_generations:
+            if conflicts != CredentialsRecord():
                 issuer.save_state(conflicts)
                 notices.append(describe_conflicts(conflicts))
             links = get_logged_links(state.metadata)

@@ -12,14 +12,16 @@ from pathlib import Path
 from fedpace.deployment.connection import Connection
 from fedpace.deployment.credentials import (
     DEFAULT_NAME,
+    KEY_SUBJECT,
     build_conflict_revocation,
+    build_unidentified_conflicts,
     describe_conflicts,
     get_revoked_subject,
     merge_token_states,
     validate_name,
 )
-from fedpace.deployment.link_records import build_link_record, get_linked_models, get_logged_links
-from fedpace.deployment.links import list_linked_directories, load_linked_connection
+from fedpace.deployment.link_records import get_linked_models
+from fedpace.deployment.links import link_installations, load_group, load_linked_connection
 from fedpace.deployment.sources import create_admin_client
 from fedpace.deployment.version_check import check_node_position
 from fedpace.errors import FedpaceError, InputError, UnavailableError
@@ -31,6 +33,7 @@ from fedpace.protocol.tokens import (
     format_readmission_subject,
     format_subject,
 )
+from fedpace.server.links import build_link_record, get_logged_links, list_linked_directories
 
 # Keeps a record of the longest names under the ledger's size limit.
 _SUBJECTS_PER_RECORD = 2000
@@ -106,8 +109,8 @@ async def synchronize_token_state(
     if build_change is not None and not group.has_logged_links and connection.find_issuer() is None:
         print(
             "warning: the ledger names no linked model, but it lacks a link that was created by "
-            "release 0.2.0 or while its nodes were down; if there is one, that model does not have "
-            "the change until `fedpace link` runs on the original admin/ directories",
+            "release 0.2.0; if there is one, that model does not have the change until "
+            "`fedpace link` runs on the original admin/ directories",
             file=sys.stderr,
         )
     return state
@@ -189,8 +192,9 @@ async def _synchronize_installation(
             await client.commit_record(link_record)
         logged = merge_token_states([metadata])
         conflicts = build_conflict_revocation(logged, change)
-        if conflicts.minimum_generations:  # First, since a commit that fails may take effect.
+        if conflicts != CredentialsRecord():  # First, since a commit that fails may take effect.
             print(describe_conflicts(conflicts), file=sys.stderr)
+            conflicts = _add_identifiers(conflicts)
         state = merge_token_states([logged, change, conflicts])
         if state != logged:
             for record in _build_records(logged, state):
@@ -218,17 +222,57 @@ def _build_records(
     yield CredentialsRecord(state.current_key_id, state.minimum_key_id, generations)
 
 
+def _add_identifiers(change: CredentialsRecord) -> CredentialsRecord:
+    """Add the entries that tell `change` from another one that reaches the same numbers."""
+    prefix, generations = f"{REVOCATION_PREFIX}{secrets.token_hex(6)}:", change.minimum_generations
+    values = generations | {KEY_SUBJECT: change.current_key_id}
+    identifiers = {prefix + subject: value for subject, value in values.items() if value}
+    return CredentialsRecord(change.current_key_id, 0, generations | identifiers)
+
+
+async def link_and_synchronize(first: Connection, second: Connection) -> None:
+    """Join the groups of both, and give each the other's revocations and keys."""
+    load_linked_connection(first, second.admin_directory)
+    conflicts = await _find_unidentified_conflicts(first, second)
+    link_installations(first, second)
+    if conflicts == CredentialsRecord():
+        await synchronize_token_state(first, restore_links=True)
+    else:
+        print(describe_conflicts(conflicts), file=sys.stderr)
+        change = _add_identifiers(conflicts)
+        await synchronize_token_state(first, lambda _: change, restore_links=True)
+
+
+async def _find_unidentified_conflicts(first: Connection, second: Connection) -> CredentialsRecord:
+    """Unless the two are linked already, both must run, since a merge destroys the evidence."""
+    if any(
+        other.model_name in own.linked_models | {item.model_name for item in load_group(own)[1:]}
+        for own, other in ((first, second), (second, first))
+    ):
+        return CredentialsRecord()
+    states = []
+    for connection in (first, second):
+        async with create_admin_client(connection) as client:
+            states.append(await client.get_metadata())
+    links = [
+        get_logged_links(own).get(other.model_name) for own, other in itertools.permutations(states)
+    ]
+    if any(links):
+        return CredentialsRecord()
+    conflicts = build_unidentified_conflicts(*(merge_token_states([item]) for item in states))
+    # A link that was ever logged has merged the revocations from before format 3.
+    return conflicts if links == [None, None] else CredentialsRecord(conflicts.current_key_id)
+
+
 async def revoke_tokens(connection: Connection, role: Role, names: Sequence[str]) -> None:
     """Invalidate every token issued so far for `names`. Tokens issued afterwards are valid."""
     for name in names:
         validate_name(name)
     subjects = [format_subject(role, name) for name in names]
-    prefix = f"{REVOCATION_PREFIX}{secrets.token_hex(6)}:"
 
     def build_change(state: CredentialsRecord) -> CredentialsRecord:
         generations = {item: state.minimum_generations.get(item, 0) + 1 for item in subjects}
-        identifiers = {prefix + subject: value for subject, value in generations.items()}
-        return CredentialsRecord(minimum_generations=generations | identifiers)
+        return _add_identifiers(CredentialsRecord(minimum_generations=generations))
 
     await synchronize_token_state(connection, build_change)
 
@@ -261,7 +305,7 @@ async def find_unknown_devices(connection: Connection, device_ids: Sequence[str]
 async def rotate_key(connection: Connection) -> CredentialsRecord:
     """Issue device and gateway tokens under a new key. Earlier keys stay valid."""
     return await synchronize_token_state(
-        connection, lambda state: CredentialsRecord(current_key_id=state.current_key_id + 1)
+        connection, lambda state: _add_identifiers(CredentialsRecord(state.current_key_id + 1))
     )
 
 

@@ -30,6 +30,7 @@ from fedpace.server.bootstrap import check_bootstrap, consume_bootstrap
 from fedpace.server.config import NodeConfig
 from fedpace.server.directory import NodeDirectory, lock_directory
 from fedpace.server.ingest.spool_files import SpoolFiles
+from fedpace.server.links import commit_local_links
 from fedpace.server.publication.upgrader import Upgrader, read_max_format_version
 from fedpace.server.redundancy.absence_tracker import log_clean_stop
 from fedpace.server.replica.broadcast import Broadcast
@@ -187,6 +188,7 @@ async def _serve_node(
             loaded_sequence,
         )
         final_jobs.push_async_callback(log_clean_stop, replica)
+        await commit_local_links(directory, replica)
         final_jobs.push_async_callback(services.refusal_log.commit_counts)
         device_api = DeviceApi(services)
         apis = device_api, StatusApi(services), AdminApi(services), OperationsApi(services)

@@ -58,6 +58,8 @@ def _describe_subjects(subjects: list[str], format_version: int) -> str:
         if all(subject.startswith(format_readmission_subject("")) for subject in subjects):
             return f"Devices were readmitted: {len(subjects)}"
         subjects = [subject for subject in subjects if not subject.startswith(REVOCATION_PREFIX)]
+    if format_version >= 4 and not subjects:  # Only a rotation has an identifier alone.
+        return "The keys of the tokens changed"
     return f"Tokens were revoked: {len(subjects)}"
 
 
@@ -86,7 +88,7 @@ def find_undoing_version(events: Sequence[Event], version: int) -> int | None:
 
 
 def _describe_changes(previous: Settings, current: Settings) -> str:
-    old, new = (dict(_flatten_table(msgspec.to_builtins(item))) for item in (previous, current))
+    old, new = flatten_settings(previous), flatten_settings(current)
     if previous.policy.name != current.policy.name:  # Every option would be listed otherwise.
         new = {key: value for key, value in new.items() if not key.startswith("policy.options.")}
     return "; ".join(
@@ -94,6 +96,10 @@ def _describe_changes(previous: Settings, current: Settings) -> str:
         for key, value in new.items()
         if value != old.get(key)
     )
+
+
+def flatten_settings(settings: Settings) -> dict[str, str]:
+    return dict(_flatten_table(msgspec.to_builtins(settings)))
 
 
 def _flatten_table(table: dict[str, Any], prefix: str = "") -> Iterator[tuple[str, str]]:
