@@ -35,6 +35,8 @@ from fedpace.server.stale_data.next_version import compute_unreachable_version
 _STATE_NAME = "old_copy.json"
 _POLL_SECONDS = 1.0
 _ARCHIVE_RETRY_SECONDS = 60.0
+# The command that brought the evidence gets its answer. Devices are refused meanwhile.
+_STOP_DELAY_SECONDS = 0.5
 
 _logger = structlog.get_logger()
 
@@ -127,6 +129,7 @@ class StaleDataGuard:
                 with suppress(TimeoutError):
                     async with asyncio.timeout(_POLL_SECONDS):
                         await self._action_requested.wait()
+            await asyncio.sleep(_STOP_DELAY_SECONDS)
         finally:
             archive_check.cancel()
             self._record_version()
