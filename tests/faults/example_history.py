@@ -45,6 +45,7 @@ from tests.faults.scenario import (
     GATE_GUARANTEE,
     IMPORT_GUARANTEE,
     LIBRARY_GUARANTEE,
+    PIN_GUARANTEE,
     PRUNING_GUARANTEE,
     REBUILD_GUARANTEE,
 )
@@ -287,7 +288,20 @@ def create_domain_loss_history() -> History:
     return history
 
 
+def create_pinned_history() -> History:
+    """The rollback's version 4 stays served beside version 5, until its release at time 50."""
+    history = create_history()
+    history.run.events.append(Event("confirmed_pin", 41, 50, [], 1))
+    for request in history.requests:
+        if request.kind == "check_in" and request.start >= 44:
+            request.response.version = 5
+    response = Response(version=6, inference_version=6)
+    history.requests.append(Request("check_in", 0, 51, 51.1, "o", 0, 200, response))
+    return history
+
+
 HISTORY_VARIANTS = {
+    PIN_GUARANTEE: create_pinned_history,
     DOMAIN_GUARANTEE: create_domain_loss_history,
     REBUILD_GUARANTEE: create_domain_loss_history,
     ERASURE_GUARANTEE: create_erased_history,

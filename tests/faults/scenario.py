@@ -28,7 +28,7 @@ OPERATOR_GUARANTEES = (18, 19)
 RETIREMENT_GUARANTEE, EVALUATION_GUARANTEE, IMPORT_GUARANTEE = 23, 24, 25
 LIBRARY_GUARANTEE, ARCHIVE_OUTAGE_GUARANTEE = 26, 27
 GATE_GUARANTEE, DATA_CAP_GUARANTEE, ERASURE_GUARANTEE = 28, 31, 32
-DOMAIN_GUARANTEE, REBUILD_GUARANTEE = 33, 34
+DOMAIN_GUARANTEE, REBUILD_GUARANTEE, PIN_GUARANTEE = 33, 34, 35
 INITIAL_MAX_STALENESS = 20
 # The resolution deadline is maximum_interval_seconds plus this.
 DEADLINE_MARGIN_SECONDS = 15.0
@@ -172,8 +172,9 @@ def create_cluster(scenario: Scenario, directory: Path, seed: int) -> Cluster:
         failure_domains=list(scenario.failure_domains),
         prune_after_versions=scenario.prune_after_versions,
     )
-    # As 7 does, it needs the whole history.
-    if any(item.validator_fraction for item in scenario.workloads) and 7 in run.guarantees:
+    # As 7 does, it needs the whole history. A pin withholds accepted versions by design.
+    has_validators = any(item.validator_fraction for item in scenario.workloads)
+    if has_validators and 7 in run.guarantees and PIN_GUARANTEE not in run.guarantees:
         run.guarantees.append(GATE_GUARANTEE)
     operator = Operator(installation, run, seed, scenario.status_timeout_seconds)
     cluster = Cluster(directory, run, operator, network, seed)

@@ -38,6 +38,7 @@ from tests.faults.scenario import (
     LIBRARY_GUARANTEE,
     OPERATOR_GUARANTEES,
     PARTITION_GUARANTEE,
+    PIN_GUARANTEE,
     PRUNING_GUARANTEE,
     REBUILD_GUARANTEE,
     RESUMPTION_GUARANTEE,
@@ -320,6 +321,12 @@ DEFAULT_SCENARIOS = {
         disk_faults.erase_disks_after_node_wait,
     ),
     "node_wait": _run_once(_UNARCHIVED, disk_faults.erase_disks_after_node_wait),
+    # Validators keep accepting versions, so only the pin holds the served model.
+    "pin": replace(
+        _run_once(_UNARCHIVED, *[sequences.restart_pinned_nodes] * 2),
+        has_operator=False,
+        guarantees=(*COMMON_GUARANTEES, 18, PIN_GUARANTEE),
+    ),
     "full_log_disk": _run_once(_BASE, disk_faults.fill_log_disk),
     "firewalls.ports": _run_once(_FIREWALLED, *firewalls.PORT_PARTITIONS),
     "firewalls.coordinator": _run_once(_FIREWALLED, firewalls.restart_firewalled_coordinator),

@@ -329,6 +329,10 @@ DOCTORED_HISTORIES: list[tuple[int, str, Change]] = [
     ),
     (33, "header lost", lambda history: history.updates.remove(get_row(history, "a"))),
     (33, "service stopped", lambda history: set_fields(history.run.events[-1], end=40)),
+    (35, "pin lost", change_response("check_in", 45, inference_version=5)),
+    (35, "pin of an older version", change_response("check_in", 42, inference_version=3)),
+    (35, "training stopped", lambda history: set_fields(history.run.events[-1], end=43.5)),
+    (35, "never released", lambda history: history.requests.pop()),
     (34, "two copies", lambda history: history.run.copy_searches[0].found_indexes.pop()),
     (
         34,
@@ -479,8 +483,8 @@ def test_every_failpoint_is_required_by_a_default_scenario() -> None:
     assert not re.findall(r'(?<!def )reach_failpoint\((?!"[\w.]+"\))', sources)
 
 
-@pytest.mark.parametrize("is_paused", [False, True])
-def test_report_after_an_ignored_one_is_the_first_only_after_a_pause(is_paused: bool) -> None:
+@pytest.mark.parametrize("is_resumed", [False, True])
+def test_report_after_an_ignored_one_is_the_first_only_after_a_resumption(is_resumed: bool) -> None:
     history = HISTORY_VARIANTS[28]()
     request = next(item for item in history.requests if item.response.status == "recorded")
     start, end = request.start - 0.2, request.start - 0.1
@@ -489,9 +493,12 @@ def test_report_after_an_ignored_one_is_the_first_only_after_a_pause(is_paused: 
     history.requests.append(
         replace(request, start=start, end=end, report=report, response=response)
     )
-    if is_paused:
-        history.run.events.append(Event("pause_uploads", start, end))
-    assert (not CHECKS[28](Evidence(history)).violations) == is_paused
+    resumption_time = end if is_resumed else end + 5
+    history.run.events += [
+        Event("pause_uploads", start, resumption_time),
+        Event("resume_uploads", resumption_time - 0.05, resumption_time),
+    ]
+    assert (not CHECKS[28](Evidence(history)).violations) == is_resumed
 
 
 def test_trials_are_counted_only_after_a_lost_request() -> None:

@@ -125,3 +125,22 @@ async def test_commits_are_spaced_until_backpressure_ends(
     commit_throttle.record_commit(commit_seconds)
     await commit_throttle.wait_before_commit()
     assert clock.seconds == pytest.approx(expected_seconds, abs=1e-3)
+
+
+@pytest.mark.parametrize(("lag_seconds", "is_limited"), [(0.08, False), (0.4, True)])
+async def test_worker_limits_requests_for_the_lag_of_its_own_loop(
+    monkeypatch, lag_seconds, is_limited
+):
+    clock = SimpleNamespace(seconds=0.0, monotonic=lambda: clock.seconds)
+
+    async def sleep(seconds):
+        clock.seconds += seconds + lag_seconds
+        if clock.seconds > 20:
+            raise TimeoutError
+
+    monkeypatch.setattr(backpressure, "time", clock)
+    monkeypatch.setattr(backpressure, "asyncio", SimpleNamespace(sleep=sleep))
+    worker = backpressure.WorkerBackpressure(SimpleNamespace(is_limiting_requests=False))
+    with pytest.raises(TimeoutError):
+        await worker.run()
+    assert worker.is_limiting_requests() == is_limited

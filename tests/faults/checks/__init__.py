@@ -52,6 +52,7 @@ CHECKS: dict[int, Callable[[Evidence], Verdict]] = {
     32: retention.check_erasure,
     33: redundancy.check_domain_losses,
     34: redundancy.check_rebuilt_copies,
+    35: commands.check_pins,
 }
 
 

@@ -1,4 +1,4 @@
-"""Guarantees 18, 19 and 23: the operator's commands take effect."""
+"""Guarantees 18, 19, 23 and 35: the operator's commands take effect."""
 
 import bisect
 
@@ -57,6 +57,29 @@ def _check_pauses(evidence: Evidence, verdict: Verdict) -> None:
                 pending.append(request)
         verdict.require(not accepted, "a new update was acknowledged", pause, accepted[:3])
         verdict.require(not pending, "a pause left the buffer unpublished", pause, pending[:3])
+
+
+def check_pins(evidence: Evidence) -> Verdict:
+    """35. A rollback's version stays served until `unpin`, while training continues."""
+    verdict = Verdict()
+    check_ins = [item for item in evidence.requests if item.response.inference_version is not None]
+    rollbacks = [
+        row.version for row in evidence.history.versions if row.restored_version is not None
+    ]
+    for pin in evidence.get_events("confirmed_pin"):
+        limit = evidence.get_version_limit(pin.start)
+        pinned_version = max((version for version in rollbacks if version <= limit), default=-1)
+        for request in check_ins:
+            if pin.start < request.start and request.end < pin.end:
+                is_pinned = request.response.inference_version == pinned_version
+                verdict.require(is_pinned, "another version was served during a pin", request, pin)
+        is_trained = evidence.get_received_version(pin.end) > limit
+        verdict.require(is_trained, "no version was published during a pin", pin)
+        later_offers = {item.response.inference_version for item in check_ins if item.end > pin.end}
+        verdict.require(
+            later_offers.difference(rollbacks), "no trained version was served after a pin", pin
+        )
+    return verdict
 
 
 def check_revocations(evidence: Evidence) -> Verdict:

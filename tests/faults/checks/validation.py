@@ -93,10 +93,15 @@ def _check_reports(
         if record.type == "validation_report":
             logged.setdefault((record.trial, record.device_id), record)
     first_losses: dict[tuple[int, str], float | None] = {}
-    pauses, recorded_keys = evidence.get_events("pause_uploads"), set()
+    resumptions, recorded_keys = evidence.get_events("resume_uploads"), set()
+    ignored_times: dict[tuple[int, str], float] = {}
     for request in evidence.requests:
         if request.report:
             key = request.version, request.device_id
+            # A pause ignores reports. A later one is the first only if uploads resumed in between.
+            ignored_time = ignored_times.pop(key, math.inf)
+            if any(item.start < request.end and ignored_time < item.end for item in resumptions):
+                del first_losses[key]
             loss = first_losses.setdefault(key, request.report.candidate_loss or _NON_FINITE_LOSS)
             if request.response.status == "recorded":
                 verdict.require(
@@ -106,12 +111,8 @@ def _check_reports(
                     logged.get(key),
                 )
                 recorded_keys.add(key)
-            elif (
-                request.response.status == "ignored"
-                and key not in recorded_keys
-                and any(item.start < request.end and request.start < item.end for item in pauses)
-            ):
-                del first_losses[key]  # A pause ignores reports, so a later one is the first.
+            elif request.response.status == "ignored" and key not in recorded_keys:
+                ignored_times[key] = request.start
     reporters = defaultdict(list)
     for trial, device_id in logged:
         if (trial, device_id) in invited:

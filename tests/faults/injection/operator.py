@@ -116,10 +116,22 @@ class Operator:
         self.set_policy(settings["policy"]["name"])
 
     def roll_back(self) -> None:
+        """It does not pin, so the checks of the gate and the hook apply to all later versions."""
         if version := self.get_any_status().get("version"):
             target = self._generator.randrange(version)
             with self._lock:
-                self._record_command("rollback", target, ["rollback"], [str(target)])
+                self._record_command("rollback", target, ["rollback"], [str(target), "--no-pin"])
+
+    @contextlib.contextmanager
+    def hold_pin(self) -> Iterator[None]:
+        """Roll back as the command does by default, and release that pin after the block."""
+        target = self._generator.randrange(self.get_any_status()["version"])
+        if not self._record_command("rollback", target, ["rollback"], [str(target)]):
+            raise RuntimeError(f"the rollback to version={target} failed")
+        start = time.monotonic()
+        yield
+        self._run.events.append(Event("confirmed_pin", start, time.monotonic(), [], target))
+        run_fedpace("unpin", self.directory)
 
     def revoke_device(self, device_id: str) -> None:
         """The caller holds `credentials_lock`."""
@@ -184,9 +196,10 @@ class Operator:
                     )
 
     def _resume_uploads(self, pause_time: float) -> None:
-        deadline = time.monotonic() + 180
+        start, deadline = time.monotonic(), time.monotonic() + 180
         while not self._try_command(["resume"], []) and time.monotonic() < deadline:
             time.sleep(0.5)
+        self._run.events.append(Event("resume_uploads", start, time.monotonic()))
         self._run.events.append(Event("pause_uploads", pause_time, time.monotonic()))
 
     def _record_command(

@@ -85,6 +85,17 @@ def change_settings_during_publication(cluster: Cluster) -> None:
         cluster.operator.set_max_staleness(1000)
 
 
+def restart_pinned_nodes(cluster: Cluster) -> None:
+    """A pin outlasts a full restart and a lost disk, and ends when it is released."""
+    with cluster.operator.hold_pin():
+        restart_nodes(cluster, "kill_all_nodes", cluster.shuffle_voters())
+        cluster.wait_until_restored()
+        restart_nodes(cluster, "empty_disk", [cluster.choose_node()], Node.erase_disk)
+        cluster.wait_until_restored()
+        cluster.supervise_nodes(3, 3)
+    cluster.supervise_nodes(10, 10)
+
+
 def lose_sealed_copies(cluster: Cluster) -> None:
     """After a trim, one node returns empty and another's sealed file is corrupt.
 
