@@ -39,6 +39,12 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} takes over 1 s to acknowledge; check disks and network"
+      - alert: FedpaceStarvedOfCpu
+        expr: rate(fedpace_cpu_wait_seconds_total[5m]) > 0.5
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} mostly waits for a core; add cores, or raise CPUWeight"
       - alert: FedpaceCertificateExpiresThisWeek
         # FedpaceNeedsAttention reports it from 30 days before. Afterwards no scrape succeeds.
         expr: fedpace_certificate_remaining_seconds < 7 * 86400

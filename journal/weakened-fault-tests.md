@@ -42,8 +42,20 @@ Six of the eight checked the arithmetic of the household models, and need no rea
 
 ## A crash during a trigger
 
-For a while a crash was dated from its failpoint. That exempted every node, and the deadlines too, for longer than release 0.2.0's harness did. One version of the rule logged no downtime if the trigger had restarted the server, so `embedded` failed guarantee 12 for five seconds in which the harness had killed the only node.
+For a while a crash was dated from its failpoint. That exempted every node, and the deadlines too, for longer than release 0.2.0's harness did. One version of the rule logged no downtime if the trigger had restarted the server, so `embedded` failed guarantee 12 for five seconds in which the harness had killed the only node. Release 0.3.0 kept one exemption, for the requests that the dead process could not answer. It is [gone](bugs/failpoint-crash-time.md).
 
-A fault again starts when the harness notices it. [One exemption remains](bugs/failpoint-crash-time.md): the requests that the dead process could not answer.
+## The harness of release 0.4.0, against that of `c518c5e`
 
-An independent checker (a model) judged that still slightly looser than release 0.2.0's harness, which counted those requests and so failed at random. A client cannot see which worker serves its connection. After one worker's crash, another worker's request is therefore excused too, if it was open at that instant and went unanswered before the harness noticed the crash. That was not tightened.
+Listed by the author of these changes (a model), from `git diff c518c5e -- tests/faults`. They await a non-author's check.
+
+| Change | Against `c518c5e` |
+|---|---|
+| `Downtime`, `_is_lost_in_crash` and their test are deleted. The clause for crashes under 50 ms old was already gone in 0.3.0 | Check 12 has no exemption that it lacked then. It is stricter in counting timeouts after the load |
+| A process stops at a failpoint, and is killed inside the logged fault | A fault starts when the harness notices it, as then. The process is frozen instead of dead until then: about 10 ms, or for the rest of a trigger's own fault. Its open requests are now reset inside the fault instead of just before it, as with `kill_node` |
+| `crash_during_cleanup` chooses its node before it arms the failpoint | The same random draws and faults |
+| Check 28 takes a report after an `ignored` one as the first only if a `resume` command overlapped the two. In 0.3.0 any overlap with a pause sufficed | **The one remaining exemption.** The earlier check failed correct behaviour there: a pause ignores reports, so the next is the first that the ledger gets |
+| The operator's random rollbacks pass `--no-pin` | The behaviour that checks 18, 24 and 28 always examined. With a pin they would lose their evidence after the first rollback |
+| New: scenarios `pin` and `certificates`, and check 35. `pin` omits check 28, which requires that accepted versions are served | Additions |
+| Reports show steal time, a node's log shows the progress of its restoration, and an unexpected exit shows the kernel's count of kills for lack of memory | Diagnostics, which no check reads |
+
+Unchanged since 0.3.0, and no looser: check 8's tolerance is at most the earlier one, and `pool_full` is a true cause of `disk_full` only in the new fault of that name. No limit, workload or seed changed.

@@ -12,12 +12,14 @@ The first run's history is gone, so this is inferred for it. The same happened i
 
 The fault was first dated from the failpoint. A review (a model) found that this could exempt seconds in which the node still ran: when only a child had died, or the trigger had restarted the node. It was then backdated only for a dead server, or by under 50 ms. A second review (a model) found that still looser than before, since a fault exempts the healthy nodes too.
 
+Release 0.3.0 logged a separate downtime, from the crash until the harness noticed it, and check 12 omitted the node's unanswered requests in it. That was still an exemption that release 0.2.0's harness lacked.
+
 ## Fix
 
-The fault starts when the harness notices the crash, as it did originally. The dying process reports its id and time, from which the harness logs a separate `Downtime`. Check 12 omits only the unanswered requests to that node that overlap it. For a child's crash it is a single instant. No other check reads it, and no limit, workload or seed changed.
+A process no longer kills itself at a failpoint. It stops all its threads there with SIGSTOP. The harness notices that, logs the fault, and only then kills it, as for every other crash. Requests that time out meanwhile count against the system. `crash_during_cleanup` asks for the publisher before it arms the failpoint, so each trigger logs its own fault at once. The downtime and its exemption are deleted.
 
-The harness also waits until a process that reported a SIGSTOP failpoint has stopped: a SIGCONT before that would have left it paused for good. That race was found by reading.
+The harness waits until the process has really stopped: a SIGCONT before that would leave it paused for good. That race was found by reading.
 
 ## Test
 
-`tests/faults/test_injection.py`, and `test_downtime_excuses_only_the_unanswered_requests_of_its_node` in `tests/faults/test_checks.py`.
+`test_process_at_a_failpoint_is_stopped_until_its_crash_is_logged` in `tests/faults/test_injection.py`.

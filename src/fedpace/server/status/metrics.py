@@ -16,6 +16,7 @@ from fedpace.monitoring.history import get_timeline
 from fedpace.protocol.admin_messages import NodeStatus, Problem, StalenessSummary
 from fedpace.protocol.quality_status import QualityStatus, Trend
 from fedpace.protocol.reasons import Reason
+from fedpace.runtime.cores import read_cpu_wait_seconds
 from fedpace.server.redundancy.status import build_redundancy_metrics
 from fedpace.server.services import Services
 from fedpace.server.status.scheduling import build_scheduling_metrics, summarize_scheduling
@@ -53,6 +54,11 @@ def render_metrics(
             _PREFIX + "worker_restarts",
             "Worker processes that died or stopped answering, and were replaced.",
             value=services.activity.worker_restart_count,
+        ),
+        CounterMetricFamily(
+            _PREFIX + "cpu_wait_seconds",
+            "Time for which the ledger process's event loop was runnable, but had no core.",
+            value=read_cpu_wait_seconds(),
         ),
         *services.activity.commit_seconds.collect(),
     ]
