@@ -50,3 +50,27 @@ for a downgrade. The policy changes in the same record, so no crash can separate
 load. Each release publishes and seals for the other, and each release's commands run against the mix. The
 old `verify` replays what the new nodes published, and an old node must exit after the upgrade. It takes
 80 s on a busy machine.
+
+## One boundary for earlier formats (0.4.0)
+
+Release 0.3.0 compared format versions in 86 places in 37 files, because a node had to serve beside
+nodes of every earlier release. Format 4 changes the gate, the clocks and the placement, which would
+have added as many again.
+
+| Option | Assessment |
+|---|---|
+| Convert the snapshot once, and verify earlier history with release 0.3.0 | Declined: replaying one history would need two programs |
+| A frozen copy of the state machine for each format | No branch at all, but about 400 lines per format, nearly all equal |
+| A table of flags per format | The same comparisons under other names |
+| **A `Rules` class, with a subclass per earlier format** | Chosen. `released/rules.py` has only the differences, and `get_rules` is the one selection |
+
+The request path needed another decision, since it cannot be frozen. A node now serves only at formats 3
+and 4. At an earlier format it runs its etcd member and stores its peers' copies, but answers no device
+until every member has announced support. Then any waiting node appends the upgrade record. That removed
+the branches from ingestion, check-ins, summation, archiving and erasure.
+
+The cost is a stop for clusters of 0.1.0 and 0.2.0, and a member that is down blocks their upgrade. Raising
+the format without that member was rejected: it could return with its old release, and nothing would have
+told the operator that a downgrade had become impossible.
+
+Still compared in place: the step in `aggregation/`, the snapshot's layout, and three details of the timeline.
