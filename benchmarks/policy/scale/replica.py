@@ -75,7 +75,7 @@ class Replica:
         self._bases, self._expiries = dict[int, Vector](), list[tuple[int, int]]()
         weights = task.create_weights()
         state = policy.initialize_state(StepContext(0, 0.0, max_staleness, self._shapes, weights))
-        self.result = StepResult(state, weights, policy.get_initial_pace())
+        self.result = StepResult(state, weights, policy.get_initial_pace(), weights)
 
     def generate_samples(self) -> Iterator[StepResult]:
         """Yield the current version every SAMPLE_SECONDS, from time 0 on and without end."""

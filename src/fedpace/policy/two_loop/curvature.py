@@ -1,0 +1,56 @@
+"""How an update changes with its base model.
+
+    change of the update = -gain * variance^(3/4) * change of the base model
+
+The gain is regressed from contrasts between the updates of one version. Their noise cannot have
+moved their base models, so it does not bias the fit.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from fedpace.model.arithmetic import Float64Array, compute_dot, sum_values
+from fedpace.policy.two_loop.clock import Timing
+from fedpace.policy.two_loop.covariance import TINY
+
+# Before any evidence, a job removes this share of its error in the stiffest direction.
+_PRIOR_STIFFNESS, _PRIOR_MASS = 0.5, 0.02
+_ENERGY_WINDOW, _MIN_SPREAD = 8, 1e-3
+
+
+class GainFit(NamedTuple):
+    energy: float = 0.0  # The recent mean; see `advance_fit`.
+    agreement: float = 0.0
+    mass: float = 0.0
+
+
+def compute_contrast(weights: Float64Array, timing: Timing) -> Float64Array:
+    """Return weights that add up to 0, and subtract the later base models from the earlier."""
+    ages = timing.base_times.max() - timing.base_times
+    shares = weights / (sum_values(weights) + TINY)
+    contrast = shares * (ages - compute_dot(shares, ages))
+    # An update of negligible weight must not form a whole contrast by itself.
+    return np.asarray(contrast / (sum_values(np.abs(contrast)) + _MIN_SPREAD * timing.elapsed))
+
+
+def advance_fit(fit: GainFit, energy: float, agreement: float, share: float) -> GainFit:
+    """Add one contrast, with b the change of the base model and u that of the update.
+
+    `energy` is the sum of variance^(3/4) * b^2, and `agreement` that of -u * b. Both count relative
+    to the recent energy, so that the large early steps do not dominate the fit.
+    """
+    if not energy:
+        return fit
+    mean_energy = fit.energy + (energy - fit.energy) / _ENERGY_WINDOW
+    return GainFit(
+        mean_energy,
+        fit.agreement + share * (agreement / mean_energy - fit.agreement),
+        fit.mass + share * (energy / mean_energy - fit.mass),
+    )
+
+
+def compute_gain(fit: GainFit, max_curvature: float) -> float:
+    """`max_curvature` is the largest variance^(3/4)."""
+    prior = _PRIOR_STIFFNESS / (max_curvature + TINY)
+    return (max(fit.agreement, 0.0) + _PRIOR_MASS * prior) / (fit.mass + _PRIOR_MASS)

@@ -1,0 +1,106 @@
+"""Everything about a version that follows from its headers, above all the rows of weights."""
+
+import math
+from typing import NamedTuple
+
+import numpy as np
+
+from fedpace.model.arithmetic import Float64Array
+from fedpace.policy.interface import StepContext, UpdateBatch
+from fedpace.policy.two_loop import pacing, weighting, windows
+from fedpace.policy.two_loop.clock import Clock, Timing, advance_clock
+from fedpace.policy.two_loop.curvature import compute_contrast
+from fedpace.policy.two_loop.options import Options
+from fedpace.policy.two_loop.progress import Progress, advance_age
+
+# These are the rows of the weights, of their sums, and of the sums of base models. Row SINGLE
+# selects one update, and the rows from SAMPLES on have random signs.
+FULL, RECENT, RECENT_CONTRAST, SLOW_CONTRAST, SINGLE, SAMPLES = range(6)
+# An update from the first half of the model's age describes another model.
+_HORIZON_AGE_SHARE = 0.5
+# The age counts as at most this many lags, so that an old model can still follow a slow drift.
+_MAX_ROUND_COUNT = 1000.0
+_MAX_SAMPLE_COUNT, _UPDATES_PER_SAMPLE = 4, 32
+
+
+class HeaderState(NamedTuple):
+    clock: Clock
+    refusals: pacing.Refusals
+    weight_norm: float
+    delays: pacing.Delays = pacing.Delays()
+    progress: Progress = Progress()
+    usual: weighting.WeightingState = weighting.WeightingState()
+    recent: windows.RecentWindow = windows.RecentWindow()
+    full: windows.FullWindow = windows.FullWindow()
+
+    @property
+    def age_seconds(self) -> float:
+        lag_seconds = self.recent.lag_seconds
+        age_seconds = self.progress.age_seconds
+        return min(max(age_seconds, lag_seconds), _MAX_ROUND_COUNT * lag_seconds or age_seconds)
+
+
+class Plan(NamedTuple):
+    state: HeaderState  # After the version.
+    timing: Timing
+    update_weights: Float64Array
+    # The first rows of `update_weights` without the scaling. Row FULL has only the slow updates.
+    base_weights: Float64Array
+    full_shares: Float64Array
+    scaling: Float64Array
+    clipping: Float64Array  # For the running statistics.
+
+
+def plan_version(
+    state: HeaderState, context: StepContext, batch: UpdateBatch, options: Options
+) -> Plan:
+    clock, timing = advance_clock(state.clock, context, batch, options.admitted_delay_seconds)
+    delays = pacing.advance_delays(state.delays, batch, timing)
+    state = state._replace(
+        clock=clock,
+        delays=delays,
+        refusals=pacing.advance_refusals(state.refusals, context, delays, timing.elapsed, options),
+        progress=advance_age(state.progress, delays, timing.elapsed, len(batch.norm)),
+        usual=weighting.advance_weighting(state.usual, batch),
+    )
+    usual_seconds = max(options.admitted_delay_seconds, 2 * delays.slowest_seconds)
+    horizon = min(_HORIZON_AGE_SHARE * state.progress.age_seconds, usual_seconds)
+    discount = weighting.compute_discount(timing.now - timing.base_times, horizon)
+    participation = weighting.compute_participation(state.usual, batch, usual_seconds)
+    full, full_shares, slow_shares = windows.advance_full_window(
+        state.full, timing, participation * discount
+    )
+    round_count = state.age_seconds / (state.recent.lag_seconds or state.age_seconds)
+    recent, recent_shares = windows.advance_recent_window(
+        state.recent, timing, clock.interval_seconds, round_count
+    )
+    late_discount = weighting.compute_discount(timing.now - timing.base_times, usual_seconds)
+    clipping = weighting.compute_clipping(state.usual, batch, late_discount, state.weight_norm)
+    scaling = clipping * weighting.compute_work_scaling(batch)
+    contrasts = [
+        compute_contrast(weights * (clipping > 0), timing)
+        for weights in (np.sqrt(recent_shares), slow_shares)
+    ]
+    update_weights = np.array([full_shares, recent_shares, *contrasts]) * scaling
+    samples = _compute_sample_weights(delays.version_count, batch.norm) * (clipping > 0)
+    return Plan(
+        state._replace(full=full, recent=recent),
+        timing,
+        np.vstack([update_weights, samples[0] * (np.arange(len(scaling)) == 0), samples]),
+        np.array([slow_shares, recent_shares, *contrasts]),
+        full_shares,
+        scaling,
+        clipping * late_discount,
+    )
+
+
+def _compute_sample_weights(version_count: int, norms: Float64Array) -> Float64Array:
+    """Return rows whose sums together have the second moment of one update of unit norm."""
+    count = min(_MAX_SAMPLE_COUNT, max(1, len(norms) // _UPDATES_PER_SAMPLE))
+    # This is SplitMix64's finalizer, since NumPy's generators may change between its releases.
+    bits = np.arange(count * len(norms), dtype=np.uint64) + np.uint64(version_count << 32)
+    for shift, multiplier in ((30, 0xBF58476D1CE4E5B9), (27, 0x94D049BB133111EB)):
+        bits = (bits ^ (bits >> np.uint64(shift))) * np.uint64(multiplier)
+    signs = np.where(bits >> np.uint64(63), 1.0, -1.0).reshape(count, -1)
+    inverses = (norms > weighting.MIN_NORM) / np.maximum(norms, weighting.MIN_NORM)
+    return np.asarray(signs * inverses / math.sqrt(signs.size))

@@ -1,0 +1,123 @@
+"""The step of one block. All matrices are in the eigenbases of its covariance."""
+
+import math
+from collections.abc import Sequence
+from functools import cache
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedpace.model.arithmetic import (
+    Float64Array,
+    compute_dot,
+    compute_norm,
+    compute_power,
+    multiply_matrices,
+    sum_rows,
+    sum_values,
+)
+from fedpace.policy.two_loop.covariance import TINY
+
+_VARIANCE_FLOOR = 0.003  # Of the block's mean variance.
+# The curvature limits a step to the inverse of this share of a Newton step.
+_DAMPING = 0.6
+# Muon's Newton-Schulz polynomial (Jordan et al., 2024).
+_LINEAR, _CUBIC, _QUINTIC, _ITERATION_COUNT = 3.4445, -4.775, 2.0315, 4
+_MIN_SCALE = 0.8
+
+
+class Spectrum(NamedTuple):
+    mean_variance: float
+    variances: Float64Array  # Over `mean_variance`, plus the floor.
+    whitening: Float64Array  # `variances`^(3/8).
+    curvatures: Float64Array  # Up to the gain; see `curvature.py`.
+
+
+def compute_spectrum(variances: Float64Array) -> Spectrum:
+    mean = sum_values(variances) / variances.size + TINY
+    relative = variances / mean + _VARIANCE_FLOOR
+    roots = np.sqrt(np.sqrt(relative))
+    whitening = roots * np.sqrt(roots)
+    curvatures = whitening * whitening * math.sqrt(mean * math.sqrt(mean))
+    return Spectrum(mean, relative, whitening, curvatures)
+
+
+def compute_scale(values: NDArray[np.floating]) -> float:
+    """Return the size of a block's weights, without any offset that a row or a column shares.
+
+    The lower bound is about the size of a usual initialization. It lets a block of zeros grow.
+    """
+    deviations = np.asarray(values, np.float64)
+    for _ in range(2):
+        if len(deviations) > 1 or deviations.size == 1:
+            deviations = deviations - sum_rows(deviations) / len(deviations)
+        deviations = deviations.T
+    return max(compute_root_mean_square(deviations), _compute_min_scale(*sorted(values.shape)))
+
+
+def is_block_small(values: NDArray[np.floating]) -> bool:
+    return 2 * compute_root_mean_square(values) < _compute_min_scale(*sorted(values.shape))
+
+
+def compute_signal_share(
+    corrections: Sequence[Float64Array], spectra: Sequence[Spectrum], noise_variance: float
+) -> float:
+    """Return 1 - noise / (2 * power) for the whitened correction, or 0 if that is negative.
+
+    It is about 1 if slow devices have other data than fast ones.
+    """
+    power = noise = 0.0
+    for correction, spectrum in zip(corrections, spectra, strict=True):
+        power += compute_dot(correction, correction / spectrum.variances) / spectrum.mean_variance
+        noise += noise_variance * sum_values(1 - _VARIANCE_FLOOR / spectrum.variances)
+    return max(0.0, 1 - noise / (2 * power + TINY))
+
+
+def transport_correction(
+    correction: Float64Array, offset: Float64Array, spectrum: Spectrum, gain: float, radius: float
+) -> Float64Array:
+    """Return `correction` at a model that is `offset` from the one at which it was measured.
+
+        correction - (gain * curvature + trust) * offset
+
+    The trust term cancels the correction at a distance of `radius`, whatever the curvature.
+    """
+    roots = np.sqrt(spectrum.variances)
+    trust = compute_root_mean_square(correction / roots) / radius * roots
+    return np.asarray(correction - (gain * spectrum.curvatures + trust) * offset)
+
+
+def compute_step(
+    update: Float64Array, spectrum: Spectrum, gain: float, radius: float
+) -> Float64Array:
+    """Return `update` whitened, orthogonalized and scaled to `radius`, less where it is stiff."""
+    direction = update / spectrum.whitening
+    if not (radius and (size := compute_root_mean_square(direction))):
+        return np.zeros_like(update)
+    damping = 1 / (1 + _DAMPING * gain * radius / size * spectrum.curvatures / spectrum.whitening)
+    length = compute_root_mean_square(direction * damping) * radius / size
+    roots = np.sqrt(damping)
+    direction = orthogonalize_matrix(direction * roots) * roots
+    return np.asarray(direction * (length / compute_root_mean_square(direction)))
+
+
+def orthogonalize_matrix(matrix: Float64Array) -> Float64Array:
+    """Return `matrix` with each singular value above 1% of its norm moved to about 1."""
+    if matrix.shape[0] > matrix.shape[1]:
+        return orthogonalize_matrix(matrix.T).T
+    matrix = matrix / compute_norm(matrix)
+    for _ in range(_ITERATION_COUNT if len(matrix) > 1 else 0):
+        gram = multiply_matrices(matrix, matrix.T)
+        polynomial = _CUBIC * gram + _QUINTIC * multiply_matrices(gram, gram.T)
+        matrix = _LINEAR * matrix + multiply_matrices(polynomial, matrix)
+    return matrix
+
+
+def compute_root_mean_square(values: NDArray[np.floating]) -> float:
+    return compute_norm(values) / math.sqrt(values.size)
+
+
+@cache
+def _compute_min_scale(width: int, length: int) -> float:
+    return _MIN_SCALE * float(compute_power(length, -0.35) * compute_power(width, -0.15))

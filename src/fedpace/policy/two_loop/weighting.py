@@ -1,0 +1,89 @@
+"""What an update counts for, from its header alone.
+
+    weight = participation * discount * scaling
+
+The discount is flat over the delays of ordinary jobs, so slow devices have their full weight.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from fedpace.model.arithmetic import Float64Array
+from fedpace.policy.interface import UpdateBatch
+
+# These are multiples of the median norm. Poorly fitted data has the large updates, so tight
+# clipping would ignore rare devices.
+_CLIP_RATIO, _ABNORMAL_RATIO = 10.0, 4.0
+_ABNORMAL_WEIGHT_SHARE, _MIN_MEDIAN_COUNT = 0.5, 3
+_MAX_PARTICIPATION = 6.0
+_MIN_WORK_FRACTION = 1 / 32
+_RECENT_COUNT, _MAX_ADDED_COUNT = 128, 16
+# A smaller norm counts as zero, so that its inverse fits in float32.
+MIN_NORM = 1e-20
+
+
+class WeightingState(NamedTuple):
+    norms: Float64Array = np.empty(0)  # The recent non-zero norms, scaled to a whole job.
+    gaps: Float64Array = np.empty(0)  # The recent times between two jobs of a device.
+
+
+def advance_weighting(state: WeightingState, batch: UpdateBatch) -> WeightingState:
+    norms = batch.norm / np.sqrt(batch.work_fraction)
+    return WeightingState(
+        _append_values(state.norms, norms[norms > MIN_NORM]),
+        _append_values(state.gaps, batch.gap_seconds[batch.gap_seconds > 0]),
+    )
+
+
+def compute_discount(ages: Float64Array, horizon_seconds: float) -> Float64Array:
+    """Return 1 / (1 + (age / horizon)^4)."""
+    return np.asarray(1 / (1 + np.square(np.square(ages / horizon_seconds))))
+
+
+def compute_participation(
+    state: WeightingState, batch: UpdateBatch, slow_seconds: float
+) -> Float64Array:
+    """Return each device's gap between jobs over the median gap, so that devices count equally.
+
+    Speed explains a difference of at most `slow_seconds`. The rest is the chance of admission.
+    """
+    if not len(state.gaps):
+        return np.ones(len(batch.norm))
+    median = compute_quantile(state.gaps, 0.5)
+    excess = np.clip(np.nan_to_num(batch.gap_seconds - median), -slow_seconds, slow_seconds)
+    return np.clip(1 + excess / median, 1 / _MAX_PARTICIPATION, _MAX_PARTICIPATION)
+
+
+def compute_clipping(
+    state: WeightingState, batch: UpdateBatch, discount: Float64Array, weight_norm: float
+) -> Float64Array:
+    """Return the multiplier that limits each update's norm; 0 for an abnormal update.
+
+    The limit falls to the median with the discount, because an update from a much worse model is
+    large for that reason alone. Faulty firmware sends weights or garbage, which would keep pushing
+    in one direction if they were only clipped.
+    """
+    norms = batch.norm / np.sqrt(batch.work_fraction)
+    median = compute_quantile(state.norms, 0.5) if len(state.norms) else 1.0
+    limits = median * (1 + _CLIP_RATIO * np.square(np.square(discount)))
+    abnormal_norm = _ABNORMAL_WEIGHT_SHARE * weight_norm
+    if len(state.norms) >= _MIN_MEDIAN_COUNT:  # The first update would be its own median.
+        abnormal_norm = max(abnormal_norm, _ABNORMAL_RATIO * median)
+    return np.where(norms > abnormal_norm, 0.0, limits / np.maximum(norms, limits))
+
+
+def compute_work_scaling(batch: UpdateBatch) -> Float64Array:
+    """Return the multiplier that gives a partial job the noise of a whole one."""
+    fractions = batch.work_fraction
+    return np.asarray(np.minimum(1, fractions / _MIN_WORK_FRACTION) / np.sqrt(fractions))
+
+
+def compute_quantile(values: Float64Array, probability: float) -> float:
+    rank = round(probability * (len(values) - 1))
+    return float(np.partition(values, rank)[rank])
+
+
+def _append_values(recent: Float64Array, values: Float64Array) -> Float64Array:
+    """A large version adds only a sample, so that a burst cannot replace the recent values."""
+    return np.append(recent, values[:: 1 + len(values) // _MAX_ADDED_COUNT])[-_RECENT_COUNT:]
