@@ -4,21 +4,15 @@ import pytest
 
 from fedpace.simulation.scenario import Drift, Interruption
 from tests.policy.properties.fleets import HOUR, simulate_fleet
-from tests.policy.properties.test_known_issues import expect_failure
 from tests.policy.properties.test_serving import DriftingTask, TwoOptimaTask, create_two_cohorts
 
-_OMITS_OFFLINE_DEVICES = expect_failure("only the devices that report judge a candidate")
 
-
-@pytest.mark.parametrize(
-    ("share", "cohorts"),
-    [(0.3, ()), pytest.param(1.0, ("minority",), marks=_OMITS_OFFLINE_DEVICES)],
-)
+@pytest.mark.parametrize(("share", "cohorts"), [(0.3, ()), (1.0, ("minority",))])
 def test_outage_does_not_make_a_pretrained_model_worse(share, cohorts):
     outages = (Interruption(4 * HOUR, 6 * HOUR, share, cohorts),)
     task = TwoOptimaTask("loss", distance=0.0)
     losses = simulate_fleet(
-        task, 0, 10, device_count=200, cohorts=create_two_cohorts(), outages=outages
+        task, 0, 14, device_count=200, cohorts=create_two_cohorts(), outages=outages
     ).get_losses()
     assert losses.max() <= 1.05 * losses[0]
 

@@ -56,6 +56,13 @@ def is_gating(metadata: Metadata) -> bool:
     return mode == "required" or (mode == "auto" and metadata.validation.is_active)
 
 
+def _is_held(metadata: Metadata) -> bool:
+    """Return whether absent devices invalidate the evidence of the gate or the default policy."""
+    policy = metadata.settings.policy
+    has_check = policy.name in DEFAULT_NAMES.values() and policy.options.get("divergence_guard", 1)
+    return metadata.census.absence is not None and bool(has_check or is_gating(metadata))
+
+
 def _is_validated(metadata: Metadata) -> bool:
     """Return whether the gate receives reports. This ends well before mode "auto" stops gating."""
     gate, settings = metadata.validation, metadata.settings.validation
@@ -72,7 +79,7 @@ def _update_step_inputs(metadata: Metadata) -> None:
     """Only records that also invalidate a step in progress may change what a step reads."""
     gate = metadata.validation
     gate.is_validated = _is_validated(metadata)
-    gate.is_gated = metadata.format_version >= 3 and is_gating(metadata)
+    gate.is_gated = metadata.format_version >= 3 and (is_gating(metadata) or _is_held(metadata))
     if metadata.timeline is not None:
         gate.stale_count = metadata.timeline.stale_count
 
@@ -101,7 +108,11 @@ def _prepare_policy_check(metadata: Metadata, *, is_unchecked: bool) -> None:
 
 def apply_publication(metadata: Metadata, record: PublicationRecord, device_count: int) -> None:
     metadata.validation.logged_decision_count += len(record.decisions)
-    if not metadata.settings.evaluation.hook:
+    # The policy has not checked the version that ends a hold.
+    is_unchecked = metadata.validation.is_gated and not is_gating(metadata)
+    if not metadata.settings.evaluation.hook and (_is_held(metadata) or is_unchecked):
+        cancel_trial(metadata)
+    elif not metadata.settings.evaluation.hook:
         offer_candidate(metadata, Candidate(record.entry.version, record.entry.inference))
     if metadata.format_version >= 3:
         _update_coverage(metadata, device_count)

@@ -1,0 +1,52 @@
+# A census of the fleet
+
+## Problem
+
+Every check of the served model took the devices that report now for the fleet. While a region with its own data was offline, the others' evidence rightly said that a model which forgets the region is better for them. The served loss on the fleet rose by up to 14.7 times.
+
+A prototype held the served model while overdue devices differed from the rest, by Hotelling's test on 32-value sketches of their updates. It read every check-in and had no end to a hold. The product logs no check-ins, replays every decision bit for bit, and runs on any time scale.
+
+## Design
+
+| Part | Choice |
+|---|---|
+| Panel | Devices whose key hash ends in `level` zero bits; at most 4,096 rows of 98 bytes |
+| Sketch | A count sketch of an update's direction, 32 × int8, for at most 256 panel updates per version |
+| Signature | The moving average of a device's sketches, less the fleet's recent mean |
+| Clusters | k-means on the signatures of the devices that are not overdue, once per half turnover of the panel. Eight sets of labels are kept, at geometric ages |
+| Contact | An update, or a logged check-in of a panel device that must wait |
+| Test | In windows of doubling length, contacts against missed contacts. A subset scan looks for a union of clusters with under 0.4 times the others' share of contacts |
+| End | The share is back above 0.6, or 24 hours have passed and the group leaves the panel |
+
+## Options
+
+**Where the sketches are computed.** On the upload path, each worker would need the panel's level, every header would grow, and `verify` would need a second check. The holders' totals are integers that the whole summation pipeline only adds. So each sketch gets a slot at the end of the totals, which only the holder of that update fills. Hedged calls, the sum tree and the child processes needed no change, and replay compares the sketches as it does a digest.
+
+**Uploads or check-ins as the sign of life.** I first used uploads alone, since they are in the ledger already. That detects an outage within 10 to 17 minutes in fleets of 300 to 5,000. But the policy lowers the job rate to about 0.25 per second, at which one of 120,000 devices has a job every four days. Admitting panel devices more often was rejected by arithmetic: they would spend several times the fleet's traffic, and a data cap would defeat it. A panel device that must wait is now logged in the background, at most once per 4,096 of the fleet's jobs.
+
+**Hotelling's test or clusters.** The table gives the share of the variance of "is in the region" that each explains, as the mean over 12 recorded runs.
+
+| Signature window | Linear (Hotelling) | k-means | k-means, whitened |
+|---|---|---|---|
+| 4 updates | 0.51 | 0.46 | 0.35 |
+| 8 updates | 0.52 | 0.48 | 0.35 |
+| 16 updates | 0.53 | 0.48 | 0.35 |
+
+The window of the fleet's mean (16, 64 or 256) changed these by at most 0.02. Clusters lose a little, most in fleets of 60. They won because a set of labels takes 1 byte per device instead of 32, needs no matrix factorization, and names the absent devices, which the timeout must remove.
+
+**What counts as missing.** "Overdue by two gaps" needs two gaps, which is a day in a large fleet. Counting each due time that passes gives evidence from the first minute, at the rate of the panel's contacts. Comparing a group with the others, not with its own past, makes a random outage, a pause and a lower job rate invisible.
+
+**Blocks.** A device that has just gone offline has an older signature than the others, so after a drift the offline devices form a cluster of their own. Each label therefore also has the quarter of its gap that the device was in, and expected counts are computed within those blocks.
+
+## Wrong guesses
+
+- A device that had uploaded once was expected again after the median gap. A region that checks in every two hours then looked absent from minute 10 of a cold start. Such a device is now due after three times the 95th percentile of the known gaps.
+- I expected the size of a group's signature to tell harmless outages from harmful ones, so that gains could be served during the former. It does not. In 21 ungated runs, regions at distances of 0.16 and 0.21 from the others raised the loss 2.2 and 3.5 times, while those at 0.48, 0.61 and 0.79 raised it by at most 2%.
+
+## Gains during an outage
+
+In the 8 of those 21 runs in which the outage did harm, the best of all versions during it was at most 2% better than the one at its start. In the other 13, the hold delays a gain of 4 to 20%, and once of 68%. Nothing that the coordinator receives separates the two: the absent devices' loss at a new point depends on a curvature that only they can measure. Earlier attempts to remember their updates failed for that reason.
+
+So training continues, and its gains are served after the group's return. An evaluation hook with rows of the whole fleet is evidence about absent devices, and keeps serving during an outage.
+
+Serving the new weights only to the devices that are online would be safe for each device, since an offline one downloads nothing. It needs two served models, and was not built.
