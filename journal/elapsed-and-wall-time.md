@@ -13,6 +13,7 @@ Keep two times, and let each consumer take the one whose error is harmless to it
 | Downtime within one boot | The record has the boot's identifier and uptime, and a start takes the lesser of the kernel's and the wall clock's interval | Keeping `clock.json`, which had caused two bugs by damage. Dropping all downtime, which would delay erasure at every restart |
 | When a month began, in ledger time | The first time at which the wall clock had reached it, but not before the month's start by the present offset | The last crossing: a boot in 1970 would reset every device's usage. The first crossing: one wrong start would merge two months |
 | A step into a later month | It counts after an hour, and capped devices wait meanwhile. This is a function of the logged offsets, with no timer or record | Following at once. A device's row has one counter, so each upload during ten seconds of a wrong clock would forget a month's usage |
+| A lead that is corrected within that hour | It is removed from the offsets | Keeping it, as the first version did. A clock that is ahead after every boot then started the month at the second boot |
 | The wall age of data that was written while the clock was ahead | It counts from the correction | Applying every later decrease of the offset to it. The wall age is then never below the elapsed age, and checks nothing |
 | A voter that resumes from an unmeasured pause | Readings come every minute and every node's clock follows them, so erasure adds one interval. Data from a longer gap between readings counts from the gap's end | A lag record and an observer of versions, as in format 3 |
 | Downtime across a reboot | It is no age until the operator confirms it, as before | Removing the confirmation: status would report late erasure for a whole retention period, with no way to end that |

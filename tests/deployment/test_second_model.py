@@ -219,7 +219,8 @@ def test_second_operator_follows_the_removal_and_return_of_a_link(clusters, tmp_
     directories = [cluster.directory for cluster in clusters]
     copies = [copy_operator_files(cluster, tmp_path) for cluster in clusters]
     for options, expected_status in ((["--remove"], 0), ([], 1)):
-        assert not run_fedpace("link", *directories, *options).stderr
+        notice = run_fedpace("link", *directories, *options).stderr
+        assert not notice if options else notice.startswith("Separate rotations")
         for copy in copies:
             run_fedpace("rotate-key", copy, expected_status=expected_status)
 

@@ -213,6 +213,26 @@ def test_wrong_clock_resets_no_usage(error_days, duration_days, is_uploading):
     assert (ledger.is_training_allowed(), ledger.count_monthly_jobs()) == (True, 0)
 
 
+def test_clock_that_is_ahead_after_every_boot_starts_no_month():
+    (ledger := Ledger()).upload_update()
+    for job_count in (2, 3, 4):
+        ledger.advance_time(0.1)
+        ledger.reboot(40)
+        ledger.upload_update()
+        ledger.step_clock(-40)
+        assert (ledger.count_monthly_jobs(), ledger.list_problem_codes()) == (job_count, [])
+
+
+def test_small_correction_after_a_boot_keeps_the_downtime():
+    upload_time = (ledger := Ledger()).upload_update()
+    ledger.reboot(10)
+    ledger.step_clock(-1)
+    ledger.set_erasure_days(9.1, 0, 9.1)
+    assert ledger.list_expired(upload_time) == [False]
+    ledger.set_erasure_days(8.9)
+    assert ledger.list_expired(upload_time) == [True]
+
+
 def test_downtime_within_a_month_revives_no_usage_of_the_previous_one():
     ledger = Ledger()
     ledger.advance_time(21)

@@ -107,9 +107,9 @@ def initialize_directory(
         from fedpace.deployment.revocation import refresh_token_state
         from fedpace.deployment.second_model import inherit_settings, read_first_settings
 
-        first_settings = read_first_settings(first := load_connection(credentials_from))
-        settings = inherit_settings(settings, first_settings)
-        refresh_failure = refresh_token_state(first)
+        # First, since it replaces an admin.token that another operator has revoked.
+        refresh_failure = refresh_token_state(first := load_connection(credentials_from))
+        settings = inherit_settings(settings, first_settings := read_first_settings(first))
     settings = override_settings(settings, assignments or [])
     layout = Layout(
         node_count=nodes,

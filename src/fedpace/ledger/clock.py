@@ -17,6 +17,8 @@ from fedpace.ledger.settings import RetentionSettings
 
 # A smaller change of the offset is measurement error.
 SKEW_SECONDS = 5.0
+# A step of the wall clock starts a month only once the clock has kept it for this long.
+CLOCK_CONFIRMATION_SECONDS = 3600.0
 _MAX_READING_INTERVAL_SECONDS = 60.0
 _MAX_ERASURE_INTERVAL_SECONDS = 3600.0
 # Readings that are further apart mean that the ledger was unavailable.
@@ -82,6 +84,18 @@ class ClockHistory(msgspec.Struct, forbid_unknown_fields=True):
 
     def _add_period(self, record: ClockRecord, start_seconds: float, is_downtime: bool) -> None:
         periods, offset_seconds = self.periods, record.wall_seconds - record.time_seconds
+        confirmed_seconds = start_seconds - CLOCK_CONFIRMATION_SECONDS
+        # A lead that is withdrawn before its confirmation is forgotten.
+        while (
+            periods
+            and periods[-1].start_seconds > confirmed_seconds
+            and self.get_period(len(periods) - 1).offset_seconds < periods[-1].offset_seconds
+            and offset_seconds < periods[-1].offset_seconds
+        ):
+            start_seconds, _, downtime_seconds = periods.pop()
+            is_downtime = downtime_seconds > 0
+        if not self.is_offset_changed(record):
+            return
         # The correction of a clock that was set back in the last period is no downtime.
         baseline_seconds = max(item.offset_seconds for item in [_FIRST_PERIOD, *periods][-2:])
         downtime_seconds = max(0.0, offset_seconds - baseline_seconds) * is_downtime

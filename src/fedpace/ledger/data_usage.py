@@ -12,7 +12,7 @@ from typing import Any, NamedTuple, TypeVar
 import numpy as np
 from numpy.typing import NDArray
 
-from fedpace.ledger.clock import ClockHistory
+from fedpace.ledger.clock import CLOCK_CONFIRMATION_SECONDS, ClockHistory
 from fedpace.ledger.rows import Rows
 
 _Integers = TypeVar("_Integers", int, NDArray[np.int64])
@@ -31,8 +31,6 @@ _COUNTED_SHARE, _INFERENCE_SHARE, _CHECK_IN_SHARE = 0.6, 0.2, 0.1
 # that the fleet still learns at the end of the month.
 _INITIAL_ALLOWANCE_SHARE = 0.25
 _MAX_MONTH_SECONDS = 31 * 86400
-# A month that the wall clock enters by a step begins once the clock has stayed in it for this long.
-CLOCK_CONFIRMATION_SECONDS = 3600.0
 
 
 class DataUsage(NamedTuple):

@@ -2,7 +2,8 @@
 
 from collections.abc import Iterator
 
-from fedpace.ledger.data_usage import CLOCK_CONFIRMATION_SECONDS, get_month
+from fedpace.ledger.clock import CLOCK_CONFIRMATION_SECONDS
+from fedpace.ledger.data_usage import get_month
 from fedpace.ledger.records import FORMAT_VERSION
 from fedpace.ledger.state import LedgerState
 from fedpace.monitoring.policy_hold import find_hold_problems
