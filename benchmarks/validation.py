@@ -1,179 +1,197 @@
-"""Measures what the validation gate costs and what it prevents, on the development cases.
+"""What the gate costs and what it prevents, on the virtual clock.
 
-Each part prints one row per case, and then the summary as a JSON line.
+Each run prints one JSON line, and the last line is the summary. The gate was designed on seed 0 of
+the `scale` cases and on the property tests, so the default case sets are the held-out ones.
 """
 
 import json
 import math
-import multiprocessing
-from collections.abc import Callable, Sequence
+from collections import defaultdict
 from concurrent.futures import ProcessPoolExecutor
-from typing import Annotated
+from itertools import cycle, product
 
 import numpy as np
 import typer
+from msgspec.structs import replace
 
+from benchmarks.outages import compute_peak_ratio
 from benchmarks.policy.report import round_numbers
-from benchmarks.policy.suite.baselines import read_baselines
-from benchmarks.policy.suite.case import Case
-from benchmarks.policy.suite.catalog import PRETRAINED, list_cases
+from benchmarks.policy.scale import cases as scale
+from benchmarks.policy.suite.catalog import list_cases
 from fedpace.files.toml_files import apply_assignments
-from fedpace.simulation.comparison.families import FAMILIES
-from fedpace.simulation.comparison.metrics import HOLD_SECONDS, Horizon, compute_time_to_target
-from fedpace.simulation.devices import create_devices
-from fedpace.simulation.scenario import Scenario
-from fedpace.simulation.tasks.interface import TrainingJob
+from fedpace.simulation.comparison.metrics import Horizon, compute_time_to_target
+from fedpace.simulation.scenario import Drift
 from fedpace.simulation.virtual.engine import run_simulation
 
-Row = dict[str, float]
-
-_HOUR = 3600.0
-_UNSEEN_ROW_COUNT = 400
-_FINITE_FAMILIES = ("readings", "torch")  # Their households have no further rows.
-
-
-def build_scenario(case: Case, seed: int, policy: str, *assignments: str) -> Scenario:
-    """`policy` is "default", or a baseline family that was tuned for the case."""
-    scenario = case.get_scenario(seed)
-    if policy != "default":
-        point = next(item.point for item in read_baselines(case) if item.family == policy)
-        scenario = FAMILIES[policy].configure_scenario(scenario, point)
-    return apply_assignments(scenario, ["validation_share=1", "drifts=[]", *assignments])
-
-
-def measure_cost(case: Case, seed: int, policy: str) -> Row:
-    """Compare with the same fleet and policy when no device validates. A miss counts as 4."""
-    task = case.create_task(seed)
-    gated, ungated = (
-        run_simulation(
-            build_scenario(
-                case, seed, policy, f"validation_share={share}", "evaluation_interval_seconds=120"
-            ),
-            task=task,
-            evaluate_training=False,
-        )
-        for share in (1, 0)
-    )
-    times, losses, ungated_losses = gated.get_times(), gated.get_losses(), ungated.get_losses()
-    is_final = times > times[-1] - HOLD_SECONDS
-    final_loss, last = ungated_losses[is_final].mean(), gated.samples[-1]
-    row = {
-        "final_loss_ratio": losses[is_final].mean() / final_loss,
-        "peak_over_start": losses.max() / losses[0],
-        "ungated_peak_over_start": ungated_losses.max() / losses[0],
-        "traffic_ratio": last.traffic.total_bytes / ungated.samples[-1].traffic.total_bytes,
-        "requests_per_hour": last.validation_request_count * _HOUR / times[-1],
-    }
-    horizon = Horizon("final", 0.0, times[-1] - HOLD_SECONDS, HOLD_SECONDS)
-    for percent in (90, 98):
-        target = losses[0] - (losses[0] - final_loss) * percent / 100
-        seconds, ungated_seconds = (
-            compute_time_to_target(times, values, target, horizon)
-            for values in (losses, ungated_losses)
-        )
-        if target < losses[0] and 0 < ungated_seconds < math.inf:
-            row[f"time_ratio_{percent}"] = min(seconds / ungated_seconds, 4.0)
-    return row
-
-
-def measure_converged_start(case: Case, seed: int, policy: str) -> Row:
-    """Start another fleet from the best model of a run, with a trial every five minutes."""
-    task, samples = case.create_task(seed), []
-    run_simulation(
-        build_scenario(case, seed, policy, "validation_share=0"),
-        task=task,
-        evaluate_training=False,
-        observer=lambda sample, weights: samples.append((sample.inference.loss, weights)),
-    )
-    interval = "coordinator.validation.maximum_interval_seconds=300"
-    scenario = build_scenario(case, seed + 1, policy, f"duration_seconds={24 * _HOUR}", interval)
-    weights = min(samples, key=lambda item: np.nan_to_num(item[0], nan=math.inf))[1]
-    result = run_simulation(scenario, task=task, initial_weights=weights, evaluate_training=False)
-    losses = result.get_losses()
-    return {
-        "peak_over_start": losses.max() / losses[0],
-        "final_over_start": losses[-1] / losses[0],
-        "trial_count": result.trials[-1].decision.trial + 1 if result.trials else 0,
-    }
-
-
-def measure_five_devices(case: Case, seed: int, policy: str) -> Row:
-    """Follow the loss on unseen rows of the five devices for two days from a pretrained start."""
-    task, row = case.create_task(seed, start=PRETRAINED), {}
-    assignments = (
-        "device_count=5",
-        f"duration_seconds={48 * _HOUR}",
-        "evaluation_interval_seconds=900",
-    )
-    devices = create_devices(build_scenario(case, seed, policy, *assignments), task)
-    jobs = [
-        TrainingJob(task.create_weights(), item.device_index, item.class_index, 0)
-        for item in devices
-    ]
-    rows = [task.create_unseen_rows(job, _UNSEEN_ROW_COUNT) for job in jobs]
-    inputs, targets = (np.concatenate(column)[None] for column in zip(*rows, strict=True))
-    for prefix, share in (("", 1), ("ungated_", 0)):
-        scenario = build_scenario(case, seed, policy, *assignments, f"validation_share={share}")
-        served = []
-        run_simulation(
-            scenario, task=task, observer=lambda _, weights, served=served: served.append(weights)
-        )
-        with np.errstate(all="ignore"):
-            losses = [
-                task.model.compute_losses(item[None], inputs, targets).mean() for item in served
-            ]
-        row[f"{prefix}peak_over_start"] = float(np.nanmax(losses) / losses[0])
-        row[f"{prefix}final_over_start"] = float(losses[-1] / losses[0])
-    return row
-
-
-_PARTS: dict[str, Callable[[Case, int, str], Row]] = {
-    "cost": measure_cost,
-    "converged": measure_converged_start,
-    "five": measure_five_devices,
+HOUR = 3600.0
+_TARGET_HOURS, _HOLD_HOURS, _MISS_RATIO = (0.5, 1, 2), 1, 4.0
+_UNGATED = ("validation_share=0", "coordinator.validation.probes=off")
+_EVIDENCE = {"validation": ("validation_share=1",), "probes": ("validation_share=0",)}
+# The modulus of the device indexes that report training losses; 0 means none.
+_REPORTINGS = {"validation": 1, "losses": 1, "a_seventh": 7, "nothing": 0}
+_FAULT_START_SECONDS = 2 * HOUR
+# What a fifth of the devices upload from then on.
+_FAULTS = {
+    "none": lambda job, delta: delta,
+    "wrong_decay": lambda job, delta: delta - job.weights * _get_norm_ratio(delta, job.weights),
+    "wrong_sign": lambda job, delta: -3 * delta,
 }
 
+app = typer.Typer(add_completion=False)
 
-def summarize_rows(rows: Sequence[Row]) -> dict[str, Row]:
-    summary = {}
-    for name in dict.fromkeys(name for row in rows for name in row):
-        values = np.array([row[name] for row in rows if name in row], np.float64)
-        summary[name] = {
-            "geometric_mean": float(np.exp(np.log(np.maximum(values, 1e-9)).mean())),
-            "median": float(np.median(values)),
-            "max": float(values.max()),
+
+def _get_norm_ratio(delta, weights):
+    return np.float32(np.linalg.norm(delta) / (np.linalg.norm(weights) or 1))
+
+
+class FaultyTask:
+    """A job's `drift` only says whether the fault has begun; the data does not change."""
+
+    def __init__(self, task, fault, reporting):
+        self._task, self._fault, self._reporting = task, fault, reporting
+
+    def __getattr__(self, name):
+        return getattr(self._task, name)
+
+    def train(self, jobs):
+        updates = self._task.train([job._replace(drift=0.0) for job in jobs])
+        return list(map(self._change_update, jobs, updates))
+
+    def validate(self, jobs):
+        return self._task.validate([job._replace(drift=0.0) for job in jobs])
+
+    def evaluate(self, weights, drift=0.0):
+        return self._task.evaluate(weights)
+
+    def _change_update(self, job, update):
+        if job.drift and job.device_index % 5 == 0:
+            update = update._replace(delta=_FAULTS[self._fault](job, update.delta))
+        modulus = _REPORTINGS[self._reporting]
+        has_loss = modulus and job.device_index % modulus == 0
+        return update if has_loss else update._replace(training_loss=math.nan)
+
+
+def measure_protection(fault, case, reporting, seed, hours, device_count):
+    scenario = apply_assignments(
+        case.get_scenario(seed),
+        [
+            f"duration_seconds={hours * HOUR}",
+            f"device_count={device_count}",
+            "evaluation_interval_seconds=600",
+            f"validation_share={int(reporting == 'validation')}",
+            "drifts=[]",
+        ],
+    )
+    result = run_simulation(
+        replace(scenario, drifts=(Drift(_FAULT_START_SECONDS, 1),)),
+        task=FaultyTask(case.create_task(seed), fault, reporting),
+        evaluate_training=False,
+    )
+    losses = result.get_losses()
+    row = {"fault": fault, "case": case.name, "reporting": reporting, "seed": seed}
+    row["peak_ratio"] = compute_peak_ratio(scenario, result.get_times(), losses)
+    row["final_over_start"] = float(losses[-1] / losses[0])
+    print(json.dumps(round_numbers(row)), flush=True)
+    return row
+
+
+def measure_delay(case, seed, has_deadlines, assignments):
+    """Return, by evidence, the time to the losses that the same policy holds without a gate."""
+    common = [
+        f"duration_seconds={(max(_TARGET_HOURS) + 2 * _HOLD_HOURS) * HOUR}",
+        f"task.options.supports_deadlines={json.dumps(has_deadlines)}",
+        *assignments,
+    ]
+
+    def simulate_losses(*changes):
+        scenario = case.create_scenario(seed, *common, *changes)
+        result = run_simulation(scenario, evaluate_training=False)
+        return result.get_times(), result.get_losses()
+
+    times, ungated = simulate_losses(*_UNGATED, "coordinator.policy.options.divergence_guard=false")
+    rows = []
+    for evidence, changes in _EVIDENCE.items():
+        losses, ratios = simulate_losses(*changes)[1], []
+        for hours in _TARGET_HOURS:
+            horizon = Horizon("", 0.0, times[-1] - _HOLD_HOURS * HOUR, _HOLD_HOURS * HOUR)
+            target = ungated[
+                (hours * HOUR <= times) & (times <= (hours + _HOLD_HOURS) * HOUR)
+            ].max()
+            seconds, ungated_seconds = (
+                compute_time_to_target(times, values, target, horizon)
+                for values in (losses, ungated)
+            )
+            if target < ungated[0]:
+                ratios.append(min(seconds / ungated_seconds, _MISS_RATIO))
+        first_seconds = next(iter(times[losses < losses[0]]), times[-1])
+        row = {"case": case.name, "evidence": evidence, "time_ratios": ratios}
+        row["first_gain_minutes"] = float(first_seconds / 60)
+        row["peak_ratio"] = float((losses / np.minimum.accumulate(losses)).max())
+        row["final_ratio"] = float(losses[-1] / ungated[-1])
+        print(json.dumps(round_numbers(row)), flush=True)
+        rows.append(row)
+    return rows
+
+
+@app.command("delay")
+def run_delay(
+    case_set: str = "scale_held_out",
+    cases: str = typer.Option("", help="A regular expression for the case names."),
+    seed: int = 11,
+    deadlines: bool = typer.Option(True, help="Whether the firmware supports deadlines."),
+    assignments: list[str] = typer.Option([], "--set", help="A scenario's dotted.key=value."),  # noqa: B008
+    process_count: int = 4,
+):
+    """The time to a target loss over that without a gate, with 20,000 devices or more."""
+    ratios = defaultdict(list)
+    with ProcessPoolExecutor(process_count) as pool:
+        futures = [
+            pool.submit(measure_delay, case, seed, deadlines, assignments)
+            for case in scale.list_cases(case_set, cases)
+        ]
+        for row in (row for future in futures for row in future.result()):
+            ratios[row["evidence"]] += row["time_ratios"]
+    summary = {
+        evidence: {"geometric_mean": np.exp(np.log(values).mean()), "median": np.median(values)}
+        for evidence, values in ratios.items()
+    }
+    print(json.dumps(round_numbers(summary)))
+
+
+@app.command("faults")
+def run_faults(
+    case_set: str = "held_out",
+    cases: str = typer.Option("", help="A regular expression for the case names."),
+    faults: str = ",".join(_FAULTS),
+    seeds: str = "11,12",
+    hours: float = 6.0,
+    device_count: int = 300,
+    process_count: int = 4,
+):
+    """The highest served loss over an earlier one. The runs take turns among the reportings."""
+    runs = [
+        (fault, case, reporting, int(seed))
+        for index, (seed, fault) in enumerate(product(seeds.split(","), faults.split(",")))
+        for case, reporting in zip(
+            list_cases(case_set, cases),
+            cycle(np.roll([*_REPORTINGS], index).tolist()),
+            strict=False,
+        )
+    ]
+    ratios = defaultdict(list)
+    with ProcessPoolExecutor(process_count) as pool:
+        for future in [pool.submit(measure_protection, *run, hours, device_count) for run in runs]:
+            ratios[future.result()["fault"]].append(future.result()["peak_ratio"])
+    summary = {
+        fault: {
+            "run_count": len(values),
+            "over_5_percent_count": sum(value > 1.05 for value in values),
+            "worst_peak_ratio": max(values),
         }
-    return summary
-
-
-def run_benchmark(
-    parts: Annotated[list[str] | None, typer.Argument(help=f"Of {list(_PARTS)}.")] = None,
-    cases: Annotated[str, typer.Option(help="A regular expression for the case names.")] = "",
-    policy: Annotated[str, typer.Option(help="default, or a baseline family.")] = "default",
-    seed: Annotated[int, typer.Option(min=0)] = 1,
-    process_count: Annotated[int | None, typer.Option(min=1, help="Default: all cores.")] = None,
-) -> None:
-    if unknown := sorted(set(parts or ()) - set(_PARTS)):
-        raise typer.BadParameter(f"parts must be among {list(_PARTS)}, got {unknown}")
-    summary = {}
-    with ProcessPoolExecutor(process_count, multiprocessing.get_context("spawn")) as executor:
-        for part in parts or _PARTS:
-            selected = list_cases("development", cases)
-            if part == "five":
-                selected = [
-                    case
-                    for case in selected
-                    if case.start == PRETRAINED and case.family not in _FINITE_FAMILIES
-                ]
-            futures = [executor.submit(_PARTS[part], case, seed, policy) for case in selected]
-            rows: dict[str, list[Row]] = {}
-            for case, future in zip(selected, futures, strict=True):
-                row = {name: float(value) for name, value in future.result().items()}
-                rows.setdefault(case.start, []).append(row)
-                print(part, case.name, json.dumps(round_numbers(row)), flush=True)
-            summary[part] = {start: summarize_rows(values) for start, values in rows.items()}
+        for fault, values in ratios.items()
+    }
     print(json.dumps(round_numbers(summary)))
 
 
 if __name__ == "__main__":
-    typer.run(run_benchmark)
+    app()

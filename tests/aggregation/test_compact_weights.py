@@ -18,13 +18,18 @@ from fedpace.policy.interface import PolicySpec
 from fedpace.protocol.messages import Feature
 from tests.support.core import MemoryCoordinator
 
+FROZEN_SLOPE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="no slope shows the effect of a frozen value"
+)
+
 
 class CompactCoordinator(MemoryCoordinator):
     async def append(self, kind, parts):
         return self.store_bytes(b"".join(parts))
 
     def publish_version(self):
-        plan = plan_step(select_updates(self.state, self.get_time()), self.read_checkpoint())
+        selection = select_updates(self.state, self.get_time())
+        plan = plan_step(selection, self.add_served_weights(selection, self.read_checkpoint()))
         publication = finish_step(plan, self.compute_totals(plan))
         checkpoint = publication.checkpoint
         training, inference = (
@@ -114,7 +119,21 @@ def create_upgraded_coordinator(schema, initial):
     state = coordinator.state
     stored = asyncio.run(write_weights(coordinator, schema, initial, 1.0))
     state.versions[0] = replace(state.get_current_entry(), inference=stored)
+    state.metadata.inference = stored
     return coordinator, stored
+
+
+def train_version(coordinator, update, loss=None):
+    """Four devices upload `update` with noise."""
+    version = coordinator.state.version
+    noise = np.random.default_rng(version).normal(1, 0.1, (4, len(update)))
+    for index in range(4):
+        coordinator.start_job(f"meter-{index}")
+    uploads = [(f"meter-{index}", version, update * noise[index]) for index in range(4)]
+    segment = coordinator.prepare_segment(uploads)
+    headers = [replace(header, training_loss=loss) for header in segment.headers]
+    assert coordinator.apply_record(replace(segment, headers=headers))
+    coordinator.publish_version()
 
 
 @pytest.mark.parametrize("is_parent_served", [True, False])
@@ -128,10 +147,9 @@ def test_held_weights_keep_the_rounded_form_that_an_earlier_release_served(is_pa
         state.versions[0] = replace(parent, inference=replace(stored, compact=None))
     rounded, is_held = coordinator.download_weights(stored, {Feature.COMPACT}), []
     assert (rounded != initial).any()
-    for version in range(60):
+    for _ in range(60):
         update = -0.1 * coordinator.read_checkpoint().training
-        coordinator.upload_updates(*((f"meter-{index}", version, update) for index in range(4)))
-        coordinator.publish_version()
+        train_version(coordinator, update)
         exported = coordinator.download_weights(state.inference, set())
         is_held.append(exported.tobytes() == initial.tobytes())
         installed = coordinator.download_weights(state.inference, {Feature.COMPACT})
@@ -139,10 +157,8 @@ def test_held_weights_keep_the_rounded_form_that_an_earlier_release_served(is_pa
     assert is_held[0] and not is_held[-1]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the policy's reference is the float32 original"
-)
-def test_first_weights_after_an_upgrade_are_no_worse_than_the_rounded_ones():
+@pytest.mark.parametrize("has_losses", [True, pytest.param(False, marks=FROZEN_SLOPE)])
+def test_first_weights_after_an_upgrade_are_no_worse_than_the_rounded_ones(has_losses):
     schema = ModelSchema((TensorSpec("frozen", (16,)), TensorSpec("weight", (16,))))
     initial = np.random.default_rng(0).standard_normal(32).astype(np.float32)
     coordinator, stored = create_upgraded_coordinator(schema, initial)
@@ -152,9 +168,8 @@ def test_first_weights_after_an_upgrade_are_no_worse_than_the_rounded_ones():
         offsets = coordinator.download_weights(weights, {Feature.COMPACT}) - rounded
         return 1000 * offsets[:16] + offsets[16:]
 
-    for version in range(60):
+    for _ in range(60):
         errors = compute_errors(state.get_current_entry().training)
         update = np.concatenate([np.zeros_like(errors), -0.1 * errors])
-        coordinator.upload_updates(*((f"meter-{index}", version, update) for index in range(4)))
-        coordinator.publish_version()
+        train_version(coordinator, update, float(errors @ errors) if has_losses else None)
         assert np.linalg.norm(compute_errors(state.inference)) < 0.01

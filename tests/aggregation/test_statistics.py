@@ -78,7 +78,7 @@ def test_model_is_not_served_with_lagging_statistics(momentum, input_scale):
     losses = [task.compute_inference_loss(task.initial)]
     for minute in range(10, 250, 10):
         fleet.run_until(60 * minute)
-        losses.append(task.compute_inference_loss(fleet.read_checkpoint().inference))
+        losses.append(task.compute_inference_loss(fleet.read_served_weights()))
     assert max(losses) < 1.05 * losses[0]
     assert losses[-1] < 0.5 * losses[0]
 
@@ -89,7 +89,7 @@ def test_training_weights_with_the_served_parameters_have_the_served_statistics(
     is_parameter, probe_count = fleet.schema.get_mask("parameter"), 0
     for seconds in range(3 * 3600, 5 * 3600, 15):
         fleet.run_until(seconds)
-        training, inference = fleet.read_checkpoint().training, fleet.read_checkpoint().inference
+        training, inference = fleet.read_checkpoint().training, fleet.read_served_weights()
         if (training == inference)[is_parameter].all():
             probe_count += 1
             np.testing.assert_array_equal(training, inference)

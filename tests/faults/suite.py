@@ -7,7 +7,7 @@ from dataclasses import replace
 
 import msgspec
 
-from fedpace.ledger.validation.requests import MAX_TRIAL_COUNT
+from fedpace.released.gate.requests import MAX_TRIAL_COUNT
 from tests.faults.injection import (
     archive_faults,
     disk_faults,

@@ -53,7 +53,8 @@ def test_released_structure_keeps_its_fields_and_added_ones_have_defaults(module
         msgspec.structs.fields(STORED_TYPES[name]),
         module.FIELD_NAMES[name].split(),
     )
-    assert [field.name for field in fields if field.name in expected] == expected
+    # A mapping is written in the table's order, whatever the order of the class's fields.
+    assert set(expected) <= {field.name for field in fields}
     assert not any(field.required for field in fields if field.name not in expected)
     if STORED_TYPES[name].__struct_config__.array_like:
         assert [field.name for field in fields[: len(expected)]] == expected

@@ -15,11 +15,11 @@ from fedpace.ledger.settings import (
     Settings,
     ValidationSettings,
 )
-from fedpace.ledger.validation import evaluations
 from fedpace.monitoring.problems import find_ledger_problems
 from fedpace.protocol.quality_status import LossEstimate
 from fedpace.server.publication.evaluation import Evaluator
 from fedpace.server.publication.hook_process import HookError, HookProcess, HookResultError
+from fedpace.serving import hook
 from tests.support.core import MEAN_POLICY, MemoryCoordinator
 from tests.support.monitoring import assess_quality
 
@@ -196,7 +196,7 @@ def test_noisy_hook_does_not_replace_a_candidate_with_a_worse_one():
     for value in (0.2, 0.5):
         driver.is_value_served(value)
     assert driver.state.evaluations[-1].scores["loss_noise_ratio"]
-    assert driver.state.validation.candidate.version == 1
+    assert driver.state.gate.candidate.version == 1
 
 
 @pytest.mark.parametrize("batch_count", [2, 3, 4])
@@ -208,7 +208,7 @@ def test_hook_that_cycles_through_batches_does_not_let_regressions_add_up(batch_
 
 
 def test_served_loss_is_the_hooks_after_its_evaluation_has_left_the_state(monkeypatch):
-    monkeypatch.setattr(evaluations, "MAX_EVALUATION_COUNT", 5)
+    monkeypatch.setattr(hook, "MAX_EVALUATION_COUNT", 5)
     driver = HookDriver()
     assert driver.is_value_served(0.5)
     assert not any(driver.is_value_served(9.0) for _ in range(5))

@@ -2,9 +2,11 @@
 
 import time
 
+import msgspec
 import numpy as np
 import pytest
 
+from fedpace.serving.state import ServingGate
 from tests.support.installations import run_fedpace
 from tests.support.protocol_vectors import REPOSITORY_DIRECTORY
 from tests.support.raw_device import (
@@ -48,7 +50,7 @@ class ValidatingDevice(RawDevice):
 
 
 def get_gate(connection):
-    return get_admin_json(connection, "metadata")["validation"]
+    return get_admin_json(connection, "metadata")["serving"]
 
 
 def list_versions(connection):
@@ -109,8 +111,9 @@ def test_only_the_first_report_of_an_asked_device_counts(connection):
     stranger = ValidatingDevice(connection)
     assert stranger.send_report(trial, 2, 1).decode_json() == {"status": "ignored"}
 
-    ((_, group, report, _),) = get_gate(connection)["trials"][0]["requests"].values()
-    assert (group, report[:2]) == ("cohort:tariff-a", [2.0, 1e30])
+    (request,) = msgspec.convert(get_gate(connection), ServingGate).trial.invitations.values()
+    losses = request.observation.served_loss, request.observation.candidate_loss
+    assert (request.cohort_group, losses) == ("cohort:tariff-a", (2.0, 1e30))
 
 
 def test_malformed_requests_are_refused(connection):
@@ -182,7 +185,7 @@ def test_turning_the_gate_off_serves_the_next_version(connection):
         ("validation.mode=required", "validation.mode=off"),
     ],
 )
-def test_default_policy_continues_from_the_served_weights_and_verifies(
+def test_removal_of_a_protection_keeps_the_served_weights_and_verifies(
     start_cluster, protection, removal
 ):
     cluster = start_cluster(settings=[*IMMEDIATE_PUBLICATION, "seal_bytes=1024"])
@@ -205,7 +208,7 @@ def test_default_policy_continues_from_the_served_weights_and_verifies(
     change_settings(connection, removal)
     publish_version()
     current = device.check_in()
-    assert current["inference_version"] == current["version"]
+    assert current["inference_version"] == served["inference_version"]
     assert current["inference_digest"] == served["inference_digest"]
     run_fedpace("verify", cluster.directory)
 
@@ -223,5 +226,5 @@ def test_small_trial_is_decided_when_the_device_of_a_killed_node_returns(start_c
     for index in 3 * list(range(7)):
         ValidatingDevice(cluster.connection, f"v-{index}", "node2").validate_candidate(6 + index)
     assert device.check_in()["inference_version"] == 0
-    device.check_in_to_validate()
-    assert device.check_in()["inference_version"] == 1
+    # The trial also waits as long again as new validators have kept appearing.
+    wait_until(lambda: device.check_in_to_validate().decode_json()["inference_version"] == 1)

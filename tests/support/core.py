@@ -22,6 +22,7 @@ from fedpace.model.encoding import (
 )
 from fedpace.model.schema import ModelSchema, TensorSpec
 from fedpace.policy.interface import Pace, PolicySpec, StepResult
+from fedpace.serving.check_ins import build_job_record
 
 SCHEMA = ModelSchema((TensorSpec("weights", (2, 2)),))
 NODE_NAMES = ("first", "second")
@@ -103,11 +104,21 @@ class MemoryCoordinator:
         policy = entry.policy_state and decode_policy(self.contents[entry.policy_state])
         return Checkpoint(training, inference, policy)
 
+    def read_served_weights(self):
+        return decode_vector(self.schema, self.contents[self.state.inference.extent])
+
     def add_served_weights(self, selection, parent):
-        if selection.served is None:
-            return parent
-        served = decode_vector(self.schema, self.contents[selection.served.extent])
-        return Checkpoint(parent.training, parent.inference, parent.policy, served)
+        def read_vector(weights):
+            return decode_vector(self.schema, self.contents[weights.extent])
+
+        trial_weights = {item.digest: read_vector(item) for item in selection.list_trial_weights()}
+        served = selection.served and read_vector(selection.served)
+        return Checkpoint(parent.training, parent.inference, parent.policy, served, trial_weights)
+
+    def start_job(self, device_id):
+        """Log what a node logs when it tells the device to train."""
+        if record := build_job_record(self.state, device_id, "", set(), self.get_time()):
+            assert self.apply_record(record)
 
     def prepare_segment(self, uploads, node="first"):
         """`uploads` holds (device_id, base_version, values)."""

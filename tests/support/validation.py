@@ -8,8 +8,8 @@ from dataclasses import dataclass
 import msgspec
 
 from fedpace.ledger import records
+from fedpace.ledger.machine import get_rules
 from fedpace.ledger.settings import Settings, ValidationSettings
-from fedpace.ledger.validation.requests import find_requested_trial, should_log_request
 from tests.support.core import MEAN_POLICY, MemoryCoordinator
 
 
@@ -27,11 +27,22 @@ def create_validators(count, name="meter", **options):
 class GateDriver:
     """`get_loss(validator, version)` is a true loss. Reports add row and model noise."""
 
-    def __init__(self, validators, get_loss, *, noise=0.02, seed=0, settings=None, **options):
+    def __init__(
+        self,
+        validators,
+        get_loss,
+        *,
+        noise=0.02,
+        seed=0,
+        settings=None,
+        format_version=4,
+        **options,
+    ):
         settings = settings or Settings(
             policy=MEAN_POLICY, validation=ValidationSettings(**options)
         )
-        self.coordinator = MemoryCoordinator(settings)
+        self.coordinator = MemoryCoordinator(settings, format_version=format_version)
+        self._is_announced = format_version < 4
         self.validators, self.get_loss, self.noise = validators, get_loss, noise
         self.now_seconds, self.request_count = 1000.0, 0
         self.served_versions = [0]
@@ -43,7 +54,7 @@ class GateDriver:
 
     @property
     def gate(self):
-        return self.metadata.validation
+        return self.metadata.gate
 
     def publish_version(self):
         segment = self.coordinator.prepare_segment([("trainer", self.metadata.version, 1.0)])
@@ -54,11 +65,10 @@ class GateDriver:
 
     def check_in(self, validator):
         """Return the trial that the validator is asked for, and schedule its report."""
-        arguments = validator.device_id, validator.cohort
-        if not should_log_request(self.metadata, *arguments, self.now_seconds):
+        self.announce_validators()
+        if not self._log_request(validator):
             return None
-        assert self.apply_record(records.ValidationRequestRecord(self.now_seconds, *arguments))
-        if trial := find_requested_trial(self.gate, validator.device_id, self.now_seconds):
+        if trial := self.gate.find_requested_trial(validator.device_id, self.now_seconds):
             self.request_count += 1
             time_seconds = self.now_seconds + validator.latency_seconds
             losses = self.compute_losses(validator, trial)
@@ -67,6 +77,21 @@ class GateDriver:
             )
             heapq.heappush(self._reports, (time_seconds, next(self._order), record))
         return trial
+
+    def announce_validators(self):
+        """Let the census know all validators at once, so that no trial waits for new devices."""
+        if not self._is_announced:
+            self._is_announced, candidate, self.gate.candidate = True, self.gate.candidate, None
+            for validator in self.validators:
+                self._log_request(validator)
+            self.gate.candidate = candidate
+
+    def _log_request(self, validator):
+        state, arguments = self.coordinator.state, (validator.device_id, validator.cohort)
+        if not get_rules(self.metadata).should_log_validator(state, *arguments, self.now_seconds):
+            return False
+        assert self.apply_record(records.ValidationRequestRecord(self.now_seconds, *arguments))
+        return True
 
     def compute_losses(self, validator, trial):
         scale = self._generator.uniform(0.8, 1.2)

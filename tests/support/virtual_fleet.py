@@ -47,6 +47,7 @@ class VirtualFleet(MemoryCoordinator):
         self.apply_record(record)
 
     def _start_job(self, index):
+        self.start_job(f"meter-{index}")
         entry = self.state.get_current_entry()
         result = self._train(index, self.read_weights(entry.training))
         duration = self._job_seconds[index] * self._generator.uniform(0.8, 1.2)

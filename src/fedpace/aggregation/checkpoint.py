@@ -1,6 +1,6 @@
 """What the next step needs from a version, and its stored form."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 import msgspec
 import numpy as np
@@ -26,6 +26,8 @@ class Checkpoint:
     policy: SavedPolicy | None = None
     # The weights of `Selection.served`, if a hook or the gate withheld `inference`. Not stored.
     served: Vector | None = None
+    # By digest: the two models that a trial of probes compares. Not stored either.
+    trial_weights: dict[bytes, Vector] = field(default_factory=dict)
 
 
 class StoredArray(msgspec.Struct, array_like=True, forbid_unknown_fields=True):

@@ -77,6 +77,10 @@ def _compare_publication(publication: Publication, record: PublicationRecord) ->
             schema, checkpoint.inference, entry.inference
         ),
         "sketches": (publication.sketches, record.sketches),
+        "probe": (publication.probe, entry.probe),
+        "probe slopes": (publication.probe_slopes, record.probe_slopes),
+        "class slopes": (publication.class_slopes, record.class_slopes),
+        "lag": (publication.has_lagging_statistics, record.has_lagging_statistics),
         "pace": (publication.pace, entry.pace),
     }
     mismatches = [name for name, (actual, expected) in comparisons.items() if actual != expected]

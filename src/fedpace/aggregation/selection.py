@@ -10,14 +10,15 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedpace.ledger.machine import get_rules
-from fedpace.ledger.records import Decision, Extent, StoredWeights, VersionEntry
+from fedpace.ledger.records import Decision, Extent, Probe, StoredWeights, VersionEntry
 from fedpace.ledger.rows import Rows
 from fedpace.ledger.settings import MAX_UPDATES_PER_VERSION, Settings
 from fedpace.ledger.state import LedgerState
 from fedpace.ledger.updates import Outcome, UpdateNumbers
-from fedpace.ledger.validation.history import list_decisions, list_trial_results
 from fedpace.model.schema import ModelSchema
 from fedpace.policy.interface import TrialResult
+from fedpace.serving.history import list_decisions, list_trial_results
+from fedpace.serving.step_inputs import ProbeTrial
 
 
 @dataclass(frozen=True)
@@ -40,7 +41,14 @@ class Selection:
     # None before format 3, and while a hook or the gate can change them during the step.
     # Under a gate with few validators: the parent's inference weights, if the policy checked them.
     served: StoredWeights | None
+    can_probe: bool
+    probe_trial: ProbeTrial | None
+    base_probes: dict[int, Probe]  # Those of the updates' base versions that are probes.
     sketched_numbers: UpdateNumbers  # Those that are applied get a sketch for the census.
+
+    def list_trial_weights(self) -> list[StoredWeights]:
+        """Return the served weights and the candidate of an open trial of probes."""
+        return [self.probe_trial.served, self.probe_trial.candidate] if self.probe_trial else []
 
     def get_applied_rows(self) -> Rows:
         return self.rows.compress(self.outcomes == Outcome.APPLIED)
@@ -61,7 +69,7 @@ def select_updates(
 
     The step sees `decision_count` of the gate's decisions that no version holds, by default all.
     """
-    metadata, gate = state.metadata, state.metadata.validation
+    metadata, gate = state.metadata, state.metadata.gate
     first_decision, stop_decision = gate.logged_decision_count, gate.decision_count
     if decision_count is not None:
         stop_decision = first_decision + decision_count
@@ -69,12 +77,13 @@ def select_updates(
         numbers = state.updates.get_pending_numbers()[:MAX_UPDATES_PER_VERSION]
     rows = state.updates.copy_rows(numbers)
     is_stale = metadata.version - rows["base_version"] > metadata.settings.max_staleness
-    is_protected = gate.is_gated or bool(metadata.settings.evaluation.hook)
-    served = None if is_protected or metadata.format_version < 3 else metadata.inference
-    if gate.is_check_starting:
-        served = metadata.inference
-    elif gate.has_few_validators and not metadata.settings.evaluation.hook:
-        served = state.get_current_entry().inference  # The policy checks the gate's candidates.
+    inputs, versions = get_rules(metadata).get_step_inputs(state), metadata.versions
+    # Which older entries are in memory depends on when this node applied the last seal.
+    base_probes = {
+        version: probe
+        for version in np.unique(rows["base_version"]).tolist()
+        if version >= metadata.minimum_base_version and (probe := versions[version].probe)
+    }
     return Selection(
         schema=metadata.schema,
         settings=metadata.settings,
@@ -88,10 +97,13 @@ def select_updates(
         format_version=metadata.format_version,
         decisions=tuple(list_decisions(gate, first_decision, stop_decision)),
         trials=list_trial_results(gate, stop_decision),
-        is_validated=gate.is_validated and not gate.has_few_validators,
-        is_gated=gate.is_gated and not gate.has_few_validators,
+        is_validated=inputs.is_validated,
+        is_gated=inputs.is_gated,
         stale_count=gate.stale_count,
-        served=served,
+        served=inputs.served,
+        can_probe=inputs.can_probe,
+        probe_trial=inputs.probe_trial,
+        base_probes=base_probes,
         sketched_numbers=get_rules(metadata).select_sketched_numbers(state, numbers, rows),
     )
 

@@ -24,6 +24,16 @@ from fedpace.aggregation.continuation import (
     mark_rollback,
     select_start,
 )
+from fedpace.aggregation.probes import (
+    ClassSlopes,
+    ProbePlan,
+    ProbeSlopes,
+    compute_slopes,
+    has_lagging_statistics,
+    insert_probe,
+    plan_probes,
+    remove_probe,
+)
 from fedpace.aggregation.rounding import (
     compute_rounding_tolerance,
     is_every_tensor_within_tolerance,
@@ -49,6 +59,7 @@ from fedpace.errors import FedpaceError
 from fedpace.ledger.census_updates import SKETCH_DTYPE
 from fedpace.ledger.records import (
     Extent,
+    Probe,
     PublicationRecord,
     StoredWeights,
     VersionEntry,
@@ -82,10 +93,11 @@ class StepPlan:
     policy: Policy
     policy_state: PolicyState
     context: StepContext
-    rows: Rows  # The updates to apply, one per column of the weights.
-    batch: UpdateBatch
+    rows: Rows  # The updates to apply, one per column of `fixed_point`.
+    batch: UpdateBatch  # Without the updates from probes, as are the columns of `weights`.
     weights: Float64Array
     fixed_point: FixedPointWeights
+    probes: ProbePlan
     statistics: StatisticsPlan | None = None  # None before format 3, or without statistics.
 
     def create_totals(self) -> IntegerArray:
@@ -103,6 +115,10 @@ class Publication:
     applied_weights: Float64Array
     rounding_tolerance: float = 0.0  # For `fedpace.model.compact.round_weights`.
     sketches: bytes = b""
+    probe: Probe | None = None
+    probe_slopes: ProbeSlopes = ()
+    class_slopes: ClassSlopes = ()
+    has_lagging_statistics: bool = False
 
     def encode_resolutions(self) -> bytes:
         numbers, outcomes = self.selection.numbers, self.selection.outcomes
@@ -137,6 +153,7 @@ class Publication:
             pace=self.pace,
             applied_count=applied_count,
             rejected_count=len(selection.numbers) - applied_count,
+            probe=self.probe,
         )
         return PublicationRecord(
             node=node,
@@ -149,6 +166,9 @@ class Publication:
             is_policy_reset=is_policy_reset,
             decisions=selection.decisions,
             sketches=self.sketches,
+            probe_slopes=self.probe_slopes,
+            class_slopes=self.class_slopes,
+            has_lagging_statistics=self.has_lagging_statistics,
         )
 
 
@@ -157,9 +177,11 @@ def plan_step(selection: Selection, parent: Checkpoint) -> StepPlan:
 
     A policy that cannot be imported raises InputError, which must not reject any update.
     """
-    schema, settings, rows = selection.schema, selection.settings, selection.get_applied_rows()
+    schema, settings, all_rows = selection.schema, selection.settings, selection.get_applied_rows()
+    probes = plan_probes(selection, parent, all_rows)
+    rows = all_rows.compress(~probes.is_probe)
     policy = create_policy(settings.policy, selection.format_version)
-    parent = select_start(selection, parent, policy)
+    parent = select_start(selection, remove_probe(selection, parent), policy)
     context = StepContext(
         version=selection.parent.version,
         elapsed_seconds=selection.time_seconds - selection.parent.time_seconds,
@@ -188,6 +210,12 @@ def plan_step(selection: Selection, parent: Checkpoint) -> StepPlan:
         gap_seconds=rows["gap_seconds"].copy(),
         work_fraction=rows["work_fraction"].astype(np.float64),
     )
+    if not len(rows):
+        weights = np.zeros((1, 0))
+        fixed_point = _quantize_rows(schema, all_rows, probes, weights, None)
+        return StepPlan(
+            selection, parent, policy, {}, context, all_rows, batch, weights, fixed_point, probes
+        )
     with _report_policy_failure():
         state = load_policy_state(parent.policy, policy, context)
         weights = np.asarray(policy.compute_weights(state, context, batch), np.float64)
@@ -205,22 +233,63 @@ def plan_step(selection: Selection, parent: Checkpoint) -> StepPlan:
                 # Dividing by 1 + staleness keeps the updates in flight from overshooting together.
                 all_weights = np.vstack([weights, clipping / (len(rows) * (1 + batch.staleness))])
     if selection.format_version >= 3:
-        statistic_weights = statistics.weights if statistics else None
-        fixed_point = quantize_by_role(
-            schema, weights, parameter_norms, statistic_weights, statistic_norms
-        )
+        fixed_point = _quantize_rows(schema, all_rows, probes, weights, statistics)
     else:
         fixed_point = quantize_weights(all_weights, parameter_norms)
     return StepPlan(
-        selection, parent, policy, state, context, rows, batch, weights, fixed_point, statistics
+        selection,
+        parent,
+        policy,
+        state,
+        context,
+        all_rows,
+        batch,
+        weights,
+        fixed_point,
+        probes,
+        statistics,
     )
+
+
+def _quantize_rows(
+    schema: ModelSchema,
+    rows: Rows,
+    probes: ProbePlan,
+    weights: Float64Array,
+    statistics: StatisticsPlan | None,
+) -> FixedPointWeights:
+    """The sums are the policy's, then the trial's, then the statistics'."""
+    parameter_norms, statistic_norms = get_role_norms(rows)
+    weights = np.vstack([probes.expand_weights(weights), probes.build_rows()])
+    statistic_weights = probes.expand_weights(statistics.weights) if statistics else None
+    return quantize_by_role(schema, weights, parameter_norms, statistic_weights, statistic_norms)
 
 
 def finish_step(plan: StepPlan, totals: IntegerArray) -> Publication:
     schema, row_count = plan.selection.schema, len(plan.fixed_point.integers)
     totals, sketches = np.split(totals, [row_count * schema.size])
     sums = plan.fixed_point.scale_totals(totals.reshape(row_count, schema.size))
-    training = plan.parent.training.copy()
+    selection, probes = plan.selection, plan.probes
+    checkpoint, pace, tolerance = replace(plan.parent, served=None), selection.parent.pace, 0.0
+    if len(plan.batch.norm):
+        checkpoint, pace, tolerance = _run_policy(plan, sums)
+    checkpoint, probe = insert_probe(probes, selection, checkpoint)
+    return Publication(
+        selection,
+        checkpoint,
+        pace,
+        probes.expand_weights(plan.weights[0]),
+        0.0 if probe else tolerance,  # Rounding could differ by more than the trial's two models.
+        _encode_sketches(selection, sketches),
+        probe,
+        *compute_slopes(probes, selection, sums[len(plan.weights) :]),
+        has_lagging_statistics(selection, plan.context),
+    )
+
+
+def _run_policy(plan: StepPlan, sums: Vector) -> tuple[Checkpoint, Pace, float]:
+    """Return the next checkpoint, its pace and its rounding tolerance."""
+    schema, training = plan.selection.schema, plan.parent.training.copy()
     with _report_policy_failure():
         is_statistic = schema.get_mask("statistic", "variance")
         if plan.statistics:
@@ -275,8 +344,7 @@ def finish_step(plan: StepPlan, totals: IntegerArray) -> Publication:
             tolerance = compute_rounding_tolerance(plan.batch, covered_sum, parameter_sums[0])
             if not is_every_tensor_within_tolerance(schema, training, parameter_sums[0], tolerance):
                 tolerance = 0.0
-    encoded = _encode_sketches(plan.selection, sketches)
-    return Publication(plan.selection, checkpoint, pace, plan.weights[0], tolerance, encoded)
+    return checkpoint, pace, tolerance
 
 
 def skip_step(selection: Selection, parent: Checkpoint) -> Publication:
@@ -286,6 +354,7 @@ def skip_step(selection: Selection, parent: Checkpoint) -> Publication:
     """
     is_failed = selection.outcomes == Outcome.APPLIED
     outcomes = np.where(is_failed, Outcome.STEP_FAILED, selection.outcomes).astype(np.uint8)
+    parent = remove_probe(selection, parent)
     parent = replace(parent, inference=get_served_weights(parent), served=None)
     checkpoint = (
         replace(parent, policy=None) if is_failed.any() else mark_rollback(selection, parent)

@@ -37,7 +37,6 @@ from fedpace.ledger.records import (
     encode_value,
 )
 from fedpace.ledger.state import LedgerState, Metadata
-from fedpace.ledger.validation.evaluations import is_evaluation_due
 from fedpace.policy.registry import check_policy_is_allowed
 from fedpace.protocol.tokens import Role, format_readmission_subject, format_subject
 from fedpace.runtime.private_copy import copy_private_tree
@@ -53,6 +52,7 @@ from fedpace.server.stale_data.admin_state import (
     read_highest_version,
 )
 from fedpace.server.stale_data.next_version import MAX_VERSION, compute_unreachable_version
+from fedpace.serving.hook import is_evaluation_due
 
 
 def import_installation(

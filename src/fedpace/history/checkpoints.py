@@ -68,11 +68,19 @@ async def read_checkpoint(
 async def add_served_weights(
     read_extent: ReadExtentFunction, selection: Selection, parent: Checkpoint
 ) -> Checkpoint:
-    """Return `parent` with `served`, if the step is the first after a hook or the gate ended."""
+    """Return `parent` with the served weights and the candidate, where the step needs them."""
+
+    async def read_vector(name: str, weights: StoredWeights) -> Vector:
+        try:
+            return decode_vector(selection.schema, await read_weights(read_extent, weights))
+        except CorruptionError as error:
+            raise CorruptionError(f"the {name} weights are lost: {error}") from error
+
+    known = parent.trial_weights | {selection.parent.inference.digest: parent.inference}
+    for name, item in zip(("served", "candidate"), selection.list_trial_weights(), strict=False):
+        if item.digest not in known:
+            known[item.digest] = await read_vector(name, item)
+    parent = replace(parent, trial_weights=known)
     if selection.served is None or selection.served.digest == selection.parent.inference.digest:
         return parent
-    try:
-        data = await read_weights(read_extent, selection.served)
-    except CorruptionError as error:
-        raise CorruptionError(f"the served weights are lost: {error}") from error
-    return replace(parent, served=decode_vector(selection.schema, data))
+    return replace(parent, served=await read_vector("served", selection.served))

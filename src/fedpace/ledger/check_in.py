@@ -12,14 +12,17 @@ from fedpace.ledger.devices import Device
 from fedpace.ledger.records import StoredWeights
 from fedpace.ledger.state import LedgerState, Metadata
 from fedpace.ledger.timeline.state import Event, EventKind
-from fedpace.ledger.validation.state import Trial
 from fedpace.model.compact import get_upload_encoding
 from fedpace.model.encoding import Encoding, get_payload_length
 from fedpace.policy.admission import JobAdmission
 from fedpace.protocol.messages import CheckIn, Feature
 from fedpace.released.clock_jumps import get_pending_jump
+from fedpace.released.gate.state import Trial
+from fedpace.serving.state import Comparison
 
 _PENDING_JUMP_WAIT_SECONDS = 600.0
+# A probe then has `minimum_sample_count` samples. It returns soon, and its update is a gradient.
+_PROBE_DEADLINE_SECONDS = 0.001
 _MAX_CAP_WAIT_SECONDS = 86400.0
 # A paused upload waits this multiple of the pause, and at least this share of a check-in's wait.
 _PAUSE_WAIT_RATIO, _FIRST_PAUSE_WAIT_SHARE = 3.0, 0.05
@@ -35,7 +38,10 @@ def get_job_terms(state: LedgerState, features: Set[Feature]) -> JobTerms:
     """Return the terms of a job on the current version, for a device with `features`."""
     metadata, deadline_seconds = state.metadata, 0.0
     if Feature.DEADLINE in features:
-        deadline_seconds = state.get_pace().deadline_seconds
+        is_probe = state.get_current_entry().probe is not None
+        deadline_seconds = (
+            _PROBE_DEADLINE_SECONDS if is_probe else state.get_pace().deadline_seconds
+        )
     if not _is_compact(metadata, features):
         return JobTerms(deadline_seconds=deadline_seconds)
     encoding = get_offered_encoding(metadata, state.get_current_entry().training, features)
@@ -119,7 +125,7 @@ def get_validation_bytes(metadata: Metadata, features: Set[Feature]) -> int:
     """Return the most that a device with `features` downloads for one validation."""
     weights = [
         metadata.inference,
-        *(item.weights for item in metadata.validation.list_candidates()),
+        *(item.weights for item in metadata.gate.list_candidates()),
     ]
     encodings = (get_offered_encoding(metadata, item, features) for item in weights)
     return 2 * max(get_payload_length(metadata.schema, item) for item in encodings)
@@ -173,7 +179,7 @@ def build_check_in(
     state: LedgerState,
     features: Set[Feature],
     wait_seconds: float,
-    trial: Trial | None = None,
+    trial: Comparison | Trial | None = None,
     *,
     is_rollback_new: bool = False,
 ) -> CheckIn:

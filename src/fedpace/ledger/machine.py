@@ -85,6 +85,7 @@ def _apply_other_record(state: LedgerState, record: Record) -> bool:
         case (
             records.ValidationRequestRecord()
             | records.ValidationReportRecord()
+            | records.JobRecord()
             | records.EvaluationStartRecord()
             | records.EvaluationRecord()
         ):
@@ -195,7 +196,7 @@ def _apply_publication(state: LedgerState, record: records.PublicationRecord) ->
         return False
     _publish_version(state, record.entry, numbers, resolutions)
     get_rules(metadata).observe_updates(state, record, rows)
-    get_rules(metadata).observe_publication(state, record)
+    get_rules(metadata).observe_publication(state, record, rows)
     return True
 
 
@@ -246,13 +247,14 @@ def _apply_control_record(
                 get_rules(metadata).confirm_downtime(metadata)
             previous_settings, metadata.settings = metadata.settings, record.settings
             if isinstance(record, records.UpgradeRecord):
+                get_rules(metadata).migrate_state(metadata, record.format_version)
                 metadata.format_version = max(metadata.format_version, record.format_version)
                 get_rules(metadata).convert_clock_state(metadata)
                 if metadata.timeline is None:
                     timeline.start_timeline(metadata)
             _raise_minimum_base_version(metadata)
             _release_erased_upload(metadata)
-            get_rules(metadata).observe_settings(metadata, previous_settings)
+            get_rules(metadata).observe_settings(state, previous_settings)
         case records.PauseRecord():
             metadata.is_paused = record.is_paused
         case records.MemberRecord(member=member) if member is not None:
@@ -403,6 +405,7 @@ def _restart_from_version(
         policy_state=entry.policy_state if keeps_policy_state else None,
         applied_count=0,
         rejected_count=len(numbers),
+        probe=None,
     )
     _publish_version(state, entry, numbers, resolutions)
     metadata.minimum_base_version = entry.version

@@ -97,6 +97,13 @@ class StoredWeights(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     compact: CompactForm | None = None
 
 
+class Probe(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
+    """Marks a version whose training weights measure a trial; see `fedpace.aggregation.probes`."""
+
+    trial: int
+    arm: int
+
+
 class VersionEntry(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """A published version. `policy_state` is None if the next step must initialize it."""
 
@@ -109,6 +116,7 @@ class VersionEntry(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     applied_count: int = 0
     rejected_count: int = 0
     restored_version: int | None = None
+    probe: Probe | None = None  # From format 4 on.
 
     def get_extents(self) -> list[Extent]:
         extents = [self.training.extent, self.inference.extent, self.policy_state]
@@ -183,8 +191,13 @@ class DecisionReason(enum.StrEnum):
     CANCELLED = "cancelled"  # By a rollback, an import or the end of gating.
 
 
+class Evidence(enum.StrEnum):
+    VALIDATION = "validation"
+    PROBES = "probes"
+
+
 class Decision(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """The end of a validation trial. The losses are 0 if `report_count` is."""
+    """The end of a trial. `report_count` counts the losses, which are 0 if it is."""
 
     trial: int
     time_seconds: float
@@ -196,6 +209,10 @@ class Decision(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     served_loss: float
     candidate_loss: float
     standard_error: float  # Of the difference between the two losses.
+    evidence: Evidence = Evidence.VALIDATION
+    # Of probes: the slopes toward the candidate, and their mean in standard errors.
+    slope_count: int = 0
+    slope_score: float = 0.0
 
 
 class _Record(msgspec.Struct, frozen=True, tag_field="type", forbid_unknown_fields=True):
@@ -283,6 +300,12 @@ class PublicationRecord(WriterRecord, frozen=True, tag="publication"):
     is_policy_reset: bool = False
     decisions: tuple[Decision, ...] = ()
     sketches: bytes = b""  # From format 4 on; see `fedpace.ledger.census_updates`.
+    # Of each update from a probe: its index among the applied ones, and its slope if measured.
+    probe_slopes: tuple[tuple[int, float | None], ...] = ()
+    # Of each of `SlowClasses` with other updates: its index, their count and their mean slope.
+    class_slopes: tuple[tuple[int, int, float], ...] = ()
+    # The running statistics of the inference weights may not match their parameters yet.
+    has_lagging_statistics: bool = False
 
     def get_extents(self) -> list[Extent]:
         return self.entry.get_extents()
@@ -427,6 +450,16 @@ class ValidationRequestRecord(_Record, frozen=True, tag="validation_request"):
     time_seconds: float
     device_id: str
     cohort: str = ""
+
+
+class JobRecord(_Record, frozen=True, tag="job"):
+    """A device was told to train a probe, or is new to the census. From format 4 on."""
+
+    time_seconds: float
+    device_id: str
+    base_version: int
+    cohort: str
+    can_validate: bool
 
 
 class ValidationReportRecord(_Record, frozen=True, tag="validation_report"):
@@ -601,6 +634,7 @@ Record = (
     | EvaluationRecord
     | ValidationRequestRecord
     | ValidationReportRecord
+    | JobRecord
     | RefusalRecord
     | PresenceRecord
     | SealRecord

@@ -19,10 +19,11 @@ from fedpace.ledger.timeline import machine as timeline_machine
 from fedpace.ledger.timeline.events import count_versions_after
 from fedpace.ledger.timeline.state import Timeline
 from fedpace.ledger.updates import UpdateNumbers
-from fedpace.ledger.validation import evaluations
-from fedpace.ledger.validation import machine as validation
 from fedpace.released import clock_rules
 from fedpace.released.erasure_clock import sum_periods
+from fedpace.serving import machine as gate
+from fedpace.serving import requests, trials
+from fedpace.serving.step_inputs import StepInputs, get_step_inputs
 
 
 class Rules:
@@ -139,11 +140,13 @@ class Rules:
         """Apply a record that only the gate reads. Return False if it is invalid."""
         match record:
             case records.ValidationRequestRecord():
-                return validation.apply_request(state, record)
+                return gate.apply_request(state, record)
             case records.ValidationReportRecord():
-                return validation.apply_report(state.metadata, record)
+                return gate.apply_report(state, record)
+            case records.JobRecord():
+                return gate.apply_job(state, record)
             case records.EvaluationStartRecord() | records.EvaluationRecord():
-                return evaluations.apply_evaluation(state.metadata, record)
+                return gate.apply_evaluation(state.metadata, record)
         return False
 
     def observe_refusals(self, metadata: Metadata, record: records.RefusalRecord) -> None:
@@ -155,14 +158,33 @@ class Rules:
         timeline_machine.observe_version(metadata, timeline, rows)
         timeline_machine.record_panel_losses(metadata, timeline, rows)
 
-    def observe_publication(self, state: LedgerState, record: records.PublicationRecord) -> None:
-        validation.apply_publication(state.metadata, record, len(state.devices))
+    def observe_publication(
+        self, state: LedgerState, record: records.PublicationRecord, rows: Rows
+    ) -> None:
+        gate.apply_publication(state, record, rows)
 
-    def observe_settings(self, metadata: Metadata, previous_settings: Settings) -> None:
+    def migrate_state(self, metadata: Metadata, format_version: int) -> None:
+        """Convert the state before `Metadata.format_version` is raised to `format_version`."""
+
+    def observe_settings(self, state: LedgerState, previous_settings: Settings) -> None:
         """The rules of the new format observe the record that raises the format."""
-        evaluations.apply_settings(metadata, previous_settings.evaluation)
-        validation.apply_settings(metadata, previous_settings)
+        gate.apply_settings(state, previous_settings)
 
     def observe_restart(self, metadata: Metadata) -> None:
-        """A rollback or an import is about to serve the current version."""
-        validation.cancel_trial(metadata)
+        """A rollback, an import or a pin is about to replace the served weights."""
+        trials.restart_gate(metadata)
+
+    def is_gating(self, metadata: Metadata) -> bool:
+        """Return whether a version needs the devices' evidence to be served."""
+        return requests.is_gating(metadata)
+
+    def should_log_validator(
+        self, state: LedgerState, device_id: str, cohort: str, now_seconds: float
+    ) -> bool:
+        return requests.should_log_validator(state, device_id, cohort, now_seconds)
+
+    def should_log_job(self, state: LedgerState, record: records.JobRecord) -> bool:
+        return requests.should_log_job(state, record)
+
+    def get_step_inputs(self, state: LedgerState) -> StepInputs:
+        return get_step_inputs(state.metadata)

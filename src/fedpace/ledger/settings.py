@@ -63,6 +63,8 @@ class EvaluationSettings(_Section, frozen=True):
 class ValidationSettings(_Section, frozen=True):
     # When a version needs the devices' evidence to be served. "auto": once one of them validates.
     mode: Literal["auto", "required", "off"] = "auto"
+    # Whether probes decide where validators cannot. "auto": under the default policy.
+    probes: Literal["auto", "on", "off"] = "auto"
     # By how much a candidate may be worse for one speed class or cohort.
     max_regression_ratio: _NonNegative = 0.02
     max_reports_per_hour: _Positive = 3000.0

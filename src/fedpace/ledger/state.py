@@ -34,7 +34,6 @@ from fedpace.ledger.seal_pages import get_last_seal
 from fedpace.ledger.settings import MAX_UPDATES_PER_VERSION, Settings
 from fedpace.ledger.timeline.state import EventKind, Timeline
 from fedpace.ledger.updates import UPDATE_DTYPE, UpdateTable
-from fedpace.ledger.validation.state import Gate
 from fedpace.model.encoding import Encoding, get_payload_length
 from fedpace.model.schema import ModelSchema
 from fedpace.policy.budget import compute_wait_seconds
@@ -43,7 +42,9 @@ from fedpace.policy.trigger import compute_publication_interval
 from fedpace.protocol.reasons import Reason
 from fedpace.released.clock_jumps import ClockJump, ClockLag
 from fedpace.released.erasure_clock import ErasureClock
+from fedpace.released.gate.state import Gate
 from fedpace.serving.census.state import Census
+from fedpace.serving.state import ServingGate
 
 _Value = TypeVar("_Value")
 
@@ -116,6 +117,12 @@ class Metadata(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     absences: dict[str, AbsenceReason] = {}
     lost_domains: list[str] = []
     runs: RunHistory = msgspec.field(default_factory=RunHistory)  # From format 4 on.
+    serving: ServingGate = msgspec.field(default_factory=ServingGate)  # From format 4 on.
+
+    @property
+    def gate(self) -> ServingGate | Gate:
+        """The gate in force. `validation` is that of the earlier formats."""
+        return self.serving if self.format_version >= 4 else self.validation
 
     def get_import_time(self) -> float:
         """Return what identifies the last import, or 0. Before format 4, only its event has it."""
@@ -149,7 +156,7 @@ class Metadata(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
 
     def list_live_inference(self) -> dict[int, StoredWeights]:
         """Return the served weights and the gate's candidates by version. Pruning keeps them."""
-        items = (*self.validation.list_candidates(), self.validation.hook_candidate)
+        items = (*self.gate.list_candidates(), self.gate.hook_candidate)
         candidates = {item.version: item.weights for item in items if item is not None}
         return {self.inference_version: self.inference} | candidates
 
@@ -204,7 +211,7 @@ class LedgerState:
     inference_scores = _MetadataField[Mapping[str, float]]()
     pin = _MetadataField[Pin | None]()
     evaluations = _MetadataField[Sequence[EvaluationRecord]]()
-    validation = _MetadataField[Gate]()
+    gate = _MetadataField[ServingGate | Gate]()
     timeline = _MetadataField[Timeline | None]()
     outcome_counts = _MetadataField[Mapping[str, int]]()
     segments = _MetadataField[Mapping[int, Extent]]()

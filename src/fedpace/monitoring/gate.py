@@ -5,15 +5,15 @@ from collections import Counter
 from collections.abc import Iterator, Sequence
 from itertools import takewhile
 
+from fedpace.ledger.machine import get_rules
 from fedpace.ledger.records import DecisionReason
 from fedpace.ledger.state import LedgerState
 from fedpace.ledger.timeline.machine import HARMFUL_REASONS
-from fedpace.ledger.validation import machine
-from fedpace.ledger.validation.history import REASONS_WITHOUT_RESULT, list_trial_summaries
-from fedpace.ledger.validation.state import Estimate, TrialSummary
 from fedpace.monitoring.policy_hold import explain_hold
 from fedpace.protocol.admin_messages import Problem
 from fedpace.protocol.quality_status import DecisionReport
+from fedpace.serving.history import REASONS_WITHOUT_RESULT, list_trial_summaries
+from fedpace.serving.state import Estimate, TrialSummary
 
 # As a multiple of `validation.maximum_interval_seconds`: a day by default.
 _SILENCE_RATIO = 4
@@ -24,12 +24,12 @@ _FORGONE_GAIN = 0.05
 
 
 def is_gating(state: LedgerState) -> bool:
-    return machine.is_gating(state.metadata)
+    return get_rules(state.metadata).is_gating(state.metadata)
 
 
 def list_summaries(state: LedgerState) -> list[TrialSummary]:
     """Return the latest decided trials, oldest first."""
-    return list_trial_summaries(state.validation)
+    return list_trial_summaries(state.gate)
 
 
 def select_results(summaries: Sequence[TrialSummary], restart_version: int) -> list[TrialSummary]:
@@ -94,12 +94,12 @@ def explain_gate(state: LedgerState, summaries: Sequence[TrialSummary]) -> str:
         )
         reasons = ", ".join(f"{count} {reason}" for reason, count in counts.most_common(4))
         parts.append(f"withheld since then: {reasons}")
-    if (trial := state.validation.get_open_trial()) is not None:
+    if (trial := state.gate.get_open_trial()) is not None:
         parts.append(
             f"version {trial.candidate.version} is on trial, and needs more than its "
             f"{trial.report_count} reports"
         )
-    elif (candidate := state.validation.candidate) is not None:
+    elif (candidate := state.gate.candidate) is not None:
         parts.append(f"version {candidate.version} waits for a trial")
     if hold := explain_hold(state.get_current_entry().pace):
         parts.append(f"few devices validate, and {hold}")
@@ -130,8 +130,8 @@ def find_gate_problems(
 ) -> Iterator[Problem]:
     if not is_gating(state):
         return
-    settings, silence_start = state.settings.validation, state.validation.silence_start_seconds
-    silence_seconds = 0.0 if silence_start is None else now_seconds - silence_start
+    settings = state.settings.validation
+    silence_seconds = state.gate.get_silence_seconds(now_seconds)
     if silence_seconds > _SILENCE_RATIO * settings.maximum_interval_seconds:
         yield Problem(
             "validators_silent",

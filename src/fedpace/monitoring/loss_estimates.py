@@ -10,11 +10,11 @@ from fedpace.ledger.timeline.loss_panel import get_rows
 from fedpace.ledger.timeline.outliers import get_lower_median
 from fedpace.ledger.timeline.state import LossPanel, LossSum, Period, Timeline
 from fedpace.ledger.timeline.updates import FORMAT_3_ABSURD_LOSS_RATIO
-from fedpace.ledger.validation.state import Estimate, TrialSummary
 from fedpace.monitoring.history import get_timeline, get_training_loss
 from fedpace.monitoring.policy_hold import find_weights_version
 from fedpace.protocol.admin_messages import DELAY_BUCKETS
 from fedpace.protocol.quality_status import LossEstimate
+from fedpace.serving.state import Estimate, TrialSummary
 
 # A training loss averages a tenth of the reports since the start, up to this many.
 _MAX_TRAINING_COUNT = 200

@@ -10,11 +10,11 @@ from typing import NamedTuple
 from fedpace.ledger.records import DecisionReason
 from fedpace.ledger.state import LedgerState
 from fedpace.ledger.timeline.state import LossSum, Period
-from fedpace.ledger.validation.state import TrialSummary
 from fedpace.monitoring import gate, history
 from fedpace.monitoring.loss_changes import LossChanges, compare_panel, compare_series
 from fedpace.monitoring.movement import Movement
 from fedpace.protocol.quality_status import Trend
+from fedpace.serving.state import TrialSummary
 
 # Before these versions and `compute_window_count` updates, nothing counts as a stall.
 _MIN_VERSION_COUNT = 40

@@ -70,7 +70,7 @@ class UpdateBatch:
 
 
 class TrialResult(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """A decided comparison of two versions' inference weights on the devices' validation data."""
+    """A decided comparison of two versions' inference weights on the devices' data."""
 
     candidate_version: int
     baseline_version: int  # The version that was served during the trial.
@@ -79,6 +79,9 @@ class TrialResult(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     baseline_loss: float
     standard_error: float  # Of `candidate_loss - baseline_loss`.
     is_accepted: bool
+    # False: probes decided. The losses are then training losses, and 0 if `report_count` is.
+    is_validation: bool = True
+    slope_score: float = 0.0  # The probes' slope toward the candidate, in standard errors.
 
 
 @dataclass(frozen=True)

@@ -7,12 +7,18 @@ from fedpace.ledger import records
 from fedpace.ledger.records import ClockRecord, Extent, Record, VersionEntry
 from fedpace.ledger.rows import Rows
 from fedpace.ledger.rules import Rules
+from fedpace.ledger.settings import Settings
 from fedpace.ledger.state import LedgerState, Metadata
 from fedpace.ledger.timeline import machine as timeline_machine
 from fedpace.ledger.timeline.state import Timeline
 from fedpace.ledger.updates import UpdateNumbers
 from fedpace.released import clock_rules
+from fedpace.released.gate import evaluations
+from fedpace.released.gate import machine as validation
+from fedpace.released.gate.migration import migrate_gate
+from fedpace.released.gate.requests import should_log_request
 from fedpace.released.timeline import add_held_losses
+from fedpace.serving.step_inputs import StepInputs
 
 
 class Format3Rules(Rules):
@@ -59,6 +65,56 @@ class Format3Rules(Rules):
     def observe_version(self, metadata: Metadata, timeline: Timeline, rows: Rows) -> None:
         timeline_machine.observe_version(metadata, timeline, rows)
         add_held_losses(metadata, timeline, rows)
+
+    def apply_gate_record(self, state: LedgerState, record: Record) -> bool:
+        match record:
+            case records.ValidationRequestRecord():
+                return validation.apply_request(state, record)
+            case records.ValidationReportRecord():
+                return validation.apply_report(state.metadata, record)
+            case records.EvaluationStartRecord() | records.EvaluationRecord():
+                return evaluations.apply_evaluation(state.metadata, record)
+        return False
+
+    def observe_publication(
+        self, state: LedgerState, record: records.PublicationRecord, rows: Rows
+    ) -> None:
+        validation.apply_publication(state.metadata, record, len(state.devices))
+
+    def migrate_state(self, metadata: Metadata, format_version: int) -> None:
+        if format_version >= 4:
+            migrate_gate(metadata)
+
+    def observe_settings(self, state: LedgerState, previous_settings: Settings) -> None:
+        evaluations.apply_settings(state.metadata, previous_settings.evaluation)
+        validation.apply_settings(state.metadata, previous_settings)
+
+    def observe_restart(self, metadata: Metadata) -> None:
+        validation.cancel_trial(metadata)
+
+    def is_gating(self, metadata: Metadata) -> bool:
+        return validation.is_gating(metadata)
+
+    def should_log_validator(
+        self, state: LedgerState, device_id: str, cohort: str, now_seconds: float
+    ) -> bool:
+        return should_log_request(state.metadata, device_id, cohort, now_seconds)
+
+    def should_log_job(self, state: LedgerState, record: records.JobRecord) -> bool:
+        return False
+
+    def get_step_inputs(self, state: LedgerState) -> StepInputs:
+        metadata, gate = state.metadata, state.metadata.validation
+        is_protected = gate.is_gated or bool(metadata.settings.evaluation.hook)
+        served = None if is_protected or metadata.format_version < 3 else metadata.inference
+        if gate.is_check_starting:
+            served = metadata.inference
+        elif gate.has_few_validators and not metadata.settings.evaluation.hook:
+            served = state.get_current_entry().inference  # The policy checks the candidates.
+        is_sufficient = not gate.has_few_validators
+        return StepInputs(
+            gate.is_validated and is_sufficient, gate.is_gated and is_sufficient, served
+        )
 
 
 class Format2Rules(Format3Rules):

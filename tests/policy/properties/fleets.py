@@ -55,11 +55,12 @@ class ControlledFleet(MemoryCoordinator):
         return self._tick * self._TICK_SECONDS
 
     def run_ticks(self, tick_count):
-        """Return the loss of the inference weights after each tick."""
+        """Return the loss of the served weights after each tick."""
         losses = []
         for _ in range(tick_count):
             self._tick += 1
             index = self._tick % self._DEVICE_COUNT
+            self.start_job(f"device-{index}")
             job = TrainingJob(self._checkpoint.training, index, 0, self._tick)
             self._jobs.append((self.state.metadata.version, job))
             if len(self._jobs) > self._RUNNING_JOB_COUNT:
@@ -67,7 +68,7 @@ class ControlledFleet(MemoryCoordinator):
             if self.state.get_publication_time() <= self.get_time():
                 self.publish_version()
                 self._checkpoint = self.read_checkpoint()
-            losses.append(self._task.evaluate(self._checkpoint.inference).loss)
+            losses.append(self._task.evaluate(self.read_served_weights()).loss)
         return np.array(losses)
 
     def change_policy(self, policy):

@@ -80,7 +80,6 @@ def test_served_model_follows_continuous_drift_as_fedbuff_does():
     assert actual[-1] <= 1.02 * expected[-1]
 
 
-@expect_failure("after 12 reports per known device, the policy expects no slower devices")
 def test_first_decision_waits_for_devices_that_are_a_hundred_times_slower():
     cohorts = (
         create_cohort("fast", 30, share=0.7, data_mix={"majority": 1}, training_seconds=10),
@@ -99,7 +98,7 @@ def test_batch_norm_model_is_protected_by_losses_in_training_mode():
     limit = 1.05 * task.compute_inference_loss(task.initial)
     for minute in range(10, 360, 10):
         fleet.run_until(60 * minute)
-        assert task.compute_inference_loss(fleet.read_checkpoint().inference) <= limit
+        assert task.compute_inference_loss(fleet.read_served_weights()) <= limit
 
 
 @expect_failure("training losses cannot show overfitting")

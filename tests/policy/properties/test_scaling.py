@@ -50,10 +50,7 @@ def test_more_updates_do_not_delay_the_served_model(seed, reporting, smaller, la
     [(UNGUARDED, 1.5), (Settings(), 1.5), (Settings(), 3)],
     ids=["unguarded", "default_early", "default"],
 )
-def test_more_updates_are_not_slower(seed, reporting, smaller, larger, settings, hours, request):
-    if (settings, hours) == (Settings(), 1.5) and reporting != "validation":
-        reason = "without validation, the served model waits for reports after a start"
-        request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
+def test_more_updates_are_not_slower(seed, reporting, smaller, larger, settings, hours):
     task = QuadraticTask(seed, reporting, noise=0.3)
     expected, actual = (
         simulate_fleet(

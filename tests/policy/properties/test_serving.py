@@ -185,8 +185,12 @@ class HookedFleet(ControlledFleet):
         assert self.apply_record(record)
 
     def compute_served_loss(self):
-        entry = self.state.metadata.versions[self.state.inference_version]
-        return self._task.evaluate(self.read_checkpoint(entry).inference).loss
+        return self._task.evaluate(self.read_served_weights()).loss
+
+    def train_harmful_model(self):
+        self.run_ticks(100)
+        loss = self._task.evaluate(self.read_checkpoint().inference).loss
+        assert loss > 2 * self.compute_served_loss()
 
     def remove_hook(self):
         settings = replace(self.state.settings, evaluation=EvaluationSettings())
@@ -214,7 +218,7 @@ def test_removal_of_the_hook_serves_no_weights_that_it_withheld(has_rejected):
     fleet.run_ticks(12)
     entry = fleet.state.get_current_entry()
     signs.append(-1)
-    assert fleet.run_ticks(100)[-1] > 2 * fleet.compute_served_loss()
+    fleet.train_harmful_model()
     fleet.log_result(entry, is_accepted=True)
     if has_rejected:
         fleet.run_ticks(12)
@@ -233,10 +237,10 @@ def test_removal_of_a_slow_hook_serves_no_older_weights():
 def test_first_version_after_the_hook_keeps_the_served_weights_despite_a_fault(fault):
     task = QuadraticTask(0, "loss", distance=0.2, change_delta=lambda _, delta: -delta)
     fleet = HookedFleet(task)
-    assert fleet.run_ticks(100)[-1] > 2 * fleet.compute_served_loss()
+    fleet.train_harmful_model()
     fleet.remove_hook()
     fleet.upload_updates(("another-device", fleet.state.version, 1e-3))
-    metadata = fleet.state.metadata
+    metadata, entry_version = fleet.state.metadata, fleet.state.version
     if fault == "lost_state":
         entry = replace(fleet.state.get_current_entry(), policy_state=None)
         metadata.versions[entry.version] = entry
@@ -245,8 +249,8 @@ def test_first_version_after_the_hook_keeps_the_served_weights_despite_a_fault(f
         deadline_seconds = fleet.get_time() + metadata.settings.payload_deadline_seconds
         fleet.get_time = lambda: deadline_seconds
         fleet.publish_version(unreadable_sequences=metadata.segments)
-    assert metadata.inference_version == metadata.version
-    np.testing.assert_array_equal(fleet.read_checkpoint().inference, task.start)
+    assert metadata.version > entry_version
+    np.testing.assert_array_equal(fleet.read_served_weights(), task.start)
 
 
 def test_status_names_the_cause_of_a_long_hold():

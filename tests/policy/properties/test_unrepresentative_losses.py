@@ -62,7 +62,6 @@ def test_daily_fall_of_the_losses_does_not_hide_a_firmware_bug(noise):
     assert compute_faulty_peak_ratio(0, get_daily_factor, noise) <= 1.05
 
 
-@expect_failure("the first decision has no probes, and a small rise is within their margin")
 def test_daily_fall_of_the_losses_does_not_hide_a_small_rise():
     assert compute_faulty_peak_ratio(1, get_daily_factor, noise=0.4) <= 1.05
 
@@ -91,7 +90,7 @@ def test_gain_of_a_majority_without_reported_losses_is_served():
     ("modulus", "remainders"),
     [
         (5, (1, 2)),
-        pytest.param(7, (1,), marks=expect_failure("norms judge a window with too few losses")),
+        (7, (1,)),
     ],
 )
 def test_losses_of_some_devices_withhold_the_firmware_bug_of_others(modulus, remainders):

@@ -23,9 +23,9 @@ from fedpace.ledger.timeline.state import (
     Timeline,
 )
 from fedpace.ledger.updates import Outcome
-from fedpace.ledger.validation.history import list_decisions
-from fedpace.ledger.validation.statistics import limit_loss
 from fedpace.protocol.reasons import Reason
+from fedpace.serving.estimates import limit_loss
+from fedpace.serving.history import list_decisions
 
 HARMFUL_REASONS = (DecisionReason.WORSE, DecisionReason.GROUP_WORSE)
 
@@ -122,7 +122,7 @@ def observe_record(
         case RefusalRecord():
             _add_refusals(metadata, timeline, record)
             _store_check_ins(metadata, timeline, record)
-    gate, counts = metadata.validation, timeline.decision_counts
+    gate, counts = metadata.gate, timeline.decision_counts
     for decision in list_decisions(gate, sum(counts.values()), gate.decision_count):
         counts[decision.reason.value] = counts.get(decision.reason.value, 0) + 1
         if decision.report_count:

@@ -50,6 +50,10 @@ class CheckInService:
             trial,
             is_rollback_new=self._is_rollback_new(headers),
         )
+        if not wait_seconds and (
+            job := self._validation.build_job_record(device_id, headers, features)
+        ):
+            await self._validation.log_jobs([job])
         return self._add_position(reply, headers)
 
     async def answer_batch(self, requests: list[CheckInRequest]) -> list[bytes | None]:
@@ -59,7 +63,8 @@ class CheckInService:
         """
         await self._replica.run_read_barrier()
         state, bodies = self._replica.state, list[bytes | None]()
-        # Nothing awaits from here on, so equal arguments give equal replies.
+        jobs = []
+        # Nothing awaits in the loop, so equal arguments give equal replies.
         encoded_replies: dict[tuple[frozenset[Feature], float, bool, bool], bytes] = {}
         for request in requests:
             features = parse_features(request.headers.get(FEATURES_HEADER))
@@ -77,6 +82,13 @@ class CheckInService:
                     self._add_position(reply, request.headers)
                 )
             bodies.append(encoded_replies[key])
+            if not wait_seconds and (
+                job := self._validation.build_job_record(
+                    request.device_id, request.headers, features
+                )
+            ):
+                jobs.append(job)
+        await self._validation.log_jobs(jobs)
         return bodies
 
     def _can_answer_at_once(self, request: CheckInRequest, features: Set[Feature]) -> bool:

@@ -7,7 +7,6 @@ from urllib.parse import parse_qsl
 from prometheus_client import CONTENT_TYPE_LATEST
 
 from fedpace.errors import UnavailableError
-from fedpace.ledger.validation.history import list_trial_summaries
 from fedpace.monitoring.dashboard import (
     get_content_security_policy,
     render_dashboard,
@@ -24,6 +23,7 @@ from fedpace.server.status.cluster import StatusCollector
 from fedpace.server.status.lookups import answer_query
 from fedpace.server.status.metrics import render_metrics
 from fedpace.server.status.reports import ReportCollector
+from fedpace.serving.history import list_trial_summaries
 from fedpace.transport.http.messages import (
     Request,
     Response,
@@ -132,7 +132,7 @@ class StatusApi:
 
     async def _list_decisions(self, request: Request) -> Response:
         await authorize_administrator(self._services, request, read_only=True)
-        summaries = list_trial_summaries(self._replica.state.validation)
+        summaries = list_trial_summaries(self._replica.state.gate)
         return self._build_report(list(map(build_decision_report, reversed(summaries))))
 
     async def _get_device_report(self, request: Request, device_id: str) -> Response:

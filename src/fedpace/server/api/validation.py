@@ -1,17 +1,20 @@
-"""Logs validation requests and reports. `fedpace.ledger.validation` makes every decision."""
+"""Logs the gate's requests and the validation reports. `fedpace.serving` makes every decision."""
 
-from collections.abc import Mapping, Set
+import asyncio
+from collections.abc import Mapping, Sequence, Set
+from contextlib import suppress
 
 import msgspec
 
 from fedpace.errors import FedpaceError
-from fedpace.ledger.records import ValidationReportRecord, ValidationRequestRecord
-from fedpace.ledger.validation import requests
-from fedpace.ledger.validation.state import Request, Trial
-from fedpace.ledger.validation.statistics import limit_loss
+from fedpace.ledger.records import JobRecord, ValidationReportRecord, ValidationRequestRecord
 from fedpace.protocol import messages, validation
 from fedpace.protocol.reasons import Reason, RefusedError
+from fedpace.released.gate.state import Request, Trial
 from fedpace.server.replica.replica import Replica
+from fedpace.serving import check_ins
+from fedpace.serving.estimates import limit_loss
+from fedpace.serving.state import Comparison, Invitation
 from fedpace.transport.http.messages import parse_integer, shorten_text
 
 # Until a request is applied, every other check-in of a burst would append one too.
@@ -66,13 +69,13 @@ class ValidationService:
         self, device_id: str, cohort: str, features: Set[messages.Feature]
     ) -> bool:
         state, now_seconds = self._replica.state, self._replica.clock.get_time()
-        return self._request_count < _MAX_CONCURRENT_REQUESTS and requests.should_ask_device(
+        return self._request_count < _MAX_CONCURRENT_REQUESTS and check_ins.should_ask_device(
             state, device_id, cohort, features, now_seconds
         )
 
     async def request_validation(
         self, device_id: str, cohort: str, features: Set[messages.Feature]
-    ) -> Trial | None:
+    ) -> Comparison | Trial | None:
         """Return the trial that the device should report on. Call it after the read barrier.
 
         The trial compares with the served weights only until the caller awaits again.
@@ -80,29 +83,52 @@ class ValidationService:
         replica, now_seconds = self._replica, self._replica.clock.get_time()
         if not self.should_ask_device(device_id, cohort, features):
             return None
-        self._request_count += 1
+        await self._commit_requests([ValidationRequestRecord(now_seconds, device_id, cohort)])
+        return replica.state.gate.find_requested_trial(device_id, now_seconds)
+
+    def build_job_record(
+        self, device_id: str, headers: Mapping[str, str], features: Set[messages.Feature]
+    ) -> JobRecord | None:
+        """Return what to log if the device is told to train the current version."""
+        # Only a device that validates is refused for a malformed cohort.
+        cohort = headers.get(validation.COHORT_HEADER, "")
+        cohort = cohort if cohort and validation.is_valid_cohort(cohort) else ""
+        state, now_seconds = self._replica.state, self._replica.clock.get_time()
+        return check_ins.build_job_record(state, device_id, cohort, features, now_seconds)
+
+    async def log_jobs(self, records: Sequence[JobRecord]) -> None:
+        """Call it before the devices get their answers, so that no update precedes its record."""
+        if records := records[: max(0, _MAX_CONCURRENT_REQUESTS - self._request_count)]:
+            await self._commit_requests(records)
+
+    async def _commit_requests(
+        self, records: Sequence[JobRecord | ValidationRequestRecord]
+    ) -> None:
+        """A check-in is valid without its record. A request that is logged late expires."""
+
+        async def commit_record(record: JobRecord | ValidationRequestRecord) -> None:
+            with suppress(FedpaceError):
+                await self._replica.commit_record(record)
+
+        self._request_count += len(records)
         try:
-            await replica.commit_record(ValidationRequestRecord(now_seconds, device_id, cohort))
-        except FedpaceError:
-            return None  # The check-in is still valid. If the record was logged, it expires.
+            await asyncio.gather(*map(commit_record, records))
         finally:
-            self._request_count -= 1
-        gate = replica.state.validation
-        return requests.find_requested_trial(gate, device_id, now_seconds)
+            self._request_count -= len(records)
 
     async def accept_report(self, report: ValidationReport) -> validation.ValidationReceipt:
         replica = self._replica
         if self._find_request(report) is None:
             await replica.run_read_barrier()  # Another node may have asked the device.
-        if (request := self._find_request(report)) is not None and request.report is None:
+        if (request := self._find_request(report)) is not None and not request.has_report:
             fields = msgspec.structs.asdict(report)
             if await replica.commit_record(
                 ValidationReportRecord(time_seconds=replica.clock.get_time(), **fields)
             ):
                 return validation.ValidationReceipt("recorded")
             request = self._find_request(report)
-        is_recorded = request is not None and request.report is not None
+        is_recorded = request is not None and request.has_report
         return validation.ValidationReceipt("recorded" if is_recorded else "ignored")
 
-    def _find_request(self, report: ValidationReport) -> Request | None:
-        return self._replica.state.validation.find_request(report.trial, report.device_id)
+    def _find_request(self, report: ValidationReport) -> Invitation | Request | None:
+        return self._replica.state.gate.find_request(report.trial, report.device_id)

@@ -14,7 +14,6 @@ from fedpace.ledger.records import (
     EvaluationStartRecord,
     VersionEntry,
 )
-from fedpace.ledger.validation.evaluations import is_evaluation_due
 from fedpace.server.publication.hook_baseline import (
     BEST_LOSS_NAME,
     NOISE_RATIO_NAME,
@@ -25,6 +24,7 @@ from fedpace.server.publication.hook_baseline import (
 from fedpace.server.publication.hook_process import HookError, HookProcess
 from fedpace.server.replica.replica import Replica
 from fedpace.server.replica.versions import VersionCatalog
+from fedpace.serving.hook import is_evaluation_due
 
 _logger = structlog.get_logger()
 
@@ -72,7 +72,7 @@ class Evaluator:
         scores.pop(NOISE_RATIO_NAME, None)
         state, loss = self._replica.state, scores[LOSS_NAME]
         served_scores = state.inference_scores
-        candidate_scores = [item.scores for item in state.validation.list_candidates()]
+        candidate_scores = [item.scores for item in state.gate.list_candidates()]
         if entry.version == state.inference_version and not served_scores:
             return scores | {BEST_LOSS_NAME: loss}, True
         served_content = await self._versions.read_weights(state.inference_version, state.inference)

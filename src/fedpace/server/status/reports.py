@@ -5,7 +5,6 @@ import asyncio
 import msgspec
 
 from fedpace.ledger.timeline.events import find_undoing_version
-from fedpace.ledger.validation.history import list_trial_summaries
 from fedpace.monitoring.gate import build_decision_report
 from fedpace.monitoring.history import get_timeline
 from fedpace.monitoring.loss_estimates import estimate_version_loss
@@ -19,6 +18,7 @@ from fedpace.protocol.admin_messages import (
 from fedpace.protocol.messages import Receipt, validate_device_id
 from fedpace.server.replica.receipts import build_receipt, find_update
 from fedpace.server.services import Services
+from fedpace.serving.history import list_trial_summaries
 
 
 class ReportCollector:
@@ -32,7 +32,7 @@ class ReportCollector:
         """Return up to `count` versions, newest first."""
         state = self._replica.state
         evaluations = {evaluation.version: evaluation for evaluation in state.evaluations}
-        summaries = list_trial_summaries(state.validation)
+        summaries = list_trial_summaries(state.gate)
         trials = {item.decision.candidate_version: item for item in summaries}
         version, reports = min(last_version, state.version), list[VersionReport]()
         while len(reports) < count and version >= 0:

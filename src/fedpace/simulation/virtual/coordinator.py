@@ -23,8 +23,6 @@ from fedpace.ledger.machine import apply_record, discard_history
 from fedpace.ledger.settings import EvaluationSettings, Settings
 from fedpace.ledger.state import create_state
 from fedpace.ledger.updates import Outcome
-from fedpace.ledger.validation.requests import find_requested_trial, should_ask_device
-from fedpace.ledger.validation.state import Trial
 from fedpace.model.compact import round_weights
 from fedpace.model.encoding import Encoding
 from fedpace.model.schema import ModelSchema, Vector
@@ -32,6 +30,8 @@ from fedpace.policy.admission import JobAdmission
 from fedpace.policy.registry import create_policy
 from fedpace.protocol.messages import Feature
 from fedpace.serving.census.sketch import compute_sketch
+from fedpace.serving.check_ins import build_job_record, should_ask_device
+from fedpace.serving.state import Comparison
 from fedpace.simulation.tasks.interface import TrainingJob
 from fedpace.simulation.virtual.trainer import HEADER_COLUMNS, Trainer
 
@@ -100,12 +100,18 @@ class VirtualCoordinator:
 
     def request_validation(
         self, device_id: str, cohort: str, features: Set[Feature], now_seconds: float
-    ) -> Trial | None:
+    ) -> Comparison | None:
         """Return the trial on which a device that checks in should report."""
         if not should_ask_device(self.state, device_id, cohort, features, now_seconds):
             return None
         self._append_record(records.ValidationRequestRecord(now_seconds, device_id, cohort))
-        return find_requested_trial(self.state.metadata.validation, device_id, now_seconds)
+        return self.state.metadata.serving.find_requested_trial(device_id, now_seconds)
+
+    def start_job(
+        self, device_id: str, cohort: str, features: Set[Feature], now_seconds: float
+    ) -> None:
+        if record := build_job_record(self.state, device_id, cohort, features, now_seconds):
+            self._append_record(record)
 
     def report_validation(self, record: records.ValidationReportRecord) -> None:
         """The ledger ignores the report if its trial has expired."""
@@ -138,7 +144,7 @@ class VirtualCoordinator:
         if self.state.updates.pending_count == pending_count:
             self._trainer.discard_job(job)
             # A node logs this count through the timeline.
-            self.state.validation.stale_count += base_version < self.state.minimum_base_version
+            self.state.gate.stale_count += base_version < self.state.minimum_base_version
             return False
         self._trainer.add_job(job)
         return True
@@ -201,7 +207,11 @@ class VirtualCoordinator:
         self, selection: Selection, upcoming_jobs: Iterable[TrainingJob]
     ) -> Publication:
         is_applied = selection.outcomes == Outcome.APPLIED.value
-        parent = self.checkpoint
+        trial_weights = {
+            weights.digest: self._live_weights[version][0]
+            for version, weights in self.state.list_live_inference().items()
+        }
+        parent = replace(self.checkpoint, trial_weights=trial_weights)
         if selection.served is not None:
             parent = replace(parent, served=self.get_served_weights())
         if is_applied.any():

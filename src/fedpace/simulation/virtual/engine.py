@@ -12,9 +12,9 @@ import numpy as np
 from threadpoolctl import threadpool_limits
 
 from fedpace.errors import InputError
-from fedpace.ledger.validation.history import list_trial_summaries
 from fedpace.model.encoding import compute_digest
 from fedpace.model.schema import Vector
+from fedpace.serving.history import list_trial_summaries
 from fedpace.simulation.scenario import Scenario
 from fedpace.simulation.tasks.interface import Task
 from fedpace.simulation.tasks.registry import create_task
@@ -78,7 +78,7 @@ def run_simulation(
         coordinator.failed_step_count,
         digest,
         coordinator.first_step_error,
-        list_trial_summaries(coordinator.state.validation),
+        list_trial_summaries(coordinator.state.gate),
     )
 
 

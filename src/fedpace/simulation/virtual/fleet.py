@@ -144,7 +144,11 @@ class VirtualFleet:
     def _start_job(self, slot: SlotFields, validation_seconds: float) -> None:
         index, cohort_index, now_seconds = slot[:3]
         scenario, version, device = self._scenario, self._metadata.version, self._get_device(index)
-        terms = get_job_terms(self.coordinator.state, self._features[cohort_index])
+        features, cohort = self._features[cohort_index], self.validators.cohort_names[cohort_index]
+        self.coordinator.start_job(
+            device.device_id, cohort, features, now_seconds / scenario.time_scale
+        )
+        terms = get_job_terms(self.coordinator.state, features)
         order = JobOrder(
             self._get_length(terms.download_encoding),
             self._get_length(terms.upload_encoding),

@@ -5,8 +5,8 @@ from typing import Literal
 import msgspec
 import numpy as np
 
-from fedpace.ledger.validation.state import TrialSummary
 from fedpace.model.arithmetic import Float64Array
+from fedpace.serving.state import TrialSummary
 from fedpace.simulation.tasks.interface import DataClass, Evaluation
 
 

@@ -43,7 +43,7 @@ class Validators:
         self._coordinator, self._traffic, self._get_device = coordinator, traffic, get_device
         self._is_enabled = supports_validation(task) and scenario.validation_share > 0
         self._sample_count = get_validation_sample_count(task)
-        self._cohort_names = [format_cohort_name(scenario, item) for item in scenario.cohorts]
+        self.cohort_names = [format_cohort_name(scenario, item) for item in scenario.cohorts]
         # A heap by the time of arrival, the device's index and the trial.
         self.reports: list[tuple[float, int, int, ValidationReportRecord]] = []
         self.request_count = 0
@@ -59,7 +59,7 @@ class Validators:
         scenario, coordinator = self._scenario, self._coordinator
         if not (self._is_enabled and can_validate(scenario, index, features)):
             return 0.0
-        device_id, cohort = format_device_id(index), self._cohort_names[cohort_index]
+        device_id, cohort = format_device_id(index), self.cohort_names[cohort_index]
         time_seconds = now_seconds / scenario.time_scale
         if (
             trial := coordinator.request_validation(device_id, cohort, features, time_seconds)

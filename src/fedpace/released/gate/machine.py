@@ -14,9 +14,9 @@ from fedpace.ledger.records import (
 )
 from fedpace.ledger.settings import Settings, ValidationSettings
 from fedpace.ledger.state import LedgerState, Metadata
-from fedpace.ledger.validation import expiry, hypotheses, requests, usage
-from fedpace.ledger.validation.history import MAX_DECISION_COUNT, summarize_trial
-from fedpace.ledger.validation.review import (
+from fedpace.policy.registry import DEFAULT_NAMES
+from fedpace.released.gate import expiry, hypotheses, requests
+from fedpace.released.gate.review import (
     MAX_REQUEST_COUNT,
     MINIMUM_REPORT_COUNT,
     SMALL_TRIAL_COUNT,
@@ -25,9 +25,7 @@ from fedpace.ledger.validation.review import (
     is_outstanding,
     review_trial,
 )
-from fedpace.ledger.validation.state import (
-    Candidate,
-    Estimate,
+from fedpace.released.gate.state import (
     Gate,
     Report,
     Request,
@@ -35,10 +33,12 @@ from fedpace.ledger.validation.state import (
     Trial,
     get_request_key,
 )
-from fedpace.ledger.validation.statistics import compute_relative_change, estimate_trial, limit_loss
-from fedpace.policy.registry import DEFAULT_NAMES
+from fedpace.released.gate.statistics import compute_relative_change, estimate_trial
+from fedpace.serving import usage
+from fedpace.serving.estimates import limit_loss
+from fedpace.serving.history import MAX_DECISION_COUNT, MAX_SUMMARY_COUNT
+from fedpace.serving.state import Candidate, Estimate
 
-MAX_SUMMARY_COUNT = 200
 _TREND_LENGTH = 16
 _RECENT_VALIDATOR_COUNT = 20
 # The fleet is asked for at most this many reports per age of the gate: 1,000 an hour at the age
@@ -54,13 +54,6 @@ def is_gating(metadata: Metadata) -> bool:
     """Return whether a version needs evidence to be served."""
     mode = metadata.settings.validation.mode
     return mode == "required" or (mode == "auto" and metadata.validation.is_active)
-
-
-def _is_held(metadata: Metadata) -> bool:
-    """Return whether absent devices invalidate the evidence of the gate or the default policy."""
-    policy = metadata.settings.policy
-    has_check = policy.name in DEFAULT_NAMES.values() and policy.options.get("divergence_guard", 1)
-    return metadata.census.absence is not None and bool(has_check or is_gating(metadata))
 
 
 def _is_validated(metadata: Metadata) -> bool:
@@ -79,7 +72,7 @@ def _update_step_inputs(metadata: Metadata) -> None:
     """Only records that also invalidate a step in progress may change what a step reads."""
     gate = metadata.validation
     gate.is_validated = _is_validated(metadata)
-    gate.is_gated = metadata.format_version >= 3 and (is_gating(metadata) or _is_held(metadata))
+    gate.is_gated = metadata.format_version >= 3 and is_gating(metadata)
     if metadata.timeline is not None:
         gate.stale_count = metadata.timeline.stale_count
 
@@ -108,11 +101,7 @@ def _prepare_policy_check(metadata: Metadata, *, is_unchecked: bool) -> None:
 
 def apply_publication(metadata: Metadata, record: PublicationRecord, device_count: int) -> None:
     metadata.validation.logged_decision_count += len(record.decisions)
-    # The policy has not checked the version that ends a hold.
-    is_unchecked = metadata.validation.is_gated and not is_gating(metadata)
-    if not metadata.settings.evaluation.hook and (_is_held(metadata) or is_unchecked):
-        cancel_trial(metadata)
-    elif not metadata.settings.evaluation.hook:
+    if not metadata.settings.evaluation.hook:
         offer_candidate(metadata, Candidate(record.entry.version, record.entry.inference))
     if metadata.format_version >= 3:
         _update_coverage(metadata, device_count)
@@ -234,7 +223,7 @@ def apply_request(state: LedgerState, record: ValidationRequestRecord) -> bool:
     gate, device_id, cohort = metadata.validation, record.device_id, record.cohort
     now_seconds = max(metadata.time_seconds, record.time_seconds)
     if not requests.should_log_request(metadata, device_id, cohort, now_seconds) or (
-        requests.find_requested_trial(gate, device_id, record.time_seconds)  # A repeated append.
+        gate.find_requested_trial(device_id, record.time_seconds)  # A repeated append.
     ):
         return False
     metadata.time_seconds, gate.is_active = now_seconds, True
@@ -248,7 +237,8 @@ def apply_request(state: LedgerState, record: ValidationRequestRecord) -> bool:
     trial = gate.get_open_trial()
     if trial and requests.needs_device(metadata, trial, device_id, cohort, now_seconds):
         _add_request(metadata, trial, record)
-        usage.count_validation(state, device_id)
+        if metadata.format_version >= 3:
+            usage.count_validation(state, device_id)
     return True
 
 
@@ -330,7 +320,7 @@ def _discard_old_state(metadata: Metadata) -> None:
         trial = gate.trials.pop(0)
         gate.summaries = [
             *gate.summaries[1 - MAX_SUMMARY_COUNT :],
-            summarize_trial(trial, decision),
+            trial.summarize(decision),
         ]
         count = len(trial.requests)
         unexpected_count = count - trial.report_count - count * gate.lost_share

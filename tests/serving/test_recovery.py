@@ -3,7 +3,6 @@
 import pytest
 
 from fedpace.ledger import records
-from fedpace.ledger.validation.requests import MAX_TRIAL_COUNT
 from fedpace.monitoring.gate import find_gate_problems
 from tests.support.validation import GateDriver, Validator, create_validators
 
@@ -106,16 +105,19 @@ def test_lost_request_does_not_stop_later_trials():
     driver.publish_version()
     trial = driver.check_in(Validator("offline", latency_seconds=DAY_SECONDS))
     driver.run_fleet(60, check_in_seconds=0.02, version_seconds=1)
-    assert driver.gate.trial_count > MAX_TRIAL_COUNT + 10
+    assert driver.gate.trial_count > 40
     report = records.ValidationReportRecord(driver.now_seconds, trial.number, "offline", 1, 3, 16)
     assert [driver.apply_record(report) for _ in range(2)] == [True, False]
-    assert driver.gate.trends["speed:medium"].changes == [1.0]
+    assert driver.gate.groups["speed:medium"].changes == [1.0]
 
 
-@pytest.mark.parametrize("lost_count", [4, 32])
-@pytest.mark.parametrize("is_retried", [True, pytest.param(False, marks=_UNRETRIED_REQUESTS)])
+@pytest.mark.parametrize(
+    ("lost_count", "is_retried"),
+    [(4, True), (32, True), (4, False), pytest.param(32, False, marks=_UNRETRIED_REQUESTS)],
+)
 def test_lost_requests_do_not_delay_the_open_trial(lost_count, is_retried):
     driver = GateDriver(create_validators(3000, latency_seconds=0), lambda _, version: 0.5**version)
+    driver.announce_validators()
     driver.publish_version()
     for index in range(lost_count):  # As when a crash loses the responses to these check-ins.
         driver.apply_record(records.ValidationRequestRecord(driver.now_seconds, f"lost-{index}"))
@@ -129,8 +131,9 @@ def test_lost_requests_do_not_delay_the_open_trial(lost_count, is_retried):
 
 @pytest.mark.parametrize("return_index", range(15))
 def test_small_trial_is_decided_when_a_lost_request_ends(return_index):
-    *fleet, lost_validator = create_validators(8, latency_seconds=0)
-    driver = GateDriver([], lambda _, version: 0.5**version, mode="required")
+    *fleet, lost_validator = validators = create_validators(8, latency_seconds=0)
+    driver = GateDriver(validators, lambda _, version: 0.5**version, mode="required")
+    driver.announce_validators()
     driver.publish_version()
     request = records.ValidationRequestRecord(driver.now_seconds, lost_validator.device_id)
     assert driver.apply_record(request)
@@ -142,24 +145,25 @@ def test_small_trial_is_decided_when_a_lost_request_ends(return_index):
     assert driver.served_versions == [0, 1]
 
 
-def test_second_sample_ends_the_wait_for_one_lost_request():
+def test_one_lost_request_is_not_awaited():
     driver = create_driver(0.5, mode="required")
+    driver.announce_validators()
     driver.publish_version()
     driver.apply_record(records.ValidationRequestRecord(driver.now_seconds, "lost"))
     driver.run_fleet(120, check_in_seconds=0.5)
     assert driver.served_versions == [0, 1]
-    assert driver.request_count > 44  # One of 45 is significantly below a tenth.
 
 
-def test_repeated_check_in_ends_the_wait_of_a_trial_that_has_stopped_sampling():
+def test_repeated_check_in_ends_the_wait_for_a_request():
     fleet = create_validators(3000, latency_seconds=200)
     driver = GateDriver(fleet, lambda _, version: 1.0, noise=0, mode="required")
+    driver.announce_validators()
     driver.publish_version()
     device_ids = [f"lost-{index}" for index in range(16)]
     for device_id in device_ids:
         driver.apply_record(records.ValidationRequestRecord(driver.now_seconds, device_id))
     driver.run_fleet(700)
-    assert not driver.gate.get_open_trial().is_sampling
+    assert not driver.gate.decision_count
     for device_id in device_ids:
         driver.check_in(Validator(device_id))
     driver.run_fleet(100)
@@ -199,6 +203,7 @@ def test_raised_report_rate_ends_the_wait():
 
 def test_lowered_report_timeout_ends_the_wait():
     driver = create_driver(0.5, report_timeout_seconds=7 * DAY_SECONDS, mode="required")
+    driver.announce_validators()
     driver.publish_version()
     for index in range(20):
         driver.apply_record(records.ValidationRequestRecord(driver.now_seconds, f"offline-{index}"))

@@ -6,16 +6,18 @@ from msgspec.structs import replace
 from fedpace.aggregation.selection import select_updates
 from fedpace.ledger.records import DecisionReason, SettingsRecord
 from fedpace.ledger.settings import EvaluationSettings, Settings
-from fedpace.ledger.validation.requests import should_log_request
 from fedpace.monitoring.gate import explain_gate
 from fedpace.policy.interface import PolicySpec
+from fedpace.released.gate.requests import should_log_request
 from tests.support.core import MEAN_POLICY
 from tests.support.validation import GateDriver, create_validators
 
 
 def create_driver(device_count, validator_count):
-    settings = Settings().resolve_defaults()
-    driver = GateDriver(create_validators(device_count), lambda *_: 1.0, settings=settings)
+    settings = Settings().resolve_defaults(3)
+    driver = GateDriver(
+        create_validators(device_count), lambda *_: 1.0, settings=settings, format_version=3
+    )
     for validator in driver.validators[:validator_count]:
         driver.check_in(validator)
     return driver
@@ -98,7 +100,7 @@ def test_check_that_a_setting_enables_starts_from_the_served_weights(sections):
     driver = create_driver(40, 1)
     settings, served_digest = driver.metadata.settings, driver.metadata.inference.digest
     is_policy_checking(driver)
-    for item in (replace(settings, **sections).resolve_defaults(), settings):
+    for item in (replace(settings, **sections).resolve_defaults(3), settings):
         for _ in range(2):  # The second record must not undo the first.
             assert driver.apply_record(SettingsRecord(driver.metadata.control_epoch, item))
         for _ in range(3):

@@ -1,10 +1,8 @@
-"""The evaluation hook's transitions. `fedpace.ledger.machine` calls them."""
+"""The evaluation hook's transitions. Only a version that it accepts becomes a candidate."""
 
 from fedpace.ledger.records import EvaluationRecord, EvaluationStartRecord
-from fedpace.ledger.settings import EvaluationSettings
 from fedpace.ledger.state import Metadata
-from fedpace.ledger.validation.machine import cancel_trial, offer_candidate
-from fedpace.ledger.validation.state import Candidate
+from fedpace.serving.state import Candidate
 
 # For `fedpace versions`; older evaluations stay in the sealed records.
 MAX_EVALUATION_COUNT = 2000
@@ -19,8 +17,9 @@ def is_evaluation_due(metadata: Metadata) -> bool:
     )
 
 
-def apply_evaluation(metadata: Metadata, record: EvaluationStartRecord | EvaluationRecord) -> bool:
-    gate, version = metadata.validation, record.version
+def record_evaluation(metadata: Metadata, record: EvaluationStartRecord | EvaluationRecord) -> bool:
+    """Return False if the record is invalid."""
+    gate, version = metadata.gate, record.version
     is_retained = gate.hook_candidate is not None and gate.hook_candidate.version == version
     if not metadata.inference_version <= version <= metadata.version or (
         version < metadata.pruned_version and not is_retained
@@ -31,22 +30,9 @@ def apply_evaluation(metadata: Metadata, record: EvaluationStartRecord | Evaluat
         if hook:
             gate.hook_candidate = Candidate(version, record.inference)
         return bool(hook)
-    # Without a hook, a step in progress has read the served weights, so they must not change.
-    if record.hook not in ("", hook) or (metadata.format_version >= 3 and not hook):
+    if record.hook not in ("", hook):
         return False
     if is_retained:
         gate.hook_candidate = None
     metadata.evaluations = [*metadata.evaluations[1 - MAX_EVALUATION_COUNT :], record]
-    if record.is_accepted:
-        offer_candidate(metadata, Candidate(version, record.inference, record.scores))
     return True
-
-
-def apply_settings(metadata: Metadata, previous: EvaluationSettings) -> None:
-    """After a change of hook, discard the scores and the candidates that it has not approved."""
-    hook = metadata.settings.evaluation.hook
-    if metadata.format_version < 3 or hook == previous.hook:
-        return
-    metadata.inference_scores, metadata.validation.hook_candidate = {}, None
-    if hook:
-        cancel_trial(metadata)

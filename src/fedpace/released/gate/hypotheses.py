@@ -4,8 +4,9 @@ import math
 from collections.abc import Sequence
 
 from fedpace.ledger.records import Decision
-from fedpace.ledger.validation.state import Estimate, Gate, Trend
-from fedpace.ledger.validation.statistics import compute_mean_and_error
+from fedpace.released.gate.state import Gate, Trend
+from fedpace.released.gate.statistics import compute_mean_and_error
+from fedpace.serving.state import Estimate
 
 GROUP_REPORT_COUNT = 6
 _FEW_REPORT_COUNT = 8

@@ -2,8 +2,8 @@
 
 from fedpace.ledger.records import DecisionReason
 from fedpace.ledger.state import Metadata
-from fedpace.ledger.validation.history import REASONS_WITHOUT_RESULT
-from fedpace.ledger.validation.state import Gate
+from fedpace.released.gate.state import Gate
+from fedpace.serving.history import REASONS_WITHOUT_RESULT
 
 # Of `maximum_interval_seconds`: for how long validators that never report are ignored.
 _INACTIVE_RATIO = 4
@@ -36,7 +36,7 @@ def has_gate_expired(metadata: Metadata, silence_seconds: float) -> bool:
     return (
         settings.mode == "auto"
         and silence_seconds > timeout_seconds
-        and not _has_found_harm(gate, metadata.inference_version)
+        and not has_found_harm(gate, metadata.inference_version)
     )
 
 
@@ -52,7 +52,7 @@ def record_expiry(metadata: Metadata) -> None:
         gate.idle_expiry_count = min(gate.idle_expiry_count + 1, _MAX_IDLE_EXPIRY_COUNT)
 
 
-def _has_found_harm(gate: Gate, served_version: int) -> bool:
+def has_found_harm(gate: Gate, served_version: int) -> bool:
     """Return whether the last measured candidate was worse. Silence does not refute that."""
     reasons = [
         item.reason

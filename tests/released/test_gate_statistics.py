@@ -4,9 +4,11 @@ import random
 import pytest
 
 from fedpace.ledger.records import Decision, DecisionReason
-from fedpace.ledger.validation.hypotheses import is_better
-from fedpace.ledger.validation.state import Estimate, Gate
-from fedpace.ledger.validation.statistics import MAX_LOSS, estimate_losses, limit_loss
+from fedpace.released.gate.hypotheses import is_better
+from fedpace.released.gate.state import Gate
+from fedpace.released.gate.statistics import estimate_losses
+from fedpace.serving.estimates import MAX_LOSS, limit_loss
+from fedpace.serving.state import Estimate
 
 
 def create_pairs(ratio, count=60, seed=0):

@@ -7,10 +7,14 @@ import math
 from collections import Counter, defaultdict
 from collections.abc import Sequence
 from functools import partial
+from typing import TYPE_CHECKING
 
-from fedpace.ledger.validation.state import Estimate, Report, Trial
+from fedpace.serving.estimates import MAX_LOSS
+from fedpace.serving.state import Estimate
 
-MAX_LOSS = 1e30  # Stands for any larger or non-finite loss.
+if TYPE_CHECKING:
+    from fedpace.released.gate.state import Report, Trial
+
 # A loss above this multiple of the median is discarded as a defect.
 _ABSURD_RATIO = 1e4
 # A report above this multiple of the 80th percentile is scaled down to it. A tighter limit would
@@ -20,11 +24,7 @@ _INFLUENCE_RATIO = 10.0
 _Pair = tuple[float, float]
 
 
-def limit_loss(loss: float) -> float:
-    return max(-MAX_LOSS, min(loss, MAX_LOSS)) if math.isfinite(loss) else MAX_LOSS
-
-
-def compute_relative_change(report: Report) -> float:
+def compute_relative_change(report: "Report") -> float:
     """Return the difference over the mean magnitude of the two losses, from -2 to 2."""
     magnitude = abs(report.served_loss) + abs(report.candidate_loss)
     return 2 * (report.candidate_loss - report.served_loss) / magnitude if magnitude else 0.0
@@ -38,7 +38,7 @@ def compute_mean_and_error(values: Sequence[float]) -> tuple[float, float]:
     return mean, math.sqrt(square_sum / (count * max(count - 1, 1)))
 
 
-def estimate_trial(trial: Trial) -> tuple[Estimate | None, dict[str, Estimate]]:
+def estimate_trial(trial: "Trial") -> tuple[Estimate | None, dict[str, Estimate]]:
     """Return the estimate over all reports, and that of each speed class and cohort with one."""
     pairs: list[_Pair] = []
     groups: defaultdict[str, list[_Pair]] = defaultdict(list)

@@ -10,11 +10,11 @@ from fedpace.ledger.check_in import compute_wait_seconds
 from fedpace.ledger.data_usage import REQUEST_RECEIVED_BYTES, REQUEST_SENT_BYTES
 from fedpace.ledger.scheduling_settings import SchedulingSettings
 from fedpace.ledger.settings import Settings, ValidationSettings
-from fedpace.ledger.validation.requests import should_ask_device
 from fedpace.model.schema import ModelSchema, TensorSpec
 from fedpace.policy.admission import JobAdmission
 from fedpace.protocol.messages import Feature
 from fedpace.server.settings_check import validate_data_cap
+from fedpace.serving.check_ins import should_ask_device
 from tests.support.core import MEAN_POLICY, SCHEMA, MemoryCoordinator
 from tests.support.validation import GateDriver, Validator
 

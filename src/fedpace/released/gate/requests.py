@@ -4,17 +4,15 @@ A node calls `should_ask_device`, commits a ValidationRequestRecord if so, and t
 `find_requested_trial`. Nodes may race; the state machine repeats the checks in the log's order.
 """
 
-from collections.abc import Set
-
-from fedpace.ledger.state import LedgerState, Metadata
-from fedpace.ledger.validation.review import (
+from fedpace.ledger.state import Metadata
+from fedpace.released.gate.review import (
     MAX_REQUEST_COUNT,
     MINIMUM_REPORT_COUNT,
     find_second_sample,
     is_outstanding,
     list_outstanding_requests,
 )
-from fedpace.ledger.validation.state import (
+from fedpace.released.gate.state import (
     COHORT_PREFIX,
     MAX_COHORT_COUNT,
     OTHER_COHORTS,
@@ -22,8 +20,6 @@ from fedpace.ledger.validation.state import (
     Gate,
     Trial,
 )
-from fedpace.ledger.validation.usage import is_within_cap
-from fedpace.protocol.messages import Feature
 
 MAX_REPEAT_COUNT = 3  # Per device and trial, so that one frequent device cannot end a trial.
 MAX_TRIAL_COUNT = 32  # That await late reports.
@@ -36,18 +32,6 @@ def is_accepting_validation(metadata: Metadata) -> bool:
     """A pause stops decisions too, so that an export has the last inference version."""
     mode = metadata.settings.validation.mode
     return metadata.format_version >= 2 and mode != "off" and not metadata.is_paused
-
-
-def should_ask_device(
-    state: LedgerState, device_id: str, cohort: str, features: Set[Feature], now_seconds: float
-) -> bool:
-    """As `should_log_request`, if the data cap also allows the device two downloads."""
-    metadata = state.metadata
-    if not should_log_request(metadata, device_id, cohort, now_seconds):
-        return False
-    # Without a candidate, the request only announces the device, and costs it nothing.
-    is_announcement = not metadata.validation.list_candidates()
-    return is_announcement or is_within_cap(state, device_id, features, now_seconds)
 
 
 def should_log_request(metadata: Metadata, device_id: str, cohort: str, now_seconds: float) -> bool:
@@ -83,13 +67,6 @@ def is_uncounted_validator(metadata: Metadata, device_id: str, now_seconds: floa
     start_seconds = now_seconds - metadata.settings.validation.validator_timeout_seconds / 2
     device_ids = find_validators(metadata.validation, start_seconds)
     return len(device_ids) < MINIMUM_REPORT_COUNT and device_id not in device_ids
-
-
-def find_requested_trial(gate: Gate, device_id: str, time_seconds: float) -> Trial | None:
-    """Return the open trial if the device's record with `time_seconds` has joined it."""
-    trial = gate.get_open_trial()
-    request = trial.requests.get(device_id) if trial else None
-    return trial if request is not None and request.time_seconds == time_seconds else None
 
 
 def can_start_trial(metadata: Metadata, now_seconds: float) -> bool:

@@ -1,4 +1,4 @@
-"""The sequential test: what a trial's evidence allows now. docs/validation.md has the rules.
+"""The sequential test: what a trial's evidence allows now.
 
 Changing a rule or constant changes the replay of logged reports, and so needs a new format.
 """
@@ -8,9 +8,10 @@ from typing import NamedTuple
 
 from fedpace.ledger.records import DecisionReason
 from fedpace.ledger.settings import ValidationSettings
-from fedpace.ledger.validation import hypotheses
-from fedpace.ledger.validation.state import SPEED_CLASSES, Estimate, Gate, Request, Trend, Trial
-from fedpace.ledger.validation.statistics import estimate_trial
+from fedpace.released.gate import hypotheses
+from fedpace.released.gate.state import SPEED_CLASSES, Gate, Request, Trend, Trial
+from fedpace.released.gate.statistics import estimate_trial
+from fedpace.serving.state import Estimate
 
 MAX_REQUEST_COUNT = 512  # Per trial.
 MINIMUM_REPORT_COUNT = 12

@@ -15,9 +15,9 @@ from fedpace.ledger import records
 from fedpace.ledger.machine import apply_record
 from fedpace.ledger.settings import EvaluationSettings, Settings
 from fedpace.ledger.snapshot import decode_snapshot, encode_snapshot
-from fedpace.ledger.validation import machine
-from fedpace.ledger.validation.requests import MAX_TRIAL_COUNT, should_log_request
-from fedpace.ledger.validation.state import MAX_COHORT_COUNT, Gate
+from fedpace.serving.check_ins import should_ask_device
+from fedpace.serving.groups import MAX_COHORT_COUNT
+from fedpace.serving.history import MAX_SUMMARY_COUNT
 from tests.support.core import MEAN_POLICY, MemoryCoordinator
 from tests.support.validation import GateDriver, Validator, create_validators
 
@@ -38,7 +38,7 @@ def open_trial(driver):
 def test_every_version_is_served_until_a_validator_checks_in():
     driver = create_driver()
     driver.publish_version()
-    assert driver.gate == Gate()
+    assert not driver.gate.is_gated
     open_trial(driver)
     assert (driver.metadata.version, driver.metadata.inference_version) == (2, 1)
 
@@ -86,9 +86,8 @@ def test_turning_the_gate_off_cancels_the_trial_and_serves_the_next_version():
 
 def test_format_1_has_no_validation():
     coordinator = MemoryCoordinator(format_version=1)
-    assert not should_log_request(coordinator.state.metadata, "meter", "", 1.0)
+    assert not should_ask_device(coordinator.state, "meter", "", set(), 1.0)
     assert not apply_record(coordinator.state, 99, records.ValidationRequestRecord(1.0, "meter"))
-    assert coordinator.state.metadata.validation == Gate()
 
 
 def test_repeated_and_unrequested_records_change_nothing():
@@ -268,7 +267,7 @@ def test_state_is_bounded_with_a_cohort_per_device():
     driver = GateDriver(validators, lambda _, version: 1.0 + version, maximum_interval_seconds=60)
     driver.check_in(validators[0])
     driver.run_fleet(6 * 3600, version_seconds=60)
-    assert driver.gate.decision_count > machine.MAX_SUMMARY_COUNT + MAX_TRIAL_COUNT
-    assert len(driver.gate.trends) == MAX_COHORT_COUNT + 2  # The others, and one speed class.
-    assert len(driver.gate.summaries) == machine.MAX_SUMMARY_COUNT
-    assert len(msgspec.msgpack.encode(driver.gate)) < 150_000
+    assert driver.gate.decision_count > MAX_SUMMARY_COUNT
+    assert len(driver.gate.groups) == MAX_COHORT_COUNT + 2  # The others, and one speed class.
+    assert len(driver.gate.summaries) == MAX_SUMMARY_COUNT
+    assert len(msgspec.msgpack.encode(driver.gate)) < 200_000

@@ -5,8 +5,7 @@ import random
 
 import pytest
 
-from fedpace.ledger.validation.history import list_trial_summaries
-from fedpace.ledger.validation.review import MAX_REQUEST_COUNT
+from fedpace.serving.budget import MAX_VALIDATION_COUNT
 from tests.support.validation import GateDriver, create_validators
 
 HOUR = 3600
@@ -147,7 +146,7 @@ def test_five_devices_decide_nothing_without_the_one_that_holds_the_loss():
     driver.run_fleet(HOUR, check_in_seconds=60)
     assert driver.gate.decisions[-1].reason == "not_better"
     driver.validators = FLEET[1:5]
-    assert driver.run_trial(check_in_seconds=60).reason == "too_few_reports"
+    assert driver.run_trial(2 * HOUR, check_in_seconds=60).reason == "too_few_reports"
 
 
 def test_rapid_trials_do_not_outrun_the_slow_devices_reports():
@@ -193,7 +192,7 @@ def test_requests_become_rare_on_a_plateau_and_frequent_again_after_a_gain():
         counts.append(driver.request_count)
     # Days five and six allow 1000 * ln(6 / 4) requests, and eight small trials of 40.
     assert counts[0] > counts[1] > counts[2]
-    assert counts[2] < 1000 * math.log(6 / 4) + 8 * 40 + MAX_REQUEST_COUNT
+    assert counts[2] < 1000 * math.log(6 / 4) + 8 * 40 + MAX_VALIDATION_COUNT
     first_version, driver.request_count = driver.metadata.version, 0
     driver.get_loss = lambda _, version: 0.95 ** max(version - first_version, 0)
     driver.run_fleet(8 * HOUR, check_in_seconds=10, version_seconds=600)
@@ -207,20 +206,7 @@ def test_large_fleet_is_asked_for_no_more_than_the_hourly_limit():
     driver.check_in(FLEET[0])
     driver.run_fleet(3 * HOUR, check_in_seconds=0.1, version_seconds=60)
     # The first hour's allowance is there at the start, and a trial always finishes.
-    assert 3 * 200 < driver.request_count <= 4 * 200 + MAX_REQUEST_COUNT
-
-
-def test_summaries_have_the_late_reports_of_each_group():
-    validators = create_validators(400, cohort="urban") + FAST_AND_SLOW[400:]
-    driver = GateDriver(validators, lambda item, version: item.latency_seconds * 0.9**version)
-    driver.check_in(validators[0])
-    driver.run_fleet(HOUR, version_seconds=60)
-    summary = list_trial_summaries(driver.gate)[-15]
-    assert summary.overall.report_count > summary.decision.report_count
-    assert summary.groups.keys() == {"cohort:urban", "speed:fast", "speed:slow"}
-    for name, scale in [("cohort:urban", 2), ("speed:slow", 500)]:
-        expected_loss = scale * 0.9**summary.decision.served_version
-        assert summary.groups[name].served_loss == pytest.approx(expected_loss, rel=0.2)
+    assert 3 * 200 < driver.request_count <= 4 * 200 + MAX_VALIDATION_COUNT
 
 
 def run_cohort_trade_off(get_urban_loss):

@@ -13,8 +13,8 @@ _REQUEST_COUNT = 3  # Two downloads and the report.
 
 
 def count_validation(state: LedgerState, device_id: str) -> None:
-    metadata, counts = state.metadata, state.validation.unreported_validations
-    if metadata.format_version < 3 or not metadata.settings.scheduling.monthly_data_cap_bytes:
+    metadata, counts = state.metadata, state.gate.unreported_validations
+    if not metadata.settings.scheduling.monthly_data_cap_bytes:
         return
     count = _get_unreported_count(state, device_id, metadata.time_seconds)
     counts.pop(device_id, None)
@@ -41,7 +41,7 @@ def is_within_cap(
 
 
 def _get_unreported_count(state: LedgerState, device_id: str, now_seconds: float) -> int:
-    request_seconds, count = state.validation.unreported_validations.get(device_id, (0.0, 0))
+    request_seconds, count = state.gate.unreported_validations.get(device_id, (0.0, 0))
     device = state.find_device(device_id)
     is_reported = device is not None and device.history.arrival_time_seconds > request_seconds
     month = data_usage.get_month(state.metadata.clock, now_seconds)

@@ -1,0 +1,31 @@
+"""Which check-ins a node or the simulator logs for the gate in force."""
+
+from collections.abc import Set
+
+from fedpace.ledger.machine import get_rules
+from fedpace.ledger.records import JobRecord
+from fedpace.ledger.state import LedgerState
+from fedpace.protocol.messages import Feature
+from fedpace.serving.usage import is_within_cap
+
+
+def should_ask_device(
+    state: LedgerState, device_id: str, cohort: str, features: Set[Feature], now_seconds: float
+) -> bool:
+    """Return whether to log a ValidationRequestRecord before answering a validating device."""
+    metadata = state.metadata
+    if not get_rules(metadata).should_log_validator(state, device_id, cohort, now_seconds):
+        return False
+    # Without a candidate, the request only announces the device, and costs it nothing.
+    is_announcement = not metadata.gate.list_candidates()
+    return is_announcement or is_within_cap(state, device_id, features, now_seconds)
+
+
+def build_job_record(
+    state: LedgerState, device_id: str, cohort: str, features: Set[Feature], now_seconds: float
+) -> JobRecord | None:
+    """Return the record to log, if any, for a device that is told to train the current version."""
+    record = JobRecord(
+        now_seconds, device_id, state.version, cohort, Feature.VALIDATION in features
+    )
+    return record if get_rules(state.metadata).should_log_job(state, record) else None

@@ -1,0 +1,295 @@
+"""Weighted estimates of the change from the served weights to a candidate.
+
+Only sorting, `math.fsum` and IEEE 754 operations are used, so every CPU gives the same bits.
+"""
+
+import math
+from collections import Counter
+from collections.abc import Sequence
+from itertools import accumulate
+from typing import NamedTuple
+
+from fedpace.serving.state import Estimate
+
+MAX_LOSS = 1e30  # Stands for any larger or non-finite loss.
+# A loss above this multiple of the median is discarded as a defect.
+_ABSURD_RATIO = 1e4
+# A report above this multiple of the 80th percentile is scaled down to it. A tighter limit would
+# hide a tenth of the fleet whose loss really is several times higher.
+_INFLUENCE_RATIO = 10.0
+# Simpson's rule. The midpoint alone misjudges a path with a loss barrier.
+_ARM_WEIGHTS = (1 / 6, 4 / 6, 1 / 6)
+_TRIMMED_SHARE = 0.25  # At each end. It exceeds the share of a faulty minority.
+_MIN_ARM_COUNT = 3
+# The same limit for an update's norm. A faulty update can be large and point the opposite way.
+_NORM_INFLUENCE_RATIO = 3.0
+_CUT_GAIN_SHARE = 0.1
+_POOLING_DECAY = 0.9
+
+
+class Mean(NamedTuple):
+    value: float
+    standard_error: float
+    sample_size: float  # The effective one.
+
+    def get_upper_bound(self, normal_value: float) -> float:
+        """`normal_value` is a quantile of the normal distribution. It is widened to Student's."""
+        ratio = 1 + abs(normal_value) / max(self.sample_size - 1, 0.1)
+        return self.value + normal_value * ratio * self.standard_error
+
+    def get_lower_bound(self, normal_value: float) -> float:
+        return self.get_upper_bound(-normal_value)
+
+
+class LossChange(NamedTuple):
+    """Candidate minus served loss: with the influence of large reports limited, and without."""
+
+    limited: Mean
+    unlimited: Mean
+    estimate: Estimate
+    served_median: float
+    # With the largest gains cut off. They widen the interval, but make no regression likelier.
+    pessimistic: Mean
+
+
+class SlopeChange(NamedTuple):
+    """Integrals from the served weights to the candidate: of the mean slope, and the typical one.
+
+    A faulty minority can reverse the sign of the first, but not that of the second.
+    """
+
+    mean: Mean
+    typical: Mean
+    pessimistic: Mean  # As in LossChange.
+    # A stable job's squared norm is at most twice its loss, in the units of the slopes.
+    square_norm: float
+
+
+class LossPair(NamedTuple):
+    weight: float
+    served: float
+    candidate: float
+
+
+class ArmValue(NamedTuple):
+    weight: float
+    value: float
+    covariate: float | None  # Of a loss: the device's usual loss. Of a slope: the update's norm.
+
+
+def limit_loss(loss: float) -> float:
+    return max(-MAX_LOSS, min(loss, MAX_LOSS)) if math.isfinite(loss) else MAX_LOSS
+
+
+def compute_mean(values: Sequence[float], weights: Sequence[float] | None = None) -> Mean:
+    """`values` must not be empty. One value has a standard error of 0."""
+    weights = weights or [1.0] * len(values)
+    total = math.fsum(weights)
+    shares = [weight / total for weight in weights]
+    mean = math.fsum([share * value for share, value in zip(shares, values, strict=True)])
+    squares = [(value - mean) * (value - mean) for value in values]
+    # A heavy report pulls the mean toward itself, so the others' spread also stands in for its own.
+    pooled = math.fsum(squares) / max(len(values) - 1, 1)
+    variance = math.fsum(
+        [
+            s * s * max(square, (square + pooled) / 2)
+            for s, square in zip(shares, squares, strict=True)
+        ]
+    )
+    return Mean(mean, math.sqrt(variance), 1 / math.fsum([share * share for share in shares]))
+
+
+def compute_quantile(
+    values: Sequence[float], probability: float, weights: Sequence[float] | None = None
+) -> float:
+    """Return the least value with at least `probability` of the weight at or below it."""
+    ordered = sorted(zip(values, weights or [1.0] * len(values), strict=True))
+    totals = list(accumulate(weight for _, weight in ordered))
+    limit = probability * totals[-1]
+    return next(value for (value, _), total in zip(ordered, totals, strict=True) if total >= limit)
+
+
+def estimate_paired_losses(pairs: Sequence[LossPair]) -> LossChange:
+    """`pairs` holds at least one validation report."""
+    pairs = _select_plausible_pairs(pairs)
+    weights = [pair.weight for pair in pairs]
+    differences = [pair.candidate - pair.served for pair in pairs]
+    ratios = _compute_influence([max(abs(pair.served), abs(pair.candidate)) for pair in pairs])
+    limited = compute_mean(_multiply(differences, ratios), weights)
+    served_losses = [pair.served for pair in pairs]
+    served_loss = compute_mean(_multiply(served_losses, ratios), weights).value
+    estimate = Estimate(
+        report_count=len(pairs),
+        served_loss=served_loss,
+        candidate_loss=served_loss + limited.value,
+        standard_error=limited.standard_error,
+        median_difference=compute_quantile(differences, 0.5, weights),
+        worse_count=sum(value >= 0 for value in differences),
+    )
+    served_median = compute_quantile(served_losses, 0.5, weights)
+    return LossChange(
+        limited,
+        compute_mean(differences, weights),
+        estimate,
+        served_median,
+        _cut_gains(differences, weights),
+    )
+
+
+def estimate_arm_losses(
+    served: Sequence[ArmValue], candidate: Sequence[ArmValue]
+) -> LossChange | None:
+    """Compare the losses of devices that were given either model at random."""
+    if min(len(served), len(candidate)) < _MIN_ARM_COUNT:
+        return None
+    arms = [_select_plausible_losses(arm) for arm in (served, candidate)]
+    # A limit of each arm's own would hide a candidate that multiplies a minority's loss.
+    magnitudes = [[abs(item.value) for item in arm] for arm in arms]
+    limit = _INFLUENCE_RATIO * max(compute_quantile(values, 0.8) for values in magnitudes)
+    limited, served_loss = _compare_arms(arms, limit or MAX_LOSS)
+    before, after = (
+        compute_quantile([item.value for item in arm], 0.5, [item.weight for item in arm])
+        for arm in arms
+    )
+    estimate = Estimate(
+        report_count=sum(map(len, arms)),
+        served_loss=served_loss,
+        candidate_loss=served_loss + limited.value,
+        standard_error=limited.standard_error,
+        median_difference=after - before,
+        worse_count=0,
+    )
+    unlimited = _compare_arms(arms, MAX_LOSS)[0]
+    return LossChange(limited, unlimited, estimate, before, unlimited)
+
+
+def estimate_slopes(arms: Sequence[Sequence[ArmValue]]) -> SlopeChange | None:
+    if min(map(len, arms)) < _MIN_ARM_COUNT:
+        return None
+    estimates, all_norms = [], list[float]()
+    for arm in arms:
+        norms = [item.covariate or 0.0 for item in arm]
+        ratios = _compute_influence(norms, _NORM_INFLUENCE_RATIO)
+        values = _multiply([item.value for item in arm], ratios)
+        weights, all_norms = [item.weight for item in arm], all_norms + norms
+        functions = compute_mean, _compute_trimmed_mean, _cut_gains
+        estimates.append([estimate(values, weights) for estimate in functions])
+    mean, typical, pessimistic = (
+        _combine_means(means, _ARM_WEIGHTS) for means in zip(*estimates, strict=True)
+    )
+    norm = compute_quantile(all_norms, 0.5)
+    return SlopeChange(mean, typical, pessimistic, norm * norm)
+
+
+def pool_changes(
+    earlier: tuple[float, float, float] | None, change: Mean, scale: float
+) -> Mean | None:
+    """Return the mean of `change` / `scale` and an earlier result, weighted by their sizes."""
+    if max(abs(change.value), change.standard_error) >= scale or not change.standard_error:
+        return None
+    latest = Mean(change.value / scale, change.standard_error / scale, change.sample_size)
+    if earlier is None:
+        return latest
+    previous = Mean(*earlier)
+    # Earlier trials had other candidates, so they count less.
+    weight = _POOLING_DECAY * previous.sample_size / latest.sample_size
+    pooled = _combine_means([previous, latest], [weight / (1 + weight), 1 / (1 + weight)])
+    return pooled._replace(sample_size=(1 + weight) * latest.sample_size)
+
+
+def _cut_gains(values: Sequence[float], weights: Sequence[float]) -> Mean:
+    limit = compute_quantile(values, _CUT_GAIN_SHARE, weights)
+    return compute_mean([max(value, limit) for value in values], weights)
+
+
+def _compute_trimmed_mean(values: Sequence[float], weights: Sequence[float]) -> Mean:
+    """The standard error is that of the winsorized mean, over the share that remains (Yuen)."""
+    ordered = sorted(zip(values, weights, strict=True))
+    totals = list(accumulate(weight for _, weight in ordered))
+    start, stop = _TRIMMED_SHARE * totals[-1], (1 - _TRIMMED_SHARE) * totals[-1]
+    kept = [
+        (value, kept_weight)
+        for (value, weight), total in zip(ordered, totals, strict=True)
+        if (kept_weight := min(total, stop) - max(total - weight, start)) > 0
+    ]
+    winsorized = compute_mean([min(max(item, kept[0][0]), kept[-1][0]) for item in values], weights)
+    kept_share = 1 - 2 * _TRIMMED_SHARE
+    mean = math.fsum([value * weight for value, weight in kept]) / (stop - start)
+    return Mean(
+        mean, winsorized.standard_error / kept_share, kept_share * winsorized.sample_size + 1
+    )
+
+
+def _combine_means(means: Sequence[Mean], coefficients: Sequence[float]) -> Mean:
+    errors = _multiply([mean.standard_error for mean in means], coefficients)
+    inverse_count = math.fsum([1 / mean.sample_size for mean in means])
+    return Mean(
+        math.fsum(_multiply([mean.value for mean in means], coefficients)),
+        math.sqrt(math.fsum(_multiply(errors, errors))),
+        len(means) * len(means) / inverse_count,
+    )
+
+
+def _compare_arms(arms: Sequence[Sequence[ArmValue]], limit: float) -> tuple[Mean, float]:
+    """Return the difference and the first arm's mean, adjusted for the devices' usual losses."""
+    losses = [[max(-limit, min(item.value, limit)) for item in arm] for arm in arms]
+    usual = [
+        [item.covariate and max(-limit, min(item.covariate, limit)) for item in arm] for arm in arms
+    ]
+    known = [value for values in usual for value in values if value is not None]
+    center = compute_mean(known).value if known else 0.0
+    means = []
+    for arm, values, covariates in zip(arms, losses, usual, strict=True):
+        offsets = [0.0 if value is None else value - center for value in covariates]
+        gain = _fit_gain(offsets, values)
+        adjusted = [value - gain * offset for value, offset in zip(values, offsets, strict=True)]
+        means.append(compute_mean(adjusted, [item.weight for item in arm]))
+    return _combine_means(means, (-1, 1)), means[0].value
+
+
+def _fit_gain(inputs: Sequence[float], outputs: Sequence[float]) -> float:
+    """Return the least-squares slope, limited to the range in which a usual loss can predict."""
+    center = compute_mean(inputs).value
+    offsets = [value - center for value in inputs]
+    square_sum = math.fsum(_multiply(offsets, offsets))
+    return (
+        max(0.0, min(math.fsum(_multiply(offsets, outputs)) / square_sum, 2.0))
+        if square_sum
+        else 0.0
+    )
+
+
+def _multiply(left: Sequence[float], right: Sequence[float]) -> list[float]:
+    return [first * second for first, second in zip(left, right, strict=True)]
+
+
+def _compute_influence(magnitudes: Sequence[float], ratio: float = _INFLUENCE_RATIO) -> list[float]:
+    limit = ratio * compute_quantile(magnitudes, 0.8)
+    return [limit / magnitude if 0 < limit < magnitude else 1.0 for magnitude in magnitudes]
+
+
+def _select_plausible_losses(arm: Sequence[ArmValue]) -> Sequence[ArmValue]:
+    limit = _compute_absurd_limit([item.value for item in arm])
+    return [item for item in arm if abs(item.value) <= limit] or arm
+
+
+def _compute_absurd_limit(losses: Sequence[float]) -> float:
+    return _ABSURD_RATIO * compute_quantile(list(map(abs, losses)), 0.5) or MAX_LOSS / 2
+
+
+def _select_plausible_pairs(pairs: Sequence[LossPair]) -> Sequence[LossPair]:
+    """Drop huge and constant losses, and error codes. What most reports share is no defect."""
+    served_limit = _compute_absurd_limit([pair.served for pair in pairs])
+    limit = max(_compute_absurd_limit([pair.candidate for pair in pairs]), served_limit)
+    # A log-likelihood can be negative, but is not a whole number, and differs between reports.
+    negatives = {loss for pair in pairs for loss in pair[1:] if loss < 0}
+    codes = {loss for loss in negatives if len(negatives) == 1 or loss == math.floor(loss)}
+    counts = Counter(pair[1:] for pair in pairs)
+    for is_plausible in (
+        lambda pair: abs(pair.served) <= served_limit and abs(pair.candidate) <= limit,
+        lambda pair: codes.isdisjoint(pair[1:]),
+        lambda pair: pair.served != pair.candidate and counts[pair[1:]] == 1,
+    ):
+        if 2 * len(selected := list(filter(is_plausible, pairs))) > len(pairs):
+            pairs = selected
+    return pairs

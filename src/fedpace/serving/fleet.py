@@ -1,0 +1,59 @@
+"""What a trial needs to know about the devices that it has not heard from."""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedpace.serving.census import panel, sampling
+from fedpace.serving.census.state import Census, Trait
+from fedpace.serving.state import SlowClasses
+
+# A trial must hear from the devices with this share of the longest gaps between jobs.
+_RARE_SHARE = 0.05
+_OFFLINE_GAP_RATIO = 3.0
+_DELAY_QUANTILES = (0.5, 0.8, 0.95)
+
+
+class FleetView(NamedTuple):
+    # In the panel, which is the whole of a small fleet: all validators, and those not overdue.
+    known_validator_count: int
+    validator_count: int
+    has_losses: bool  # Whether the devices that report training losses represent the fleet.
+    slow_classes: SlowClasses
+    long_gap_share: float  # Of the fleet: the devices with `SlowClasses.long_gap_seconds`.
+    unknown_share: float  # Those whose first job is lost, or slower than nearly all finished ones.
+
+
+def describe_fleet(census: Census, now_seconds: float, max_gap_seconds: float) -> FleetView:
+    rows = panel.get_rows(census)
+    ages, has_uploaded = now_seconds - rows["seen_seconds"], panel.has_trait(rows, Trait.UPLOADS)
+    # Before a device's second update, the time so far is a lower bound on its gap.
+    has_gap = rows["gap_seconds"] > 0
+    gaps = np.where(has_gap, rows["gap_seconds"], np.maximum(ages, rows["delay_seconds"]))
+    is_online = ages <= np.where(has_gap, _OFFLINE_GAP_RATIO * gaps, max_gap_seconds)
+    gaps = np.minimum(gaps[is_online], max_gap_seconds)
+    # Half of the quantile also covers the jitter of those devices' check-ins.
+    long_gap_seconds = _compute_quantiles(gaps, [1 - _RARE_SHARE])[0] / 2
+    delays = rows["delay_seconds"][is_online & has_uploaded]
+    medium_seconds, slow_seconds, max_seconds = _compute_quantiles(delays, _DELAY_QUANTILES)
+    unknown_count = _count_true(is_online & ~has_uploaded & (ages > max_seconds))
+    can_validate = panel.has_trait(rows, Trait.VALIDATES)
+    return FleetView(
+        known_validator_count=_count_true(can_validate),
+        validator_count=_count_true(can_validate & (is_online | ~has_uploaded)),
+        has_losses=sampling.represents_fleet(census, Trait.REPORTS_LOSS),
+        slow_classes=SlowClasses(medium_seconds, slow_seconds, long_gap_seconds),
+        long_gap_share=_count_true(gaps >= long_gap_seconds) / max(len(gaps), 1),
+        unknown_share=unknown_count / max(unknown_count + len(delays), 1),
+    )
+
+
+def _compute_quantiles(values: NDArray[np.floating], probabilities: Sequence[float]) -> list[float]:
+    ordered = np.sort(values) if len(values) else np.zeros(1)
+    return [float(ordered[int(item * (len(ordered) - 1))]) for item in probabilities]
+
+
+def _count_true(mask: panel.Mask) -> int:
+    return int(np.count_nonzero(mask))

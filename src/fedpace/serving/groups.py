@@ -1,0 +1,208 @@
+"""Keeps a candidate that is better on average from harming a speed class, a cohort or most devices.
+
+Only validation reports are precise enough for the first two.
+"""
+
+import math
+from collections import defaultdict
+from collections.abc import Iterable
+
+from fedpace.ledger.settings import ValidationSettings
+from fedpace.serving.estimates import (
+    LossChange,
+    LossPair,
+    Mean,
+    compute_mean,
+    estimate_paired_losses,
+)
+from fedpace.serving.state import Estimate, GroupHistory, Invitation, Observation, ServingGate
+
+MAJORITY_GROUP = "majority"
+COHORT_PREFIX = "cohort:"
+_OTHER_COHORTS, MAX_COHORT_COUNT = "cohort:*", 16
+# The longest latency of each speed class, as multiples of `report_timeout_seconds`.
+_SPEED_CLASS_LIMITS = {"speed:fast": 1 / 60, "speed:medium": 1 / 6, "speed:slow": 1.0}
+_SLOWEST_CLASS = "speed:slow"
+GROUP_REPORT_COUNT = 6
+_HISTORY_LENGTH, _MIN_HISTORY_LENGTH = 16, 3
+_WORSE_NORMAL_VALUE = 2.2
+# If the mean loss is this multiple of the median, a minority's data decides it, and may be wrong.
+_DOMINANCE_RATIO, _MAX_MEDIAN_RATIO = 30.0, 1.7
+# Fitting wrong data costs the others about what the mean gains. Learning a rare class costs less.
+_MAX_COST_SHARE = 0.25
+
+
+def get_cohort_group(gate: ServingGate, cohort: str) -> str | None:
+    if not cohort:
+        return None
+    if (name := COHORT_PREFIX + cohort) in gate.groups:
+        return name
+    count = sum(name.startswith(COHORT_PREFIX) and name != _OTHER_COHORTS for name in gate.groups)
+    return name if count < MAX_COHORT_COUNT else _OTHER_COHORTS
+
+
+def get_loss_pair(weight: float, observation: Observation) -> LossPair:
+    return LossPair(weight, observation.served_loss or 0.0, observation.candidate_loss or 0.0)
+
+
+def estimate_groups(
+    invitations: Iterable[Invitation], settings: ValidationSettings
+) -> dict[str, Estimate]:
+    pairs: defaultdict[str, list[LossPair]] = defaultdict(list)
+    for item in invitations:
+        if item.observation is not None:
+            for name in _list_groups(item, item.observation, settings):
+                pairs[name].append(get_loss_pair(1.0, item.observation))
+    return {name: estimate_paired_losses(pairs[name]).estimate for name in sorted(pairs)}
+
+
+def is_significantly_worse(estimate: Estimate, tolerance: float) -> bool:
+    count, excess = estimate.report_count, _compute_excess(estimate, tolerance)
+    if count >= GROUP_REPORT_COUNT and estimate.worse_count == count:
+        return excess > 0  # A sign test, which heavy tails do not weaken.
+    mean = Mean(excess, estimate.standard_error, count)
+    return count > 1 and mean.get_lower_bound(_WORSE_NORMAL_VALUE) > 0
+
+
+def find_harmed_group(
+    gate: ServingGate, estimates: dict[str, Estimate], tolerance: float
+) -> str | None:
+    """Earlier trials also count: as evidence about a regressing group, and as accepted harm."""
+    for name, estimate in estimates.items():
+        history = gate.groups.get(name) or GroupHistory(0.0)
+        change, variance = _sum_changes(history, estimate)
+        is_accumulating = history.accepted_change > math.sqrt(history.accepted_variance)
+        if (
+            is_significantly_worse(estimate, tolerance)
+            or (_compute_excess(estimate, tolerance) > 0 and _is_regressing(history, tolerance))
+            or (
+                is_accumulating
+                and estimate.difference > 0
+                and change - 2 * math.sqrt(variance) > tolerance
+            )
+        ):
+            return name
+    return None
+
+
+def list_unclear_cohorts(
+    gate: ServingGate, estimates: dict[str, Estimate], tolerance: float, *, is_waiting_free: bool
+) -> list[str]:
+    """Return the cohorts that need more reports. One that has been improving usually does not."""
+    names = []
+    for name, history in gate.groups.items():
+        estimate, is_improving = estimates.get(name), _is_improving(history)
+        is_clear = (
+            estimate is not None
+            and estimate.report_count >= GROUP_REPORT_COUNT
+            and _compute_excess(estimate, tolerance) <= estimate.standard_error
+        )
+        if (
+            name.startswith(COHORT_PREFIX)
+            and not is_clear
+            and (is_waiting_free or not is_improving)
+        ):
+            names.append(name)
+    return names
+
+
+def are_slow_classes_improving(gate: ServingGate) -> bool:
+    histories = [gate.groups[name] for name in list(_SPEED_CLASS_LIMITS)[1:] if name in gate.groups]
+    return bool(histories) and all(map(_is_improving, histories))
+
+
+def get_max_latency(gate: ServingGate, settings: ValidationSettings) -> float:
+    """Return the longest latency of the slowest speed class that has reported."""
+    ratios = [ratio for name, ratio in _SPEED_CLASS_LIMITS.items() if name in gate.groups]
+    return max(ratios, default=1.0) * settings.report_timeout_seconds
+
+
+def find_silent_regressing_group(
+    gate: ServingGate, estimates: dict[str, Estimate], tolerance: float, since_seconds: float
+) -> str | None:
+    """A group that was getting worse until `since_seconds` or later must show that it is not."""
+    for name, history in gate.groups.items():
+        is_silent = name not in estimates and history.time_seconds > since_seconds
+        if is_silent and _is_regressing(history, tolerance):
+            return name
+    return None
+
+
+def is_majority_harmed(gate: ServingGate, change: LossChange) -> bool:
+    """Return whether a minority's dominant loss falls at a high cost to the median device."""
+    return gate.median_ratio * _compute_median_ratio(change) > _MAX_MEDIAN_RATIO
+
+
+def record_report(
+    gate: ServingGate, invitation: Invitation, settings: ValidationSettings, now_seconds: float
+) -> None:
+    if (observation := invitation.observation) is None:
+        return
+    _, served, candidate = get_loss_pair(1.0, observation)
+    change = 2 * (candidate - served) / (abs(served) + abs(candidate) or 1.0)
+    for name in _list_groups(invitation, observation, settings):
+        history = gate.groups.setdefault(name, GroupHistory(now_seconds))
+        history.changes = [*history.changes[1 - _HISTORY_LENGTH :], change]
+        history.time_seconds = now_seconds
+
+
+def record_acceptance(
+    gate: ServingGate, change: LossChange, estimates: dict[str, Estimate]
+) -> None:
+    gate.median_ratio = max(1.0, gate.median_ratio * _compute_median_ratio(change))
+    for name, estimate in estimates.items():
+        if (history := gate.groups.get(name)) is not None:
+            history.accepted_change, history.accepted_variance = _sum_changes(history, estimate)
+
+
+def reset_accepted_changes(gate: ServingGate) -> None:
+    gate.median_ratio = 1.0
+    for history in gate.groups.values():
+        history.accepted_change = history.accepted_variance = 0.0
+
+
+def _compute_median_ratio(change: LossChange) -> float:
+    """Return the median device's new loss over its old one where that is limited, or else 1."""
+    median, cost = change.served_median, change.estimate.median_difference
+    is_dominated = 0 < _DOMINANCE_RATIO * median < change.estimate.served_loss
+    if not is_dominated or 0 < cost <= -_MAX_COST_SHARE * change.unlimited.get_upper_bound(1.0):
+        return 1.0
+    return 1 + cost / median
+
+
+def _list_groups(
+    invitation: Invitation, observation: Observation, settings: ValidationSettings
+) -> list[str]:
+    ratio = (
+        observation.latency_seconds / observation.work_fraction / settings.report_timeout_seconds
+    )
+    names = (name for name, limit in _SPEED_CLASS_LIMITS.items() if ratio < limit)
+    speed_class = next(names, _SLOWEST_CLASS)
+    return [speed_class, invitation.cohort_group] if invitation.cohort_group else [speed_class]
+
+
+def _compute_excess(estimate: Estimate, tolerance: float) -> float:
+    return estimate.difference - tolerance * abs(estimate.served_loss)
+
+
+def _compute_trend(history: GroupHistory) -> Mean | None:
+    return compute_mean(history.changes) if len(history.changes) >= _MIN_HISTORY_LENGTH else None
+
+
+def _is_improving(history: GroupHistory) -> bool:
+    trend = _compute_trend(history)
+    return trend is not None and trend.value + trend.standard_error < 0
+
+
+def _is_regressing(history: GroupHistory, tolerance: float) -> bool:
+    trend = _compute_trend(history)
+    return trend is not None and trend.value - 2 * trend.standard_error > tolerance
+
+
+def _sum_changes(history: GroupHistory, estimate: Estimate) -> tuple[float, float]:
+    """Return the group's `accepted_change` and `accepted_variance` with `estimate` accepted too."""
+    scale = (abs(estimate.served_loss) + abs(estimate.candidate_loss)) / 2 or 1.0
+    change = estimate.difference / scale
+    # One report has no standard error. No relative change exceeds 2.
+    error = min(estimate.standard_error / scale if estimate.report_count > 1 else abs(change), 2.0)
+    return history.accepted_change + change, history.accepted_variance + error * error

@@ -1,0 +1,324 @@
+"""The gate's transitions for each kind of record. `fedpace.ledger.rules` calls them."""
+
+import math
+
+import numpy as np
+
+from fedpace.ledger.devices import compute_device_key
+from fedpace.ledger.records import (
+    EvaluationRecord,
+    EvaluationStartRecord,
+    Evidence,
+    JobRecord,
+    PublicationRecord,
+    ValidationReportRecord,
+    ValidationRequestRecord,
+)
+from fedpace.ledger.rows import Rows
+from fedpace.ledger.settings import Settings
+from fedpace.ledger.state import LedgerState, Metadata
+from fedpace.ledger.updates import RESOLUTION_DTYPE, Outcome, get_role_norms
+from fedpace.serving import budget, groups, requests, trials, usage
+from fedpace.serving.census import panel
+from fedpace.serving.estimates import limit_loss
+from fedpace.serving.hook import record_evaluation
+from fedpace.serving.state import (
+    CANDIDATE_ARM,
+    MAX_STRICTNESS,
+    SERVED_ARM,
+    Candidate,
+    GroupHistory,
+    Invitation,
+    Observation,
+    ServingGate,
+    get_invitation_key,
+    get_probe_key,
+)
+
+_USUAL_SAMPLE_COUNT = 16  # A validation of fewer rows is classified by the time of this many.
+# In a larger fleet, few of the probes go to devices whose usual loss would be recent.
+_MAX_USUAL_LOSS_COUNT, _USUAL_LOSS_WINDOW = 1024, 3
+# Of the timeout in force: the most silence that counts between two versions.
+_MAX_SILENT_GAP_SHARE = 0.05
+# Of `maximum_interval_seconds`: when validators that have never reported get another chance.
+_RETRY_RATIO = 5
+_MAX_IDLE_EXPIRY_COUNT = 32
+_CLASS_SLOPE_COUNT = 32  # Versions.
+
+
+def apply_publication(state: LedgerState, record: PublicationRecord, rows: Rows) -> None:
+    """`rows` are the updates that the record has resolved."""
+    metadata, gate = state.metadata, state.metadata.serving
+    gate.logged_decision_count += len(record.decisions)
+    if len(state.devices) > gate.device_count:
+        gate.device_count = len(state.devices)
+        _record_new_device(metadata)
+    _record_updates(state, record, rows)
+    _count_silence(metadata)
+    if metadata.census.absence is not None:
+        # The candidates until the group's return will have forgotten it.
+        trials.cancel_trial(metadata)
+        gate.strictness, gate.slope_scale = MAX_STRICTNESS, None
+    for evidence in Evidence:
+        trials.review_trial_if_due(state, evidence)
+    if not metadata.settings.evaluation.hook:
+        offer_candidate(metadata, Candidate(record.entry.version, record.entry.inference))
+    if gate.trial is None:
+        gate.next_evidence = requests.select_evidence(metadata)
+        if gate.next_evidence == Evidence.PROBES and not record.has_lagging_statistics:
+            trials.start_trial_if_due(metadata, Evidence.PROBES)
+            trials.review_trial_if_due(state, Evidence.PROBES)
+    _update_step_inputs(state)
+
+
+def offer_candidate(metadata: Metadata, candidate: Candidate) -> None:
+    """Serve a version that needs no evidence from devices, or keep it for the next trial."""
+    gate = metadata.serving
+    # A hook may score the served version again.
+    if candidate.version == metadata.inference_version:
+        trials.serve_candidate(metadata, candidate)
+    elif not requests.is_gating(metadata):
+        trials.cancel_trial(metadata)
+        # A policy with a check of its own has skipped it, if it was told that the gate applies.
+        if not gate.is_gated or metadata.settings.evaluation.hook:
+            trials.serve_candidate(metadata, candidate)
+    elif candidate.weights.digest != metadata.inference.digest and all(
+        candidate.version > earlier.version for earlier in gate.list_candidates()
+    ):
+        gate.candidate = candidate
+
+
+def apply_evaluation(metadata: Metadata, record: EvaluationStartRecord | EvaluationRecord) -> bool:
+    # Without a hook, a step in progress has read the served weights, so they must not change.
+    if not metadata.settings.evaluation.hook or not record_evaluation(metadata, record):
+        return False
+    if isinstance(record, EvaluationRecord) and record.is_accepted:
+        offer_candidate(metadata, Candidate(record.version, record.inference, record.scores))
+    return True
+
+
+def apply_settings(state: LedgerState, previous: Settings) -> None:
+    metadata, gate = state.metadata, state.metadata.serving
+    settings, now_seconds = metadata.settings.validation, metadata.time_seconds
+    if (hook := metadata.settings.evaluation.hook) != previous.evaluation.hook:
+        metadata.inference_scores, gate.hook_candidate = {}, None
+        if hook:
+            trials.cancel_trial(metadata)
+    ratio = previous.validation.max_reports_per_hour / settings.max_reports_per_hour
+    budget.rescale_validation_debt(gate, ratio, now_seconds)
+    budget.restart_age(gate)
+    if settings.mode == "off" or not requests.has_validators(metadata):
+        _forget_validators(gate)
+    if settings.max_regression_ratio != previous.validation.max_regression_ratio:
+        groups.reset_accepted_changes(gate)
+    gate.next_evidence = requests.select_evidence(metadata)
+    if not requests.is_gating(metadata) and (candidates := gate.list_candidates()):
+        trials.cancel_trial(metadata)
+        if metadata.settings.evaluation.hook:  # It has accepted them.
+            trials.serve_candidate(metadata, candidates[-1])
+    elif gate.trial is not None and gate.trial.evidence != gate.next_evidence:
+        trials.cancel_trial(metadata)
+    elif gate.trial is not None:
+        gate.trial.review_time_seconds = now_seconds
+    _update_step_inputs(state)
+
+
+def apply_job(state: LedgerState, record: JobRecord) -> bool:
+    metadata, gate = state.metadata, state.metadata.serving
+    if not requests.should_log_job(state, record):
+        return False
+    metadata.time_seconds = max(metadata.time_seconds, record.time_seconds)
+    _record_profile(metadata, record.device_id, record.cohort, record.can_validate)
+    trial = requests.find_probed_trial(state, record)
+    if trial is not None and (probe := state.versions[record.base_version].probe) is not None:
+        device = state.find_device(record.device_id)
+        invitation = _create_invitation(state, record.device_id, record.time_seconds)
+        invitation.version, invitation.arm = record.base_version, probe.arm
+        invitation.usual_loss = gate.usual_losses.get(device.device_index) if device else None
+        trial.invitations[get_probe_key(record.base_version, record.device_id)] = invitation
+        trial.arm_counts[probe.arm] += 1
+    return True
+
+
+def apply_request(state: LedgerState, record: ValidationRequestRecord) -> bool:
+    metadata, gate = state.metadata, state.metadata.serving
+    device_id, cohort = record.device_id, record.cohort
+    now_seconds = max(metadata.time_seconds, record.time_seconds)
+    if not requests.should_log_validator(state, device_id, cohort, now_seconds) or (
+        gate.find_requested_trial(device_id, record.time_seconds)  # A repeated append.
+    ):
+        return False
+    metadata.time_seconds, gate.silence_seconds = now_seconds, gate.silence_seconds or 0.0
+    _record_profile(metadata, device_id, cohort, True)
+    if gate.trial and (lost := requests.find_lost_invitation(gate.trial, device_id)):
+        lost.is_lost, gate.trial.review_time_seconds = True, now_seconds
+    trials.review_trial_if_due(state, Evidence.VALIDATION)
+    if gate.next_evidence == Evidence.VALIDATION:
+        trials.start_trial_if_due(metadata, Evidence.VALIDATION)
+    trial = gate.get_trial(Evidence.VALIDATION)
+    if trial is None or not requests.needs_validator(state, trial, device_id, cohort, now_seconds):
+        return True
+    invitation = _create_invitation(state, device_id, record.time_seconds)
+    invitation.is_for_cohort = not requests.is_sampled(state, trial, device_id, now_seconds)
+    if name := groups.get_cohort_group(gate, cohort):
+        invitation.cohort_group = name
+        gate.groups.setdefault(name, GroupHistory(now_seconds))
+    trial.invitations[get_invitation_key(trial.number, device_id)] = invitation
+    if not (gate.has_reports or gate.has_asked or metadata.settings.validation.mode == "required"):
+        gate.has_asked, gate.silence_seconds = True, 0.0
+    budget.charge_validation(gate, metadata.settings.validation, now_seconds)
+    usage.count_validation(state, device_id)
+    return True
+
+
+def apply_report(state: LedgerState, record: ValidationReportRecord) -> bool:
+    metadata, gate = state.metadata, state.metadata.serving
+    if not requests.is_accepting_validation(metadata) or record.sample_count < 1:
+        return False
+    invitation = gate.find_request(record.trial, record.device_id)
+    if invitation is None or invitation.observation is not None:
+        return False
+    now_seconds = metadata.time_seconds = max(metadata.time_seconds, record.time_seconds)
+    latency_seconds = now_seconds - invitation.time_seconds
+    invitation.observation = Observation(
+        latency_seconds,
+        limit_loss(record.served_loss),
+        limit_loss(record.candidate_loss),
+        work_fraction=min(1.0, record.sample_count / _USUAL_SAMPLE_COUNT),
+    )
+    gate.has_reports, gate.silence_seconds = True, 0.0
+    gate.publication_seconds, gate.idle_expiry_count = None, 0
+    groups.record_report(gate, invitation, metadata.settings.validation, now_seconds)
+    if gate.trial is not None and gate.trial.number == record.trial:
+        gate.trial.report_count += 1
+    trials.review_trial_if_due(state, Evidence.VALIDATION)
+    return True
+
+
+def _create_invitation(state: LedgerState, device_id: str, time_seconds: float) -> Invitation:
+    gap_seconds = requests.compute_gap_seconds(state, device_id, time_seconds)
+    is_first_job = state.find_device(device_id) is None
+    return Invitation(device_id, time_seconds, state.version, gap_seconds, is_first_job)
+
+
+def _record_profile(metadata: Metadata, device_id: str, cohort: str, can_validate: bool) -> None:
+    census, key = metadata.census, compute_device_key(device_id)[0]
+    if panel.needs_profile(census, key, cohort, can_validate):
+        if panel.find_row(census, key) is None:
+            _record_new_device(metadata)
+        panel.record_profile(census, key, cohort, can_validate, metadata.time_seconds)
+
+
+def _record_new_device(metadata: Metadata) -> None:
+    gate = metadata.serving
+    gate.new_device_seconds = metadata.time_seconds
+    if gate.first_device_seconds is None:
+        gate.first_device_seconds = metadata.time_seconds
+
+
+def _record_updates(state: LedgerState, record: PublicationRecord, rows: Rows) -> None:
+    """Record the answers to probes, and the losses of the other updates."""
+    gate = state.metadata.serving
+    if not requests.can_probe(state.metadata):
+        gate.usual_losses = {}
+        return
+    applied = rows.compress(
+        np.frombuffer(record.resolutions, RESOLUTION_DTYPE)["outcome"] == Outcome.APPLIED.value
+    )
+    is_probe = np.zeros(len(applied), np.bool_)
+    is_probe[[index for index, _ in record.probe_slopes]] = True
+    budget.charge_updates(gate, len(applied), len(record.probe_slopes))
+    if (trial := gate.get_trial(Evidence.PROBES)) is not None:
+        for index, count, slope in record.class_slopes:
+            slopes = trial.class_slopes.setdefault(index, [])
+            slopes[:] = [*slopes[1 - _CLASS_SLOPE_COUNT :], (count, limit_loss(slope))]
+    if record.probe_slopes:
+        _record_probes(state, applied, record.probe_slopes)
+    if len(state.devices) > _MAX_USUAL_LOSS_COUNT:
+        gate.usual_losses = {}
+        return
+    for index, loss in applied[~is_probe][["device_index", "training_loss"]].tolist():
+        if math.isfinite(loss):
+            usual = gate.usual_losses.get(index, loss := limit_loss(loss))
+            gate.usual_losses[index] = usual + (loss - usual) / _USUAL_LOSS_WINDOW
+
+
+def _record_probes(
+    state: LedgerState, rows: Rows, slopes: tuple[tuple[int, float | None], ...]
+) -> None:
+    gate = state.metadata.serving
+    trial = gate.get_trial(Evidence.PROBES)
+    versions = set(rows["base_version"][[index for index, _ in slopes]].tolist())
+    unanswered = {
+        (device.device_index, item.version): (item, invitations is not gate.late_invitations)
+        for invitations in (gate.late_invitations, trial.invitations if trial else {})
+        for item in invitations.values()
+        if item.version in versions
+        and item.arm is not None
+        and item.observation is None
+        and (device := state.find_device(item.device_id))
+    }
+    norms = get_role_norms(rows)[0]
+    for index, slope in slopes:
+        row = rows[index]
+        if (match := unanswered.get((int(row["device_index"]), int(row["base_version"])))) is None:
+            continue
+        (invitation, is_open), work_fraction = match, float(row["work_fraction"])
+        loss = limit_loss(loss) if math.isfinite(loss := float(row["training_loss"])) else None
+        invitation.observation = Observation(
+            float(row["arrival_time_seconds"]) - invitation.time_seconds,
+            loss if invitation.arm == SERVED_ARM else None,
+            loss if invitation.arm == CANDIDATE_ARM else None,
+            None if slope is None else limit_loss(slope / work_fraction),
+            limit_loss(float(norms[index]) / math.sqrt(work_fraction)),
+            work_fraction,
+        )
+        if trial is not None and is_open:
+            trial.report_count += 1
+
+
+def _count_silence(metadata: Metadata) -> None:
+    """Devices cannot report during downtime, a pause or a jump of the clock."""
+    gate, settings = metadata.serving, metadata.settings.validation
+    if gate.silence_seconds is None and settings.mode != "required":
+        return
+    previous_seconds, gate.publication_seconds = gate.publication_seconds, metadata.time_seconds
+    if previous_seconds is None or metadata.census.absence is not None:
+        return
+    max_seconds = _MAX_SILENT_GAP_SHARE * settings.validator_timeout_seconds
+    if not gate.has_reports:
+        max_seconds = min(max_seconds, settings.maximum_interval_seconds / 2)
+    gap_seconds = min(metadata.time_seconds - previous_seconds, max_seconds)
+    gate.silence_seconds = (gate.silence_seconds or 0.0) + gap_seconds
+    if requests.has_validators(metadata):
+        return
+    if not (gate.has_reports or gate.has_asked):
+        gate.idle_expiry_count = min(gate.idle_expiry_count + 1, _MAX_IDLE_EXPIRY_COUNT)
+    retry_seconds = _RETRY_RATIO * settings.maximum_interval_seconds
+    if gate.has_reports or not gate.has_asked or gate.silence_seconds > retry_seconds:
+        _forget_validators(gate)
+
+
+def _forget_validators(gate: ServingGate) -> None:
+    gate.silence_seconds, gate.publication_seconds = None, None
+    gate.has_reports = gate.has_asked = False
+
+
+def _update_step_inputs(state: LedgerState) -> None:
+    """Only records that also invalidate a step in progress may change what a step reads."""
+    metadata, gate = state.metadata, state.metadata.serving
+    gate.is_gated = requests.is_gating(metadata)
+    gate.is_validated = (
+        gate.is_gated
+        and gate.has_reports
+        and gate.next_evidence == Evidence.VALIDATION
+        and 2 * (gate.silence_seconds or 0.0)
+        < metadata.settings.validation.validator_timeout_seconds
+    )
+    if metadata.timeline is not None:
+        gate.stale_count = metadata.timeline.stale_count
+    gate.next_arm, trial = None, gate.get_trial(Evidence.PROBES)
+    # Every other version trains, so the policy's measurements of the fleet continue.
+    if trial is not None and state.get_current_entry().probe is None:
+        gate.next_arm = budget.select_arm(gate, trial)
+        trial.probe_version_count += gate.next_arm is not None

@@ -1,0 +1,182 @@
+"""Which check-ins the gate must know about. Nothing here changes the state.
+
+A node commits a record if these functions say so, and then answers the check-in. Nodes may race;
+the state machine repeats the checks in the log's order.
+"""
+
+from fedpace.ledger.devices import compute_device_key
+from fedpace.ledger.records import Evidence, JobRecord
+from fedpace.ledger.state import LedgerState, Metadata
+from fedpace.policy.registry import DEFAULT_NAMES
+from fedpace.serving import groups
+from fedpace.serving.census import panel, sampling
+from fedpace.serving.census.state import Trait
+from fedpace.serving.state import Comparison, Invitation, get_invitation_key, get_probe_key
+
+MAX_INVITATION_COUNT = 2048  # Per trial.
+_MAX_GAP_RATIO = 8  # Of `report_timeout_seconds`. A longer gap is an outage, not the usual one.
+
+
+def has_validators(metadata: Metadata) -> bool:
+    """Return whether devices have announced validation, and have not been silent for too long."""
+    gate, settings = metadata.serving, metadata.settings.validation
+    if gate.silence_seconds is None or settings.mode != "auto":
+        return settings.mode == "required"
+    if not gate.has_reports:
+        # The doubling lets validators that check in rarely be asked in the end.
+        ratio = 1 if gate.has_asked else 1 << gate.idle_expiry_count
+        timeout_seconds = ratio * settings.maximum_interval_seconds
+        return gate.silence_seconds <= min(timeout_seconds, settings.validator_timeout_seconds)
+    # Silence does not refute that the last measured candidate was harmful.
+    return gate.silence_seconds <= settings.validator_timeout_seconds or gate.has_found_harm
+
+
+def can_probe(metadata: Metadata) -> bool:
+    """A hook replaces probes, and mode "required" admits only validation reports."""
+    settings = metadata.settings
+    if settings.evaluation.hook or settings.validation.mode == "required":
+        return False
+    if settings.validation.probes != "auto":
+        return settings.validation.probes == "on"
+    policy = settings.policy
+    is_default = policy.name in (DEFAULT_NAMES[1], DEFAULT_NAMES[4])
+    return is_default and bool(policy.options.get("divergence_guard", True))
+
+
+def is_gating(metadata: Metadata) -> bool:
+    """Return whether a version needs the devices' evidence to be served."""
+    return has_validators(metadata) or can_probe(metadata)
+
+
+def select_evidence(metadata: Metadata) -> Evidence:
+    """Probes replace validators that are silent, or that do not represent the fleet."""
+    if not can_probe(metadata):
+        return Evidence.VALIDATION
+    is_usable = has_validators(metadata) and not metadata.serving.was_validation_silent
+    if is_usable and sampling.represents_fleet(metadata.census, Trait.VALIDATES):
+        return Evidence.VALIDATION
+    return Evidence.PROBES
+
+
+def is_fleet_known(metadata: Metadata, now_seconds: float) -> bool:
+    """The first devices to check in are the most frequent ones, so the first probes wait."""
+    gate = metadata.serving
+    if (first_seconds := gate.first_device_seconds) is None:
+        return False
+    wait_seconds = min(
+        2 * (gate.new_device_seconds - first_seconds),
+        metadata.settings.validation.report_timeout_seconds / 2,
+    )
+    return now_seconds - first_seconds >= wait_seconds
+
+
+def can_start_trial(metadata: Metadata, evidence: Evidence, now_seconds: float) -> bool:
+    gate = metadata.serving
+    if gate.candidate is None or gate.trial or metadata.census.absence is not None:
+        return False
+    if evidence == Evidence.PROBES:
+        return gate.probe_credit >= 0 and is_fleet_known(metadata, now_seconds)
+    if gate.last_trial_seconds is None:
+        return True
+    latest_seconds = gate.last_trial_seconds + metadata.settings.validation.maximum_interval_seconds
+    return now_seconds >= max(
+        min(gate.next_trial_seconds, latest_seconds), gate.budget_time_seconds
+    )
+
+
+def is_accepting_validation(metadata: Metadata) -> bool:
+    """A pause stops decisions too, so that an export has the last inference version."""
+    return metadata.settings.validation.mode != "off" and not metadata.is_paused
+
+
+def should_log_validator(
+    state: LedgerState, device_id: str, cohort: str, now_seconds: float
+) -> bool:
+    """Return whether this check-in of a validating device would change the state."""
+    metadata, gate = state.metadata, state.metadata.serving
+    if not is_accepting_validation(metadata):
+        return False
+    if gate.silence_seconds is None or _needs_profile(metadata, device_id, cohort, True):
+        return True
+    if (trial := gate.get_trial(Evidence.VALIDATION)) is None:
+        is_next = gate.next_evidence == Evidence.VALIDATION
+        return is_next and can_start_trial(metadata, Evidence.VALIDATION, now_seconds)
+    return (
+        now_seconds >= trial.review_time_seconds
+        or find_lost_invitation(trial, device_id) is not None
+        or needs_validator(state, trial, device_id, cohort, now_seconds)
+    )
+
+
+def find_lost_invitation(trial: Comparison, device_id: str) -> Invitation | None:
+    """A device reports before it checks in again, so its check-in ends its request."""
+    invitation = trial.invitations.get(get_invitation_key(trial.number, device_id))
+    return invitation if invitation and not (invitation.has_report or invitation.is_lost) else None
+
+
+def needs_validator(
+    state: LedgerState, trial: Comparison, device_id: str, cohort: str, now_seconds: float
+) -> bool:
+    if get_invitation_key(trial.number, device_id) in trial.invitations:
+        return False
+    is_awaited = groups.get_cohort_group(state.metadata.serving, cohort) in trial.awaited_cohorts
+    return is_sampled(state, trial, device_id, now_seconds) or (
+        is_awaited and len(trial.invitations) < MAX_INVITATION_COUNT
+    )
+
+
+def is_sampled(state: LedgerState, trial: Comparison, device_id: str, now_seconds: float) -> bool:
+    if len(trial.invitations) < trial.request_limit:
+        return True
+    return (
+        trial.awaited_gap_seconds is not None
+        and len(trial.invitations) < MAX_INVITATION_COUNT
+        and compute_gap_seconds(state, device_id, now_seconds) >= trial.awaited_gap_seconds
+    )
+
+
+def should_log_job(state: LedgerState, record: JobRecord) -> bool:
+    """Return whether the start of this job would change the state."""
+    metadata = state.metadata
+    return find_probed_trial(state, record) is not None or (
+        is_gating(metadata)
+        and _needs_profile(metadata, record.device_id, record.cohort, record.can_validate)
+    )
+
+
+def find_probed_trial(state: LedgerState, record: JobRecord) -> Comparison | None:
+    """Return the open trial if the job is one of its probes, and it has room for that.
+
+    The job is spent either way, so a trial takes more of them than it has asked for.
+    """
+    trial, entry = state.metadata.serving.trial, state.versions.get(record.base_version)
+    if trial is None or entry is None or entry.probe is None or entry.probe.trial != trial.number:
+        return None
+    key = get_probe_key(record.base_version, record.device_id)
+    count = trial.arm_counts[entry.probe.arm]
+    has_room = count < max(trial.request_limit, MAX_INVITATION_COUNT // 16) // 2 or (
+        trial.awaited_gap_seconds is not None
+        and compute_gap_seconds(state, record.device_id, record.time_seconds)
+        >= trial.awaited_gap_seconds
+    )
+    is_new = key not in trial.invitations and len(trial.invitations) < MAX_INVITATION_COUNT
+    return trial if has_room and is_new else None
+
+
+def get_max_gap_seconds(metadata: Metadata) -> float:
+    return _MAX_GAP_RATIO * metadata.settings.validation.report_timeout_seconds
+
+
+def compute_gap_seconds(state: LedgerState, device_id: str, now_seconds: float) -> float:
+    """Return the time since the device's previous job, or else since the fleet's first."""
+    metadata, device = state.metadata, state.find_device(device_id)
+    start_seconds = (
+        device.history.base_time_seconds if device else metadata.serving.first_device_seconds
+    )
+    gap_seconds = 0.0 if start_seconds is None else max(0.0, now_seconds - start_seconds)
+    return min(gap_seconds, get_max_gap_seconds(metadata))
+
+
+def _needs_profile(metadata: Metadata, device_id: str, cohort: str, can_validate: bool) -> bool:
+    key = compute_device_key(device_id)[0]
+    return panel.needs_profile(metadata.census, key, cohort, can_validate)

@@ -1,0 +1,140 @@
+"""Which of a trial's reports represent the fleet, and with which weights.
+
+Devices that check in often are asked often, and fast ones answer first. A report therefore counts
+with its device's gap between jobs, and only once nearly all earlier requests are answered too.
+"""
+
+import math
+from typing import NamedTuple
+
+from fedpace.ledger.records import Evidence
+from fedpace.serving.estimates import compute_mean
+from fedpace.serving.fleet import FleetView
+from fedpace.serving.groups import are_slow_classes_improving
+from fedpace.serving.state import (
+    INITIAL_STRICTNESS,
+    PROBE_POSITIONS,
+    Comparison,
+    Invitation,
+    Observation,
+    ServingGate,
+)
+
+# A trial need not hear from this share of the fleet, beyond the requests that are usually lost. By
+# chance, a small sample has fewer slow devices, so the margin over sqrt(requests) is subtracted.
+_UNHEARD_SHARE, _STRICT_MARGIN, _LENIENT_MARGIN = 0.08, 0.6, 0.2
+_MIN_STRATUM_SHARE = 0.05
+_OVERDUE_RATIO = 2.0  # Of the longest latency so far.
+_AGREEING_UNHEARD_SHARE = (
+    0.5  # The same if the slow devices' ordinary updates favour the candidate.
+)
+_MAX_UNKNOWN_SHARE = 0.07  # Beyond the lost jobs.
+_MIN_CLASS_VERSION_COUNT, _CLASS_NORMAL_VALUE = 3, 1.0
+
+
+class Response(NamedTuple):
+    weight: float
+    invitation: Invitation
+    observation: Observation
+
+
+class Sample(NamedTuple):
+    responses: list[Response]
+    # Of the responses from devices with long gaps. None if the trial needs none.
+    long_gap_count: int | None
+    is_settled: bool  # Whether the unanswered requests are too few to wait for.
+
+
+def select_sample(
+    gate: ServingGate, trial: Comparison, fleet: FleetView, now_seconds: float, *, is_agreed: bool
+) -> Sample:
+    """Return the answers to the longest prefix of the requests that few unanswered ones bias.
+
+    With `is_agreed`, the result of `do_slow_devices_agree`, the faster half of them suffices.
+    """
+    invitations = [item for item in trial.invitations.values() if not item.is_for_cohort]
+    weights = _compute_weights(trial, invitations)
+    unheard_share = _AGREEING_UNHEARD_SHARE if is_agreed else _UNHEARD_SHARE
+    margin = _STRICT_MARGIN if gate.strictness >= INITIAL_STRICTNESS else _LENIENT_MARGIN
+    latencies = [item.observation.latency_seconds for item in invitations if item.observation]
+    # A prefix must not end just before requests that are overdue, since they show slow devices.
+    overdue_seconds = now_seconds - _OVERDUE_RATIO * max(latencies, default=0.0)
+    min_length = sum(item.time_seconds < overdue_seconds for item in invitations)
+    total = lost = outstanding = 0.0
+    length = 0
+    for count, (item, weight) in enumerate(zip(invitations, weights, strict=True), 1):
+        total += weight
+        if item.observation is None:
+            lost += weight * item.is_lost
+            outstanding += weight * (not item.is_lost)
+        share = unheard_share + max(0.0, gate.lost_share - lost / total) - margin / math.sqrt(count)
+        if count >= min_length and outstanding <= max(0.0, share) * total:
+            length = count
+    responses = [
+        Response(weight, item, item.observation)
+        for item, weight in zip(invitations[:length], weights, strict=False)
+        if item.observation is not None
+    ]
+    is_settled, long_seconds = length == len(invitations), fleet.slow_classes.long_gap_seconds
+    if is_agreed:
+        return Sample(responses, None, is_settled)
+    long_count = sum(item.invitation.has_gap(long_seconds) for item in responses)
+    return Sample(_stratify_responses(responses, fleet), long_count, is_settled)
+
+
+def are_slow_devices_known(gate: ServingGate, fleet: FleetView) -> bool:
+    return fleet.unknown_share <= _MAX_UNKNOWN_SHARE + gate.lost_share
+
+
+def do_slow_devices_agree(gate: ServingGate, trial: Comparison, fleet: FleetView) -> bool:
+    """Their probes can take an hour, but updates that they began earlier keep arriving.
+
+    Those show whether the candidate lies in a direction in which their loss was falling.
+    Their late validation reports of the last accepted candidates show the same.
+    """
+    if trial.evidence == Evidence.VALIDATION:
+        return gate.strictness < INITIAL_STRICTNESS and are_slow_classes_improving(gate)
+    if trial.slow_classes is None or not are_slow_devices_known(gate, fleet):
+        return False
+    for index in range(len(trial.slow_classes)):
+        if len(slopes := trial.class_slopes.get(index, [])) < _MIN_CLASS_VERSION_COUNT:
+            return False
+        counts, values = zip(*slopes, strict=True)
+        if compute_mean(values, counts).get_upper_bound(_CLASS_NORMAL_VALUE) >= 0:
+            return False
+    return True
+
+
+def split_arms(responses: list[Response]) -> list[list[Response]]:
+    return [
+        [item for item in responses if (item.invitation.arm or 0) == arm]
+        for arm in range(len(PROBE_POSITIONS))
+    ]
+
+
+def _compute_weights(trial: Comparison, invitations: list[Invitation]) -> list[float]:
+    """Return the inverse of each device's expected number of requests, up to a factor."""
+    if not invitations:
+        return []
+    # A device validates only once per trial, however often it checks in.
+    is_once = trial.evidence == Evidence.VALIDATION
+    duration_seconds = (invitations[-1].time_seconds - trial.start_time_seconds) * is_once
+    return [max(item.gap_seconds, duration_seconds, 1e-3) for item in invitations]
+
+
+def _stratify_responses(responses: list[Response], fleet: FleetView) -> list[Response]:
+    """Give the devices with long gaps their share of the fleet, in each arm."""
+    result = []
+    for arm in split_arms(responses):
+        for is_long, share in ((False, 1 - fleet.long_gap_share), (True, fleet.long_gap_share)):
+            members = [
+                item
+                for item in arm
+                if item.invitation.has_gap(fleet.slow_classes.long_gap_seconds) == is_long
+            ]
+            # The census can lack a kind of device that has answered.
+            scale = max(share, _MIN_STRATUM_SHARE) / (
+                math.fsum(item.weight for item in members) or 1.0
+            )
+            result += [item._replace(weight=scale * item.weight) for item in members]
+    return result

@@ -1,0 +1,253 @@
+"""The gate's part of the ledger state. Only the transitions in `fedpace.serving` change it.
+
+Every collection is bounded, and every number is finite, so the state can also be encoded as JSON.
+"""
+
+import enum
+from typing import NamedTuple
+
+import msgspec
+
+from fedpace.ledger.records import Decision, Evidence, StoredWeights
+
+# A probe's training weights lie at these positions from the served weights to the candidate.
+PROBE_POSITIONS = (0.0, 0.5, 1.0)
+SERVED_ARM, CANDIDATE_ARM = 0, len(PROBE_POSITIONS) - 1
+INITIAL_STRICTNESS, MAX_STRICTNESS = 3, 5
+
+
+class StoredState(msgspec.Struct, forbid_unknown_fields=True):
+    pass
+
+
+class Candidate(StoredState):
+    """Inference weights that could be served. `scores` are the evaluation hook's."""
+
+    version: int
+    weights: StoredWeights
+    scores: dict[str, float] = {}
+
+
+class Estimate(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
+    """Mean losses over the plausible reports. One report has a `standard_error` of 0."""
+
+    report_count: int
+    served_loss: float
+    candidate_loss: float
+    standard_error: float  # Of `difference`.
+    median_difference: float
+    worse_count: int  # Paired reports in which the candidate is not better.
+
+    @property
+    def difference(self) -> float:
+        return self.candidate_loss - self.served_loss
+
+
+class TrialSummary(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """A decision, and the estimates behind it."""
+
+    decision: Decision
+    request_count: int
+    overall: Estimate | None  # None: no device reported a loss.
+    groups: dict[str, Estimate]  # By speed class and cohort.
+
+
+class GateBase(StoredState):
+    """What a step, the timeline and monitoring read from the gate of any format."""
+
+    candidate: Candidate | None = None  # The latest one that no trial has taken.
+    hook_candidate: Candidate | None = None  # The version that the evaluation hook is scoring.
+    trial_count: int = 0
+    decisions: list[Decision] = []  # The latest ones, oldest first.
+    decision_count: int = 0
+    logged_decision_count: int = 0  # Those that a PublicationRecord holds.
+    summaries: list[TrialSummary] = []  # Of the latest decided trials, oldest first.
+    # For StepContext. Only records that invalidate a running step change them, so replay agrees.
+    is_validated: bool = False
+    is_gated: bool = False
+    stale_count: int = 0
+    # Under a data cap, by device_id: the last request's time, and the count since its last update.
+    unreported_validations: dict[str, tuple[float, int]] = {}
+
+    def list_summaries(self) -> list[TrialSummary]:
+        return self.summaries
+
+
+class HoldCause(enum.StrEnum):
+    """Why the newest inference weights are not served. The last four are a trial's result."""
+
+    NO_CANDIDATE = "no_candidate"
+    ABSENT_DEVICES = "absent_devices"
+    DISCOVERING_DEVICES = "discovering_devices"
+    AWAITING_BUDGET = "awaiting_budget"
+    AWAITING_REPORTS = "awaiting_reports"
+    SLOW_DEVICES = "slow_devices"
+    RARE_COHORT = "rare_cohort"
+    WORSE = "worse"
+    GROUP_WORSE = "group_worse"
+    NOT_BETTER = "not_better"
+    TOO_FEW_REPORTS = "too_few_reports"
+
+
+class Observation(StoredState, array_like=True):
+    """A device's answer. A validation has both losses, and a probe at most that of its arm."""
+
+    latency_seconds: float
+    served_loss: float | None = None
+    candidate_loss: float | None = None
+    # Of a probe, per whole job: -update . (candidate - served), and the update's norm.
+    slope: float | None = None
+    norm: float = 0.0
+    work_fraction: float = 1.0
+
+
+class Invitation(StoredState, array_like=True):
+    """A device that was asked to validate, or was given a probe."""
+
+    device_id: str
+    time_seconds: float
+    version: int  # The current one, and so a probe's base version.
+    gap_seconds: float  # Since the device's previous job.
+    is_first_job: bool  # `gap_seconds` is then only a lower bound.
+    cohort_group: str | None = None
+    arm: int | None = None  # Of a probe: an index into PROBE_POSITIONS.
+    usual_loss: float | None = None  # The device's mean training loss before this job.
+    is_for_cohort: bool = False  # Asked beyond the random sample, so only its cohort counts it.
+    observation: Observation | None = None
+    is_lost: bool = False
+
+    @property
+    def has_report(self) -> bool:
+        return self.observation is not None
+
+    def has_gap(self, gap_seconds: float) -> bool:
+        return self.is_first_job or self.gap_seconds >= gap_seconds
+
+
+class SlowClasses(NamedTuple):
+    """The least delays of the slowest half and fifth of the fleet, and the rarest devices' gap."""
+
+    medium_delay_seconds: float
+    slow_delay_seconds: float
+    long_gap_seconds: float
+
+
+class Comparison(StoredState):
+    """A trial of `candidate` against `served_version`."""
+
+    number: int
+    evidence: Evidence
+    candidate: Candidate
+    served_version: int
+    start_time_seconds: float
+    request_limit: int  # It grows while more reports could decide.
+    max_request_count: int
+    start_update_count: int
+    invitations: dict[str, Invitation] = {}  # In the order of the requests.
+    arm_counts: list[int] = msgspec.field(default_factory=lambda: [0] * len(PROBE_POSITIONS))
+    report_count: int = 0
+    # With probes, by slow class: each version's count and mean slope of ordinary updates.
+    slow_classes: SlowClasses | None = None
+    class_slopes: dict[int, list[tuple[int, float]]] = {}
+    probe_version_count: int = 0
+    wait_cause: HoldCause = HoldCause.AWAITING_REPORTS
+    # Beyond `request_limit`, it asks the devices with this gap and the members of these cohorts.
+    awaited_gap_seconds: float | None = None
+    awaited_cohorts: list[str] = []
+    # The evidence is evaluated again at this count or time, whichever comes first.
+    review_report_count: int = 0
+    review_time_seconds: float = 0.0
+
+
+class GroupHistory(StoredState):
+    """A speed class or cohort across trials. Changes are relative to its loss."""
+
+    time_seconds: float  # Of its last report or, before that, its first request.
+    changes: list[float] = []  # Of its latest reports.
+    # The sum of its changes in accepted trials, and that sum's variance.
+    accepted_change: float = 0.0
+    accepted_variance: float = 0.0
+
+
+class ServingGate(GateBase):
+    trial: Comparison | None = None
+    # The requests of recently decided trials, under the same keys.
+    late_invitations: dict[str, Invitation] = {}
+    next_arm: int | None = None  # Of the next version, if it is a probe. Updated with `is_gated`.
+    next_evidence: Evidence = Evidence.VALIDATION  # Of the next trial, as of the last version.
+    served_time_seconds: float = 0.0  # When the served weights last changed.
+
+    # What earlier trials imply for the next one.
+    strictness: int = INITIAL_STRICTNESS  # From 0 to MAX_STRICTNESS.
+    # The slopes' integral per unit of loss. None until the reported losses have confirmed them.
+    slope_scale: float | None = None
+    # The `Mean` relative change of the probes' losses, over the trials against the served weights.
+    pooled_loss: tuple[float, float, float] | None = None
+    loss_excess: float = 0.0  # By which share the served loss may exceed the best earlier one.
+    median_ratio: float = 1.0  # The rise of the median device's loss that acceptances have caused.
+    groups: dict[str, GroupHistory] = {}
+    lost_share: float = 0.05  # Of the requests: those that no report answers.
+    resolved_count: int = 0  # The requests behind `lost_share`.
+    usual_losses: dict[int, float] = {}  # By device index, in a small fleet.
+
+    # When the first and the latest unknown device appeared.
+    first_device_seconds: float | None = None
+    new_device_seconds: float = 0.0
+    device_count: int = 0
+
+    # The validators' silence, without downtime. None: no device has announced validation.
+    silence_seconds: float | None = None
+    has_reports: bool = False
+    has_found_harm: bool = False  # In the last trial with a result.
+    was_validation_silent: bool = False  # The last trial lacked validation reports.
+    publication_seconds: float | None = None  # Of the last version, unless a report followed it.
+    # Before the first report: whether a device was asked, and how often the gate ended without one.
+    has_asked: bool = False
+    idle_expiry_count: int = 0
+
+    # The budgets. Probes are paid for with updates, and validations with time.
+    probe_credit: float = 0.0
+    update_count: int = 0  # Since the last restart.
+    age_start_seconds: float | None = None  # A large gain moves it forward.
+    last_trial_seconds: float | None = None
+    next_trial_seconds: float = 0.0  # Before this, only `maximum_interval_seconds` starts one.
+    budget_time_seconds: float = -1e18  # When `max_reports_per_hour` has paid for all requests.
+
+    def get_open_trial(self) -> Comparison | None:
+        return self.trial
+
+    def get_trial(self, evidence: Evidence) -> Comparison | None:
+        return self.trial if self.trial and self.trial.evidence == evidence else None
+
+    def find_request(self, number: int, device_id: str) -> Invitation | None:
+        """Return the device's request to validate in the trial `number`."""
+        key = get_invitation_key(number, device_id)
+        invitation = self.trial.invitations.get(key) if self.trial else None
+        return invitation or self.late_invitations.get(key)
+
+    def find_requested_trial(self, device_id: str, time_seconds: float) -> Comparison | None:
+        """Return the open trial if the device's record with `time_seconds` has joined it."""
+        trial = self.trial
+        invitation = self.find_request(trial.number, device_id) if trial else None
+        return trial if invitation and invitation.time_seconds == time_seconds else None
+
+    def get_silence_seconds(self, now_seconds: float) -> float:
+        """Return for how long the validators that trials depend on have not reported."""
+        is_needed = self.next_evidence == Evidence.VALIDATION
+        return (self.silence_seconds or 0.0) if is_needed else 0.0
+
+    def get_age_seconds(self, now_seconds: float) -> float:
+        return 0.0 if self.age_start_seconds is None else now_seconds - self.age_start_seconds
+
+    def list_candidates(self) -> list[Candidate]:
+        """Return the versions that may still be served, in order. Pruning keeps their weights."""
+        candidates = (self.trial.candidate if self.trial else None, self.candidate)
+        return [candidate for candidate in candidates if candidate is not None]
+
+
+def get_invitation_key(trial_number: int, device_id: str) -> str:
+    return f"{trial_number} {device_id}"
+
+
+def get_probe_key(base_version: int, device_id: str) -> str:
+    return f"v{base_version} {device_id}"

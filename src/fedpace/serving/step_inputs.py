@@ -1,0 +1,43 @@
+"""What a step reads from the gate. Only records that invalidate the step can change it."""
+
+from typing import NamedTuple
+
+from fedpace.ledger.records import Evidence, StoredWeights
+from fedpace.ledger.state import Metadata
+from fedpace.serving.requests import can_probe
+from fedpace.serving.state import SlowClasses
+
+
+class ProbeTrial(NamedTuple):
+    number: int
+    served: StoredWeights
+    candidate: StoredWeights
+    next_arm: int | None  # None: the next version is no probe.
+    slow_classes: SlowClasses | None
+
+
+class StepInputs(NamedTuple):
+    is_validated: bool
+    is_gated: bool
+    # The served weights, for a policy with a check of its own. None while a hook or the gate can
+    # change them during the step.
+    served: StoredWeights | None
+    can_probe: bool = False
+    probe_trial: ProbeTrial | None = None
+
+
+def get_step_inputs(metadata: Metadata) -> StepInputs:
+    gate, probe_trial = metadata.serving, None
+    if (trial := gate.get_trial(Evidence.PROBES)) is not None:
+        probe_trial = ProbeTrial(
+            trial.number,
+            metadata.inference,
+            trial.candidate.weights,
+            gate.next_arm,
+            trial.slow_classes,
+        )
+    # Before the first version, nothing has updated `is_gated`.
+    is_gated = gate.is_gated or can_probe(metadata)
+    is_protected = is_gated or bool(metadata.settings.evaluation.hook)
+    served = None if is_protected else metadata.inference
+    return StepInputs(gate.is_validated, is_gated, served, can_probe(metadata), probe_trial)

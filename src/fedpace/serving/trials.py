@@ -1,0 +1,214 @@
+"""A trial's life: its start, its requests, its reviews, and what its decision changes.
+
+Invariants: the open trial compares a later version with the served one, and a decision never
+changes. A trial of probes starts and ends only in records that invalidate a running step.
+"""
+
+import math
+
+from fedpace.ledger import pin
+from fedpace.ledger.records import Decision, DecisionReason, Evidence
+from fedpace.ledger.state import LedgerState, Metadata
+from fedpace.serving import budget, groups, requests
+from fedpace.serving.fleet import describe_fleet
+from fedpace.serving.history import MAX_DECISION_COUNT, MAX_SUMMARY_COUNT, REASONS_WITHOUT_RESULT
+from fedpace.serving.review import Review, get_initial_request_limit, review_trial
+from fedpace.serving.state import (
+    INITIAL_STRICTNESS,
+    MAX_STRICTNESS,
+    Candidate,
+    Comparison,
+    Invitation,
+    ServingGate,
+    TrialSummary,
+)
+
+_MAX_LATE_INVITATION_COUNT = 1024
+_LOST_SHARE_PRIOR_COUNT, _LOST_SHARE_WINDOW = 32, 128  # Requests.
+# Of `report_timeout_seconds`. Firmware without deadlines runs a whole job for a probe.
+_PROBE_TIMEOUT_RATIO = 6
+_STRONG_SCORE, _OVERWHELMING_SCORE = -4.0, -6.0  # In standard errors.
+
+
+def serve_candidate(metadata: Metadata, candidate: Candidate) -> None:
+    if pin.serve_candidate(metadata, candidate.version, candidate.weights, candidate.scores):
+        metadata.serving.served_time_seconds = metadata.time_seconds
+
+
+def start_trial_if_due(metadata: Metadata, evidence: Evidence) -> None:
+    gate, now_seconds = metadata.serving, metadata.time_seconds
+    if gate.candidate is None or not requests.can_start_trial(metadata, evidence, now_seconds):
+        return
+    oldest_seconds = now_seconds - metadata.settings.validation.validator_timeout_seconds
+    gate.groups = {
+        name: item for name, item in gate.groups.items() if item.time_seconds >= oldest_seconds
+    }
+    limit = get_initial_request_limit(gate, evidence)
+    max_count = max(2 * limit, budget.start_trial(gate, evidence, now_seconds))
+    gate.trial = Comparison(
+        gate.trial_count,
+        evidence,
+        gate.candidate,
+        metadata.inference_version,
+        now_seconds,
+        limit,
+        max_count,
+        gate.update_count,
+    )
+    gate.candidate, gate.trial_count = None, gate.trial_count + 1
+
+
+def review_trial_if_due(state: LedgerState, evidence: Evidence) -> None:
+    metadata, gate = state.metadata, state.metadata.serving
+    now_seconds = metadata.time_seconds
+    if (trial := gate.get_trial(evidence)) is None or (
+        trial.report_count < trial.review_report_count and now_seconds < trial.review_time_seconds
+    ):
+        return
+    for invitation in trial.invitations.values():
+        if invitation.observation is None and not invitation.is_lost:
+            invitation.is_lost = _is_lost(state, evidence, invitation)
+    fleet = describe_fleet(metadata.census, now_seconds, requests.get_max_gap_seconds(metadata))
+    trial.slow_classes = fleet.slow_classes if evidence == Evidence.PROBES else None
+    review = review_trial(
+        gate,
+        trial,
+        fleet,
+        metadata.settings.validation,
+        now_seconds,
+        has_statistics=any(item.role in ("statistic", "variance") for item in state.schema.tensors),
+    )
+    if review.reason is None:
+        trial.request_limit, trial.wait_cause = review.request_limit, review.wait_cause
+        trial.awaited_gap_seconds = review.awaited_gap_seconds
+        trial.awaited_cohorts = review.awaited_cohorts
+        _schedule_review(metadata, trial)
+        return
+    decision = _end_trial(metadata, trial, review.reason, review)
+    _learn_from_trial(gate, trial, decision, review)
+    if decision.reason == DecisionReason.ACCEPTED:
+        serve_candidate(metadata, trial.candidate)
+        if gate.candidate and gate.candidate.weights.digest == metadata.inference.digest:
+            gate.candidate = None
+
+
+def cancel_trial(metadata: Metadata) -> None:
+    """Forget the candidates."""
+    gate = metadata.serving
+    if gate.trial is not None:
+        _end_trial(metadata, gate.trial, DecisionReason.CANCELLED, Review())
+    gate.candidate, gate.next_arm = None, None
+
+
+def restart_gate(metadata: Metadata) -> None:
+    """Also forget what trials have shown, because other weights are served without one."""
+    cancel_trial(metadata)
+    gate = metadata.serving
+    gate.strictness = max(gate.strictness, INITIAL_STRICTNESS)
+    gate.slope_scale, gate.has_found_harm, gate.loss_excess = None, False, 0.0
+    gate.pooled_loss = None
+    gate.served_time_seconds, gate.update_count = metadata.time_seconds, 0
+    for history in gate.groups.values():
+        history.changes.clear()
+    groups.reset_accepted_changes(gate)
+    budget.restart_age(gate)
+
+
+def _is_lost(state: LedgerState, evidence: Evidence, invitation: Invitation) -> bool:
+    """A device answers before it starts another job."""
+    timeout_seconds = state.settings.validation.report_timeout_seconds
+    if evidence == Evidence.PROBES:
+        timeout_seconds *= _PROBE_TIMEOUT_RATIO
+    device = state.find_device(invitation.device_id)
+    return state.time_seconds - invitation.time_seconds > timeout_seconds or (
+        device is not None and device.history.base_version > invitation.version
+    )
+
+
+def _schedule_review(metadata: Metadata, trial: Comparison) -> None:
+    """Geometric steps bound the work, the number of looks, and the records that only pass time."""
+    count, now_seconds = trial.report_count, metadata.time_seconds
+    outstanding_count = len(trial.invitations) - count
+    trial.review_report_count = count + 1 + min(count // 8, outstanding_count // 2 + count // 32)
+    minimum_seconds = metadata.settings.validation.report_timeout_seconds / 100
+    duration_seconds = now_seconds - trial.start_time_seconds
+    trial.review_time_seconds = now_seconds + max(duration_seconds / 8, minimum_seconds)
+
+
+def _end_trial(
+    metadata: Metadata, trial: Comparison, reason: DecisionReason, review: Review
+) -> Decision:
+    gate, slope = metadata.serving, review.slope
+    overall = review.loss.estimate if review.loss else None
+    decision = Decision(
+        trial=trial.number,
+        time_seconds=metadata.time_seconds,
+        candidate_version=trial.candidate.version,
+        served_version=trial.served_version,
+        reason=reason,
+        group=review.group if reason == DecisionReason.GROUP_WORSE else None,
+        report_count=overall.report_count if overall else 0,
+        served_loss=overall.served_loss if overall else 0.0,
+        candidate_loss=overall.candidate_loss if overall else 0.0,
+        standard_error=overall.standard_error if overall else 0.0,
+        evidence=trial.evidence,
+        slope_count=round(slope.sample_size) if slope else 0,
+        slope_score=_compute_score(slope.value, slope.standard_error) if slope else 0.0,
+    )
+    summary = TrialSummary(decision, len(trial.invitations), overall, review.groups)
+    gate.summaries = [*gate.summaries[1 - MAX_SUMMARY_COUNT :], summary]
+    gate.decisions = [*gate.decisions[1 - MAX_DECISION_COUNT :], decision]
+    gate.decision_count += 1
+    gate.trial = None
+    _keep_late_invitations(metadata, trial)
+    return decision
+
+
+def _keep_late_invitations(metadata: Metadata, trial: Comparison) -> None:
+    """Late reports count for their groups, and those that never come for `lost_share`."""
+    gate, timeout_seconds = metadata.serving, metadata.settings.validation.report_timeout_seconds
+    if trial.evidence == Evidence.PROBES:
+        timeout_seconds *= _PROBE_TIMEOUT_RATIO
+    # The oldest answered requests are the first to be dropped.
+    items = sorted(
+        (gate.late_invitations | trial.invitations).items(), key=lambda item: not item[1].has_report
+    )
+    gate.late_invitations = {}
+    for index, (key, item) in sorted(enumerate(items), key=lambda item: item[1][1].time_seconds):
+        if metadata.time_seconds - item.time_seconds > timeout_seconds:
+            gate.resolved_count += 1
+            window = min(_LOST_SHARE_PRIOR_COUNT + gate.resolved_count, _LOST_SHARE_WINDOW)
+            gate.lost_share += ((item.observation is None) - gate.lost_share) / window
+        elif index >= len(items) - _MAX_LATE_INVITATION_COUNT:
+            gate.late_invitations[key] = item
+
+
+def _learn_from_trial(
+    gate: ServingGate, trial: Comparison, decision: Decision, review: Review
+) -> None:
+    reason = decision.reason
+    gate.was_validation_silent = (
+        trial.evidence == Evidence.VALIDATION and reason == DecisionReason.TOO_FEW_REPORTS
+    )
+    if reason in REASONS_WITHOUT_RESULT:
+        return
+    gate.slope_scale = review.slope_scale
+    gate.pooled_loss = review.pooled_loss if reason == DecisionReason.NOT_BETTER else None
+    gate.has_found_harm = reason in (DecisionReason.WORSE, DecisionReason.GROUP_WORSE)
+    if reason != DecisionReason.ACCEPTED:
+        limit = MAX_STRICTNESS if gate.has_found_harm else max(gate.strictness, MAX_STRICTNESS - 1)
+        gate.strictness = min(max(gate.strictness, 1) + 1 + gate.has_found_harm, limit)
+        return
+    difference = decision.candidate_loss - decision.served_loss
+    score = min(decision.slope_score, _compute_score(difference, decision.standard_error))
+    strictness = gate.strictness - 1 - (score < _STRONG_SCORE)
+    gate.strictness = max(strictness, int(score > _OVERWHELMING_SCORE))
+    gate.loss_excess = max(0.0, gate.loss_excess + review.change_ratio)
+    if review.loss is not None:
+        groups.record_acceptance(gate, review.loss, review.groups)
+        budget.reduce_age(gate, review.loss.estimate, decision.time_seconds)
+
+
+def _compute_score(value: float, standard_error: float) -> float:
+    """The limit keeps the score finite."""
+    return value / max(standard_error, abs(value) / 1000, math.ulp(0.0))
