@@ -228,3 +228,32 @@ def test_small_trial_is_decided_when_the_device_of_a_killed_node_returns(start_c
     assert device.check_in()["inference_version"] == 0
     # The trial also waits as long again as new validators have kept appearing.
     wait_until(lambda: device.check_in_to_validate().decode_json()["inference_version"] == 1)
+
+
+@pytest.mark.parametrize("node_count", [1, 3])
+def test_probes_of_released_firmware_outlast_pruning_and_a_kill_and_verify(
+    start_cluster, node_count
+):
+    settings = ["validation.probes=on", "validation.report_timeout_seconds=2", "max_staleness=8"]
+    settings += ["seal_bytes=4096", "retention.prune_after_versions=10"]
+    cluster = start_cluster(node_count=node_count, settings=[*IMMEDIATE_PUBLICATION, *settings])
+    devices = [RawDevice(cluster.connection, f"meter-{index}") for index in range(4)]
+
+    def train_until(is_done):
+        for index in range(600):
+            device = devices[index % len(devices)]
+            # The optimum of every value is 100.
+            device.publish_update(create_payload(0.01 * (100 - device.download_weights()[0])))
+            if is_done(get_gate(cluster.connection)):
+                return
+        raise AssertionError("600 updates did not end the phase")
+
+    train_until(lambda gate: gate["trial"] and gate["trial"]["report_count"] >= 12)
+    cluster.kill_node("node1")
+    cluster.start_node("node1")
+    cluster.wait_until_ready()
+    train_until(lambda gate: gate["logged_decision_count"])
+    (decision,) = get_gate(cluster.connection)["decisions"]
+    assert (decision["evidence"], decision["reason"]) == ("probes", "accepted")
+    assert devices[0].check_in()["inference_version"] == decision["candidate_version"]
+    run_fedpace("verify", cluster.directory)

@@ -1,12 +1,10 @@
 """The gate's records among the other records: idempotence, replay, bounds and interruptions."""
 
-import asyncio
 import math
 
 import msgspec
 import pytest
 
-from fedpace.aggregation.replay import replay_publication, select_logged_updates
 from fedpace.aggregation.selection import select_updates
 from fedpace.aggregation.step import plan_step
 from fedpace.errors import CorruptionError
@@ -14,12 +12,12 @@ from fedpace.history.retention import list_live_extents
 from fedpace.ledger import records
 from fedpace.ledger.machine import apply_record
 from fedpace.ledger.settings import EvaluationSettings, Settings
-from fedpace.ledger.snapshot import decode_snapshot, encode_snapshot
+from fedpace.ledger.snapshot import encode_snapshot
 from fedpace.serving.check_ins import should_ask_device
 from fedpace.serving.groups import MAX_COHORT_COUNT
 from fedpace.serving.history import MAX_SUMMARY_COUNT
 from tests.support.core import MEAN_POLICY, MemoryCoordinator
-from tests.support.validation import GateDriver, Validator, create_validators
+from tests.support.validation import GateDriver, Validator, create_validators, replay_log
 
 FLEET = create_validators(300)
 DAY = 86400
@@ -205,25 +203,6 @@ def test_policy_learns_of_the_gate_from_the_first_report_until_a_long_silence():
     _, selections = replay_log(driver.coordinator, driver.coordinator.log)
     # A step sees the state as of its parent. The silence reaches 3.5 days at the 17th version.
     assert [item.is_validated for item in selections] == [False] * 2 + [True] * 15 + [False] * 3
-
-
-def replay_log(coordinator, log):
-    async def compute_totals(plan):
-        return coordinator.compute_totals(plan)
-
-    state, selections = coordinator.create_initial_state(), []
-    checkpoint = coordinator.read_checkpoint(state.get_current_entry())
-    for sequence, record in enumerate(log, 1):
-        if isinstance(record, records.PublicationRecord):
-            selections.append(selection := select_logged_updates(state, record))
-            checkpoint = coordinator.add_served_weights(selection, checkpoint)
-            checkpoint = asyncio.run(
-                replay_publication(selection, record, checkpoint, compute_totals)
-            )
-        apply_record(state, sequence, record)
-        if sequence % 7 == 0:
-            state = decode_snapshot(b"".join(encode_snapshot(state)))
-    return state, selections
 
 
 def test_replay_through_snapshots_gives_the_same_state():

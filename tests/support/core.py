@@ -8,6 +8,7 @@ from fedpace.aggregation.checkpoint import Checkpoint, decode_policy, encode_pol
 from fedpace.aggregation.segments import build_segment_tasks, sum_segments
 from fedpace.aggregation.selection import exclude_segments, select_updates
 from fedpace.aggregation.step import StepFailedError, finish_step, plan_step, skip_step
+from fedpace.history.checkpoints import add_served_weights
 from fedpace.ledger import records
 from fedpace.ledger.machine import apply_record
 from fedpace.ledger.settings import Settings
@@ -108,12 +109,15 @@ class MemoryCoordinator:
         return decode_vector(self.schema, self.contents[self.state.inference.extent])
 
     def add_served_weights(self, selection, parent):
-        def read_vector(weights):
-            return decode_vector(self.schema, self.contents[weights.extent])
+        async def read_extent(extent):
+            return self.contents[extent]
 
-        trial_weights = {item.digest: read_vector(item) for item in selection.list_trial_weights()}
-        served = selection.served and read_vector(selection.served)
-        return Checkpoint(parent.training, parent.inference, parent.policy, served, trial_weights)
+        # Nothing suspends, and a caller may already run in an event loop.
+        try:
+            add_served_weights(read_extent, selection, parent).send(None)
+        except StopIteration as stop:
+            return stop.value
+        raise AssertionError("add_served_weights was suspended")
 
     def start_job(self, device_id):
         """Log what a node logs when it tells the device to train."""

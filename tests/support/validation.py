@@ -1,5 +1,6 @@
 """Drives the validation gate of a `MemoryCoordinator` with devices whose losses a test chooses."""
 
+import asyncio
 import heapq
 import itertools
 import random
@@ -7,9 +8,11 @@ from dataclasses import dataclass
 
 import msgspec
 
+from fedpace.aggregation.replay import replay_publication, select_logged_updates
 from fedpace.ledger import records
-from fedpace.ledger.machine import get_rules
+from fedpace.ledger.machine import apply_record, get_rules
 from fedpace.ledger.settings import Settings, ValidationSettings
+from fedpace.ledger.snapshot import decode_snapshot, encode_snapshot
 from tests.support.core import MEAN_POLICY, MemoryCoordinator
 
 
@@ -131,3 +134,22 @@ class GateDriver:
         validation = msgspec.structs.replace(settings.validation, **options)
         settings = msgspec.structs.replace(settings, validation=validation)
         assert self.apply_record(records.SettingsRecord(self.metadata.control_epoch, settings))
+
+
+def replay_log(coordinator, log):
+    async def compute_totals(plan):
+        return coordinator.compute_totals(plan)
+
+    state, selections = coordinator.create_initial_state(), []
+    checkpoint = coordinator.read_checkpoint(state.get_current_entry())
+    for sequence, record in enumerate(log, 1):
+        if isinstance(record, records.PublicationRecord):
+            selections.append(selection := select_logged_updates(state, record))
+            checkpoint = coordinator.add_served_weights(selection, checkpoint)
+            checkpoint = asyncio.run(
+                replay_publication(selection, record, checkpoint, compute_totals)
+            )
+        apply_record(state, sequence, record)
+        if sequence % 7 == 0:
+            state = decode_snapshot(b"".join(encode_snapshot(state)))
+    return state, selections

@@ -38,6 +38,7 @@ class ProbePlan:
     measured_indexes: NDArray[np.int64]  # The probes that have a row of the sums.
     class_rows: dict[int, Float64Array]  # Of the slow classes: the weights of a mean direction.
     trial_weights: dict[bytes, Vector]  # The served weights, then the candidate.
+    is_trial_lost: bool = False
 
     def expand_weights(self, weights: Float64Array) -> Float64Array:
         """Insert the probes' columns into the weights of the other updates."""
@@ -54,8 +55,11 @@ def plan_probes(selection: Selection, parent: Checkpoint, rows: Rows) -> ProbePl
     """`rows` are the applied updates."""
     probes, trial = selection.base_probes, selection.probe_trial
     is_probe = np.isin(rows["base_version"], list(probes))
-    if trial is None:
-        return ProbePlan(is_probe, np.zeros(0, np.int64), {}, {})
+    is_lost = any(
+        item.digest not in parent.trial_weights for item in selection.list_trial_weights()
+    )
+    if trial is None or is_lost:
+        return ProbePlan(is_probe, np.zeros(0, np.int64), {}, {}, is_lost)
     versions = [version for version, probe in probes.items() if probe.trial == trial.number]
     lower, upper = _ROW_COUNT_RANGE
     row_count = min(max(_MAX_ROW_VALUE_COUNT // selection.schema.size, lower), upper)
@@ -139,7 +143,7 @@ def insert_probe(
     """Return `checkpoint` with the training weights of a probe, if the gate has asked for one."""
     trial, policy = selection.probe_trial, checkpoint.policy
     checkpoint = replace(checkpoint, trial_weights=plan.trial_weights)
-    if trial is None or trial.next_arm is None or policy is None:
+    if trial is None or trial.next_arm is None or policy is None or plan.is_trial_lost:
         return checkpoint, None
     served, candidate = plan.trial_weights.values()
     position = np.float32(PROBE_POSITIONS[trial.next_arm])

@@ -35,6 +35,8 @@ async def replay_publication(
     """Return the checkpoint of `record`, given `select_logged_updates`. A mismatch raises."""
     if record.is_policy_reset:
         parent = replace(parent, policy=None)
+    if record.is_trial_lost:
+        parent = replace(parent, trial_weights={})
     publication = skip_step(selection, parent)
     if np.any(selection.outcomes == Outcome.APPLIED):
         try:
@@ -80,7 +82,11 @@ def _compare_publication(publication: Publication, record: PublicationRecord) ->
         "probe": (publication.probe, entry.probe),
         "probe slopes": (publication.probe_slopes, record.probe_slopes),
         "class slopes": (publication.class_slopes, record.class_slopes),
-        "lag": (publication.has_lagging_statistics, record.has_lagging_statistics),
+        "lag of the statistics": (
+            publication.has_lagging_statistics,
+            record.has_lagging_statistics,
+        ),
+        "loss of the trial": (publication.is_trial_lost, record.is_trial_lost),
         "pace": (publication.pace, entry.pace),
     }
     mismatches = [name for name, (actual, expected) in comparisons.items() if actual != expected]

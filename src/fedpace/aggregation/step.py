@@ -119,6 +119,7 @@ class Publication:
     probe_slopes: ProbeSlopes = ()
     class_slopes: ClassSlopes = ()
     has_lagging_statistics: bool = False
+    is_trial_lost: bool = False
 
     def encode_resolutions(self) -> bytes:
         numbers, outcomes = self.selection.numbers, self.selection.outcomes
@@ -169,6 +170,7 @@ class Publication:
             probe_slopes=self.probe_slopes,
             class_slopes=self.class_slopes,
             has_lagging_statistics=self.has_lagging_statistics,
+            is_trial_lost=self.is_trial_lost,
         )
 
 
@@ -284,6 +286,7 @@ def finish_step(plan: StepPlan, totals: IntegerArray) -> Publication:
         probe,
         *compute_slopes(probes, selection, sums[len(plan.weights) :]),
         has_lagging_statistics(selection, plan.context),
+        probes.is_trial_lost,
     )
 
 

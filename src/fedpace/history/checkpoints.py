@@ -1,6 +1,7 @@
 """Writes and reads a version's checkpoint as extents."""
 
 import asyncio
+from contextlib import suppress
 from dataclasses import replace
 
 from fedpace.aggregation.checkpoint import Checkpoint, decode_policy
@@ -69,18 +70,18 @@ async def add_served_weights(
     read_extent: ReadExtentFunction, selection: Selection, parent: Checkpoint
 ) -> Checkpoint:
     """Return `parent` with the served weights and the candidate, where the step needs them."""
-
-    async def read_vector(name: str, weights: StoredWeights) -> Vector:
-        try:
-            return decode_vector(selection.schema, await read_weights(read_extent, weights))
-        except CorruptionError as error:
-            raise CorruptionError(f"the {name} weights are lost: {error}") from error
-
     known = parent.trial_weights | {selection.parent.inference.digest: parent.inference}
-    for name, item in zip(("served", "candidate"), selection.list_trial_weights(), strict=False):
-        if item.digest not in known:
-            known[item.digest] = await read_vector(name, item)
+    for item in selection.list_trial_weights():
+        # Without either, the step ends the trial, and training continues.
+        with suppress(CorruptionError):
+            if item.digest not in known:
+                data = await read_weights(read_extent, item)
+                known[item.digest] = decode_vector(selection.schema, data)
     parent = replace(parent, trial_weights=known)
     if selection.served is None or selection.served.digest == selection.parent.inference.digest:
         return parent
-    return replace(parent, served=await read_vector("served", selection.served))
+    try:
+        data = await read_weights(read_extent, selection.served)
+    except CorruptionError as error:
+        raise CorruptionError(f"the served weights are lost: {error}") from error
+    return replace(parent, served=decode_vector(selection.schema, data))

@@ -306,6 +306,7 @@ class PublicationRecord(WriterRecord, frozen=True, tag="publication"):
     class_slopes: tuple[tuple[int, int, float], ...] = ()
     # The running statistics of the inference weights may not match their parameters yet.
     has_lagging_statistics: bool = False
+    is_trial_lost: bool = False  # No copy of the probed candidate or served weights was readable.
 
     def get_extents(self) -> list[Extent]:
         return self.entry.get_extents()

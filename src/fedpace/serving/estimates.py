@@ -61,8 +61,6 @@ class SlopeChange(NamedTuple):
     mean: Mean
     typical: Mean
     pessimistic: Mean  # As in LossChange.
-    # A stable job's squared norm is at most twice its loss, in the units of the slopes.
-    square_norm: float
 
 
 class LossPair(NamedTuple):
@@ -166,19 +164,18 @@ def estimate_arm_losses(
 def estimate_slopes(arms: Sequence[Sequence[ArmValue]]) -> SlopeChange | None:
     if min(map(len, arms)) < _MIN_ARM_COUNT:
         return None
-    estimates, all_norms = [], list[float]()
+    estimates = []
     for arm in arms:
         norms = [item.covariate or 0.0 for item in arm]
         ratios = _compute_influence(norms, _NORM_INFLUENCE_RATIO)
         values = _multiply([item.value for item in arm], ratios)
-        weights, all_norms = [item.weight for item in arm], all_norms + norms
+        weights = [item.weight for item in arm]
         functions = compute_mean, _compute_trimmed_mean, _cut_gains
         estimates.append([estimate(values, weights) for estimate in functions])
     mean, typical, pessimistic = (
         _combine_means(means, _ARM_WEIGHTS) for means in zip(*estimates, strict=True)
     )
-    norm = compute_quantile(all_norms, 0.5)
-    return SlopeChange(mean, typical, pessimistic, norm * norm)
+    return SlopeChange(mean, typical, pessimistic)
 
 
 def pool_changes(

@@ -42,6 +42,7 @@ _MAX_USUAL_LOSS_COUNT, _USUAL_LOSS_WINDOW = 1024, 3
 _MAX_SILENT_GAP_SHARE = 0.05
 # Of `maximum_interval_seconds`: when validators that have never reported get another chance.
 _RETRY_RATIO = 5
+_MIN_WORK_FRACTION = 1e-6  # A smaller one can be 0 as a float32.
 _MAX_IDLE_EXPIRY_COUNT = 32
 _CLASS_SLOPE_COUNT = 32  # Versions.
 
@@ -55,6 +56,8 @@ def apply_publication(state: LedgerState, record: PublicationRecord, rows: Rows)
         _record_new_device(metadata)
     _record_updates(state, record, rows)
     _count_silence(metadata)
+    if record.is_trial_lost:
+        trials.cancel_trial(metadata)
     if metadata.census.absence is not None:
         # The candidates until the group's return will have forgotten it.
         trials.cancel_trial(metadata)
@@ -263,14 +266,17 @@ def _record_probes(
         row = rows[index]
         if (match := unanswered.get((int(row["device_index"]), int(row["base_version"])))) is None:
             continue
-        (invitation, is_open), work_fraction = match, float(row["work_fraction"])
+        (invitation, is_open), work_fraction = (
+            match,
+            max(float(row["work_fraction"]), _MIN_WORK_FRACTION),
+        )
         loss = limit_loss(loss) if math.isfinite(loss := float(row["training_loss"])) else None
         invitation.observation = Observation(
             float(row["arrival_time_seconds"]) - invitation.time_seconds,
             loss if invitation.arm == SERVED_ARM else None,
             loss if invitation.arm == CANDIDATE_ARM else None,
             None if slope is None else limit_loss(slope / work_fraction),
-            limit_loss(float(norms[index]) / math.sqrt(work_fraction)),
+            limit_loss(float(norms[index]) / work_fraction),
             work_fraction,
         )
         if trial is not None and is_open:

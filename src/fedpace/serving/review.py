@@ -20,6 +20,7 @@ from fedpace.serving.estimates import (
     LossChange,
     Mean,
     SlopeChange,
+    compute_quantile,
     estimate_arm_losses,
     estimate_paired_losses,
     estimate_slopes,
@@ -365,7 +366,7 @@ class _Reviewer:
         if loss is None and is_frozen:
             return DecisionReason.ACCEPTED
         if loss is None and self._do_slopes_suffice(
-            slopes, _SQUARE_NORM_RATIO * slopes.square_norm
+            slopes, _estimate_loss_scale(self._sample.responses)
         ):
             return DecisionReason.ACCEPTED
         has_mean_gain = slopes.mean.get_upper_bound(self._normal_value) < 0
@@ -462,6 +463,13 @@ def _shows_gain(loss: LossChange, normal_value: float, unlimited_normal_value: f
         loss.limited.get_upper_bound(normal_value) < 0
         and loss.unlimited.get_upper_bound(unlimited_normal_value) < 0
     )
+
+
+def _estimate_loss_scale(responses: list[Response]) -> float:
+    """A stable job's squared norm is at most twice its loss, in the units of the slopes."""
+    items = [response.observation for response in responses]
+    squares = [item.norm * item.norm * item.work_fraction for item in items]
+    return _SQUARE_NORM_RATIO * compute_quantile(squares, 0.5)
 
 
 def _list_losses(responses: list[Response]) -> list[ArmValue]:
