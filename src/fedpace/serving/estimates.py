@@ -23,6 +23,7 @@ _TRIMMED_SHARE = 0.25  # At each end. It exceeds the share of a faulty minority.
 _MIN_ARM_COUNT = 3
 # The same limit for an update's norm. A faulty update can be large and point the opposite way.
 _NORM_INFLUENCE_RATIO = 3.0
+_TAIL_QUANTILE = 0.97
 _CUT_GAIN_SHARE = 0.1
 _POOLING_DECAY = 0.9
 
@@ -176,6 +177,14 @@ def estimate_slopes(arms: Sequence[Sequence[ArmValue]]) -> SlopeChange | None:
         _combine_means(means, _ARM_WEIGHTS) for means in zip(*estimates, strict=True)
     )
     return SlopeChange(mean, typical, pessimistic)
+
+
+def compute_tail_ratio(losses: Sequence[float]) -> float:
+    """Return the mean magnitude over the median one. It is large if a minority holds the loss."""
+    magnitudes = list(map(abs, losses)) or [0.0]
+    median = compute_quantile(magnitudes, 0.5)
+    limit = min(compute_quantile(magnitudes, _TAIL_QUANTILE), _ABSURD_RATIO * median)
+    return compute_mean([min(item, limit) for item in magnitudes]).value / median if median else 1.0
 
 
 def pool_changes(

@@ -42,6 +42,7 @@ _MAX_USUAL_LOSS_COUNT, _USUAL_LOSS_WINDOW = 1024, 3
 _MAX_SILENT_GAP_SHARE = 0.05
 # Of `maximum_interval_seconds`: when validators that have never reported get another chance.
 _RETRY_RATIO = 5
+_RECENT_LOSS_COUNT = 256
 _MIN_WORK_FRACTION = 1e-6  # A smaller one can be 0 as a float32.
 _MAX_IDLE_EXPIRY_COUNT = 32
 _CLASS_SLOPE_COUNT = 32  # Versions.
@@ -223,7 +224,7 @@ def _record_updates(state: LedgerState, record: PublicationRecord, rows: Rows) -
     """Record the answers to probes, and the losses of the other updates."""
     gate = state.metadata.serving
     if not requests.can_probe(state.metadata):
-        gate.usual_losses = {}
+        gate.usual_losses, gate.recent_losses = {}, []
         return
     applied = rows.compress(
         np.frombuffer(record.resolutions, RESOLUTION_DTYPE)["outcome"] == Outcome.APPLIED.value
@@ -237,13 +238,16 @@ def _record_updates(state: LedgerState, record: PublicationRecord, rows: Rows) -
             slopes[:] = [*slopes[1 - _CLASS_SLOPE_COUNT :], (count, limit_loss(slope))]
     if record.probe_slopes:
         _record_probes(state, applied, record.probe_slopes)
+    reported = applied[~is_probe & np.isfinite(applied["training_loss"])]
+    columns = reported[-_RECENT_LOSS_COUNT:][["delay_seconds", "training_loss"]].tolist()
+    gate.recent_losses += [(delay_seconds, limit_loss(loss)) for delay_seconds, loss in columns]
+    del gate.recent_losses[:-_RECENT_LOSS_COUNT]
     if len(state.devices) > _MAX_USUAL_LOSS_COUNT:
         gate.usual_losses = {}
         return
-    for index, loss in applied[~is_probe][["device_index", "training_loss"]].tolist():
-        if math.isfinite(loss):
-            usual = gate.usual_losses.get(index, loss := limit_loss(loss))
-            gate.usual_losses[index] = usual + (loss - usual) / _USUAL_LOSS_WINDOW
+    for index, loss in reported[["device_index", "training_loss"]].tolist():
+        usual = gate.usual_losses.get(index, loss := limit_loss(loss))
+        gate.usual_losses[index] = usual + (loss - usual) / _USUAL_LOSS_WINDOW
 
 
 def _record_probes(

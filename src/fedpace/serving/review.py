@@ -21,6 +21,7 @@ from fedpace.serving.estimates import (
     Mean,
     SlopeChange,
     compute_quantile,
+    compute_tail_ratio,
     estimate_arm_losses,
     estimate_paired_losses,
     estimate_slopes,
@@ -57,6 +58,7 @@ _MIN_UNPAIRED_NORMAL_VALUE = 2.8
 _LAST_NORMAL_VALUE = 2.0  # For the only look at all of a small fleet's validators.
 _WORSE_NORMAL_VALUE, _DOUBT_NORMAL_VALUE = 2.2, 1.0
 _REFUTING_REPORT_COUNT = 48
+_MIN_TAIL_SHARE = 0.5
 _LONG_GAP_SHARE = 1 / 8  # Of the least number of reports.
 _QUORUM_COUNT = 3  # Or every validator, if there are fewer.
 _ASKED_SHARE = 0.9  # Of a small fleet's validators.
@@ -356,7 +358,7 @@ class _Reviewer:
                 _list_losses(arms[SERVED_ARM]), _list_losses(arms[CANDIDATE_ARM])
             )
         loss, slopes = review.loss, estimate_slopes([_list_slopes(arm) for arm in arms])
-        if slopes is None or (loss is None and self._fleet.has_losses):
+        if slopes is None or (self._fleet.has_losses and not self._has_usable_losses(arms)):
             return None if self._request_more(_MAX_GROWTH_RATIO) else DecisionReason.TOO_FEW_REPORTS
         review.slope = slopes.mean
         if loss is not None and (reason := self._judge_losses(loss, slopes)):
@@ -386,6 +388,16 @@ class _Reviewer:
         return self._await_gain(
             slopes.typical if has_mean_gain else slopes.mean, self._normal_value
         )
+
+    def _has_usable_losses(self, arms: list[list[Response]]) -> bool:
+        """Without the few devices that hold most of the loss, any candidate would look better."""
+        if self._review.loss is None or self._review.slope_scale is not None:
+            return self._review.loss is not None
+        is_agreed = self._sample.long_gap_count is None
+        max_seconds = self._fleet.slow_classes.medium_delay_seconds if is_agreed else math.inf
+        recent = [loss for seconds, loss in self._gate.recent_losses if seconds <= max_seconds]
+        sampled = [item.value for item in _list_losses(arms[CANDIDATE_ARM])]
+        return compute_tail_ratio(sampled) >= _MIN_TAIL_SHARE * compute_tail_ratio(recent)
 
     def _has_slope_gain(self, slopes: SlopeChange) -> bool:
         mean, typical = (

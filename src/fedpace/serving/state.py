@@ -187,6 +187,7 @@ class ServingGate(GateBase):
     median_ratio: float = 1.0  # The rise of the median device's loss that acceptances have caused.
     groups: dict[str, GroupHistory] = {}
     lost_share: float = 0.05  # Of the requests: those that no report answers.
+    recent_losses: list[tuple[float, float]] = []  # Of ordinary updates: the delay and the loss.
     resolved_count: int = 0  # The requests behind `lost_share`.
     usual_losses: dict[int, float] = {}  # By device index, in a small fleet.
 
