@@ -24,8 +24,8 @@ SETTINGS = (
     "validation.report_timeout_seconds=10",
 )
 _NOISE, _REGION_DISTANCE, _LEARNING_RATE = 0.1, 0.2, 0.2
-_CONCURRENT_DEVICE_COUNT, _MAX_CONNECTION_COUNT = 32, 1000
-_PHASE_TIMEOUT_SECONDS, _POLL_SECONDS = 300.0, 0.25
+_CONCURRENT_DEVICE_COUNT, _MAX_CONNECTION_COUNT = 500, 1000
+_PHASE_TIMEOUT_SECONDS, _POLL_SECONDS = 900.0, 0.25
 
 
 class OutageRun:
@@ -56,19 +56,19 @@ class OutageRun:
         """Return the figures. Each phase ends once the coordinator has reacted to it."""
         everyone = range(len(self._devices))
         region, others = everyone[: self._region_count], everyone[self._region_count :]
-        await self._train_until(everyone, 4, lambda _: len(self.served_losses) > 1)
+        await self._train_until(everyone, 2, lambda _: len(self.served_losses) > 1)
         held_jobs = await self._map_devices(region, self._start_job)
         start_time = time.monotonic()
         held = await self._train_until(others, 1, lambda state: state["census"]["absence"])
         detection_seconds = time.monotonic() - start_time
         await asyncio.to_thread(self._cluster.kill_node, held["publisher"])
-        late = await self._train_until(others, 6, lambda state: state["version"] > held["version"])
+        late = await self._train_until(others, 3, lambda state: state["version"] > held["version"])
         if late["inference_version"] != held["inference_version"] or not late["census"]["absence"]:
             raise CheckFailedError("the served model was not held throughout the outage")
         start_time = time.monotonic()
         await asyncio.gather(*(self._upload_job(*job) for job in held_jobs if job))
         burst_seconds = time.monotonic() - start_time
-        await self._train_until(everyone, 2, lambda state: not state["census"]["absence"])
+        await self._train_until(everyone, 1, lambda state: not state["census"]["absence"])
         losses = np.array([self.served_losses[key] for key in sorted(self.served_losses)])
         return {
             "absent_count": held["census"]["absence"]["absent_count"],
@@ -100,7 +100,8 @@ class OutageRun:
             for index in remaining:
                 results.append(await function(index))
 
-        await asyncio.gather(*(run_devices() for _ in range(_CONCURRENT_DEVICE_COUNT)))
+        count = min(len(indexes) // 6 + 1, _CONCURRENT_DEVICE_COUNT)
+        await asyncio.gather(*(run_devices() for _ in range(count)))
         return results
 
     async def _run_job(self, index):
@@ -138,7 +139,7 @@ async def run_outage(cluster, device_count, region_count, seed=0):
 
 
 def measure_cluster_outage(
-    device_count: options.DeviceCount = 25_000,
+    device_count: options.DeviceCount = 20_000,
     region_count: int = 15_000,
     server_cpu_count: options.ServerCpuCount = 3,
     seed: options.Seed = 0,

@@ -65,7 +65,7 @@ def test_exported_model_is_the_one_that_devices_validate(policy, seed):
     coordinator = CompactCoordinator(Settings(policy), schema, initial)
     state = coordinator.state
     for version in range(5):
-        updates = generator.normal(0, 0.05, (4, schema.size)) * ~is_frozen
+        updates = generator.uniform(0.02, 0.1, (4, schema.size)) * ~is_frozen
         coordinator.upload_updates(*((f"meter-{i}", version, row) for i, row in enumerate(updates)))
         coordinator.publish_version()
         exported = coordinator.download_weights(state.inference, set())
@@ -90,17 +90,12 @@ def publish_unequal_updates(sizes, update_scale, **options):
     return coordinator.state.get_current_entry()
 
 
-SHARED_TENSOR = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the rounding error is tested per tensor"
-)
-
-
 @pytest.mark.parametrize(
     ("sizes", "update_scale", "is_compact"),
     [
         ((8, 16), 1e-5, False),
         ((8, 16), 0.01, True),
-        pytest.param((24,), 1e-5, False, marks=SHARED_TENSOR),
+        ((24,), 1e-5, False),
     ],
 )
 def test_values_with_updates_below_their_rounding_error_are_exact(sizes, update_scale, is_compact):

@@ -3,7 +3,11 @@
 import numpy as np
 from numpy.typing import ArrayLike
 
+from fedpace.aggregation.checkpoint import Checkpoint
+from fedpace.aggregation.continuation import get_served_weights
+from fedpace.aggregation.selection import Selection
 from fedpace.ledger.records import StoredWeights
+from fedpace.ledger.rounding_trial import RoundingLimit
 from fedpace.model.compact import get_download_encoding
 from fedpace.model.encoding import compute_digest, compute_payload_norm, encode_vector, round_vector
 from fedpace.model.schema import ModelSchema, Vector, split_tensors
@@ -17,48 +21,49 @@ _UPDATE_NORM_SHARE = 0.25
 _TENSOR_TOLERANCE_RATIO = 2.0
 
 
-def compute_rounding_tolerance(
-    batch: UpdateBatch, weighted_sum: Vector, parameter_sum: Vector
+def select_tolerance(
+    selection: Selection, parent: Checkpoint, training: Vector, batch: UpdateBatch, total: Vector
 ) -> float:
-    """Return a share of the norm that a whole job's update typically has in the parameters.
+    """Return the norm of the rounding error that the new `training` weights may have.
 
-    Before format 3, `batch.norm` also covers running statistics, which can be thousands of times
-    larger. The parameters' part of it is estimated from `weighted_sum`, which has the same tensors.
+    `total` is the step's first weighted sum. Replay does not repeat this choice.
     """
-    parameter_share = compute_payload_norm(parameter_sum) / (
-        compute_payload_norm(weighted_sum) or 1
-    )
+    schema, is_parameter = selection.schema, selection.schema.get_mask("parameter")
+    errors = round_vector(schema, training, get_download_encoding(schema)) - training
+    is_protected: ArrayLike = False
+    # Reports on the served weights are the reference for others, so those are never rounded.
+    if np.array_equal(training, get_served_weights(parent)):
+        is_protected = True
+    elif selection.rounding_limit is RoundingLimit.UNCHANGED:
+        is_protected = (total == 0) & (training == parent.training)
+    elif selection.rounding_limit is RoundingLimit.BELOW_ERROR:
+        is_protected = ~(np.abs(total) >= np.abs(errors))
+    if np.logical_and(errors != 0, is_protected).any():
+        return 0.0
     norms = np.sort(batch.norm / batch.work_fraction)
-    return _UPDATE_NORM_SHARE * parameter_share * float(norms[(len(norms) - 1) // 2])
+    tolerance = _UPDATE_NORM_SHARE * float(norms[(len(norms) - 1) // 2])
+    errors, total = errors[is_parameter], total[is_parameter]
+    return tolerance if _is_every_tensor_within_tolerance(schema, errors, total, tolerance) else 0.0
 
 
-def is_every_tensor_within_tolerance(
-    schema: ModelSchema, weights: Vector, parameter_sum: Vector, tolerance: float
+def _is_every_tensor_within_tolerance(
+    schema: ModelSchema, errors: Vector, total: Vector, tolerance: float
 ) -> bool:
-    """Divide `tolerance` as `parameter_sum` is divided: a sensitive tensor has small updates."""
-    errors = round_vector(schema, weights, get_download_encoding(schema)) - weights
-    limit = _TENSOR_TOLERANCE_RATIO * tolerance / (compute_payload_norm(parameter_sum) or 1)
-    error_tensors, sum_tensors = (
-        split_tensors(vector, schema.parameter_shapes)
-        for vector in (errors[schema.get_mask("parameter")], parameter_sum)
-    )
+    """Divide `tolerance` as `total` is divided: a sensitive or frozen tensor has small updates."""
+    limit = _TENSOR_TOLERANCE_RATIO * tolerance / (compute_payload_norm(total) or 1)
+    tensors = (split_tensors(vector, schema.parameter_shapes) for vector in (errors, total))
     return all(
-        compute_payload_norm(error.ravel()) <= limit * compute_payload_norm(total.ravel())
-        for error, total in zip(error_tensors, sum_tensors, strict=True)
+        compute_payload_norm(error.ravel()) <= limit * compute_payload_norm(part.ravel())
+        for error, part in zip(*tensors, strict=True)
     )
-
-
-def is_rounding_exact(schema: ModelSchema, weights: Vector, is_checked: ArrayLike = True) -> bool:
-    """Return whether the compact form of `weights` keeps each value for which `is_checked`."""
-    rounded = round_vector(schema, weights, get_download_encoding(schema))
-    return not np.logical_and(rounded != weights, is_checked).any()
 
 
 def remove_inexact_form(
     schema: ModelSchema, weights: Vector, stored: StoredWeights
 ) -> StoredWeights:
     """Validators, the hook, every device and an export must have the same served model."""
-    if stored.compact and not is_rounding_exact(schema, weights):
+    encoding = get_download_encoding(schema)
+    if stored.compact and not np.array_equal(round_vector(schema, weights, encoding), weights):
         return StoredWeights(stored.digest, stored.extent)
     return stored
 

@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 
 from fedpace.ledger.machine import get_rules
 from fedpace.ledger.records import Decision, Extent, Probe, StoredWeights, VersionEntry
+from fedpace.ledger.rounding_trial import RoundingLimit
 from fedpace.ledger.rows import Rows
 from fedpace.ledger.settings import MAX_UPDATES_PER_VERSION, Settings
 from fedpace.ledger.state import LedgerState
@@ -33,6 +34,7 @@ class Selection:
     outcomes: NDArray[np.uint8]
     segments: dict[int, Extent]
     format_version: int
+    rounding_limit: RoundingLimit
     decisions: tuple[Decision, ...]  # Of the validation gate; no earlier version holds them.
     trials: tuple[TrialResult, ...]
     is_validated: bool
@@ -95,6 +97,7 @@ def select_updates(
         outcomes=np.where(is_stale, Outcome.TOO_STALE, Outcome.APPLIED).astype(np.uint8),
         segments=dict(metadata.segments),
         format_version=metadata.format_version,
+        rounding_limit=get_rules(metadata).select_rounding_limit(metadata),
         decisions=tuple(list_decisions(gate, first_decision, stop_decision)),
         trials=list_trial_results(gate, stop_decision),
         is_validated=inputs.is_validated,

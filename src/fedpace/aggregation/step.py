@@ -34,12 +34,7 @@ from fedpace.aggregation.probes import (
     plan_probes,
     remove_probe,
 )
-from fedpace.aggregation.rounding import (
-    compute_rounding_tolerance,
-    is_every_tensor_within_tolerance,
-    is_rounding_exact,
-    remove_inexact_form,
-)
+from fedpace.aggregation.rounding import remove_inexact_form, select_tolerance
 from fedpace.aggregation.selection import Selection
 from fedpace.aggregation.statistics import (
     CLIP_RATIO,
@@ -336,17 +331,8 @@ def _run_policy(plan: StepPlan, sums: Vector) -> tuple[Checkpoint, Pace, float]:
         pace = normalize_pace(result.pace)
     saved = SavedPolicy(plan.selection.settings.policy, state)
     checkpoint, tolerance = Checkpoint(training, inference, saved), 0.0
-    if plan.selection.format_version >= 2 and plan.selection.settings.scheduling.compact_transfers:
-        # The norm of the updates says nothing about the model's sensitivity to a frozen value.
-        is_frozen = (sums[0] == 0) & (training == plan.parent.training)
-        # Reports on the served weights are the policy's reference, so those are never rounded.
-        is_served = np.array_equal(training, get_served_weights(plan.parent))
-        if is_rounding_exact(schema, training, is_frozen | is_served):
-            # From format 3 on, `batch.norm` covers only the parameters.
-            covered_sum = parameter_sums[0] if plan.selection.format_version >= 3 else sums[0]
-            tolerance = compute_rounding_tolerance(plan.batch, covered_sum, parameter_sums[0])
-            if not is_every_tensor_within_tolerance(schema, training, parameter_sums[0], tolerance):
-                tolerance = 0.0
+    if plan.selection.settings.scheduling.compact_transfers:
+        tolerance = select_tolerance(plan.selection, plan.parent, training, plan.batch, sums[0])
     return checkpoint, pace, tolerance
 
 

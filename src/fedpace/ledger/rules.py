@@ -12,6 +12,7 @@ import msgspec
 from fedpace.ledger import census_updates, records
 from fedpace.ledger.clock import get_reading_interval
 from fedpace.ledger.records import ClockRecord, Extent, Record, VersionEntry
+from fedpace.ledger.rounding_trial import RoundingLimit, record_reports
 from fedpace.ledger.rows import Rows
 from fedpace.ledger.settings import Settings
 from fedpace.ledger.state import LedgerState, Metadata
@@ -83,6 +84,13 @@ class Rules:
     ) -> None:
         """`record` has resolved `rows`. The gate observes it next."""
         census_updates.record_updates(state, record, rows)
+        metadata = state.metadata
+        metadata.rounding = record_reports(
+            metadata.rounding, rows, metadata.versions, metadata.minimum_base_version
+        )
+
+    def select_rounding_limit(self, metadata: Metadata) -> RoundingLimit:
+        return metadata.rounding.select_limit(metadata.version + 1, metadata.serving.is_gated)
 
     def apply_clock_record(self, metadata: Metadata, record: Record) -> bool:
         """Return False if the record is invalid, as a delayed one of format 3 is."""

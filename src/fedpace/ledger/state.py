@@ -29,6 +29,7 @@ from fedpace.ledger.records import (
     StoredWeights,
     VersionEntry,
 )
+from fedpace.ledger.rounding_trial import RoundingTrial
 from fedpace.ledger.runs import RunHistory
 from fedpace.ledger.seal_pages import get_last_seal
 from fedpace.ledger.settings import MAX_UPDATES_PER_VERSION, Settings
@@ -113,6 +114,7 @@ class Metadata(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     pin: Pin | None = None  # From format 4 on.
     census: Census = msgspec.field(default_factory=Census)  # From format 4 on.
     clock: ClockHistory = msgspec.field(default_factory=ClockHistory)  # From format 4 on.
+    rounding: RoundingTrial = msgspec.field(default_factory=RoundingTrial)  # From format 4 on.
     # From format 4 on: see AbsenceRecord and DomainLossRecord.
     absences: dict[str, AbsenceReason] = {}
     lost_domains: list[str] = []

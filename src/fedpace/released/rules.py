@@ -5,6 +5,7 @@ from collections.abc import Collection
 
 from fedpace.ledger import records
 from fedpace.ledger.records import ClockRecord, Extent, Record, VersionEntry
+from fedpace.ledger.rounding_trial import RoundingLimit
 from fedpace.ledger.rows import Rows
 from fedpace.ledger.rules import Rules
 from fedpace.ledger.settings import Settings
@@ -34,7 +35,10 @@ class Format3Rules(Rules):
     def observe_updates(
         self, state: LedgerState, record: records.PublicationRecord, rows: Rows
     ) -> None:
-        """There is no census."""
+        """There is no census and no trial of rounding."""
+
+    def select_rounding_limit(self, metadata: Metadata) -> RoundingLimit:
+        return RoundingLimit.UNCHANGED
 
     def apply_clock_record(self, metadata: Metadata, record: Record) -> bool:
         return clock_rules.apply_clock_record(metadata, record)
