@@ -190,6 +190,7 @@ class LedgerSeal(msgspec.Struct):
 
 class LedgerEntry(msgspec.Struct):
     version: int
+    probe: tuple[int, int] | None = None  # The trial and the arm that the version measures.
 
 
 class LedgerDecision(msgspec.Struct):
@@ -197,6 +198,7 @@ class LedgerDecision(msgspec.Struct):
     candidate_version: int
     reason: str
     report_count: int
+    evidence: str = "validation"
 
 
 class LedgerRecord(msgspec.Struct, gc=False):

@@ -23,6 +23,7 @@ from tests.faults.history import (
     Event,
     History,
     LedgerDecision,
+    LedgerEntry,
     LedgerPolicy,
     LedgerRecord,
     LedgerUpdate,
@@ -499,6 +500,32 @@ def test_report_after_an_ignored_one_is_the_first_only_after_a_resumption(is_res
         Event("resume_uploads", resumption_time - 0.05, resumption_time),
     ]
     assert (not CHECKS[28](Evidence(history)).violations) == is_resumed
+
+
+@pytest.mark.parametrize("is_probe", [False, True])
+@pytest.mark.parametrize("has_probe_terms", [False, True])
+def test_exactly_the_jobs_of_a_probe_have_its_deadline_and_no_weight(
+    is_probe: bool, has_probe_terms: bool
+) -> None:
+    history = create_history()
+    history.records.append(
+        LedgerRecord("publication", entry=LedgerEntry(0, (1, 0) if is_probe else None))
+    )
+    get_row(history, "c").weight = 1.0 if has_probe_terms else get_row(history, "c").weight
+    if has_probe_terms:
+        for row in history.updates:
+            row.weight = 0.0 if row.base_version == 0 else row.weight
+        for request in history.requests:
+            request.response.deadline_seconds = request.response.deadline_seconds and 0.001
+    for number in (9, 29):
+        assert (not CHECKS[number](Evidence(history)).violations) == (is_probe == has_probe_terms)
+
+
+def test_probes_may_not_accept_a_version_once_devices_validate() -> None:
+    history = HISTORY_VARIANTS[28]()
+    decisions = [LedgerDecision(99, 1, "accepted", 0, "probes")]
+    history.records.append(LedgerRecord("publication", entry=LedgerEntry(9), decisions=decisions))
+    assert "probes accepted" in "".join(CHECKS[28](Evidence(history)).violations)
 
 
 def test_trials_are_counted_only_after_a_lost_request() -> None:

@@ -119,6 +119,12 @@ class Evidence:
                 rows[-1 if row.version is None else row.version].append(row)
         return dict(rows)
 
+    @cached_property
+    def probe_flags(self) -> dict[int, bool]:
+        """Whether each version is a probe. Those whose record was pruned are absent."""
+        entries = (record.entry for record in self.history.records if record.entry)
+        return {entry.version: entry.probe is not None for entry in entries}
+
     def list_outages_and_pauses(self) -> list[tuple[float, float]]:
         """Return the sorted intervals in which no version needs to be published."""
         pauses = [(event.start, event.end) for event in self.get_events("pause_uploads")]

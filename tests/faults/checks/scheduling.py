@@ -8,6 +8,7 @@ from tests.faults.checks.evidence import Evidence, Verdict
 from tests.faults.history import METERED_PREFIX, Request
 
 MAX_REPLY_BYTES = 2048
+_PROBE_DEADLINE_SECONDS = 0.001
 # Each optional field of a check-in, with the features and the action that it requires.
 _REQUIREMENTS = {
     "deadline_seconds": {"deadline", "train"},
@@ -27,7 +28,7 @@ _JOB_SHARE, _INITIAL_SHARE = 0.6, 0.25
 
 def check_optional_fields(evidence: Evidence) -> Verdict:
     """29. A check-in is short, and has only the fields of the features that it announced."""
-    verdict, run = Verdict(), evidence.run
+    verdict, run, probe_flags = Verdict(), evidence.run, {0: False} | evidence.probe_flags
     check_ins = [item for item in evidence.requests if item.response.action]
     for request in check_ins:
         reply, conditions = request.response, {*request.features, request.response.action}
@@ -43,10 +44,13 @@ def check_optional_fields(evidence: Evidence) -> Verdict:
         if reply.deadline_seconds is not None or (
             run.job_deadline_seconds and {"deadline", "train"} <= conditions
         ):
+            # Without its record, the first reply says whether a version is a probe.
+            is_probe = probe_flags.setdefault(
+                reply.version or 0, reply.deadline_seconds == _PROBE_DEADLINE_SECONDS
+            )
+            expected_seconds = _PROBE_DEADLINE_SECONDS if is_probe else run.job_deadline_seconds
             verdict.require(
-                0
-                < (reply.deadline_seconds or 0)
-                == (run.job_deadline_seconds or reply.deadline_seconds)
+                0 < (reply.deadline_seconds or 0) == (expected_seconds or reply.deadline_seconds)
                 and reply.minimum_sample_count == run.minimum_sample_count,
                 "a deadline or its minimum_sample_count differs from the settings",
                 request,

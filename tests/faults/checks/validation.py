@@ -26,7 +26,7 @@ def check_validation_gate(evidence: Evidence) -> Verdict:
         if record.entry
         for decision in record.decisions
     ]
-    reasons = {decision.reason for _, decision in decisions}
+    reasons = {decision.reason for _, decision in decisions if decision.evidence == "validation"}
     verdict.require(
         "accepted" in reasons and reasons & {"worse", "group_worse"},
         "the gate did not accept one version and withhold another",
@@ -35,9 +35,17 @@ def check_validation_gate(evidence: Evidence) -> Verdict:
     _check_invitations(evidence, verdict, invitations)
     reporters = _check_reports(evidence, verdict, invitations)
     trial_counts = Counter(decision.trial for _, decision in decisions)
-    for _, decision in decisions:
+    last_probed_version = find_last_ungated_version(evidence) + _UNLOGGED_VERSION_COUNT
+    for version, decision in decisions:
         verdict.require(trial_counts[decision.trial] == 1, "a trial was decided twice", decision)
-        _check_decision(evidence, verdict, decision, reporters[decision.trial])
+        if decision.evidence == "validation":
+            _check_decision(evidence, verdict, decision, reporters[decision.trial])
+        else:
+            verdict.require(
+                decision.reason != "accepted" or version <= last_probed_version,
+                "probes accepted a version although devices validate",
+                decision,
+            )
     _check_offers(evidence, verdict, decisions, invitations)
     return verdict
 

@@ -31,12 +31,19 @@ def check_weights(evidence: Evidence) -> Verdict:
 
     The first policy, and each in `required_policies`, needs evidence of its own: a formula,
     or two updates of one version that differ only in staleness, and whose weights are not 0.
+    An update from a probe only measures a candidate, and must have the weight 0.
     """
     verdict, examined_policies = Verdict(), set()
     first_base_versions: dict[str, int] = {}
     for device_id, base_version in sorted(evidence.rows):
         first_base_versions.setdefault(device_id, base_version)
-    for version, rows in evidence.applied_rows.items():
+    for version, applied_rows in evidence.applied_rows.items():
+        rows = []
+        for row in applied_rows:
+            if evidence.probe_flags.get(row.base_version):
+                verdict.require(row.weight == 0, "an update from a probe has a weight", row)
+            else:
+                rows.append(row)
         policy = evidence.versions[version].policy if version in evidence.versions else None
         if policy and (formula := _FORMULAS.get(policy.name)):
             for row, expected in zip(rows, formula(policy, rows), strict=True):
