@@ -18,6 +18,7 @@ from fedpace.ledger.timeline.state import Timeline
 from fedpace.monitoring.movement import Movement, classify_movement, select_compared_versions
 from fedpace.monitoring.quality import QualityAssessment
 from fedpace.policy.interface import PolicySpec
+from fedpace.runtime.cores import get_core_count
 from fedpace.simulation.virtual import engine
 from fedpace.simulation.virtual.coordinator import VirtualCoordinator
 
@@ -46,7 +47,8 @@ class MonitoredCoordinator(VirtualCoordinator):
 
     def publish_version(self, *arguments):
         publication = super().publish_version(*arguments)
-        self.trainings.append(self.checkpoint.training)
+        is_probe = self.state.get_current_entry().probe is not None
+        self.trainings.append(self.trainings[-1] if is_probe else self.checkpoint.training)
         return publication
 
 
@@ -87,7 +89,7 @@ def run_case(name, variant):
     return (
         f"{name:16} {variant:20} {case.start:10} drifts={len(scenario.drifts)} "
         f"loss={samples[-1].inference.loss / samples[0].inference.loss:.3f} "
-        f"{trends[-1]:10} {dict(codes)} of {len(samples)} {messages}"
+        f"{trends[-1]:10} {dict(Counter(trends))} {dict(codes)} of {len(samples)} {messages}"
     )
 
 
@@ -95,6 +97,6 @@ if __name__ == "__main__":
     pattern, *variants = sys.argv[1:] or [""]
     names = [item.name for item in list_cases("development", pattern)]
     runs = [(name, variant) for variant in variants or VARIANTS for name in names]
-    with ProcessPoolExecutor(6) as executor:
+    with ProcessPoolExecutor(get_core_count()) as executor:
         for line in executor.map(run_case, *zip(*runs, strict=True)):
             print(line, flush=True)

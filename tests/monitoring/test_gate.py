@@ -1,10 +1,14 @@
 """Status reports the gate's evidence: its decisions, its losses, and the cause of a hold."""
 
+import re
+from itertools import groupby
+
 import pytest
 
+from fedpace.ledger import records
 from fedpace.model.schema import TensorSpec
 from fedpace.monitoring.chart import build_chart
-from fedpace.monitoring.policy_hold import find_hold_problems
+from fedpace.serving.census.state import Absence
 from tests.policy.properties.fleets import ControlledFleet
 from tests.policy.properties.quadratic_task import QuadraticTask
 from tests.support.monitoring import TimelineDriver, assess_quality
@@ -58,12 +62,21 @@ def test_gate_explains_a_served_model_that_stays(get_loss, expected_codes, expec
     assert f"serves version 0; withheld since then: {expected_text}" in quality.gate_explanation
 
 
-def test_silent_validators_are_a_problem_after_four_trial_intervals():
-    driver = run_gate(lambda device, version: 0.5**version, 1)
-    driver.publish_version()
-    for seconds, expected in [(2300, []), (2500, ["validators_silent"])]:
-        now_seconds = driver.now_seconds + seconds
-        assert list(assess_quality(driver.coordinator.state, None, now_seconds)[1]) == expected
+def test_silent_validators_are_first_a_hold_and_then_named():
+    driver = GateDriver(
+        create_validators(200), lambda _, version: 0.5**version, maximum_interval_seconds=600
+    )
+    driver.run_trial(900)
+    codes = []
+    for _ in range(35):
+        driver.now_seconds += 100
+        driver.publish_version()
+        codes.append(list(assess_quality(driver.coordinator.state)[1]))
+    assert [item for item, _ in groupby(codes)] == [
+        [],
+        ["served_model_held"],
+        ["validators_silent"],
+    ]
 
 
 def test_scale_of_the_chart_includes_withheld_losses():
@@ -110,12 +123,67 @@ def test_served_validation_loss_that_rises_after_an_accepted_gain_is_a_problem()
     assert (quality.trend, list(problems)) == ("rising", ["training_stalled"])
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="noisy training looks like slightly harmful training"
-)
-def test_model_at_its_optimum_is_not_reported_as_held():
+def test_status_gives_measured_losses_instead_of_a_product_of_gains():
+    driver = run_gate(lambda _, version: 0.7**version)
+    explanation = assess_quality(driver.coordinator.state)[0].explanation
+    losses = re.findall(r"([\d.]+) on version (\d+)", explanation)
+    assert [float(loss) / 0.7 ** int(version) for loss, version in losses] == pytest.approx(
+        [1, 1], rel=0.1
+    )
+    assert "%" not in explanation
+
+
+def test_open_trial_says_what_it_waits_for():
+    validators = create_validators(200, latency_seconds=3000)
+    driver = GateDriver(validators, lambda _, version: 0.5**version)
+    driver.check_in(validators[0])
+    driver.publish_version()
+    driver.run_fleet(1200)
+    quality, problems = assess_quality(driver.coordinator.state)
+    assert (quality.hold.cause, problems) == ("awaiting_reports", {})
+    assert quality.gate_explanation.endswith("0 reports so far; the trial needs more reports")
+
+
+def test_absent_group_is_named_and_is_a_problem_after_four_hours():
+    driver = run_gate(lambda _, version: 0.5**version, 1)
+    state = driver.coordinator.state
+    for hours, expected_codes in [(1, []), (5, ["served_model_held"])]:
+        start_seconds = state.get_current_entry().time_seconds - hours * 3600
+        state.metadata.census.absence = Absence(start_seconds, 50, 200, "rural")
+        quality, problems = assess_quality(state)
+        assert (quality.hold.cause, quality.hold.group) == ("absent_devices", "cohort:rural")
+        assert list(problems) == expected_codes
+    for text in (quality.gate_explanation, problems["served_model_held"]):
+        assert text.endswith("are absent (cohort:rural, 50 of 200 sampled devices)")
+
+
+def create_probed_fleet(distance, reporting="loss"):
     tensors = [TensorSpec("weight", (16,))]
-    fleet = ControlledFleet(QuadraticTask(0, "loss", tensors=tensors, distance=0.0))
+    return ControlledFleet(QuadraticTask(0, reporting, tensors=tensors, distance=distance))
+
+
+def test_model_at_its_optimum_is_no_problem():
+    fleet = create_probed_fleet(0.0)
     for _ in range(20):
         fleet.run_ticks(100)
-        assert not list(find_hold_problems(fleet.state))
+        quality, problems = assess_quality(fleet.state)
+        assert not problems
+    assert (quality.trend, quality.decisions[0].evidence) == ("flat", "probes")
+
+
+def test_probes_show_a_gain_without_any_reported_loss():
+    fleet = create_probed_fleet(5.0, "nothing")
+    fleet.run_ticks(1000)
+    quality, problems = assess_quality(fleet.state)
+    assert (quality.served, quality.abnormal_devices, problems) == (None, [], {})
+    assert quality.trend in ("improving", "converged")
+
+
+def test_losses_on_probes_are_not_taken_for_training_losses():
+    driver = TimelineDriver()
+    for index in range(60):
+        is_probed = driver.state.get_current_entry().probe is not None
+        probe = records.Probe(0, 0) if index % 2 else None
+        driver.publish_version([5.0 if is_probed else 1.0] * 20, probe=probe)
+    quality, problems = assess_quality(driver.state)
+    assert (quality.training.loss, quality.groups["delay:under 10 s"].loss, problems) == (1, 1, {})

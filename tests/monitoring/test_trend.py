@@ -150,6 +150,17 @@ def test_daily_cycle_is_no_problem_on_its_first_day():
     assert not assess_quality(fleet.state)[1]
 
 
+def test_rise_gives_the_fleets_losses_although_the_group_reported_first():
+    driver = TimelineDriver()
+    for level, group_level in [(1.0, 1.0), (0.4, 0.4), (0.4, 6.0)]:
+        for start in range(0, 150, 10):
+            device_ids = [f"meter-{start + index}" for index in range(10)]
+            driver.publish_version(
+                [group_level if start < 30 else level] * 10, device_ids=device_ids
+            )
+    assert assess_quality(driver.state)[0].explanation.endswith("from 0.4 to 1.52")
+
+
 def test_two_defective_devices_neither_cause_nor_hide_a_rise():
     driver = TimelineDriver()
     for loss, defective_loss, expected in [

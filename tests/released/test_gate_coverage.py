@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from fedpace.aggregation.selection import select_updates
 from fedpace.ledger.records import DecisionReason, SettingsRecord
 from fedpace.ledger.settings import EvaluationSettings, Settings
-from fedpace.monitoring.gate import explain_gate
+from fedpace.monitoring.hold import explain_gate
 from fedpace.policy.interface import PolicySpec
 from fedpace.released.gate.requests import should_log_request
 from tests.support.core import MEAN_POLICY

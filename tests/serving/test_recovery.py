@@ -3,7 +3,7 @@
 import pytest
 
 from fedpace.ledger import records
-from fedpace.monitoring.gate import find_gate_problems
+from fedpace.monitoring.hold import find_hold_problems
 from tests.support.validation import GateDriver, Validator, create_validators
 
 FLEET = create_validators(300)
@@ -51,7 +51,7 @@ def test_silence_stays_a_problem_in_mode_required():
     driver = create_driver(mode="required")
     publish_without_reports(driver, 7 * 24 + 6)
     assert driver.check_in(Validator("prototype"))  # A request is no report.
-    problems = find_gate_problems(driver.coordinator.state, [], driver.now_seconds)
+    problems = find_hold_problems(driver.coordinator.state, [], driver.now_seconds)
     assert [problem.code for problem in problems] == ["validators_silent"]
 
 

@@ -41,6 +41,7 @@ class TimelineDriver:
         outcome=Outcome.APPLIED,
         interval_seconds=5.0,
         held_seconds=0.0,
+        probe=None,
         **options,
     ):
         self.now_seconds += interval_seconds
@@ -53,6 +54,7 @@ class TimelineDriver:
             version=state.version + 1,
             time_seconds=self.now_seconds,
             restored_version=None,
+            probe=probe,
             pace=msgspec.structs.replace(state.get_current_entry().pace, held_seconds=held_seconds),
         )
         if held_seconds:

@@ -85,7 +85,12 @@ def compare_panel(panel: LossPanel, pooled: LossChanges | None) -> LossChanges |
     first, latest = repeated["first_loss"], repeated["loss"]
     if (total := _compare_pairs(first, latest)) is None:
         return None
-    changes = {item: change for item in panel.snapshots if (change := compare_snapshot(item))}
+    # The first and the latest snapshots pair few devices, which need not resemble the others.
+    changes = {
+        item: change
+        for item in panel.snapshots
+        if (change := compare_snapshot(item)) and 2 * change.sample_count >= total.sample_count
+    }
     middle_version = (repeated["first_version"].min() + repeated["version"].max()) / 2
     middle = min(changes, key=lambda item: abs(item.version - middle_version), default=None)
     yesterday_seconds = panel.snapshots[-1].time_seconds - _DAY_SECONDS

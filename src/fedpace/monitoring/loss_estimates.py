@@ -2,9 +2,10 @@
 
 from collections.abc import Sequence
 
+import msgspec
 import numpy as np
 
-from fedpace.ledger.records import LOSS_NAME, DecisionReason
+from fedpace.ledger.records import LOSS_NAME, DecisionReason, Evidence
 from fedpace.ledger.state import LedgerState
 from fedpace.ledger.timeline.loss_panel import get_rows
 from fedpace.ledger.timeline.outliers import get_lower_median
@@ -13,7 +14,7 @@ from fedpace.ledger.timeline.updates import FORMAT_3_ABSURD_LOSS_RATIO
 from fedpace.monitoring.history import get_timeline, get_training_loss
 from fedpace.monitoring.policy_hold import find_weights_version
 from fedpace.protocol.admin_messages import DELAY_BUCKETS
-from fedpace.protocol.quality_status import LossEstimate
+from fedpace.protocol.quality_status import LossEstimate, LossSource
 from fedpace.serving.state import Estimate, TrialSummary
 
 # A training loss averages a tenth of the reports since the start, up to this many.
@@ -139,7 +140,9 @@ def estimate_trial_groups(
 def _build_estimate(estimate: Estimate, version: int, summary: TrialSummary) -> LossEstimate:
     is_served = version == summary.decision.served_version
     loss = estimate.served_loss if is_served else estimate.candidate_loss
-    return LossEstimate("validation", loss, estimate.report_count, version)
+    is_probed = summary.decision.evidence == Evidence.PROBES
+    source: LossSource = "training" if is_probed else "validation"
+    return LossEstimate(source, loss, estimate.report_count, version, is_from_trials=True)
 
 
 def _pool_estimates(estimates: Sequence[LossEstimate], report_count: int) -> LossEstimate:
@@ -147,10 +150,11 @@ def _pool_estimates(estimates: Sequence[LossEstimate], report_count: int) -> Los
 
     A faulty device can be the only one of its group in a trial, which then cannot discard it.
     """
-    counts = np.array([item.report_count for item in estimates])
+    latest = estimates[0]
+    counts = np.array([item.report_count * (item.source == latest.source) for item in estimates])
     losses = np.array([item.loss for item in estimates])
-    limit = FORMAT_3_ABSURD_LOSS_RATIO * get_lower_median(np.abs(losses))
+    limit = FORMAT_3_ABSURD_LOSS_RATIO * get_lower_median(np.abs(losses[counts > 0]))
     counts *= np.abs(losses) <= limit
     counts *= np.cumsum(counts) - counts < report_count
     loss = float(np.average(losses, weights=counts))
-    return LossEstimate(estimates[0].source, loss, int(counts.sum()), estimates[0].version)
+    return msgspec.structs.replace(latest, loss=loss, report_count=int(counts.sum()))

@@ -1,4 +1,4 @@
-"""Why the policy leaves the served model unchanged, in a fleet that does not validate."""
+"""Why a policy with a check of its own, as in earlier releases, repeats the served weights."""
 
 from collections.abc import Iterator
 
@@ -16,7 +16,7 @@ _CAUSES: dict[int, str] = {
 _MAX_DELAY_COUNT, _MAX_WORSE_DELAY_COUNT = 4, 2
 
 
-def explain_hold(pace: Pace) -> str | None:
+def explain_policy_hold(pace: Pace) -> str | None:
     if pace.hold_reason not in _CAUSES:
         return None
     return (
@@ -45,9 +45,9 @@ def find_weights_version(state: LedgerState, version: int) -> int:
     return version
 
 
-def find_hold_problems(state: LedgerState) -> Iterator[Problem]:
+def find_policy_hold_problems(state: LedgerState) -> Iterator[Problem]:
     pace, options = state.get_current_entry().pace, state.settings.policy.options
-    if explanation := explain_hold(pace):
+    if explanation := explain_policy_hold(pace):
         count = _MAX_WORSE_DELAY_COUNT if pace.hold_reason == HoldReason.WORSE else _MAX_DELAY_COUNT
         if pace.held_seconds > count * float(
             options.get("admitted_delay_seconds") or _HOUR_SECONDS

@@ -6,7 +6,7 @@ from fedpace.ledger.clock import CLOCK_CONFIRMATION_SECONDS
 from fedpace.ledger.data_usage import get_month
 from fedpace.ledger.records import FORMAT_VERSION
 from fedpace.ledger.state import LedgerState
-from fedpace.monitoring.policy_hold import find_hold_problems
+from fedpace.monitoring.policy_hold import find_policy_hold_problems
 from fedpace.monitoring.tables import describe_pin
 from fedpace.protocol.admin_messages import PinStatus, Problem
 from fedpace.protocol.storage_status import StorageStatus
@@ -51,7 +51,7 @@ def find_ledger_problems(state: LedgerState, now_seconds: float) -> Iterator[Pro
             "local training diverges on many devices, so the policy holds the inference weights; "
             "lower the devices' learning rate",
         )
-    yield from find_hold_problems(state)
+    yield from find_policy_hold_problems(state)
     if _is_inference_held_back(state):
         evaluation = state.evaluations[-1]
         cause = f"scored {evaluation.scores}" if evaluation.scores else "could not be evaluated"

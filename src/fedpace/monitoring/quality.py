@@ -4,12 +4,13 @@ from collections.abc import Iterator, Mapping
 
 from fedpace.ledger.state import LedgerState
 from fedpace.ledger.timeline.state import EventKind
-from fedpace.monitoring import gate, history, loss_estimates, refusals, suspects
+from fedpace.monitoring import gate, history, hold, loss_estimates, refusals, suspects
 from fedpace.monitoring.movement import Movement
 from fedpace.monitoring.policy_hold import find_weights_version
 from fedpace.monitoring.trend import Progress, apply_movement, assess_progress
 from fedpace.protocol.admin_messages import Problem
 from fedpace.protocol.quality_status import LossEstimate, QualityStatus
+from fedpace.serving.history import list_trial_summaries
 
 _DECISION_COUNT = 5
 
@@ -20,11 +21,11 @@ class QualityAssessment:
     def __init__(self, state: LedgerState, now_seconds: float) -> None:
         self._state, self._now_seconds = state, now_seconds
         self._timeline = history.get_timeline(state)
-        self._summaries = gate.list_summaries(state)
+        self._summaries = list_trial_summaries(state.gate)
         self._trials = gate.select_results(self._summaries, self._timeline.restart_version)
         self._weights_version = find_weights_version(state, state.inference_version)
         self._refusals = refusals.list_dominant_refusals(state, now_seconds)
-        self.progress = assess_progress(state, self._trials)
+        self.progress = assess_progress(state, self._trials if gate.is_gating(state) else [])
 
     def build_report(
         self, movement: Movement, names: Mapping[int, str]
@@ -41,10 +42,11 @@ class QualityAssessment:
             groups=self._estimate_groups(),
             trend=trend,
             explanation=explanation,
-            gate_explanation=gate.explain_gate(state, self._trials),
+            gate_explanation=hold.explain_gate(state, self._summaries),
             decisions=list(map(gate.build_decision_report, latest_summaries)),
             abnormal_share=suspects.compute_abnormal_share(state),
             abnormal_devices=suspects.list_abnormal_devices(state, names),
+            hold=hold.get_hold_status(state),
             weights_version=self._weights_version,
             training=loss_estimates.estimate_training_loss(
                 history.list_current_periods(self._timeline)
@@ -58,7 +60,9 @@ class QualityAssessment:
         # With a held model, `training_diverges` names the cause.
         if progress.problem_code and not state.get_current_entry().pace.is_model_held:
             yield Problem(progress.problem_code, progress.explanation)
-        yield from gate.find_gate_problems(state, self._trials, self._now_seconds)
+        if gate.is_gating(state):
+            yield from gate.find_withheld_gains(state, self._trials)
+        yield from hold.find_hold_problems(state, self._trials, self._now_seconds)
         yield from refusals.find_refused_groups(state, self._now_seconds)
         yield from suspects.find_device_problems(quality)
 

@@ -45,6 +45,8 @@ def describe_estimate(estimate: "LossEstimate") -> str:
         return f"the evaluation hook's score of version {version}"
     if estimate.source == "validation":
         return f"from {count:,} validation reports on version {version}"
+    if estimate.is_from_trials:
+        return f"from trials of version {version} with {count:,} training losses"
     error = f", standard error {estimate.standard_error:.2g}" if estimate.standard_error else ""
     return f"the mean of {count:,} training losses up to version {version}{error}"
 
@@ -98,7 +100,9 @@ def build_decision_row(decision: "DecisionReport") -> Row:
         "its loss": decision.candidate_loss,
         "against": decision.served_version,
         "served loss": decision.served_loss,
-        "reports": decision.report_count,
+        "reports": decision.report_count or decision.slope_count,
+        "evidence": decision.evidence,
+        "slope score": None if decision.slope_score is None else round(decision.slope_score, 1),
     }
 
 

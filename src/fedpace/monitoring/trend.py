@@ -5,6 +5,7 @@ improve is no fault, since it may be at its optimum. journal/monitoring.md has t
 """
 
 from collections.abc import Sequence
+from operator import attrgetter
 from typing import NamedTuple
 
 from fedpace.ledger.records import DecisionReason
@@ -27,6 +28,7 @@ _WINDOW_COUNT = 16
 _LEARNED_GAIN, _RECENT_GAIN, _HIDDEN_GAIN = 0.02, 0.01, 0.1
 # Relative rises: the least that is reported, and a problem above the start or any earlier level.
 _REPORTED_RISE, _RISE_ABOVE_START, _LARGE_RISE = 0.15, 0.25, 1.0
+_COVERED_SHARE = 0.9
 _CONVERGED_SHARE = 0.05  # Of the first loss. Below it, no fluctuation is a problem.
 
 
@@ -55,8 +57,13 @@ def assess_progress(state: LedgerState, trials: Sequence[TrialSummary]) -> Progr
     losses = list(map(history.get_training_loss, periods))
     pooled = compare_series("the training loss", losses, _WINDOW_COUNT)
     sources = _list_loss_changes(state, periods, pooled)
-    if rise := next(filter(None, map(_find_rise, sources)), None):
-        return rise
+    # Noisy training leaves an optimum, which is no fault while a gate keeps serving it.
+    is_gated = gate.is_gating(state)
+    is_explained = any(item.decision.reason == DecisionReason.WORSE for item in trials[-1:])
+    for source in sources:
+        rise = _find_rise(source, is_gated=is_gated)
+        if rise and (rise.problem_code or not is_explained):
+            return rise
     changes = sources[0] if sources else None
     progress = _assess_trials(trials) or _assess_losses(changes, extent, is_mature=is_mature)
     has_learned = gate.sum_certain_gains(trials) >= _LEARNED_GAIN or bool(
@@ -136,7 +143,7 @@ def _compare_trial_losses(periods: Sequence[Period]) -> LossChanges | None:
     return compare_series("the served model's loss in trials", series, 1)
 
 
-def _find_rise(changes: LossChanges) -> Progress | None:
+def _find_rise(changes: LossChanges, *, is_gated: bool) -> Progress | None:
     total, recent, daily, majority = changes.total, changes.recent, changes.daily, changes.majority
     if daily is not None and not (
         daily.has_risen(_RISE_ABOVE_START) or daily.has_fallen(_RISE_ABOVE_START)
@@ -145,10 +152,15 @@ def _find_rise(changes: LossChanges) -> Progress | None:
     if rises := [
         item for item in (total, recent, *changes.others) if item.has_risen(_REPORTED_RISE)
     ]:
-        rise = max(rises, key=lambda item: item.after - item.before - 3 * item.standard_error)
+        # Name the largest of the rises that cover nearly as many devices as any.
+        min_count = _COVERED_SHARE * max(item.sample_count for item in rises)
+        rise = max(
+            (item for item in rises if item.sample_count >= min_count), key=attrgetter("ratio")
+        )
+        is_large = any(item.has_risen(_LARGE_RISE) for item in rises)
         first_loss = min(abs(item.before) for item in (total, majority) if item)
-        is_problem = total.has_risen(_RISE_ABOVE_START) or (
-            rise.has_risen(_LARGE_RISE) and abs(total.after) > _CONVERGED_SHARE * first_loss
+        is_problem = (not is_gated and total.has_risen(_RISE_ABOVE_START)) or (
+            is_large and abs(total.after) > _CONVERGED_SHARE * first_loss
         )
         code = "training_stalled" if is_problem else None
         return Progress("rising", changes.describe(rise, "rose"), code)
@@ -164,17 +176,17 @@ def _find_rise(changes: LossChanges) -> Progress | None:
 
 
 def _assess_trials(trials: Sequence[TrialSummary]) -> Progress | None:
-    accepted = [item for item in trials if item.decision.reason == DecisionReason.ACCEPTED]
-    if harm := gate.explain_harm(trials, has_learned=bool(accepted)):
+    """Return None before the first gain, unless enough trials have shown none."""
+    gain_indexes = [index for index, item in enumerate(trials) if gate.has_shown_gain(item)]
+    if harm := gate.explain_harm(trials):
         return _report_stall(harm)
-    if not accepted:
-        explanation = f"the gate has found none of {len(trials)} candidates better"
+    if not gain_indexes:
+        explanation = f"none of the last {len(trials)} trials has confirmed a gain"
         return Progress("flat", explanation) if len(trials) >= _RECENT_TRIAL_COUNT else None
-    explanation = f"the gate has accepted {len(accepted)} of the last {len(trials)} candidates"
-    withheld_count = len(trials) - 1 - trials.index(accepted[-1])
-    if withheld_count < _RECENT_TRIAL_COUNT:
+    explanation = f"{len(gain_indexes)} of the last {len(trials)} trials confirmed a gain"
+    if (later_count := len(trials) - 1 - gain_indexes[-1]) < _RECENT_TRIAL_COUNT:
         return Progress("improving", explanation + gate.describe_levels(trials))
-    explanation += f", but none of the last {withheld_count}"
+    explanation += f", but none of the last {later_count}"
     return Progress("converged", explanation + gate.describe_levels(trials))
 
 

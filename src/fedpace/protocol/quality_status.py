@@ -16,10 +16,11 @@ class LossEstimate(msgspec.Struct, frozen=True):
     report_count: int
     version: int
     standard_error: float | None = None  # Only of a mean of training losses.
+    is_from_trials: bool = False  # `report_count` then includes the other model's training losses.
 
 
 class DecisionReport(msgspec.Struct, frozen=True):
-    """The end of a validation trial. The losses are None if no device reported."""
+    """The end of a trial. The losses are None if no device reported one."""
 
     time_seconds: float
     candidate_version: int
@@ -29,6 +30,21 @@ class DecisionReport(msgspec.Struct, frozen=True):
     report_count: int
     served_loss: float | None
     candidate_loss: float | None
+    evidence: str = "validation"  # Or "probes".
+    standard_error: float | None = None  # Of the difference between the two losses.
+    slope_count: int = 0
+    slope_score: float | None = (
+        None  # The probes' mean slope in standard errors; a gain is below 0.
+    )
+
+
+class HoldStatus(msgspec.Struct, frozen=True):
+    """Why the gate does not serve the newest weights."""
+
+    cause: str
+    group: str | None
+    start_seconds: float  # When the served weights last changed.
+    evidence: str  # Of the open or the next trial.
 
 
 class AbnormalDevice(msgspec.Struct, frozen=True):
@@ -53,3 +69,4 @@ class QualityStatus(msgspec.Struct, frozen=True, kw_only=True):
     abnormal_devices: list[AbnormalDevice]  # The most persistent first.
     weights_version: int | None = None  # The first version that had the served weights.
     training: LossEstimate | None = None  # Of the latest training weights, served or not.
+    hold: HoldStatus | None = None  # None: no gate applies.

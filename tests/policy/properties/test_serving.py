@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from fedpace.ledger import records
 from fedpace.ledger.settings import EvaluationSettings, Settings
-from fedpace.monitoring.gate import explain_gate
+from fedpace.monitoring.hold import explain_gate
 from fedpace.monitoring.problems import find_ledger_problems
 from fedpace.policy.interface import PolicySpec
 from fedpace.simulation.scenario import Distribution, Drift, Interruption

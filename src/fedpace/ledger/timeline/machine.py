@@ -3,6 +3,7 @@
 from typing import Any
 
 import numpy as np
+from numpy.typing import NDArray
 
 from fedpace.ledger import records
 from fedpace.ledger.records import LOSS_NAME, DecisionReason, RefusalRecord, VersionEntry
@@ -59,17 +60,34 @@ def observe_version(metadata: Metadata, timeline: Timeline, rows: Rows) -> None:
         timeline.held_version = metadata.inference_version if is_served else entry.version - 1
         timeline.hold_start_version = entry.version
     applied, applied_count = rows.compress(is_applied), metadata.outcome_counts.get("applied", 0)
+    rows, is_probe = rows.copy(), _find_probe_updates(metadata, rows)
+    rows["training_loss"][is_probe] = np.nan
+    trained = rows.compress(is_applied & ~is_probe)
     _add_period(
         metadata,
         timeline,
         **updates.sum_speeds(timeline, rows, is_applied, metadata.format_version)._asdict(),
         staleness_counts=updates.count_staleness(applied, entry.version),
-        abnormal_count=updates.track_suspects(timeline, applied, entry.version, applied_count),
+        abnormal_count=updates.track_suspects(timeline, trained, entry.version, applied_count),
     )
+
+
+def _find_probe_updates(metadata: Metadata, rows: Rows) -> NDArray[np.bool_]:
+    """A probe's loss is that of other weights, and its update is short and gets no weight."""
+    # Which older entries are in memory depends on when this node applied the last seal.
+    versions = [
+        version
+        for version in np.unique(rows["base_version"]).tolist()
+        if version >= metadata.minimum_base_version
+        and (entry := metadata.versions.get(version))
+        and entry.probe is not None
+    ]
+    return np.isin(rows["base_version"], versions)
 
 
 def record_panel_losses(metadata: Metadata, timeline: Timeline, rows: Rows) -> None:
     is_report = (rows["outcome"] == Outcome.APPLIED.value) & np.isfinite(rows["training_loss"])
+    is_report &= ~_find_probe_updates(metadata, rows)
     if is_report.any():
         panel = timeline.loss_panel = timeline.loss_panel or LossPanel()
         record_losses(panel, rows.compress(is_report), metadata.version, metadata.time_seconds)

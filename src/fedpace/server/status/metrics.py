@@ -162,6 +162,12 @@ def _build_quality_metrics(timeline: Timeline, quality: QualityStatus) -> Iterat
         CounterMetricFamily(_PREFIX + "gate_decisions", "Cluster-wide.", labels=["reason"]),
         {(item.value,): timeline.decision_counts.get(item.value, 0) for item in DecisionReason},
     )
+    yield _fill_metric(
+        GaugeMetricFamily(
+            _PREFIX + "gate_hold", "1 for why newer weights wait.", labels=["cause", "group"]
+        ),
+        {(quality.hold.cause, quality.hold.group or ""): 1} if quality.hold else {},
+    )
     yield CounterMetricFamily(
         _PREFIX + "abnormal_updates",
         "Applied updates with an abnormal norm, cluster-wide.",

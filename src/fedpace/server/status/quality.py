@@ -35,6 +35,8 @@ class MovementProbe:
         vectors = []
         for version in versions:
             entry = await self._versions.find_entry_at_or_before(version)
+            if entry.probe is not None:  # The version before a probe has the policy's weights.
+                entry = await self._versions.find_entry_at_or_before(entry.version - 1)
             content = await self._versions.read_weights(entry.version, entry.training)
             vectors.append(decode_vector(self._replica.state.schema, content))
         return await asyncio.to_thread(classify_movement, *vectors)
