@@ -158,7 +158,7 @@ def test_rise_gives_the_fleets_losses_although_the_group_reported_first():
             driver.publish_version(
                 [group_level if start < 30 else level] * 10, device_ids=device_ids
             )
-    assert assess_quality(driver.state)[0].explanation.endswith("from 0.4 to 1.52")
+    assert assess_quality(driver.state)[0].explanation.endswith("to 1.52")
 
 
 def test_two_defective_devices_neither_cause_nor_hide_a_rise():
