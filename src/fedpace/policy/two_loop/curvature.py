@@ -34,19 +34,23 @@ def compute_contrast(weights: Float64Array, timing: Timing) -> Float64Array:
     return np.asarray(contrast / (sum_values(np.abs(contrast)) + _MIN_SPREAD * timing.elapsed))
 
 
-def advance_fit(fit: GainFit, energy: float, agreement: float, share: float) -> GainFit:
+def advance_fit(
+    fit: GainFit, energy: float, agreement: float, share: float, min_energy: float
+) -> GainFit:
     """Add one contrast, with b the change of the base model and u that of the update.
 
     `energy` is the sum of variance^(3/4) * b^2, and `agreement` that of -u * b. Both count relative
-    to the recent energy, so that the large early steps do not dominate the fit.
+    to the recent energy, so that the large early steps do not dominate the fit. Below
+    `min_energy`, the noise of u hides its change, so the contrast counts for less.
     """
     if not energy:
         return fit
     mean_energy = fit.energy + (energy - fit.energy) / _ENERGY_WINDOW
+    unit = mean_energy + min_energy
     return GainFit(
         mean_energy,
-        fit.agreement + share * (agreement / mean_energy - fit.agreement),
-        fit.mass + share * (energy / mean_energy - fit.mass),
+        fit.agreement + share * (agreement / unit - fit.agreement),
+        fit.mass + share * (energy / unit - fit.mass),
     )
 
 

@@ -29,17 +29,19 @@ from fedpace.policy.two_loop.plan import (
     Plan,
 )
 from fedpace.policy.two_loop.storage import HalfVector
+from fedpace.policy.two_loop.weighting import compute_quantile
 from fedpace.policy.two_loop.trajectory import Trajectory, extend_trajectory, sum_base_offsets
 
 # The radius of the step is the first multiple of learning_rate * (lag / age)^(3/4), and that of
 # the correction the second multiple of learning_rate * (slow lag / age)^(1/2).
 _RADIUS, _CORRECTION_RADIUS = 9.0, 90.0
 _TRANSPORT_RATIO = 2.5  # Of the fitted curvature, which the coarse base models bias downward.
-_MOMENTUM, _MOMENTUM_AGE_SHARE = 0.6, 0.04
+_MOMENTUM, _MOMENTUM_AGE_SHARE = 0.7, 0.04
 _AVERAGING_AGE_SHARE, _FIT_AGE_SHARE = 0.08, 0.2
 # Fewer devices than this get only the plain step, and twice as many get the whole radius.
 _MIN_DEVICE_COUNT = 8
-_WARM_UP_COUNT = 200.0
+_PD = 2.0
+_MAX_WARM_UP_COUNT = 200
 # A block whose updates are under this share of the largest block's gets a smaller radius.
 _MIN_UPDATE_SHARE = 0.01
 _MAX_REFINEMENT_PERIOD, _MAX_REFINED_COUNT = 16, 8
@@ -213,8 +215,16 @@ def _advance_fits(
     sums: Vector,
     offsets: Vector,
 ) -> Preconditioner:
+    norms = plan.state.usual.norms
+    norm = compute_quantile(norms, 0.5) if len(norms) else 0.0
     window_seconds = _FIT_AGE_SHARE * plan.state.age_seconds + plan.state.recent.lag_seconds
     share, fits = min(1.0, plan.timing.elapsed / window_seconds), []
+    # This is the energy of a base model that has moved by one update.
+    min_energy = (
+        norm
+        * norm
+        * max((sum_values(x.curvatures) / x.curvatures.size for x in spectra), default=0.0)
+    )
     for fit, row in zip(state.fits, (RECENT_CONTRAST, SLOW_CONTRAST), strict=True):
         energy = agreement = 0.0
         for block, factors, spectrum in zip(blocks, state.factors, spectra, strict=True):
@@ -222,7 +232,7 @@ def _advance_fits(
             squares = np.square(covariance.rotate_values(factors, offset))
             energy += compute_dot(spectrum.curvatures, squares)
             agreement -= compute_dot(sums[row][block], offset)
-        fits.append(curvature.advance_fit(fit, energy, agreement, share))
+        fits.append(curvature.advance_fit(fit, energy, agreement, share, min_energy))
     return state._replace(fits=tuple(fits))
 
 
@@ -251,7 +261,8 @@ def _compute_movement(
     slow_gain *= step.compute_signal_share(corrections, spectra, means.correction_variance)
     radius = _RADIUS * learning_rate * math.sqrt(lag / age * math.sqrt(lag / age))
     radius *= min(max(header.delays.device_count / _MIN_DEVICE_COUNT - 1, 0.0), 1.0)
-    radius *= header.progress.update_count / (header.progress.update_count + _WARM_UP_COUNT)
+    warm_up_count = min(2 * header.delays.device_count, _MAX_WARM_UP_COUNT)
+    radius *= header.progress.update_count / (header.progress.update_count + warm_up_count)
     correction_radius = _CORRECTION_RADIUS * learning_rate * math.sqrt(slow_lag / age)
     min_variance = _MIN_UPDATE_SHARE * _MIN_UPDATE_SHARE * max(x.mean_variance for x in spectra)
     distance = means.recent_base - means.slow_base
@@ -265,7 +276,9 @@ def _compute_movement(
             correction, offset, spectrum, slow_gain, correction_radius * scale
         )
         scale *= min(1.0, spectrum.mean_variance / min_variance)
-        update = update + step.compute_step(update, spectrum, recent_gain, radius * scale)
+        update = update / (1 + _PD * recent_gain * spectrum.curvatures) + step.compute_step(
+            update, spectrum, recent_gain, radius * scale
+        )
         movement[block] = covariance.restore_values(factors, update)
         if radius and not is_small:
             movement[block] = growth.remove_growth(movement[block], average[block], state.kurtosis)

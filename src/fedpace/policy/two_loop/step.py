@@ -79,13 +79,14 @@ def transport_correction(
 ) -> Float64Array:
     """Return `correction` at a model that is `offset` from the one at which it was measured.
 
-        correction - (gain * curvature + trust) * offset
+        correction - min(gain * curvature + trust, 1) * offset
 
-    The trust term cancels the correction at a distance of `radius`, whatever the curvature.
+    The trust term cancels the correction at a distance of `radius`, whatever the curvature. The
+    limit holds because no stable job removes more than its whole error.
     """
     roots = np.sqrt(spectrum.variances)
     trust = compute_root_mean_square(correction / roots) / radius * roots
-    return np.asarray(correction - (gain * spectrum.curvatures + trust) * offset)
+    return np.asarray(correction - np.minimum(gain * spectrum.curvatures + trust, 1) * offset)
 
 
 def compute_step(

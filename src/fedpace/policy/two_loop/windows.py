@@ -20,7 +20,7 @@ from fedpace.model.arithmetic import (
 from fedpace.policy.two_loop.clock import Timing
 
 # The count at which noise and lag cost the same is this times the root of the round count.
-_NOISE_COUNT = 25.0
+_NOISE_COUNT = 16.0
 # The full window lasts this share of the slow updates' lag.
 _FULL_WINDOW_SHARE = 0.2
 _RETENTION = 0.97  # Per version, of the statistics from which T is chosen.
