@@ -29,8 +29,8 @@ from fedpace.policy.two_loop.plan import (
     Plan,
 )
 from fedpace.policy.two_loop.storage import HalfVector
-from fedpace.policy.two_loop.weighting import compute_quantile
 from fedpace.policy.two_loop.trajectory import Trajectory, extend_trajectory, sum_base_offsets
+from fedpace.policy.two_loop.weighting import compute_quantile
 
 # The radius of the step is the first multiple of learning_rate * (lag / age)^(3/4), and that of
 # the correction the second multiple of learning_rate * (slow lag / age)^(1/2).
