@@ -72,7 +72,7 @@ def test_move_refuses_an_export_from_before_a_change_of_hook(start_cluster, tmp_
     run_fedpace("config", "set", source.directory, "evaluation.hook=builtins:len", "--yes")
     wait_until(lambda: RawDevice(source.connection).check_in()["inference_version"] == 1)
     result = run_fedpace("import", early_export, tmp_path / "moved", *options, expected_status=1)
-    assert "validation settings after the export" in result.stderr
+    assert "validation settings, after the export" in result.stderr
     run_fedpace("export", source.directory, tmp_path / "late")
     run_fedpace("import", tmp_path / "late", tmp_path / "moved", *options)
 
