@@ -5,6 +5,7 @@ operator declares a domain lost, because that weakens what an acknowledgement me
 """
 
 import asyncio
+import time
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from typing import NoReturn
@@ -21,8 +22,9 @@ from fedpace.ledger.state import Metadata
 from fedpace.server.replica.heartbeats import HeartbeatMonitor
 from fedpace.server.replica.replica import Replica
 
-# Durations are counted in these intervals, so a pause of this process counts against no member.
 _INTERVAL_SECONDS = 0.5
+# A longer interval means that this process was paused, which must count against no member.
+_MAX_INTERVAL_SECONDS = 2.0
 
 _logger = structlog.get_logger()
 
@@ -53,18 +55,21 @@ class AbsenceTracker:
             group.create_task(self._repeat_step(self._track_nodes))
             group.create_task(self._repeat_step(self._track_lost_domains))
 
-    async def _repeat_step(self, run_step: Callable[[], Awaitable[None]]) -> NoReturn:
+    async def _repeat_step(self, run_step: Callable[[float], Awaitable[None]]) -> NoReturn:
+        """`run_step` gets the seconds since its last call."""
+        step_time = time.monotonic()
         while True:
             await asyncio.sleep(_INTERVAL_SECONDS)
+            previous_time, step_time = step_time, time.monotonic()
             if self._replica.has_quorum:  # Otherwise it may be this node that is cut off.
                 with suppress(FedpaceError):  # The next interval repeats it.
-                    await run_step()
+                    await run_step(min(step_time - previous_time, _MAX_INTERVAL_SECONDS))
 
-    async def _track_nodes(self) -> None:
+    async def _track_nodes(self, elapsed_seconds: float) -> None:
         metadata = self._replica.state.metadata
         keys = [(name, metadata.incarnations.get(name, 0)) for name in metadata.members]
         self._unreachable_seconds = {
-            key: self._unreachable_seconds.get(key, 0.0) + _INTERVAL_SECONDS
+            key: self._unreachable_seconds.get(key, 0.0) + elapsed_seconds
             for key in keys
             if not self._monitor.is_reachable(key[0])
         }
@@ -87,11 +92,11 @@ class AbsenceTracker:
             ):
                 _logger.warning("rebuilding the copies of an unreachable node", name=name)
 
-    async def _track_lost_domains(self) -> None:
+    async def _track_lost_domains(self, elapsed_seconds: float) -> None:
         metadata = self._replica.state.metadata
         control_epoch = metadata.control_epoch  # A later declaration voids the record.
         self._working_seconds = {
-            domain: self._working_seconds.get(domain, 0.0) + _INTERVAL_SECONDS
+            domain: self._working_seconds.get(domain, 0.0) + elapsed_seconds
             for domain in metadata.lost_domains
             if await self._can_confirm_writes(domain)
         }
