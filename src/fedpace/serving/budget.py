@@ -68,7 +68,7 @@ def charge_updates(gate: ServingGate, update_count: int, probe_count: int) -> No
     job_count = max(1, min(gate.update_count, _MAX_JOBS_PER_DEVICE * gate.device_count))
     share = max(_MIN_PROBE_SHARE, min(math.sqrt(_PROBE_SCALE / job_count), _MAX_PROBE_SHARE))
     credit = gate.probe_credit + share * update_count - probe_count
-    gate.probe_credit = min(credit, _MAX_PROBE_DEBT / 4)
+    gate.probe_credit = min(credit, _MAX_PROBE_DEBT / 2)
 
 
 def select_arm(gate: ServingGate, trial: Comparison) -> int | None:

@@ -21,6 +21,7 @@ class FleetView(NamedTuple):
     known_validator_count: int
     validator_count: int
     has_losses: bool  # Whether the devices that report training losses represent the fleet.
+    loss_share: float  # Their share of it.
     slow_classes: SlowClasses
     long_gap_share: float  # Of the fleet: the devices with `SlowClasses.long_gap_seconds`.
     unknown_share: float  # Those whose first job is lost, or slower than nearly all finished ones.
@@ -44,6 +45,8 @@ def describe_fleet(census: Census, now_seconds: float, max_gap_seconds: float) -
         known_validator_count=_count_true(can_validate),
         validator_count=_count_true(can_validate & (is_online | ~has_uploaded)),
         has_losses=sampling.represents_fleet(census, Trait.REPORTS_LOSS),
+        loss_share=_count_true(panel.has_trait(rows, Trait.REPORTS_LOSS))
+        / max(_count_true(has_uploaded), 1),
         slow_classes=SlowClasses(medium_seconds, slow_seconds, long_gap_seconds),
         long_gap_share=_count_true(gaps >= long_gap_seconds) / max(len(gaps), 1),
         unknown_share=unknown_count / max(unknown_count + len(delays), 1),

@@ -57,8 +57,12 @@ _REPORT_COUNTS = {
 _MIN_UNPAIRED_NORMAL_VALUE = 2.8
 _LAST_NORMAL_VALUE = 2.0  # For the only look at all of a small fleet's validators.
 _WORSE_NORMAL_VALUE, _DOUBT_NORMAL_VALUE = 2.2, 1.0
+_PROMISING_NORMAL_VALUE = 1.5
 _REFUTING_REPORT_COUNT = 48
 _MIN_TAIL_SHARE = 0.5
+_MIN_LOSS_SHARE = (
+    0.5  # If fewer devices report losses, those can refute slopes but need not confirm.
+)
 _LONG_GAP_SHARE = 1 / 8  # Of the least number of reports.
 _QUORUM_COUNT = 3  # Or every validator, if there are fewer.
 _ASKED_SHARE = 0.9  # Of a small fleet's validators.
@@ -67,7 +71,7 @@ _CLEAR_GAIN_RATIO, _CLEAR_GAIN_TRIAL_COUNT = 0.1, 3
 # this share. A gain for a few devices, or a small one, would otherwise never be served.
 _MAX_LOSS_EXCESS = 0.03
 # Where slopes show a gain, the losses of consecutive trials must rule out this much harm.
-_MAX_POOLED_HARM, _POOLED_NORMAL_VALUE = 0.05, 1.8
+_MAX_POOLED_HARM, _POOLED_NORMAL_VALUE = 0.08, 1.5
 # Of the mean slope's gain. Following faulty updates costs the typical device about all of it.
 _MAX_TYPICAL_COST_SHARE = 0.1
 _SELECTION_BIAS = 0.5  # In standard errors: by how much an accepted estimate is too low.
@@ -91,6 +95,7 @@ class Review:
     groups: dict[str, Estimate] = field(default_factory=dict)
     slope: Mean | None = None
     slope_scale: float | None = None
+    is_promising: bool = False  # Every estimate shows a gain, if not a significant one.
     pooled_loss: Mean | None = None
     change_ratio: float = 0.0  # Of an acceptance: its change of `ServingGate.loss_excess`.
     # What an open trial needs.
@@ -100,8 +105,14 @@ class Review:
     awaited_cohorts: list[str] = field(default_factory=list)
 
 
-def get_initial_request_limit(gate: ServingGate, evidence: Evidence) -> int:
-    return math.ceil(_REQUEST_MARGIN * _REPORT_COUNTS[evidence][gate.strictness])
+def get_request_limits(gate: ServingGate, evidence: Evidence, max_count: int) -> tuple[int, int]:
+    """Return a new trial's first and last limit, given the most requests that it is worth."""
+    limit = math.ceil(_REQUEST_MARGIN * _REPORT_COUNTS[evidence][gate.strictness])
+    max_count = max(max_count, 2 * limit)
+    # If only the losses were too few last time, asking for more at once saves a round trip.
+    has_slope_gain = any(item.slope_score < -_WORSE_NORMAL_VALUE for item in gate.decisions[-1:])
+    needs_losses = has_slope_gain and gate.pooled_loss is not None and gate.slope_scale is None
+    return max_count if needs_losses else limit, max_count
 
 
 def review_trial(
@@ -264,6 +275,7 @@ class _Reviewer:
             min(self._normal_value, _LAST_NORMAL_VALUE) if is_last else self._normal_value
         )
         age_seconds = gate.get_age_seconds(self._now_seconds)
+        review.is_promising = _is_promising(loss.limited, loss.unlimited)
         is_better = _shows_gain(loss, normal_value) or (is_last and self._has_clear_gain(loss))
         scale = abs(loss.estimate.served_loss)
         review.change_ratio = _compute_change_ratio(loss.limited, scale)
@@ -358,9 +370,15 @@ class _Reviewer:
                 _list_losses(arms[SERVED_ARM]), _list_losses(arms[CANDIDATE_ARM])
             )
         loss, slopes = review.loss, estimate_slopes([_list_slopes(arm) for arm in arms])
-        if slopes is None or (self._fleet.has_losses and not self._has_usable_losses(arms)):
+        needs_losses = self._fleet.has_losses and self._fleet.loss_share >= _MIN_LOSS_SHARE
+        if slopes is None or (needs_losses and not self._has_usable_losses(arms)):
             return None if self._request_more(_MAX_GROWTH_RATIO) else DecisionReason.TOO_FEW_REPORTS
         review.slope = slopes.mean
+        review.is_promising = _is_promising(slopes.mean, slopes.typical) and not (
+            loss and _is_doubted(loss)
+        )
+        if loss is not None and not needs_losses and not _is_doubted(loss):
+            loss = None
         if loss is not None and (reason := self._judge_losses(loss, slopes)):
             return reason
         # With frozen parameters, only the statistics differ. They are averages of the devices' own.
@@ -451,8 +469,7 @@ class _Reviewer:
             gain = -min(loss.limited.value, loss.unlimited.value)
             self._confirm_slopes(slopes, gain)
         elif review.slope_scale is not None:
-            changes = loss.limited, loss.unlimited
-            if any(item.get_lower_bound(_DOUBT_NORMAL_VALUE) > 0 for item in changes) or (
+            if _is_doubted(loss) or (
                 not self._do_slopes_suffice(slopes, review.slope_scale * scale)
             ):
                 return None
@@ -462,6 +479,15 @@ class _Reviewer:
             review.group = groups.MAJORITY_GROUP
             return DecisionReason.GROUP_WORSE
         return DecisionReason.ACCEPTED
+
+
+def _is_promising(*changes: Mean) -> bool:
+    return all(item.get_upper_bound(_PROMISING_NORMAL_VALUE) < 0 for item in changes)
+
+
+def _is_doubted(loss: LossChange) -> bool:
+    changes = loss.limited, loss.unlimited
+    return any(item.get_lower_bound(_DOUBT_NORMAL_VALUE) > 0 for item in changes)
 
 
 def _compute_change_ratio(change: Mean, scale: float) -> float:

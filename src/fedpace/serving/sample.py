@@ -22,14 +22,14 @@ from fedpace.serving.state import (
 
 # A trial need not hear from this share of the fleet, beyond the requests that are usually lost. By
 # chance, a small sample has fewer slow devices, so the margin over sqrt(requests) is subtracted.
-_UNHEARD_SHARE, _STRICT_MARGIN, _LENIENT_MARGIN = 0.08, 0.6, 0.2
+_UNHEARD_SHARE, _STRICT_MARGIN, _LENIENT_MARGIN = 0.08, 0.65, 0.25
 _MIN_STRATUM_SHARE = 0.05
 _OVERDUE_RATIO = 2.0  # Of the longest latency so far.
 _AGREEING_UNHEARD_SHARE = (
     0.5  # The same if the slow devices' ordinary updates favour the candidate.
 )
 _MAX_UNKNOWN_SHARE = 0.07  # Beyond the lost jobs.
-_MIN_CLASS_VERSION_COUNT, _CLASS_NORMAL_VALUE = 3, 1.0
+_MIN_CLASS_VERSION_COUNT, _CLASS_NORMAL_VALUE, _LENIENT_UPDATE_COUNT = 3, 1.0, 24
 
 
 class Response(NamedTuple):
@@ -55,7 +55,9 @@ def select_sample(
     invitations = [item for item in trial.invitations.values() if not item.is_for_cohort]
     weights = _compute_weights(trial, invitations)
     unheard_share = _AGREEING_UNHEARD_SHARE if is_agreed else _UNHEARD_SHARE
-    margin = _STRICT_MARGIN if gate.strictness >= INITIAL_STRICTNESS else _LENIENT_MARGIN
+    # A lost probe shows only after an hour or more, so a strict margin would cost too much.
+    is_strict = gate.strictness >= INITIAL_STRICTNESS and trial.evidence == Evidence.VALIDATION
+    margin = _STRICT_MARGIN if is_strict else _LENIENT_MARGIN
     latencies = [item.observation.latency_seconds for item in invitations if item.observation]
     # A prefix must not end just before requests that are overdue, since they show slow devices.
     overdue_seconds = now_seconds - _OVERDUE_RATIO * max(latencies, default=0.0)
@@ -100,7 +102,10 @@ def do_slow_devices_agree(gate: ServingGate, trial: Comparison, fleet: FleetView
         if len(slopes := trial.class_slopes.get(index, [])) < _MIN_CLASS_VERSION_COUNT:
             return False
         counts, values = zip(*slopes, strict=True)
-        if compute_mean(values, counts).get_upper_bound(_CLASS_NORMAL_VALUE) >= 0:
+        slope = compute_mean(values, counts)
+        # During a series of gains, it suffices that many of their updates show no harm.
+        is_lenient = gate.strictness < INITIAL_STRICTNESS and sum(counts) >= _LENIENT_UPDATE_COUNT
+        if slope.get_upper_bound(-_CLASS_NORMAL_VALUE if is_lenient else _CLASS_NORMAL_VALUE) >= 0:
             return False
     return True
 

@@ -12,7 +12,7 @@ from fedpace.ledger.state import LedgerState, Metadata
 from fedpace.serving import budget, groups, requests
 from fedpace.serving.fleet import describe_fleet
 from fedpace.serving.history import MAX_DECISION_COUNT, MAX_SUMMARY_COUNT, REASONS_WITHOUT_RESULT
-from fedpace.serving.review import Review, get_initial_request_limit, review_trial
+from fedpace.serving.review import Review, get_request_limits, review_trial
 from fedpace.serving.state import (
     INITIAL_STRICTNESS,
     MAX_STRICTNESS,
@@ -43,16 +43,14 @@ def start_trial_if_due(metadata: Metadata, evidence: Evidence) -> None:
     gate.groups = {
         name: item for name, item in gate.groups.items() if item.time_seconds >= oldest_seconds
     }
-    limit = get_initial_request_limit(gate, evidence)
-    max_count = max(2 * limit, budget.start_trial(gate, evidence, now_seconds))
+    limits = get_request_limits(gate, evidence, budget.start_trial(gate, evidence, now_seconds))
     gate.trial = Comparison(
         gate.trial_count,
         evidence,
         gate.candidate,
         metadata.inference_version,
         now_seconds,
-        limit,
-        max_count,
+        *limits,
         gate.update_count,
     )
     gate.candidate, gate.trial_count = None, gate.trial_count + 1
@@ -195,12 +193,16 @@ def _learn_from_trial(
     gate.slope_scale = review.slope_scale
     gate.pooled_loss = review.pooled_loss if reason == DecisionReason.NOT_BETTER else None
     gate.has_found_harm = reason in (DecisionReason.WORSE, DecisionReason.GROUP_WORSE)
+    difference = decision.candidate_loss - decision.served_loss
+    score = min(decision.slope_score, _compute_score(difference, decision.standard_error))
+    if reason == DecisionReason.NOT_BETTER and review.is_promising:
+        # The next candidate is similar, so this trial is part of the evidence for it.
+        gate.strictness = max(gate.strictness - 1, INITIAL_STRICTNESS - 1)
+        return
     if reason != DecisionReason.ACCEPTED:
         limit = MAX_STRICTNESS if gate.has_found_harm else max(gate.strictness, MAX_STRICTNESS - 1)
         gate.strictness = min(max(gate.strictness, 1) + 1 + gate.has_found_harm, limit)
         return
-    difference = decision.candidate_loss - decision.served_loss
-    score = min(decision.slope_score, _compute_score(difference, decision.standard_error))
     strictness = gate.strictness - 1 - (score < _STRONG_SCORE)
     gate.strictness = max(strictness, int(score > _OVERWHELMING_SCORE))
     gate.loss_excess = max(0.0, gate.loss_excess + review.change_ratio)
