@@ -24,7 +24,7 @@ from fedpace.simulation.virtual.coordinator import VirtualCoordinator
 
 # "tiny" is FedBuff with a rate that cannot learn. "restarted" begins where a healthy run ended.
 VARIANTS = [
-    *("healthy", "restarted", "tiny"),
+    *("healthy", "restarted", "tiny", "tiny-probed"),
     *("healthy-validated", "restarted-validated", "tiny-validated"),
 ]
 
@@ -64,6 +64,9 @@ def run_case(name, variant):
     if variant.startswith("tiny"):
         policy = PolicySpec("fedbuff", {"learning_rate": 1e-4})
         settings = msgspec.structs.replace(scenario.coordinator, policy=policy)
+        if variant.endswith("probed"):
+            validation = msgspec.structs.replace(settings.validation, probes="on")
+            settings = msgspec.structs.replace(settings, validation=validation)
         scenario = msgspec.structs.replace(scenario, coordinator=settings)
     codes, trends, messages = Counter(), [], {}
 

@@ -149,6 +149,11 @@ def test_flat_loss_is_a_stall_only_far_from_the_optimum(start_cluster, optimum, 
     assert list(get_problems(connection)) == ["training_stalled"] * (expected_trend == "stalled")
 
 
+def test_metrics_name_the_cause_of_a_hold(start_cluster):
+    metrics = read_page(start_cluster().connection, "/metrics")
+    assert 'fedpace_gate_hold{cause="no_candidate",group=""} 1' in metrics
+
+
 def test_lookup_takes_values_as_they_are_copied_from_the_page(start_cluster):
     connection = start_cluster().connection
     path = "/dashboard?device=+meter+&version=1,000"

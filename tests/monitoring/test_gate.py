@@ -3,6 +3,7 @@
 import re
 from itertools import groupby
 
+import msgspec
 import pytest
 
 from fedpace.ledger import records
@@ -187,3 +188,15 @@ def test_losses_on_probes_are_not_taken_for_training_losses():
         driver.publish_version([5.0 if is_probed else 1.0] * 20, probe=probe)
     quality, problems = assess_quality(driver.state)
     assert (quality.training.loss, quality.groups["delay:under 10 s"].loss, problems) == (1, 1, {})
+
+
+def test_candidate_that_a_pin_withholds_is_not_shown_as_served():
+    fleet = create_probed_fleet(5.0)
+    rollback = fleet.prepare_rollback(fleet.state.get_current_entry())
+    assert fleet.apply_record(msgspec.structs.replace(rollback, is_pinned=True))
+    fleet.run_ticks(1000)
+    state = fleet.state
+    assert (state.inference_version, state.pin.accepted_version > 1) == (1, True)
+    losses = [item.validation_loss.mean for item in state.timeline.periods if item.validation_loss]
+    quality, problems = assess_quality(state)
+    assert (losses, problems) == (pytest.approx([quality.served.loss] * len(losses), rel=0.2), {})

@@ -202,7 +202,7 @@ def _add_decision(metadata: Metadata, timeline: Timeline, decision: records.Deci
     )
     withheld = candidate if decision.reason in HARMFUL_REASONS else None
     _add_period(metadata, timeline, validation_loss=served, withheld_loss=withheld)
-    if decision.reason == DecisionReason.ACCEPTED:
+    if decision.reason == DecisionReason.ACCEPTED and metadata.pin is None:
         scale = max(abs(decision.served_loss), abs(decision.candidate_loss))
         gain = (decision.served_loss - decision.candidate_loss) / scale if scale else 0.0
         _add_period(metadata, timeline, validation_loss=candidate, validation_gain=gain)
