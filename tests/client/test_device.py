@@ -118,6 +118,12 @@ async def test_requests_return_the_last_position(nodes, create_client):
     assert [*nodes.get_headers("fedpace-position"), client.position] == list("abcc")
 
 
+async def test_only_the_last_range_has_the_position(nodes, create_client):
+    client = create_client(format_progress(20), format_vector("pending"), chunk_bytes=20)
+    await client.upload_payload(OFFER, PAYLOAD, sample_count=1)
+    assert nodes.get_headers("fedpace-position") == [None, "0"]
+
+
 @pytest.mark.parametrize("method", ["upload_update", "upload_payload"])
 async def test_unknown_encoding_is_refused(nodes, create_client, method):
     upload = getattr(create_client(), method)

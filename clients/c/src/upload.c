@@ -55,7 +55,7 @@ static uint32_t send_head(fedpace_client *client, const upload_state *state, uin
     fedpace_write_integer(client, update->sample_count);
     fedpace_write_text(client, "\r\nfedpace-encoding: ");
     fedpace_write_text(client, fedpace_encoding_names[update->encoding]);
-    fedpace_write_position(client);
+    if (end == update->length) fedpace_write_position(client); /* It can get the receipt. */
     /* The integer encoders write their minimum for a value that is not finite. */
     if (update->encoding != FEDPACE_FLOAT32 && update->encoding != FEDPACE_FLOAT16 &&
         update->encoding != FEDPACE_MIXED_FLOAT16) {

@@ -5,7 +5,7 @@ from collections.abc import Mapping
 from fedpace.client.retry import TransientError
 from fedpace.client.transport import Exchange, ProtocolError, Transport
 from fedpace.model.encoding import ByteBuffer, compute_digest
-from fedpace.protocol.messages import Receipt, UploadProgress
+from fedpace.protocol.messages import POSITION_HEADER, Receipt, UploadProgress
 from fedpace.protocol.reasons import Reason, RefusedError
 
 
@@ -132,6 +132,8 @@ class Upload:
             self._transport.retry_interval_seconds, min(self._chunk_bytes, length)
         )
         body = self._payload[first : first + byte_count]
+        if first + len(body) < length:  # Only a request that can get the receipt needs it.
+            headers.pop(POSITION_HEADER, None)
         if len(body) < length:
             headers["content-range"] = f"bytes {first}-{first + len(body) - 1}/{length}"
         return Exchange("PUT", self._path, headers, body, self._expect_continue and first == 0)
