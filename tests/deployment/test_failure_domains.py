@@ -39,9 +39,9 @@ def destroy_node(cluster, name):
     shutil.rmtree(cluster.directory / name / "data")
 
 
-def upload_until_acknowledged(device, payload):
+def upload_until_acknowledged(device, payload, **options):
     base = device.check_in()
-    wait_until(lambda: device.upload_payload(base, payload).status == 200)
+    wait_until(lambda: device.upload_payload(base, payload).status == 200, **options)
     return base
 
 
@@ -169,3 +169,12 @@ def test_second_domain_is_added_and_thinned_without_a_refusal_or_a_loss(start_cl
     error = run_fedpace("node", "remove", directory, other_name, "--yes", expected_status=1).stderr
     assert "all copies would be in the failure domain 'a'" in error
     assert run_json("verify", directory)["verified_version_count"] > 1
+
+
+@pytest.mark.xfail(
+    strict=True, raises=TimeoutError, reason="no other node of its site takes over the vote"
+)
+def test_uploads_continue_without_the_only_voter_of_a_running_site(start_cluster):
+    cluster = start_cluster(node_count=4, failure_domains=list("aabb"), settings=SETTINGS)
+    cluster.kill_node("node3")
+    upload_until_acknowledged(RawDevice(cluster.connection), create_payload(), timeout_seconds=10)

@@ -121,20 +121,22 @@ async def _move_copies(
 
 async def declare_domain_lost(connection: Connection, domain: str) -> Metadata:
     """Let writes count without `domain`. The publisher ends that once the domain works again."""
-    domains = sorted(set(map(get_failure_domain, (await _get_members(connection)).values())))
-    if domain not in domains:
-        raise InputError(f"the failure domain must be one of {domains}, got {domain!r}")
-    return await _commit_domain_loss(connection, domain)
 
-
-async def _commit_domain_loss(connection: Connection, domain: str) -> Metadata:
     def build_record(metadata: Metadata) -> DomainLossRecord | None:
-        if domain in metadata.lost_domains:
-            return None
-        return DomainLossRecord(metadata.control_epoch, domain, is_lost=True)
+        domains = sorted(set(map(get_failure_domain, metadata.members.values())))
+        if domain not in domains:
+            raise InputError(f"the failure domain must be one of {domains}, got {domain!r}")
+        return _build_domain_loss(metadata, domain)
 
+    # One client, since each new one may first wait for a node of the lost domain.
     async with create_admin_client(connection) as client:
         return await client.change_metadata(build_record)
+
+
+def _build_domain_loss(metadata: Metadata, domain: str) -> DomainLossRecord | None:
+    if domain in metadata.lost_domains:
+        return None
+    return DomainLossRecord(metadata.control_epoch, domain, is_lost=True)
 
 
 async def replace_node(
@@ -205,12 +207,7 @@ async def _install_node(connection: Connection, config: NodeConfig) -> NodeDirec
     if directory.data_directory.exists():
         _retire_data(directory, connection.installation_directory / RETIRED_DIRECTORY_NAME)
     write_node_files(directory, config, connection.admin_directory)
-    member = config.get_own_member()
-    domains = set(map(get_failure_domain, (await _get_members(connection)).values()))
-    if len(domains) == 1 and get_failure_domain(member) not in domains:
-        # Every write would need the second domain at once, although its node has not started.
-        await _commit_domain_loss(connection, get_failure_domain(member))
-    await _commit_member(connection, config.name, member)
+    await _commit_member(connection, config.name, config.get_own_member())
     node_urls = connection.node_urls | {config.name: config.get_url()}
     dataclasses.replace(connection, node_urls=node_urls).save_file()
     return directory
@@ -225,9 +222,18 @@ def _retire_data(directory: NodeDirectory, retired_directory: Path) -> None:
 
 
 async def _commit_member(connection: Connection, name: str, member: Member | None) -> None:
-    def build_record(metadata: Metadata) -> MemberRecord | None:
+    def build_record(metadata: Metadata) -> MemberRecord | DomainLossRecord | None:
         if metadata.members.get(name) == member:
             return None
+        domains = set(map(get_failure_domain, metadata.members.values()))
+        # Every write would need a second domain at once, although its node has not started.
+        if (
+            member is not None
+            and len(domains) == 1
+            and get_failure_domain(member) not in domains
+            and (record := _build_domain_loss(metadata, get_failure_domain(member)))
+        ):
+            return record
         return MemberRecord(metadata.control_epoch, name, member)
 
     async with create_admin_client(connection) as client:

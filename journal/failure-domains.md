@@ -1,0 +1,51 @@
+# Copies count by failure domain
+
+## Problem
+
+A write counted once any two holders had it. With six nodes in two sites, a 100 Mbit/s link and 63 uploads of 200 KB per second, the loss of the smaller site destroyed 36 to 70 acknowledged updates in each of three runs. Three more gaps had the same cause:
+
+- Checkpoints and seals went to the voters, and counted on any two of them.
+- `init` made the first three nodes the voters, so `a,a,b,b,c,c` gave one site the majority.
+- etcd commits on any majority. With two sites, a header can be acknowledged while only one site has it.
+
+## Decision
+
+`ledger/failure_domains.py` has one predicate, `is_durable`. The writer, the trim of the log and the deletion of surplus copies call it, and placement adds holders until it can hold. It takes any number of voters, and reads their role from the members.
+
+| Question | Options | Chosen, and why |
+|---|---|---|
+| The second domain is down | Refuse; or fall back to one domain after a timeout | Refuse. The larger site cannot tell a lost site from a broken link, and only a person can accept acknowledgements that one site's loss destroys |
+| Checkpoints meanwhile | Refuse; or store them in one domain, since replay can recompute them | Refuse. Devices would otherwise hold versions, and final receipts, that a recovery from the other site cannot reproduce. Pending updates wait for the declaration |
+| The end of a declaration | A second command; or automatic | Automatic, after the domain has worked for 30 s. Ending it only strengthens the rule, and a forgotten command would weaken it for ever. A domain that fails again needs a new declaration |
+| A node without a domain among declared ones | Its own domain; or an error | An error for new nodes, since it may be in an existing site. So are names that differ only in case |
+| The first node of a second domain | Writes need it at once; or it starts as declared lost | Declared lost. `node add` would otherwise stop uploads until the node has started |
+
+## The ledger in two sites
+
+| Option | Verdict |
+|---|---|
+| Document that the larger site's loss can lose the last headers | Their payloads survive, but no recovery finds them. That breaks the promise |
+| Every node follows the log from the smaller site's voter | Everything stops with that voter, also check-ins and the declaration itself |
+| A node of the smaller site keeps a second copy of the log's tail | It tolerates that voter's restart, but is a second log with its own old disks and recovery |
+| **A receipt waits until the smaller site's voter has applied its record** | Chosen. One local read on that member, or a barrier through it if it lags, shared by a batch |
+
+The cost is that uploads get 503 while that one voter is down, although other nodes of its site run. Moving the vote to one of those nodes would bound that.
+
+## Measured
+
+Six nodes in network namespaces on an otherwise idle 32-core AMD EPYC machine; 60 ms round trips, 100 Mbit/s and 200 KB updates. Three alternating runs of 8c81cf6 and its parent. With two sites, the operator's command followed the loss at once.
+
+| Sites, uploads/s | Destroyed before | Destroyed after | Median upload before, ms | Median upload after, ms |
+|---|---|---|---|---|
+| 2, 63 | 42, 70, 36 | 0, 0, 0 | 116, 215, 89 | 318, 345, 335 |
+| 2, 30 | 1, 1, 0 | 0, 0, 0 | 84, 86, 87 | 226, 238, 239 |
+| 3, 63 | 0, 0, 0 | 0, 0, 0 | 508, 884, 920 | 1,303, 930, 545 |
+
+The medians are from before the loss. In two sites, the copy and the ledger's check together cost about 150 ms; they were not measured apart. In three healthy sites the rule changes nothing, and the spread is that of a congested link. After the loss of one of three sites, the median was 345 to 381 ms, against 149 to 207 ms when two copies in one site still counted.
+
+With two sites, acknowledgements paused for 1.5 to 19 s, which includes the command. It then opened two clients, each of which could first wait for a destroyed node, and now opens one.
+
+## Limits
+
+- A file has one holder in the other site. If that node hangs, the writes in flight wait for their timeout of 5 s before they move.
+- In the scenarios `sites.two` and `sites.three`, a firewall replaces the congested link, so the loss does not depend on timing. Their first load of 60 sessions per second saturated three cores without any fault, and broke guarantee 12 with 34% steal time. It is now 20.
