@@ -56,5 +56,6 @@ def advance_fit(
 
 def compute_gain(fit: GainFit, max_curvature: float) -> float:
     """`max_curvature` is the largest variance^(3/4)."""
-    prior = _PRIOR_STIFFNESS / (max_curvature + TINY)
-    return (max(fit.agreement, 0.0) + _PRIOR_MASS * prior) / (fit.mass + _PRIOR_MASS)
+    limit = 1 / (max_curvature + TINY)  # No stable job removes more than its whole error.
+    agreement = max(fit.agreement, 0.0) + _PRIOR_MASS * _PRIOR_STIFFNESS * limit
+    return min(agreement / (fit.mass + _PRIOR_MASS), limit)

@@ -17,15 +17,15 @@ from fedpace.policy.blocks import Block, create_blocks
 
 # A tensor is trained once its update differs from a multiple of its values by more than the first
 # share of the update plus the second share of the values.
-_DECAY_TOLERANCE, _ROUNDING_TOLERANCE = 0.01, 2e-7
+_DECAY_TOLERANCE, _ROUNDING_TOLERANCE = 0.03, 2e-7
 
 
 def find_trained_tensors(
-    shapes: tuple[Shape, ...], was_trained: tuple[bool, ...], base: Vector, update: Vector
+    shapes: tuple[Shape, ...], was_trained: tuple[bool, ...], parameters: Vector, update: Vector
 ) -> tuple[bool, ...]:
-    """`update` is a weighted mean of updates, and `base` that of their base models."""
+    """`update` is a weighted mean of updates."""
     return tuple(
-        flag or _is_trained(base[part], update[part])
+        flag or _is_trained(parameters[part], update[part])
         for flag, part in zip(was_trained, _generate_slices(shapes), strict=True)
     )
 

@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fedpace.model.arithmetic import Float64Array
+from fedpace.model.arithmetic import Float64Array, sum_rows
 from fedpace.policy.interface import StepContext, UpdateBatch
 from fedpace.policy.two_loop import pacing, weighting, windows
 from fedpace.policy.two_loop.clock import Clock, Timing, advance_clock
@@ -27,6 +27,7 @@ class HeaderState(NamedTuple):
     clock: Clock
     refusals: pacing.Refusals
     weight_norm: float
+    restart_seconds: float = 0.0  # An update from an earlier base model gets no weight.
     delays: pacing.Delays = pacing.Delays()
     progress: Progress = Progress()
     usual: weighting.WeightingState = weighting.WeightingState()
@@ -47,6 +48,7 @@ class Plan(NamedTuple):
     # The first rows of `update_weights` without the scaling. Row FULL has only the slow updates.
     base_weights: Float64Array
     full_shares: Float64Array
+    full_scale: float  # Row FULL of `update_weights` over `full_shares` * `scaling`.
     scaling: Float64Array
     clipping: Float64Array  # For the running statistics.
 
@@ -63,12 +65,12 @@ def plan_version(
         progress=advance_age(state.progress, delays, timing.elapsed, len(batch.norm)),
         usual=weighting.advance_weighting(state.usual, batch),
     )
-    usual_seconds = max(options.admitted_delay_seconds, 2 * delays.slowest_seconds)
+    usual_seconds = 2 * max(options.admitted_delay_seconds, delays.slowest_seconds)
     horizon = min(_HORIZON_AGE_SHARE * state.progress.age_seconds, usual_seconds)
     discount = weighting.compute_discount(timing.now - timing.base_times, horizon)
-    participation = weighting.compute_participation(state.usual, batch, usual_seconds)
+    participation = weighting.compute_participation(state.usual, batch, usual_seconds / 2)
     full, full_shares, slow_shares = windows.advance_full_window(
-        state.full, timing, participation * discount
+        state.full, timing, participation * discount, horizon / 2
     )
     round_count = state.age_seconds / (state.recent.lag_seconds or state.age_seconds)
     recent, recent_shares = windows.advance_recent_window(
@@ -76,31 +78,37 @@ def plan_version(
     )
     late_discount = weighting.compute_discount(timing.now - timing.base_times, usual_seconds)
     clipping = weighting.compute_clipping(state.usual, batch, late_discount, state.weight_norm)
+    clipping *= timing.base_times >= state.restart_seconds
     scaling = clipping * weighting.compute_work_scaling(batch)
     contrasts = [
         compute_contrast(weights * (clipping > 0), timing)
         for weights in (np.sqrt(recent_shares), slow_shares)
     ]
-    update_weights = np.array([full_shares, recent_shares, *contrasts]) * scaling
+    # A share stays in the window for its duration, so this is an update's whole effect.
+    full_scale = 1 + full.duration_seconds / clock.interval_seconds
+    update_weights = np.array([full_scale * full_shares, recent_shares, *contrasts]) * scaling
     samples = _compute_sample_weights(delays.version_count, batch.norm) * (clipping > 0)
     return Plan(
         state._replace(full=full, recent=recent),
         timing,
-        np.vstack([update_weights, samples[0] * (np.arange(len(scaling)) == 0), samples]),
+        np.vstack([update_weights, clipping * (np.arange(len(scaling)) == 0), samples]),
         np.array([slow_shares, recent_shares, *contrasts]),
         full_shares,
+        full_scale,
         scaling,
         clipping * late_discount,
     )
 
 
 def _compute_sample_weights(version_count: int, norms: Float64Array) -> Float64Array:
-    """Return rows whose sums together have the second moment of one update of unit norm."""
+    """Return rows whose sums together have the covariance of one update of unit norm."""
     count = min(_MAX_SAMPLE_COUNT, max(1, len(norms) // _UPDATES_PER_SAMPLE))
     # This is SplitMix64's finalizer, since NumPy's generators may change between its releases.
     bits = np.arange(count * len(norms), dtype=np.uint64) + np.uint64(version_count << 32)
     for shift, multiplier in ((30, 0xBF58476D1CE4E5B9), (27, 0x94D049BB133111EB)):
         bits = (bits ^ (bits >> np.uint64(shift))) * np.uint64(multiplier)
     signs = np.where(bits >> np.uint64(63), 1.0, -1.0).reshape(count, -1)
+    if len(norms) > 2:
+        signs -= sum_rows(signs.T)[:, None] / len(norms)  # The mean update is no noise.
     inverses = (norms > weighting.MIN_NORM) / np.maximum(norms, weighting.MIN_NORM)
     return np.asarray(signs * inverses / math.sqrt(signs.size))

@@ -1,16 +1,16 @@
 """The two-loop policy. It proposes inference weights, and leaves it to the gate to serve them."""
 
-import numpy as np
-
 from fedpace.model.arithmetic import Float64Array, compute_norm
 from fedpace.model.schema import Vector
 from fedpace.policy.interface import Pace, PolicyState, StepContext, StepResult, UpdateBatch
 from fedpace.policy.two_loop import pacing
 from fedpace.policy.two_loop.clock import start_clock
-from fedpace.policy.two_loop.optimizer import ModelState, Preconditioner, advance_model, start_model
+from fedpace.policy.two_loop.optimizer import ModelState, advance_model, start_model
 from fedpace.policy.two_loop.options import Options
-from fedpace.policy.two_loop.plan import FULL, HeaderState, Plan, plan_version
+from fedpace.policy.two_loop.plan import FULL, HeaderState, plan_version
+from fedpace.policy.two_loop.preconditioner import Preconditioner
 from fedpace.policy.two_loop.progress import measure_signal
+from fedpace.policy.two_loop.restart import RestartState, review_trials
 from fedpace.policy.two_loop.storage import decode_state, encode_state
 
 
@@ -21,8 +21,8 @@ class TwoLoopPolicy(Options, frozen=True):
     def initialize_state(self, context: StepContext) -> PolicyState:
         clock, refusals = start_clock(context.version), pacing.Refusals(context.stale_count)
         header = HeaderState(clock, refusals, compute_norm(context.parameters))
-        preconditioner = Preconditioner((False,) * len(context.shapes))
-        return _store_state(header, start_model(context.parameters, 0.0, preconditioner))
+        model = start_model(context.parameters, 0.0, Preconditioner((False,) * len(context.shapes)))
+        return _store_state(header, model, RestartState(context.parameters, context.version))
 
     def resume_state(self, state: PolicyState, context: StepContext) -> PolicyState:
         """A rollback keeps the age, the pace and the preconditioner."""
@@ -33,9 +33,10 @@ class TwoLoopPolicy(Options, frozen=True):
             refusals=header.refusals._replace(stale_count=context.stale_count),
             recent=header.recent._replace(mass=0.0),
         )
-        now_seconds = float(header.clock.times[-1])
+        model = start_model(context.parameters, float(header.clock.times[-1]), model.preconditioner)
+        restart = decode_state(state["restart"], RestartState)
         return _store_state(
-            header, start_model(context.parameters, now_seconds, model.preconditioner)
+            header, model, restart._replace(start=context.parameters, version=context.version)
         )
 
     def compute_weights(
@@ -57,24 +58,46 @@ class TwoLoopPolicy(Options, frozen=True):
         sums: Vector,
     ) -> StepResult:
         plan = plan_version(_load_header(state), context, batch, self)
-        model, parameters, share = advance_model(
-            decode_state(state["model"], ModelState), context, batch, plan, sums, self.learning_rate
+        header, timing = plan.state, plan.timing
+        restart, must_restart = review_trials(decode_state(state["restart"], RestartState), context)
+        if must_restart:
+            header = HeaderState(
+                header.clock,
+                header.refusals,
+                compute_norm(restart.start),
+                timing.now,
+                header.delays,
+            )
+            parameters, share = restart.start, 1.0
+            model = start_model(
+                parameters, timing.now, Preconditioner((False,) * len(context.shapes))
+            )
+        else:
+            rate = self.learning_rate * restart.radius_multiplier
+            model = decode_state(state["model"], ModelState)
+            model, parameters, share = advance_model(model, context, batch, plan, sums, rate)
+            progress = measure_signal(
+                header.progress,
+                header.delays,
+                timing.elapsed,
+                weights[FULL],
+                batch.norm,
+                sums[FULL],
+            )
+            weight_norm = (
+                compute_norm(model.average[model.get_updated_mask()]) or header.weight_norm
+            )
+            header = header._replace(progress=progress, weight_norm=weight_norm)
+        pace = self._compute_pace(header, context.max_staleness)
+        return StepResult(
+            _store_state(header, model, restart), parameters, pace, model.average, share
         )
-        header, elapsed = plan.state, plan.timing.elapsed
-        progress = measure_signal(
-            header.progress, header.delays, elapsed, weights[FULL], batch.norm, sums[FULL]
-        )
-        is_updated = np.unpackbits(model.updated_bits, count=len(parameters)).view(bool)
-        weight_norm = compute_norm(model.average[is_updated]) or header.weight_norm
-        header = header._replace(progress=progress, weight_norm=weight_norm)
-        pace = self._compute_pace(plan._replace(state=header), context.max_staleness)
-        return StepResult(_store_state(header, model), parameters, pace, model.average, share)
 
-    def _compute_pace(self, plan: Plan, max_staleness: int) -> Pace:
-        header, mean_interval = plan.state, plan.state.clock.interval_seconds
+    def _compute_pace(self, header: HeaderState, max_staleness: int) -> Pace:
+        now_seconds, mean_interval = float(header.clock.times[-1]), header.clock.interval_seconds
         delays, progress = header.delays, header.progress
         interval = pacing.compute_interval(
-            delays, header.refusals, max_staleness, plan.timing.now, self
+            delays, header.refusals, max_staleness, now_seconds, self
         )
         buffer_size, max_interval = pacing.compute_buffer(delays, interval)
         return Pace(
@@ -91,9 +114,10 @@ class TwoLoopPolicy(Options, frozen=True):
         )
 
 
-def _store_state(header: HeaderState, model: ModelState) -> PolicyState:
+def _store_state(header: HeaderState, model: ModelState, restart: RestartState) -> PolicyState:
     """The weights need only the small first entry."""
-    return {"header": encode_state(header), "model": encode_state(model)}
+    parts = {"header": header, "model": model, "restart": restart}
+    return {name: encode_state(part) for name, part in parts.items()}
 
 
 def _load_header(state: PolicyState) -> HeaderState:

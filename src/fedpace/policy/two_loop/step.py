@@ -20,8 +20,8 @@ from fedpace.model.arithmetic import (
 from fedpace.policy.two_loop.covariance import TINY
 
 _VARIANCE_FLOOR = 0.003  # Of the block's mean variance.
-# The curvature limits a step to the inverse of this share of a Newton step.
-_DAMPING = 0.6
+# The curvature limits each kind of step to a Newton step divided by its damping.
+_DAMPING, _PLAIN_DAMPING = 1.2, 2.0
 # Muon's Newton-Schulz polynomial (Jordan et al., 2024).
 _LINEAR, _CUBIC, _QUINTIC, _ITERATION_COUNT = 3.4445, -4.775, 2.0315, 4
 _MIN_SCALE = 0.8
@@ -87,6 +87,13 @@ def transport_correction(
     roots = np.sqrt(spectrum.variances)
     trust = compute_root_mean_square(correction / roots) / radius * roots
     return np.asarray(correction - np.minimum(gain * spectrum.curvatures + trust, 1) * offset)
+
+
+def compute_plain_step(
+    update: Float64Array, spectrum: Spectrum, gain: float, multiplier: float
+) -> Float64Array:
+    """Return `multiplier` times `update`, but at most half of a Newton step."""
+    return np.asarray(update / (1 / multiplier + _PLAIN_DAMPING * gain * spectrum.curvatures))
 
 
 def compute_step(

@@ -27,6 +27,10 @@ class WeightingState(NamedTuple):
     norms: Float64Array = np.empty(0)  # The recent non-zero norms, scaled to a whole job.
     gaps: Float64Array = np.empty(0)  # The recent times between two jobs of a device.
 
+    @property
+    def median_norm(self) -> float:
+        return compute_quantile(self.norms, 0.5) if len(self.norms) else 1.0
+
 
 def advance_weighting(state: WeightingState, batch: UpdateBatch) -> WeightingState:
     norms = batch.norm / np.sqrt(batch.work_fraction)
@@ -65,7 +69,7 @@ def compute_clipping(
     in one direction if they were only clipped.
     """
     norms = batch.norm / np.sqrt(batch.work_fraction)
-    median = compute_quantile(state.norms, 0.5) if len(state.norms) else 1.0
+    median = state.median_norm
     limits = median * (1 + _CLIP_RATIO * np.square(np.square(discount)))
     abnormal_norm = _ABNORMAL_WEIGHT_SHARE * weight_norm
     if len(state.norms) >= _MIN_MEDIAN_COUNT:  # The first update would be its own median.

@@ -40,14 +40,19 @@ class RecentWindow(NamedTuple):
 
 class FullWindow(NamedTuple):
     mass: float = 0.0
+    slow_mass: float = 0.0
+    # These two have a longer memory, so that they include a gateway that uploads once an hour.
     delay_total: float = 0.0
     square_delay_total: float = 0.0
-    slow_mass: float = 0.0
 
     @property
     def lag_seconds(self) -> float:
         """The mean delay, weighted by the delay, which is that of the slow updates."""
         return self.square_delay_total / self.delay_total
+
+    @property
+    def duration_seconds(self) -> float:
+        return _FULL_WINDOW_SHARE * self.lag_seconds
 
 
 def advance_recent_window(
@@ -65,7 +70,7 @@ def advance_recent_window(
     )
     seconds = select_window_seconds(window, interval_seconds, _NOISE_COUNT * math.sqrt(round_count))
     weights = _compute_decay(ages / seconds)
-    retained = window.mass * float(_compute_decay(np.array(timing.elapsed / seconds)))
+    retained = window.mass * _compute_retention(timing.elapsed, seconds)
     mass = retained + sum_values(weights)
     age_total = retained * (window.lag_seconds + timing.elapsed) + compute_dot(weights, base_ages)
     return window._replace(mass=mass, lag_seconds=age_total / mass), weights / mass
@@ -88,19 +93,29 @@ def select_window_seconds(
 
 
 def advance_full_window(
-    window: FullWindow, timing: Timing, weights: Float64Array
+    window: FullWindow, timing: Timing, weights: Float64Array, memory_seconds: float
 ) -> tuple[FullWindow, Float64Array, Float64Array]:
     """Return the window, each update's share of it, and each one's share of its slow part."""
-    delays = timing.delays
-    delay_total = compute_dot(weights, delays)
-    square_total = compute_dot(weights, delays * delays)
-    lag_seconds = (window.square_delay_total + square_total) / (window.delay_total + delay_total)
-    squares = np.square(lag_seconds / 2 / delays)
+    delays, retention = timing.delays, _compute_retention(timing.elapsed, memory_seconds)
+    window = window._replace(
+        delay_total=retention * window.delay_total + compute_dot(weights, delays),
+        square_delay_total=retention * window.square_delay_total
+        + compute_dot(weights, delays * delays),
+    )
+    squares = np.square(window.lag_seconds / 2 / delays)
     slow_weights = weights / (1 + squares * squares * squares)
-    retention = float(_compute_decay(np.array(timing.elapsed / _FULL_WINDOW_SHARE / lag_seconds)))
-    added = sum_values(weights), delay_total, square_total, sum_values(slow_weights)
-    window = FullWindow(*(retention * old + new for old, new in zip(window, added, strict=True)))
+    retention = _compute_retention(timing.elapsed, window.duration_seconds)
+    window = window._replace(
+        mass=retention * window.mass + sum_values(weights),
+        slow_mass=retention * window.slow_mass + sum_values(slow_weights),
+    )
     return window, weights / window.mass, slow_weights / window.slow_mass
+
+
+def _compute_retention(elapsed_seconds: float, window_seconds: float) -> float:
+    """Return about exp(-elapsed_seconds / window_seconds)."""
+    ratio = elapsed_seconds / window_seconds
+    return 1 / (1 + ratio + ratio * ratio / 2)
 
 
 def _compute_decay(exponents: Float64Array) -> Float64Array:

@@ -1,0 +1,64 @@
+"""The moving averages of the updates and of their base models.
+
+    correction = the full window's mean of (update - recent mean update)
+
+The recent mean is fast, but represents only fast devices. Adding the correction gives a
+complementary filter: over a long time every update counts equally, and so does every device.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from fedpace.model.arithmetic import Float64Array, compute_dot, sum_values
+from fedpace.model.schema import Vector
+from fedpace.policy.two_loop.plan import FULL, RECENT, Plan
+from fedpace.policy.two_loop.storage import HalfVector
+
+
+class Loops(NamedTuple):
+    """Each model is an offset from the current one."""
+
+    recent_update: Vector
+    recent_base: Vector
+    correction: Vector
+    slow_base: Vector  # The mean base model of the full window's slow updates.
+    correction_variance: float  # The squared norm that noise alone gives the correction.
+
+
+class StoredLoops(NamedTuple):
+    vectors: tuple[HalfVector, ...]
+    correction_variance: float = 0.0
+
+
+def start_loops(size: int) -> StoredLoops:
+    return StoredLoops((HalfVector.from_vector(np.zeros(size, np.float32)),) * 4)
+
+
+def advance_loops(
+    stored: StoredLoops, plan: Plan, norms: Float64Array, sums: Vector, offsets: Vector
+) -> Loops:
+    def advance_mean(mean: HalfVector, share: float, total: Vector) -> Vector:
+        return np.float32(1 - share) * mean.to_vector() + total
+
+    update, recent_base, correction, slow_base = stored.vectors
+    recent_shares = plan.base_weights[RECENT]
+    recent_share, full_share = sum_values(recent_shares), sum_values(plan.full_shares)
+    recent_update = advance_mean(update, recent_share, sums[RECENT])
+    innovation = sums[FULL] / np.float32(plan.full_scale) - np.float32(full_share) * recent_update
+    errors = (plan.full_shares - full_share / recent_share * recent_shares) * plan.scaling * norms
+    retention = (1 - full_share) * (1 - full_share)
+    return Loops(
+        recent_update,
+        advance_mean(recent_base, recent_share, offsets[RECENT]),
+        advance_mean(correction, full_share, innovation),
+        advance_mean(slow_base, sum_values(plan.base_weights[FULL]), offsets[FULL]),
+        retention * stored.correction_variance + compute_dot(errors, errors),
+    )
+
+
+def store_loops(loops: Loops, change: Vector) -> StoredLoops:
+    """Return the stored form, after the current model has moved by `change`."""
+    update, recent_base, correction, slow_base, variance = loops
+    vectors = update, recent_base - change, correction, slow_base - change
+    return StoredLoops(tuple(map(HalfVector.from_vector, vectors)), variance)

@@ -1,0 +1,84 @@
+"""The movement from the recent mean base model.
+
+    update = recent mean update + transported correction
+    movement = plain step + preconditioned step
+    radius = 9 * learning_rate * (lag / age)^(3/4) * the block's scale
+
+The plain step is about as long as FedBuff's steps during one lag. It decides where the radius is
+too small: far from the optimum, after a long training, and in a very small fleet.
+"""
+
+import math
+from collections.abc import Sequence
+
+from fedpace.model.schema import Vector
+from fedpace.policy.two_loop import covariance, curvature, growth, step
+from fedpace.policy.two_loop.loops import Loops
+from fedpace.policy.two_loop.plan import HeaderState
+from fedpace.policy.two_loop.preconditioner import BlockView, Preconditioner
+
+_RADIUS, _CORRECTION_RADIUS = 9.0, 90.0
+_TRANSPORT_RATIO = 2.5  # Of the fitted curvature.
+_PLAIN_SHARE = 0.25  # Of the updates in the recent window.
+# The radius is 0 up to this many devices, which soon overfit, and whole at twice as many.
+_MIN_DEVICE_COUNT = 8
+# The radius is half after this many updates, or two per device. Earlier steps are mostly noise.
+_MAX_WARM_UP_COUNT = 200
+# A block whose updates are under this share of the largest block's gets a smaller radius.
+_MIN_UPDATE_SHARE = 0.01
+
+
+def compute_radius(header: HeaderState, learning_rate: float) -> float:
+    """Return the radius of the preconditioned step, relative to a block's scale."""
+    ratio, device_count = header.recent.lag_seconds / header.age_seconds, header.delays.device_count
+    fleet_share = min(max(device_count / _MIN_DEVICE_COUNT - 1, 0.0), 1.0)
+    count = header.progress.update_count
+    warm_up_share = count / (count + min(2 * device_count, _MAX_WARM_UP_COUNT))
+    return (
+        _RADIUS * learning_rate * math.sqrt(ratio * math.sqrt(ratio)) * fleet_share * warm_up_share
+    )
+
+
+def compute_movement(
+    preconditioner: Preconditioner,
+    views: Sequence[BlockView],
+    header: HeaderState,
+    loops: Loops,
+    average: Vector,
+    learning_rate: float,
+) -> Vector:
+    """Tensors that are not in `views` move by their recent mean update."""
+    movement = loops.recent_update.copy()
+    if not views:
+        return movement
+    spectra = [view.spectrum for view in views]
+    max_curvature = max(float(item.curvatures.max()) for item in spectra)
+    gain, slow_gain = (curvature.compute_gain(fit, max_curvature) for fit in preconditioner.fits)
+    corrections = [view.rotate_vector(loops.correction) for view in views]
+    full, distance = header.full, loops.recent_base - loops.slow_base
+    slow_gain *= _TRANSPORT_RATIO * full.slow_mass / full.mass
+    slow_gain *= max(0.0, 1 - header.recent.lag_seconds / full.lag_seconds)
+    slow_gain *= step.compute_signal_share(corrections, spectra, loops.correction_variance)
+    radius, multiplier = compute_radius(header, learning_rate), _PLAIN_SHARE * header.recent.mass
+    slow_radius = (
+        _CORRECTION_RADIUS * learning_rate * math.sqrt(full.lag_seconds / header.age_seconds)
+    )
+    min_variance = _MIN_UPDATE_SHARE * _MIN_UPDATE_SHARE * max(x.mean_variance for x in spectra)
+    for view, spectrum, correction in zip(views, spectra, corrections, strict=True):
+        offset = view.rotate_vector(distance)
+        scale, update = (
+            step.compute_scale(average[view.indexes]),
+            view.rotate_vector(loops.recent_update),
+        )
+        update += step.transport_correction(
+            correction, offset, spectrum, slow_gain, slow_radius * scale
+        )
+        scale *= min(1.0, spectrum.mean_variance / min_variance)
+        total = step.compute_step(update, spectrum, gain, radius * scale)
+        if preconditioner.kurtosis < growth.GAUSSIAN_KURTOSIS and not view.is_small:
+            total = growth.remove_growth(
+                total, view.rotate_vector(average), preconditioner.kurtosis
+            )
+        total += step.compute_plain_step(update, spectrum, gain, max(1.0, multiplier))
+        movement[view.indexes] = covariance.restore_values(view.factors, total)
+    return movement
