@@ -241,6 +241,8 @@ class LedgerState:
         entry, pending_count = self.get_current_entry(), self.updates.pending_count
         if pending_count >= MAX_UPDATES_PER_VERSION or (pending_count and self.metadata.is_paused):
             return entry.time_seconds
+        if pending_count and self.metadata.serving.is_probe_complete(entry.probe):
+            return entry.time_seconds + self.metadata.settings.minimum_interval_seconds
         return entry.time_seconds + compute_publication_interval(self.get_pace(), pending_count)
 
     def compute_overdue_seconds(self, now_seconds: float) -> float:

@@ -7,12 +7,15 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedpace.serving.census import panel, sampling
+from fedpace.serving.census.scan import count_labels, find_deficit
 from fedpace.serving.census.state import Census, Trait
 from fedpace.serving.state import SlowClasses
 
 # A trial must hear from the devices with this share of the longest gaps between jobs.
 _RARE_SHARE = 0.05
 _OFFLINE_GAP_RATIO = 3.0
+# Slow devices are alike if no clusters have a deficit of them, or of the others, with this score.
+_MIN_SLOW_COUNT, _DEFICIT_RATIO, _MAX_DEFICIT_SCORE = 40, 0.6, 2.0
 _DELAY_QUANTILES = (0.5, 0.8, 0.95)
 
 
@@ -24,6 +27,7 @@ class FleetView(NamedTuple):
     loss_share: float  # Their share of it.
     slow_classes: SlowClasses
     long_gap_share: float  # Of the fleet: the devices with `SlowClasses.long_gap_seconds`.
+    are_slow_devices_alike: bool  # Whether their updates are spread as those of the others are.
     unknown_share: float  # Those whose first job is lost, or slower than nearly all finished ones.
 
 
@@ -49,8 +53,29 @@ def describe_fleet(census: Census, now_seconds: float, max_gap_seconds: float) -
         / max(_count_true(has_uploaded), 1),
         slow_classes=SlowClasses(medium_seconds, slow_seconds, long_gap_seconds),
         long_gap_share=_count_true(gaps >= long_gap_seconds) / max(len(gaps), 1),
+        are_slow_devices_alike=_is_spread_evenly(
+            census,
+            [
+                rows["delay_seconds"] >= medium_seconds,
+                rows["delay_seconds"] >= slow_seconds,
+                rows["gap_seconds"] >= long_gap_seconds,
+            ],
+        ),
         unknown_share=unknown_count / max(unknown_count + len(delays), 1),
     )
+
+
+def _is_spread_evenly(census: Census, masks: list[panel.Mask]) -> bool:
+    """Return whether each mask of the panel's rows has its share of every cluster."""
+    if not census.clusterings:
+        return False
+    labels = panel.get_rows(census)["labels"][:, census.clusterings[-1].column]
+    members = np.array(masks)
+    tables = count_labels(labels, np.vstack([members, ~members])).sum(axis=2, keepdims=True)
+    totals = np.broadcast_to(tables[0] + tables[len(masks)], tables.shape)
+    deficit = find_deficit(tables, totals, True, _DEFICIT_RATIO)
+    has_power = all(table.sum() >= _MIN_SLOW_COUNT for table in tables[:2])
+    return has_power and (deficit is None or deficit.score <= _MAX_DEFICIT_SCORE)
 
 
 def _compute_quantiles(values: NDArray[np.floating], probabilities: Sequence[float]) -> list[float]:

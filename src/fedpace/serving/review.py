@@ -59,6 +59,7 @@ _LAST_NORMAL_VALUE = 2.0  # For the only look at all of a small fleet's validato
 _WORSE_NORMAL_VALUE, _DOUBT_NORMAL_VALUE = 2.2, 1.0
 _PROMISING_NORMAL_VALUE = 1.5
 _REFUTING_REPORT_COUNT = 48
+_MAX_REPLACED_COUNT = 160  # Of validation requests: beyond it, unanswered ones are awaited.
 _MIN_TAIL_SHARE = 0.5
 _MIN_LOSS_SHARE = (
     0.5  # If fewer devices report losses, those can refute slopes but need not confirm.
@@ -81,7 +82,8 @@ _SQUARE_NORM_RATIO = 2.0
 # candidate is more promising than further reports.
 _FREE_WAIT_RATIO, _DURATION_RATIO = 0.03, 0.1
 _ABSENCE_RATIO = 4  # Of `report_timeout_seconds`: for how long a silent group counts as present.
-_OUTDATED_UPDATE_RATIO = 4
+# Of the updates since the last restart to those at the start of the trial.
+_OUTDATED_UPDATE_RATIO, _AGREED_OUTDATED_RATIO = 4.0, 1.5
 _REQUEST_MARGIN, _MAX_GROWTH_RATIO = 1.25, 2.0
 
 
@@ -130,7 +132,8 @@ def review_trial(
         review = create_reviewer(is_agreed=True).review_evidence()
         # The gain may lie with the slow devices, so the fast ones alone can only reject for harm.
         is_harm_measured = trial.evidence == Evidence.VALIDATION and review.group is not None
-        if review.reason in (None, DecisionReason.ACCEPTED) or is_harm_measured:
+        is_final = is_harm_measured or fleet.are_slow_devices_alike
+        if review.reason in (None, DecisionReason.ACCEPTED) or is_final:
             return review
     return create_reviewer(is_agreed=False).review_evidence()
 
@@ -176,7 +179,7 @@ class _Reviewer:
             review.reason = (
                 self._judge_validation() if self._is_validation else self._judge_probes()
             )
-        elif review.reason is None and self._is_outdated():
+        if review.reason is None and self._is_outdated():
             review.reason = DecisionReason.CANCELLED
         if review.reason is None and self._is_expired:
             has_estimate = review.loss is not None or review.slope is not None
@@ -188,11 +191,12 @@ class _Reviewer:
     def _is_outdated(self) -> bool:
         """A newer candidate may not have to wait, once updates from the slow devices arrive."""
         gate, trial = self._gate, self._trial
+        is_agreed = self._sample.long_gap_count is None
+        ratio = _AGREED_OUTDATED_RATIO if is_agreed else _OUTDATED_UPDATE_RATIO
         return (
             not self._is_validation
-            and self._review.wait_cause == HoldCause.SLOW_DEVICES
-            and gate.update_count
-            > _OUTDATED_UPDATE_RATIO * max(trial.start_update_count, trial.max_request_count)
+            and (is_agreed or not self._sample.is_settled)
+            and gate.update_count > ratio * max(trial.start_update_count, trial.max_request_count)
             and are_slow_devices_known(gate, self._fleet)
         )
 
@@ -228,7 +232,8 @@ class _Reviewer:
         latencies = [item.observation.latency_seconds for item in items if item.observation]
         return self._sample.is_settled or (
             self._now_seconds - self._last_request_seconds > max(latencies, default=math.inf)
-            and len(items) < (4 if self._is_validation else 2) * self._required_count
+            and len(items)
+            < (_MAX_REPLACED_COUNT if self._is_validation else 2 * self._required_count)
         )
 
     def _request_more(self, ratio: float) -> bool:

@@ -12,6 +12,7 @@ from fedpace.serving.estimates import compute_mean
 from fedpace.serving.fleet import FleetView
 from fedpace.serving.groups import are_slow_classes_improving
 from fedpace.serving.state import (
+    INITIAL_LOST_SHARE,
     INITIAL_STRICTNESS,
     PROBE_POSITIONS,
     Comparison,
@@ -58,6 +59,9 @@ def select_sample(
     # A lost probe shows only after an hour or more, so a strict margin would cost too much.
     is_strict = gate.strictness >= INITIAL_STRICTNESS and trial.evidence == Evidence.VALIDATION
     margin = _STRICT_MARGIN if is_strict else _LENIENT_MARGIN
+    # Before any request has timed out, one unanswered request may be the only sign of slow devices.
+    lost_share = gate.lost_share if gate.resolved_count or not is_strict else 0.0
+    margin -= math.sqrt(max(0.0, lost_share - INITIAL_LOST_SHARE))  # The lost count varies too.
     latencies = [item.observation.latency_seconds for item in invitations if item.observation]
     # A prefix must not end just before requests that are overdue, since they show slow devices.
     overdue_seconds = now_seconds - _OVERDUE_RATIO * max(latencies, default=0.0)
@@ -69,7 +73,7 @@ def select_sample(
         if item.observation is None:
             lost += weight * item.is_lost
             outstanding += weight * (not item.is_lost)
-        share = unheard_share + max(0.0, gate.lost_share - lost / total) - margin / math.sqrt(count)
+        share = unheard_share + max(0.0, lost_share - lost / total) - margin / math.sqrt(count)
         if count >= min_length and outstanding <= max(0.0, share) * total:
             length = count
     responses = [
@@ -98,6 +102,8 @@ def do_slow_devices_agree(gate: ServingGate, trial: Comparison, fleet: FleetView
         return gate.strictness < INITIAL_STRICTNESS and are_slow_classes_improving(gate)
     if trial.slow_classes is None or not are_slow_devices_known(gate, fleet):
         return False
+    if fleet.are_slow_devices_alike:
+        return True
     for index in range(len(trial.slow_classes)):
         if len(slopes := trial.class_slopes.get(index, [])) < _MIN_CLASS_VERSION_COUNT:
             return False

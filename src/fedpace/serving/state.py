@@ -8,12 +8,13 @@ from typing import NamedTuple
 
 import msgspec
 
-from fedpace.ledger.records import Decision, Evidence, StoredWeights
+from fedpace.ledger.records import Decision, Evidence, Probe, StoredWeights
 
 # A probe's training weights lie at these positions from the served weights to the candidate.
 PROBE_POSITIONS = (0.0, 0.5, 1.0)
 SERVED_ARM, CANDIDATE_ARM = 0, len(PROBE_POSITIONS) - 1
 INITIAL_STRICTNESS, MAX_STRICTNESS = 3, 5
+INITIAL_LOST_SHARE = 0.05
 
 
 class StoredState(msgspec.Struct, forbid_unknown_fields=True):
@@ -186,7 +187,7 @@ class ServingGate(GateBase):
     loss_excess: float = 0.0  # By which share the served loss may exceed the best earlier one.
     median_ratio: float = 1.0  # The rise of the median device's loss that acceptances have caused.
     groups: dict[str, GroupHistory] = {}
-    lost_share: float = 0.05  # Of the requests: those that no report answers.
+    lost_share: float = INITIAL_LOST_SHARE  # Of the requests: those that no report answers.
     recent_losses: list[tuple[float, float]] = []  # Of ordinary updates: the delay and the loss.
     resolved_count: int = 0  # The requests behind `lost_share`.
     usual_losses: dict[int, float] = {}  # By device index, in a small fleet.
@@ -219,6 +220,13 @@ class ServingGate(GateBase):
 
     def get_trial(self, evidence: Evidence) -> Comparison | None:
         return self.trial if self.trial and self.trial.evidence == evidence else None
+
+    def is_probe_complete(self, probe: Probe | None) -> bool:
+        """Return whether further jobs on a version with `probe` would be wasted."""
+        if probe is None or (trial := self.trial) is None or trial.number != probe.trial:
+            return probe is not None
+        has_enough = len(trial.arm_counts) * trial.arm_counts[probe.arm] >= trial.request_limit
+        return has_enough and trial.awaited_gap_seconds is None
 
     def find_request(self, number: int, device_id: str) -> Invitation | None:
         """Return the device's request to validate in the trial `number`."""
