@@ -1,0 +1,175 @@
+# Voter membership
+
+**Status: designed and model-checked, not built.** The live protocol still has three fixed voters.
+
+## Problem
+
+Seven nodes stop for good after two voters are lost one after the other, and one clean restart beside a
+dead voter stops three. The cause is [the start gate](etcd-start-gate.md): a restarted member needs both
+others, and a cold start needs all three. The voters must become a role. The hard part is that a cold
+start has no ledger, so it must learn who the voters are from disks of which one may be old.
+
+## The first argument is false
+
+It was: remove an absent voter; a cold start needs all current voters; while there are two, every commit
+is on both disks, so one old disk loses nothing. The model refutes it in three ways, each with one faulty
+disk among the current voters. A, B and C are the first voters.
+
+1. **Two voters do not have every commit.** etcd commits a change under the old membership, and it
+   [takes effect when applied](https://pkg.go.dev/go.etcd.io/etcd/raft/v3#hdr-Implementation_notes).
+   So A and C can commit C's removal while B lags. If A's disk is then lost, only C has the last commits.
+2. **A removed voter that still runs forms a second cluster with one old disk.** C is cut off and removed.
+   A and B cold start, B from a disk that predates the removal. B and C are a majority of the membership
+   that both know. B may also be empty under its old member ID, or intact with a commit index that was not
+   fsynced. `test_etcd_assumptions.py` shows the old disk's case on etcd 3.4.23: an acknowledged key is gone.
+3. **Former voters can impersonate the cluster.** C and then B are replaced. B is reinstalled, C returns
+   as it was, and A is restored from an early copy. The three look exactly like the first cluster with one
+   empty disk, which today's cold start accepts, while the real cluster may run elsewhere.
+
+The second case needs no new protocol: `node replace` also leaves a removed member, if its machine is only
+cut off. The manual tells operators to keep that machine off, and nothing enforces it.
+
+## The protocol
+
+The *roster* is the set of nodes that a cold start needs. It has two or three names, always includes
+etcd's voters, and has an *epoch* that counts its changes. The ledger holds the roster and at most one
+unfinished *change*: the removal or the promotion of one etcd member ID. Each node keeps a copy of the
+roster in a file beside etcd's data. So **the roster grows before etcd's membership, and shrinks after it.**
+
+| Step | Ledger | etcd |
+|---|---|---|
+| 1 | Record "remove ID c" | |
+| 2 | | Remove c. Any node may repeat this |
+| 3 | | A and B each apply the removal, then commit a barrier |
+| 4a, no spare | Roster {A, B} | |
+| 4b | Roster {A, B, D}, "promote ID d" | D starts empty as the learner d, and catches up |
+| 5 | A, B and D fsync that roster | Promote d |
+
+A rejoin is the same with D = C, and keeps the epoch. A cold start takes the newest roster among the
+nodes that answer, and runs today's procedure on its nodes.
+
+| Rule | Without it |
+|---|---|
+| `START_GATE`: a stopped member starts only in a cold start, or as a new learner | An old disk and a lagging member elect a leader |
+| `TWO_VOTERS`: a voter is removed only from three | One disk has the only copy of a commit |
+| `ONE_CHANGE`: a recorded change is never cancelled, and the next waits for it | etcd's calls have no condition, so two delayed removals leave one voter |
+| `ABORT_BY_REMOVAL`: a promotion is abandoned only by removing that ID | A delayed promotion creates a voter outside the roster |
+| `SETTLED_PAIR`: a name leaves the roster only after step 3 | Case 1 |
+| `NEWEST_LOG`: the first member gets the newest log, even a removed member's | Case 1, before step 3 |
+| `STORE_BEFORE_PROMOTION`: both voters fsync the new roster first | The only one that did is restored, and the two start without D's commits |
+| `STORE_AFTER_BARRIER`: a node stores only a roster that it read after a barrier | An empty disk copies a former voter's roster, and becomes a second old disk |
+| `NEWEST_ROSTER`: a cold start uses the newest roster that it hears of | An old disk's roster omits the node with the last commits |
+| `WHOLE_ROSTER`: it needs every node of that roster | An old disk and a lagging one start |
+| `EMPTY_DISK_NEEDS_ALL`: if one of them has no roster file, it needs every node of the cluster | Case 3 |
+| `ISOLATED_START`: its two members accept only each other until both have applied one log | Case 2 |
+| `SHRINK_ROSTER`: step 4a | Nothing is lost, but two voters cannot restart |
+
+`test_membership_model.py` has a schedule for each loss, and checks that the rule prevents it.
+
+**Why the newest roster is right.** No node outside roster e becomes a voter until two nodes of e have
+fsynced a later roster. At most one of them is old, so a cold start under e hears of the later one, unless
+the other is empty. In that case it asks every node, among them a current voter with an intact disk.
+
+**The fault bound** is one faulty disk at a time. An empty disk stops counting once its node is removed
+and both voters have every commit, so any number of former voters may be reinstalled. An *old* disk counts
+on a former voter too, until that node has stored the current roster. "A removed voter never forms a second
+cluster" cannot hold beyond that: two restored disks of an earlier roster are that cluster.
+
+**The price** is that a cold start with an empty disk needs every node, or an operator who declares the
+missing ones lost. With three nodes, that is today's rule.
+
+## The model
+
+`tests/log/membership_model/` is a breadth-first search in Python. An election and a commit are one step by
+any majority that could perform them, in the configuration that the leader has applied. Membership calls
+are delayed without limit. Disk faults, cold starts and their interruptions are unlimited in number; an old
+disk has any earlier log with any earlier roster. Only the number of removals and additions is bounded.
+
+| Property | Checked |
+|---|---|
+| No member that lacks a commit can be elected, and no quorum is one disk | In every state |
+| A cold start is possible if all nodes answer, whatever the old disk holds | In every state with a stopped roster |
+| Service resumes and the change finishes without another fault | By backward reachability, from every state |
+| The cluster reaches a state that its current voters alone can restart | The same |
+
+Every property holds at these sizes. The first removal is always that of C, which loses nothing by symmetry.
+The times are for one core of an overloaded machine.
+
+| Nodes | Changes | States | Seconds |
+|---|---|---|---|
+| 3 | 2 (in CI) | 9,129 | 3 |
+| 3 | 3 | 50,595 | 11 |
+| 3 | 4 | 229,599 | 94 |
+| 4 | 2, the second adds the spare | 145,595 | 51 |
+
+`make check-membership ARGS="--node-count 4 --change-count 2"` runs a size, `--changed-nodes` fixes the
+nodes of the first changes, and `--disable RULE` prints a shortest counterexample.
+
+**Not modelled:** Raft's terms and uncommitted entries (logs are prefixes of one history), snapshots and
+trimming, damaged databases, the cold start's `add_voter`, bootstrap, the nonces (assumed to make the
+reports atomic), changes of the node list, addresses, and time. The search proves that progress is
+possible, not that a scheduler achieves it. The rules against flapping and for failure domains below only
+select among modelled steps, so they are safe, but their effect is unchecked.
+
+## Wrong guesses
+
+- **Read the voters from the newest WAL.** Dropped on paper: a rejoin moves the WAL aside, and with it the
+  only evidence that the pair has changed. It also needs more of etcd's private format.
+- **Stopping the roster's members is enough,** as it is today. The first search found case 2 after 1,857 states.
+- **Isolation can end when both logs are equal.** The second search found that a member with an equal log
+  can still have the earlier membership applied, and commit with the removed voter.
+- **Model every crash and each step of the isolation.** Three nodes and two changes had 47,984 states, and
+  four nodes did not finish in a minute. Crashes only disable steps, and an isolated pair has two outcomes.
+  With those and smaller reductions, which the code explains, the same size has 9,129.
+
+## Implementation plan
+
+Land the steps in this order. The first is useful alone, since it closes case 2 for `node replace`.
+
+| File | Change |
+|---|---|
+| `log/etcd/cold_member.py`, `member.py`, `gate_messages.py` | `StopReport` carries the node's certificate, and `StartCommand` the partner's. The private phase passes both as `--peer-trusted-ca-file`; the real etcd test shows that this works. Commit two barriers before the restart, so that the commit index is on disk. A partner of 0.3.0 sends no certificate: start as today |
+| `ledger/records.py`, new `ledger/voters.py` | `VoterRecord(voter_revision, roster, change, member_id, node)`, valid only if `voter_revision` is the current one, so that records are a compare-and-set. The state has the revision, epoch, roster, change, and each node's removal count and time. A missing roster means the members with etcd ports, at epoch 0. `MemberRecord` cannot remove a node of the roster |
+| `Member`, `deployment/layout.py`, `server/config.py` | Every node gets etcd ports, in new optional fields, since 0.3.0 takes `etcd_peer_port` to mean a voter. An upgraded node proposes its own, after checking that they are free and that it has etcd. Replace each use of `is_voter` by the roster |
+| New `log/etcd/roster.py` | The file `etcd/roster`: cluster ID, epoch, the roster's `Member`s, and every node's address. Write it atomically, with a checksum; a damaged file counts as missing. `init` and `import` write epoch 0, and so does a start that finds a WAL but no file under format 3. A member is not `running` until its node has stored the current roster |
+| New `log/etcd/voter_changes.py` | Steps 2, 3 and 5, driven by the ledger's change. The log layer takes the ledger as a protocol. It removes an unrecorded learner only through a record |
+| `log/etcd/replacement.py`, `catch_up.py` | Delete the unrecorded remove and promote, once format 3 is replay-only. Data is moved aside only after step 3 |
+| `log/etcd/supervisor.py`, `gate_client.py`, `server/wiring.py` | Every node runs a supervisor, with the new phase `spare`. Status carries the roster. `others` has one or two entries, also in `health.py` and `verification.py`, which unpack two |
+| `log/etcd/cold_start.py`, `recovery_plan.py` | The coordinator is the first name of the newest roster. `StopReport` carries the epoch, and a higher one ends the attempt. Never call `add_voter` for a node outside the roster. With two names, one intact log is enough. A removed member's log goes through the existing `copy_newer_entries`; if its WAL is too short, refuse |
+| `log/etcd/log.py`, `failover.py`, `pinned_gateway.py`, `transport/peer_identity.py` | Discovery: try the roster file, then `node.toml`, then ask every known node for its roster. Such a hint only selects whom to call, and is never stored. Identify an installation by its cluster ID where known, because two nodes may no longer share a voter's address |
+| New `server/redundancy/voter_planner.py` | A pure function from the state to the next `VoterRecord`, which the publisher commits |
+| `deployment/membership.py`, `readiness.py`, `server/api/admin.py`, status | `node remove` and `node replace` go through a change. Report two voters as degraded. Add the declaration for `EMPTY_DISK_NEEDS_ALL` |
+
+**Absence.** `AbsenceTracker` logs nothing in a cluster of three, and waits 30 s, or 900 s after a clean
+stop. Both suit copies but not votes. Reuse its durations, and remove a voter after about 5 s (or
+`rebuild_after_seconds`, if less), provided that both others commit. A node that drains must first finish
+that removal, or it cannot restart. The removal is cheap, since a restarted member rejoins empty anyway. It
+does cost one case: a voter that was only cut off can no longer stand in when a second one fails. Add a
+spare once the node's `AbsenceRecord` says `unreachable` or `leaving`, or after 60 s.
+
+**Flapping.** A candidate must have answered both voters without a gap for 10 s, doubled for each of its
+removals in the last day. A node with k removals has then waited 10 × (2^k − 1) s, so it has at most 13 a
+day. A rejoin after a restart neither waits nor counts. Without a spare, the wait leaves two voters for
+longer, so cap it there at ten minutes. Never replace a
+working voter, except once for a better spread, with a candidate that has answered for ten minutes.
+
+**Three sites.** Prefer a candidate in a domain without a voter. After a site's loss, promote a node in
+a remaining site, and move the vote back when the site returns. Meanwhile one domain has a majority, so
+`FailureDomains.minority_voters` must follow the roster, and count a voter from its recorded promotion.
+
+**Two sites.** Never remove the only voter of a domain automatically, unless that domain has a spare or
+`DomainLossRecord` has declared it lost: acknowledgements need a second domain. While that voter is
+replaced within its domain, uploads wait. Losing the site with two voters still needs a recovery.
+
+**Rolling upgrade from 0.3.0.** Until the format is 4, the roster stays at epoch 0 and rejoins work as today.
+The format rises only when every node runs the new release, so no node of 0.3.0 sees a change. Today's rejoin
+makes unrecorded calls, which would break `ONE_CHANGE`, so raise the format only while all three voters are
+`running`, and let a rejoin check the format after its barrier. A disk from before the upgrade is an old disk
+at epoch 0. If format 4 is released without this work, the same holds for the next format.
+
+## Related findings
+
+- **Slow name lookups.** etcd's dial timeout is 1 s plus the election timeout, includes the lookup, and has
+  no flag. It dials the URLs in its member list, so addresses in `--initial-cluster` would not help. The fix
+  is to register addresses there, which needs certificates for them and a change whenever one moves.
+- **Newer etcd.** conda-forge's newest build is 3.4.16 and Debian 12's is 3.4.23, so none was tested.

@@ -1,0 +1,107 @@
+"""The steps that change the voters while the ledger has a quorum.
+
+The ledger is one atomic variable here. That is sound, because the search ends at the first state
+in which a committed entry can be lost. Any voter may be removed and any node added at any time,
+which covers every failure detector and every choice by failure domain.
+"""
+
+from tests.log.membership_model.raft import list_quorums
+from tests.log.membership_model.state import NONE, Request, Rule, create_node_without_log
+
+
+def list_change_steps(state, bounds):
+    if not bounds.has_rule(Rule.STORE_AFTER_BARRIER):
+        yield from list_roster_copies(state)
+    if not list_quorums(state):
+        return
+    for index, node in enumerate(state.nodes):
+        # Elsewhere a newer file only forbids cold starts, so the search omits it.
+        is_relevant = (
+            index in state.rosters[-1] or index == state.faulty_index or node.epoch == NONE
+        )
+        if is_relevant and node.epoch < state.epoch:
+            yield (
+                ("store_roster", index),
+                state.replace_node(index, node._replace(epoch=state.epoch)),
+            )
+    yield from list_removals(state, bounds)
+    if state.change is None:
+        yield from list_pair_steps(state, bounds)
+    elif state.change.is_promotion:
+        yield from list_promotion_steps(state, bounds)
+
+
+def list_roster_copies(state):
+    for index, node in enumerate(state.nodes):
+        for epoch in sorted({other.epoch for other in state.nodes if other.epoch > node.epoch}):
+            yield (
+                ("copy_roster", index, epoch),
+                state.replace_node(index, node._replace(epoch=epoch)),
+            )
+
+
+def can_begin_change(state, bounds, index):
+    expected_indexes = bounds.changed_nodes[state.change_count : state.change_count + 1]
+    return state.change_count < bounds.change_count and expected_indexes in ((), (index,))
+
+
+def record_removal(state, index, member_id):
+    request = Request(False, index, member_id)
+    return state._replace(change=request, requests=state.requests | {request})
+
+
+def record_roster(state, indexes):
+    roster = frozenset(indexes)
+    return (
+        state if roster == state.rosters[-1] else state._replace(rosters=(*state.rosters, roster))
+    )
+
+
+def list_removals(state, bounds):
+    if state.change is not None and bounds.has_rule(Rule.ONE_CHANGE):
+        return
+    if len(state.voter_indexes) < (3 if bounds.has_rule(Rule.TWO_VOTERS) else 2):
+        return
+    for index in state.voter_indexes:
+        if can_begin_change(state, bounds, index):
+            successor = record_removal(state, index, state.configurations[-1][index])
+            yield ("record_removal", index), successor._replace(change_count=state.change_count + 1)
+
+
+def is_pair_settled(state):
+    """Return whether each voter has applied the removal, and then committed a barrier."""
+    last_index = len(state.configurations) - 1
+    return all(
+        node.is_running and node.is_complete and node.applied_index == last_index
+        for node in (state.nodes[index] for index in state.voter_indexes)
+    )
+
+
+def list_pair_steps(state, bounds):
+    voter_indexes = state.voter_indexes
+    is_settled = is_pair_settled(state)
+    if len(voter_indexes) != 2 or (bounds.has_rule(Rule.SETTLED_PAIR) and not is_settled):
+        return
+    if bounds.has_rule(Rule.SHRINK_ROSTER):
+        yield ("shrink_roster",), record_roster(state, voter_indexes)
+    for index in range(bounds.node_count):
+        if is_settled and index not in voter_indexes and can_begin_change(state, bounds, index):
+            member_id = state.change_count + 1
+            successor = record_roster(state, [*voter_indexes, index])._replace(
+                change=Request(True, index, member_id), change_count=state.change_count + 1
+            )
+            learner = create_node_without_log(successor.epoch, member_id)
+            yield ("add_learner", index), successor.replace_node(index, learner)
+
+
+def list_promotion_steps(state, bounds):
+    _, index, member_id = state.change
+    learner = state.nodes[index]
+    stored_count = sum(state.nodes[voter].epoch == state.epoch for voter in state.voter_indexes)
+    required_count = 2 if bounds.has_rule(Rule.STORE_BEFORE_PROMOTION) else 1
+    if learner.is_running and learner.is_complete and stored_count >= required_count:
+        yield ("request_promotion", index), state._replace(requests=state.requests | {state.change})
+    if bounds.has_rule(Rule.ABORT_BY_REMOVAL):
+        yield ("abort_promotion", index), record_removal(state, index, member_id)
+    else:
+        yield ("abort_promotion", index), state._replace(change=None)
