@@ -127,10 +127,12 @@ async def commit_barrier(cluster: EtcdCluster, name: str) -> None:
     await poll_until(try_barrier)
 
 
-async def pause_until_snapshot_is_needed(cluster: EtcdCluster) -> tuple[str, str, psutil.Process]:
+async def pause_until_snapshot_is_needed(
+    cluster: EtcdCluster, follower_name: str | None = None
+) -> tuple[str, str, psutil.Process]:
     """Pause a follower. Return the leader's name, the follower's, and its etcd process."""
     leader = await cluster.find_leader()
-    name = next(name for name in NAMES if name != leader)
+    name = follower_name or next(name for name in NAMES if name != leader)
     (etcd,) = cluster.signal_nodes(signal.SIGSTOP, name)
     # The leader queues 512 messages for a silent member, and keeps 5,000 more entries.
     for _ in range(520):

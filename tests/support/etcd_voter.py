@@ -9,9 +9,10 @@ from pathlib import Path
 
 from fedpace.errors import UnavailableError
 from fedpace.ledger.records import Member
-from fedpace.log.etcd import catch_up, health, member, process, supervisor
+from fedpace.log.etcd import catch_up, health, keyspace, member, membership, process, supervisor
 from fedpace.log.etcd.gateway import Gateway
 from fedpace.runtime import failpoints
+from fedpace.runtime.retries import retry_until_available
 from fedpace.transport.peers import PeerClient, PeerServer
 from fedpace.transport.tls import TlsFiles
 
@@ -40,6 +41,10 @@ def run_voter(
         member.LocalMember.defragment_database = lambda _: signal.raise_signal(signal.SIGSTOP)
     if "TEST_SLOW_DEFRAGMENTATION" in environment:
         member.LocalMember.defragment_database = lambda _: asyncio.sleep(5)
+    if "TEST_PAUSE_IN_DEFRAGMENTATION" in environment:
+        pause_in_first_defragmentation()
+    if "TEST_ELECTION_TIMEOUT_MILLISECONDS" in environment:
+        process._FIXED_FLAGS["election-timeout"] = environment["TEST_ELECTION_TIMEOUT_MILLISECONDS"]
     if "TEST_SLOW_REJOIN" in environment:
         catch_up.reach_failpoint = skip_time_in_rejoin
     if "TEST_PAUSE_BEFORE_TRANSFER" in environment:
@@ -79,6 +84,19 @@ def fail_own_commits(voter: Member, path: Path) -> None:
         return await call(gateway, member, method, *arguments, **options)
 
     Gateway.call = call_unless_stalled
+
+
+def pause_in_first_defragmentation() -> None:
+    """Stop this process at the request, and let the member catch up before the request ends."""
+    defragment_member = membership.defragment_member
+
+    async def defragment_after_pause(gateway, voter):
+        membership.defragment_member = defragment_member
+        signal.raise_signal(signal.SIGSTOP)
+        await retry_until_available(lambda: keyspace.commit_barrier(gateway, voter))
+        await defragment_member(gateway, voter)
+
+    membership.defragment_member = defragment_after_pause
 
 
 def skip_time_in_rejoin(failpoint: str) -> None:

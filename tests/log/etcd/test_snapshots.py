@@ -9,7 +9,7 @@ import psutil
 import pytest
 
 from fedpace.errors import UnavailableError
-from fedpace.log.etcd import keyspace
+from fedpace.log.etcd import keyspace, wal
 from fedpace.log.etcd.cold_start import ColdStartCoordinator
 from fedpace.log.etcd.gate_messages import SupervisorStatus
 from fedpace.log.etcd.process import has_terminated
@@ -46,6 +46,22 @@ async def test_returning_voter_does_not_stop_quorum_that_needs_receiver(new_clus
     cluster.start_nodes(leader)
     await cluster.verify_recovery()
     assert (await cluster.read_status(third)).process_id == process_id
+
+
+async def test_snapshot_during_defragmentation_replaces_the_member(new_cluster: EtcdCluster):
+    """Both replace the database file, and etcd before 3.4.38 and 3.5.23 does not order them."""
+    cluster, name = new_cluster, NAMES[-1]
+    await cluster.initialize_log(TEST_SNAPSHOT_COUNT="10")
+    await cluster.append_records(5)
+    cluster.kill_nodes(name)
+    cluster.start_nodes(name, TEST_PAUSE_IN_DEFRAGMENTATION="1", TEST_START_TIMEOUT_SECONDS="300")
+    supervisor = psutil.Process(cluster.processes[name].pid)
+    await wait_until_async(lambda: supervisor.status() == psutil.STATUS_STOPPED)
+    await etcd_damage.pause_until_snapshot_is_needed(cluster, name)
+    member_id = wal.read_wal_state(cluster.get_directory(name).wal_directory).member_id
+    cluster.signal_nodes(signal.SIGCONT, name)
+    await cluster.verify_recovery()
+    assert wal.read_wal_state(cluster.get_directory(name).wal_directory).member_id != member_id
 
 
 async def test_snapshot_without_last_record_is_never_served(new_cluster: EtcdCluster):

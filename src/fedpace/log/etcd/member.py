@@ -3,6 +3,9 @@
 import asyncio
 import contextlib
 from collections.abc import Awaitable, Callable, Iterator
+from functools import partial
+
+from yarl import URL
 
 from fedpace.errors import CorruptionError, InvariantError, UnavailableError
 from fedpace.ledger.records import Member
@@ -43,6 +46,8 @@ class LocalMember:
         self.is_unchecked_learner = False
         # The last database file that was verified. A snapshot from the leader replaces the file.
         self._verified_inode: int | None = None
+        # The snapshots that the process had received before its unfinished defragmentation.
+        self._earlier_snapshot_count: int | None = None
         self._guard = SnapshotGuard(directory.snapshot_directory)
         self._tls = tls
         self._gateway = gateway
@@ -61,7 +66,7 @@ class LocalMember:
         self.client_voter = create_private_voter(self.voter)
 
     def start_process(self, initial_cluster: InitialCluster | None = None) -> None:
-        self.is_verified = self._verified_inode = None
+        self.is_verified = self._verified_inode = self._earlier_snapshot_count = None
         flags = {"listen-client-urls": get_client_url(self.client_voter)} if self.is_private else {}
         initial_cluster = initial_cluster or InitialCluster({})
         command = build_command(
@@ -105,12 +110,9 @@ class LocalMember:
         await self.run_until_exit(retry_until_available(operation))
 
     async def wait_for_index(self, raft_index: int) -> None:
-        process = self._get_process()
-        ports = (self.client_voter.etcd_client_port, self.voter.etcd_peer_port)
-
         async def check_index() -> None:
-            url = await asyncio.to_thread(process.find_metrics_url, ports)
-            if url is None or await membership.read_applied_index(self._gateway, url) < raft_index:
+            url = await self._find_metrics_url()
+            if await membership.read_applied_index(self._gateway, url) < raft_index:
                 raise UnavailableError(f"etcd has not applied raft_index={raft_index}")
 
         await self.retry_until_exit(check_index)
@@ -158,12 +160,28 @@ class LocalMember:
         self._verified_inode = await run_to_completion(self.directory.read_database_inode)
 
     async def defragment_database(self) -> None:
-        """Rewrite the file. This also drops damage to its tree, which reads may not reveal."""
+        """Rewrite the file. This also drops damage to its tree, which reads may not reveal.
+
+        A snapshot that arrives meanwhile makes the member corrupt. It bypasses the guard, and etcd
+        before 3.4.38 and 3.5.23 lets its installation and the rewrite overwrite each other's file.
+        """
+        url = await self._find_metrics_url()
+        read_snapshot_count = partial(membership.read_received_snapshot_count, self._gateway, url)
+        if self._earlier_snapshot_count is None:
+            self._earlier_snapshot_count = await read_snapshot_count()
+        # The member applies this barrier only after it has installed the earlier snapshots.
+        await keyspace.commit_barrier(self._gateway, self.client_voter)
         self._guard.disable()
         try:
             await membership.defragment_member(self._gateway, self.client_voter)
         finally:
             self._enable_guard_if_public()
+        if await read_snapshot_count() != self._earlier_snapshot_count:
+            self._crash_count = _MAX_CRASH_COUNT
+            raise CorruptionError(
+                f"etcd on node={self.voter.name} received a snapshot during a defragmentation"
+            )
+        self._earlier_snapshot_count = None
         await run_to_completion(self.directory.synchronize_entries)
 
     async def defragment_after_catching_up(self) -> None:
@@ -191,6 +209,13 @@ class LocalMember:
         except CorruptionError:
             self._crash_count = _MAX_CRASH_COUNT
             raise
+
+    async def _find_metrics_url(self) -> URL:
+        ports = (self.client_voter.etcd_client_port, self.voter.etcd_peer_port)
+        url = await asyncio.to_thread(self._get_process().find_metrics_url, ports)
+        if url is None:
+            raise UnavailableError(f"etcd on node={self.voter.name} has no metrics port yet")
+        return url
 
     def _enable_guard_if_public(self) -> None:
         if not self.is_private:

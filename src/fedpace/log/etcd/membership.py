@@ -61,8 +61,18 @@ async def list_members(gateway: Gateway, voter: Member) -> list[EtcdMember]:
 
 async def read_applied_index(gateway: Gateway, metrics_url: URL) -> int:
     """Return the last applied Raft index. Without a quorum, only the metrics tell it."""
+    return await _read_metric(gateway, metrics_url, b"etcd_server_proposals_applied_total")
+
+
+async def read_received_snapshot_count(gateway: Gateway, metrics_url: URL) -> int:
+    """Return how many databases the process has received. Each counts before it is installed."""
+    name = b"etcd_snap_db_save_total_duration_seconds_count"
+    return await _read_metric(gateway, metrics_url, name)
+
+
+async def _read_metric(gateway: Gateway, metrics_url: URL, name: bytes) -> int:
     data = await gateway.send_request("GET", metrics_url)
-    match = re.search(rb"^etcd_server_proposals_applied_total (\S+)", data, re.MULTILINE)
+    match = re.search(rb"^%b (\S+)" % name, data, re.MULTILINE)
     return int(float(match[1])) if match else 0
 
 
