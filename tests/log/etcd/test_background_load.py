@@ -1,0 +1,65 @@
+"""What idle nodes and a slow leader cost the other nodes."""
+
+import asyncio
+import contextlib
+from functools import partial
+
+import psutil
+import pytest
+
+from fedpace.log.etcd import membership
+from tests.support.etcd_cluster import EtcdCluster, read_records
+from tests.support.waiting import poll_until
+
+
+async def count_idle_entries(cluster: EtcdCluster, node_count: int) -> int:
+    """Return the Raft entries of three seconds in which `node_count` nodes follow an idle log."""
+    leader = cluster.voters[await cluster.find_leader()]
+    read_status = partial(membership.read_member_status, cluster.gateway, leader)
+    logs = [cluster.create_log(f"follower{index}") for index in range(node_count)]
+    async with contextlib.AsyncExitStack() as stack:
+        for log in logs:
+            stack.push_async_callback(log.close)
+            await poll_until(log.read_head)
+        for log in logs:
+            task = asyncio.create_task(read_records(log, max(cluster.acknowledged), 1))
+            stack.push_async_callback(asyncio.wait, [task])
+            stack.callback(task.cancel)
+        await asyncio.sleep(1)  # Each follower first reads its position.
+        before = await poll_until(read_status)
+        await asyncio.sleep(3)
+        after = await poll_until(read_status)
+    return after.raft_index - before.raft_index
+
+
+@pytest.mark.timeout(120)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each idle node commits barriers")
+async def test_idle_commits_do_not_grow_with_the_node_count(cluster: EtcdCluster):
+    small_count = await count_idle_entries(cluster, 2)
+    assert await count_idle_entries(cluster, 24) <= 2 * small_count
+
+
+@pytest.mark.timeout(120)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing detects a slow leader")
+async def test_slow_leader_transfers_its_role(new_cluster: EtcdCluster):
+    cluster = new_cluster
+    # A busy test machine must not extend a pause into an ordinary election.
+    await cluster.initialize_log(TEST_ELECTION_TIMEOUT_MILLISECONDS="2000")
+    leader = await cluster.find_leader()
+    etcd = psutil.Process((await cluster.read_status(leader)).process_id)
+
+    async def append_continuously() -> None:
+        while True:
+            await cluster.append_records(1)
+
+    task = asyncio.create_task(append_continuously())
+    try:
+        for _ in range(33):  # About 10 s, of which the leader runs for a tenth.
+            etcd.suspend()
+            await asyncio.sleep(0.27)
+            etcd.resume()
+            await asyncio.sleep(0.03)
+    finally:
+        task.cancel()
+        await asyncio.wait([task])
+    assert await cluster.find_leader() != leader
