@@ -10,7 +10,7 @@ export PATH := $(CURDIR)/.tools/bin:$(PATH)
 
 .PHONY: help demo demo-cluster test test-external test-all lint format fault-test fuzz-etcd \
 	benchmark-throughput benchmark-burst benchmark-policy benchmark-scheduling \
-	benchmark-validation lock etcd external-programs fault-programs
+	benchmark-validation check-membership lock etcd external-programs fault-programs
 
 help: ## List the targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / {printf "  %-22s %s\n", $$1, $$2}' Makefile
@@ -45,6 +45,9 @@ fault-test: fault-programs ## Inject faults under load; about 20 minutes on 16 c
 
 fuzz-etcd: .venv/dev.stamp etcd ## Damage etcd's files at random, with 20 seeds
 	@$(BIN)/python -m tests.faults.etcd_fuzzer $(ARGS)
+
+check-membership: .venv/dev.stamp ## Search the voter membership model with 4 nodes and 3 changes
+	@$(BIN)/python -m tests.log.membership_model $(ARGS)
 
 benchmark-throughput: .venv/dev.stamp .tools/flower/stamp ## Measure cycles/s beside Flower
 	@$(BIN)/python -m benchmarks throughput --peer-python .tools/flower/bin/python $(ARGS)
