@@ -1,0 +1,63 @@
+"""The served model through repeated and permanent outages."""
+
+import numpy as np
+import pytest
+
+from fedpace.ledger.settings import Settings, ValidationSettings
+from fedpace.simulation.scenario import Drift, Interruption
+from tests.policy.properties.fleets import HOUR, simulate_fleet
+from tests.policy.properties.test_serving import DriftingTask, TwoOptimaTask, create_two_cohorts
+
+
+class DriftingRegionTask(TwoOptimaTask):
+    """A drift moves the optima of both classes."""
+
+    def evaluate(self, weights, drift=0.0):
+        return super().evaluate(weights - 0.02 * drift)
+
+    def _measure_job(self, job):
+        return super()._measure_job(job._replace(weights=job.weights - 0.02 * job.drift))
+
+
+def simulate_region(hours, outages, **fields):
+    """The minority has its own optimum. Return the result and when the model was held."""
+    result = simulate_fleet(
+        DriftingRegionTask("validation", distance=0.0),
+        0,
+        hours,
+        device_count=100,
+        cohorts=create_two_cohorts(),
+        outages=tuple(Interruption(*np.multiply(item, HOUR), 1, ("minority",)) for item in outages),
+        **fields,
+    )
+    return result, np.array([sample.absent_count > 0 for sample in result.samples])
+
+
+def compute_peak_ratio(losses):
+    return (losses / np.minimum.accumulate(losses)).max()
+
+
+def test_model_improves_between_the_outages_of_a_region():
+    result, is_held = simulate_region(7, [(1, 2), (5, 1.5)], drifts=(Drift(2 * HOUR, 10),))
+    losses, hours = result.get_losses(), result.get_times() / HOUR
+    assert is_held[(abs(hours - 2.25) < 0.7) | (abs(hours - 6) < 0.4)].all()
+    assert not is_held[(abs(hours - 4.2) < 0.7) | (hours > 6.9)].any()
+    assert losses[hours == 5] < 0.5 * losses[hours == 3]
+    assert max(compute_peak_ratio(losses[part]) for part in (hours <= 2, hours > 2)) <= 1.05
+
+
+def test_model_improves_for_the_remaining_devices_once_a_region_counts_as_retired():
+    settings = Settings(validation=ValidationSettings(absence_timeout_seconds=2 * HOUR))
+    result, is_held = simulate_region(4.5, [(1, 100)], coordinator=settings)
+    held, last = result.samples[np.flatnonzero(is_held)[-1]], result.samples[-1]
+    assert is_held.sum() == pytest.approx(2 * HOUR / result.samples[1].time_seconds, abs=1)
+    assert last.inference.class_losses[0] < 0.9 * held.inference.class_losses[0]
+
+
+def test_second_burst_from_before_a_drift_does_not_undo_progress():
+    outages = Interruption(HOUR / 2, HOUR, 0.8), Interruption(2 * HOUR, 3 * HOUR, 0.8)
+    task, drifts = DriftingTask(0, "loss", distance=0.3), (Drift(2.1 * HOUR, 10),)
+    result = simulate_fleet(task, 0, 6.5, device_count=200, outages=outages, drifts=drifts)
+    losses = result.get_losses()[result.get_times() > 2.1 * HOUR]
+    assert losses[-1] < 0.5 * losses[0]
+    assert compute_peak_ratio(losses) <= 1.01
