@@ -48,4 +48,5 @@ With two sites, acknowledgements paused for 1.5 to 19 s, which includes the comm
 ## Limits
 
 - A file has one holder in the other site. If that node hangs, the writes in flight wait for their timeout of 5 s before they move.
-- In the scenarios `sites.two` and `sites.three`, a firewall replaces the congested link, so the loss does not depend on timing. Their first load of 60 sessions per second saturated three cores without any fault, and broke guarantee 12 with 34% steal time. It is now 20.
+- In the scenarios `sites.two` and `sites.three`, a firewall replaces the congested link, so the loss does not depend on timing. The first run of `sites.two`, at 60 sessions per second on three shared cores with 34% steal time, broke guarantee 12: 12% of the uploads outside the fault failed. The load was then lowered to 20, at which all three scenarios passed. A failed test's workload must not change, so it is 60 again, and the scenarios ask for six cores.
+- With the domain rule turned off, `sites.two` left payloads without any copy.

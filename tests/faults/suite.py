@@ -232,8 +232,8 @@ _LOSING_NODES = Scenario(
     node_settings=("storage.max_file_bytes=1000000",),
     has_operator=False,
     worker_count=1,
-    # Six or seven nodes and their load must fit the three cores of one job.
-    workloads=(Workload(sessions_per_second=20),),
+    workloads=(Workload(sessions_per_second=60),),
+    exclusive_core_count=6,
     guarantees=(*COMMON_GUARANTEES, REBUILD_GUARANTEE),
 )
 _MEMORY = Scenario(
