@@ -16,6 +16,8 @@ from benchmarks.policy.builtin.runner import Runner
 from benchmarks.policy.cache import DEFAULT_CACHE_DIRECTORY
 from benchmarks.policy.features import Features, Reporting, Scheduling
 from benchmarks.policy.report import round_numbers
+from benchmarks.policy.scale import cases as scale_cases
+from benchmarks.policy.scale import comparison as scale_comparison
 from benchmarks.policy.suite.catalog import CASE_SETS, list_cases
 from benchmarks.policy.suite.comparison import Report, compare_cases
 from benchmarks.policy.suite.tables import format_tables
@@ -33,13 +35,13 @@ _BUILTIN_PARTS: dict[str, Callable[[Runner, Sequence[int]], speedup.PendingRepor
     "full_scale": speedup.measure_full_scale,
     "plots": plots.draw_plots,
 }
-_PARTS = [*CASE_SETS, *_BUILTIN_PARTS]
+_PARTS = [*scale_cases.CASE_SETS, *CASE_SETS, *_BUILTIN_PARTS]
 
 
 def run_benchmark(
     parts: Annotated[
         list[str] | None,
-        typer.Argument(help=f"Of {_PARTS}. Default: held_out, on which nothing may be tuned."),
+        typer.Argument(help=f"Of {_PARTS}. Default: scale and held_out."),
     ] = None,
     cases: Annotated[str, typer.Option(help="A regular expression for the case names.")] = "",
     reporting: Annotated[
@@ -60,15 +62,21 @@ def run_benchmark(
         Path, typer.Option(help="Keeps the baselines' results.")
     ] = DEFAULT_CACHE_DIRECTORY,
 ) -> None:
-    parts, seeds = parts or ["held_out"], list(range(first_seed, first_seed + seed_count))
+    parts, seeds = parts or ["scale", "held_out"], list(range(first_seed, first_seed + seed_count))
     if unknown := sorted(set(parts) - set(_PARTS)):
         raise typer.BadParameter(f"parts must be among {_PARTS}, got {unknown}")
     features = Features(scheduling, tuple(assignments or ()))
     summary: Report = {"seeds": seeds, "scheduling": scheduling, "assignments": assignments or []}
     executor = ProcessPoolExecutor(process_count, multiprocessing.get_context("spawn"))
+    reportings = reporting or list(Reporting)
     try:
+        for part in (part for part in parts if part in scale_cases.CASE_SETS):
+            if not (selected := scale_cases.list_cases(part, cases)):
+                raise InputError(f"no case of {part} matches --cases={cases!r}")
+            summary[part] = scale_comparison.compare_cases(
+                executor, selected, seeds, reportings, features
+            )
         for part in (part for part in parts if part in CASE_SETS):
-            reportings = reporting or list(Reporting)
             summary[part] = _run_case_set(
                 executor, part, cases, seeds, reportings, features, cache_directory
             )

@@ -1,5 +1,6 @@
 """What the policy has learned about the model: its blocks, their covariances and the curvature."""
 
+import math
 from collections.abc import Sequence
 from typing import NamedTuple
 
@@ -14,7 +15,7 @@ from fedpace.policy.two_loop.plan import FULL, RECENT_CONTRAST, SAMPLES, SINGLE,
 
 # The covariance averages over the first number of versions plus a share of all, up to the last.
 _MIN_WINDOW, _WINDOW_SHARE, _MAX_WINDOW = 8, 0.05, 200
-_MAX_REFINEMENT_PERIOD, _MAX_REFINED_COUNT = 16, 6
+_MAX_REFINEMENT_PERIOD, _MAX_REFINED_COUNT, _MAX_MEASURED_COUNT = 16, 6, 16
 _FIT_AGE_SHARE = 0.2
 
 
@@ -51,11 +52,14 @@ def advance_preconditioner(
     share = 1 / min(count + 1, _MIN_WINDOW + _WINDOW_SHARE * count, _MAX_WINDOW)
     # The bases are refined often while they are young, but only a few in each version.
     period = min(1 + count // _MIN_WINDOW, _MAX_REFINEMENT_PERIOD)
-    period = max(period, len(blocks) // _MAX_REFINED_COUNT)
+    # The blocks of a large model take turns, after the first version.
+    stride = max(1, math.ceil(len(blocks) / _MAX_MEASURED_COUNT)) if count else 1
+    period = stride * math.ceil(max(period, len(blocks) / _MAX_REFINED_COUNT) / stride)
     views = []
-    for index, block in enumerate(blocks):
-        samples, is_due = sums[SAMPLES:].take(block, 1), (count + index) % period == 0
-        factors = covariance.advance_factors(state.factors[index], samples, share, is_due)
+    for index, (block, factors) in enumerate(zip(blocks, state.factors, strict=True)):
+        if (count + index) % stride == 0:
+            samples, is_due = sums[SAMPLES:].take(block, 1), (count + index) % period == 0
+            factors = covariance.advance_factors(factors, samples, share, is_due)
         spectrum = step.compute_spectrum(covariance.compute_variances(factors))
         views.append(BlockView(block, factors, spectrum, state.is_small[index]))
     state = state._replace(
@@ -63,7 +67,7 @@ def advance_preconditioner(
         version_count=count + 1,
         kurtosis=growth.advance_kurtosis(state.kurtosis, count, sums[SINGLE]),
         fits=tuple(
-            _advance_fit(fit, views, plan, sums[row], offsets[row])
+            _advance_fit(fit, views[count % stride :: stride], plan, sums[row], offsets[row])
             for fit, row in zip(state.fits, (RECENT_CONTRAST, SLOW_CONTRAST), strict=True)
         ),
     )

@@ -48,8 +48,10 @@ class ByteVector(NamedTuple):
         scales = np.maximum(np.abs(rows).max(1, keepdims=True) / np.float32(127), _MIN_SCALE)
         return cls(np.rint(rows / scales).astype(np.int8), scales, len(vector))
 
-    def to_vector(self) -> Vector:
-        return np.asarray(self.values * self.scales).ravel()[: self.size]
+    def to_vector(self, start: int = 0, count: int | None = None) -> Vector:
+        """Return up to `count` values from `start` on. Both must be multiples of the row size."""
+        rows = slice(start // _ROW_SIZE, None if count is None else (start + count) // _ROW_SIZE)
+        return np.asarray(self.values[rows] * self.scales[rows]).ravel()[: self.size - start]
 
 
 def encode_state(state: object) -> NDArray[np.uint8]:

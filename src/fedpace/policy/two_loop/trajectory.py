@@ -10,6 +10,7 @@ from fedpace.policy.two_loop.clock import find_redundant_knot
 from fedpace.policy.two_loop.storage import ByteVector
 
 _MAX_SEGMENT_COUNT = 12
+_CHUNK_SIZE = 1 << 15  # The totals of a chunk stay in the cache.
 
 
 class Trajectory(NamedTuple):
@@ -40,8 +41,8 @@ def sum_base_offsets(
     # This is the part of each segment that is later than each update's base model.
     shares = np.clip((times[1:] - base_times[:, None]) / np.diff(times), 0, 1)
     coefficients = sum_rows(shares[:, :, None] * weights.T[:, None]).astype(np.float32)
-    for segment, column in zip(trajectory.segments, coefficients, strict=True):
-        change = segment.to_vector()
-        for total, coefficient in zip(totals, column, strict=True):
-            total -= coefficient * change
+    for start in range(0, size, _CHUNK_SIZE):
+        chunk = totals[:, start : start + _CHUNK_SIZE]
+        for segment, column in zip(trajectory.segments, coefficients, strict=True):
+            chunk -= column[:, None] * segment.to_vector(start, _CHUNK_SIZE)
     return totals

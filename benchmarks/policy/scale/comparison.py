@@ -1,0 +1,139 @@
+"""Compares the served model under a policy with that under tuned FedBuff, in the simulator.
+
+Both sides start the same number of jobs. The baseline has no gate, and its curves are stored in
+`baselines.json` with its options, so it runs only for a new seed or after further tuning.
+"""
+
+import json
+import math
+from collections.abc import Sequence
+from concurrent.futures import Executor
+from itertools import product
+from pathlib import Path
+from statistics import geometric_mean
+from typing import Any
+
+import numpy as np
+from msgspec.structs import replace
+
+from benchmarks.policy.features import Features, Reporting, configure_baseline
+from benchmarks.policy.scale.cases import SAMPLE_SECONDS, Case
+from benchmarks.policy.scale.task import ScaleTask
+from benchmarks.policy.scale.tuning import Options, complete_options, read_trials
+from fedpace.policy.interface import PolicySpec
+from fedpace.simulation.comparison.metrics import (
+    HOLD_SECONDS,
+    Horizon,
+    compute_held_loss,
+    compute_time_to_target,
+)
+from fedpace.simulation.scenario import Scenario
+from fedpace.simulation.virtual.engine import run_simulation
+
+Run = dict[str, Any]
+_BASELINE_PATH = Path(__file__).with_name("baselines.json")
+_EARLY, _FINAL = (Horizon("", 0, hours * 3600, HOLD_SECONDS) for hours in (3, 6))
+
+
+def _simulate_run(scenario: Scenario, task: ScaleTask) -> Run:
+    result = run_simulation(scenario, task=task, evaluate_training=False)
+    losses, last = np.nan_to_num(result.get_losses(), nan=1e30), result.samples[-1]
+    return {
+        "job_count": last.sum_cohorts().upload_count + last.sum_cohorts().lost_count,
+        "worst_class_loss": float(f"{last.inference.worst_class_loss:.5g}"),
+        "losses": [float(f"{loss:.5g}") for loss in losses],
+    }
+
+
+def run_baseline(case: Case, seed: int, options: Options) -> Run:
+    scenario, (policy_options, max_staleness) = (
+        case.create_scenario(seed),
+        complete_options(options),
+    )
+    settings = replace(
+        scenario.coordinator,
+        policy=PolicySpec("fedbuff", policy_options),
+        max_staleness=max_staleness,
+        maximum_interval_seconds=86400.0,
+    )
+    scenario = configure_baseline(replace(scenario, coordinator=settings))
+    return {"options": options} | _simulate_run(scenario, ScaleTask(seed, case.problem))
+
+
+def run_policy(case: Case, seed: int, reporting: Reporting, features: Features) -> Run:
+    validation_share = int(reporting is Reporting.VALIDATION)
+    scenario = case.create_scenario(seed, f"validation_share={validation_share}")
+    task = ScaleTask(seed, case.problem, reports_loss=reporting is not Reporting.NOTHING)
+    return _simulate_run(features.configure_policy(scenario, reporting), task)
+
+
+def compute_speedup(losses: Sequence[float], baseline: Sequence[float], horizon: Horizon) -> float:
+    """Return the ratio of the times to the loss that `baseline` holds during `horizon`.
+
+    After a miss, the target is the loss that `losses` hold at the end, so the ratio is below 1.
+    """
+    times = SAMPLE_SECONDS * np.arange(len(losses), dtype=np.float64)
+    curve, reference = (times, np.array(losses)), (times, np.array(baseline))
+    target = compute_held_loss(*reference, horizon)
+    if math.isfinite(seconds := compute_time_to_target(*curve, target, horizon)):
+        return compute_time_to_target(*reference, target, horizon) / seconds
+    seconds = compute_time_to_target(*reference, compute_held_loss(*curve, _FINAL), _FINAL)
+    return min(seconds, _FINAL.time_seconds - SAMPLE_SECONDS) / _FINAL.time_seconds
+
+
+def compare_runs(run: Run, baseline: Run) -> dict[str, float]:
+    losses = run["losses"]
+    return {
+        "early_speedup": compute_speedup(losses, baseline["losses"], _EARLY),
+        "speedup": compute_speedup(losses, baseline["losses"], _FINAL),
+        "final_loss_ratio": losses[-1] / baseline["losses"][-1],
+        "worst_class_ratio": run["worst_class_loss"] / baseline["worst_class_loss"],
+        "peak_ratio": float(np.max(losses / np.minimum.accumulate(losses))),
+        "job_ratio": run["job_count"] / baseline["job_count"],
+    }
+
+
+def load_baselines(executor: Executor, keys: Sequence[tuple[Case, int]]) -> list[Run]:
+    """Return the run of each case and seed. Those that are missing or outdated are stored first."""
+    runs = json.loads(_BASELINE_PATH.read_text()) if _BASELINE_PATH.exists() else {}
+    names, futures = [f"{case.name}/{seed}" for case, seed in keys], {}
+    for name, (case, seed) in zip(names, keys, strict=True):
+        if not (trials := read_trials(case)):
+            raise ValueError(f"case={case.name} has no trial; run benchmarks.policy.scale.tuning")
+        if runs.get(name, {}).get("options") != (options := trials[0]["options"]):
+            futures[name] = executor.submit(run_baseline, case, seed, options)
+    if futures:
+        runs |= {name: future.result() for name, future in futures.items()}
+        lines = (f"{json.dumps(name)}: {json.dumps(runs[name])}" for name in sorted(runs))
+        _BASELINE_PATH.write_text("{\n" + ",\n".join(lines) + "\n}\n")
+    return [runs[name] for name in names]
+
+
+def compare_cases(
+    executor: Executor,
+    cases: Sequence[Case],
+    seeds: Sequence[int],
+    reportings: Sequence[Reporting],
+    features: Features,
+) -> dict[str, dict[str, float]]:
+    """Print a table for each kind of reporting, and return its summary."""
+    keys, summary = list(product(cases, seeds)), {}
+    baselines = load_baselines(executor, keys)
+    futures = {
+        reporting: [executor.submit(run_policy, *key, reporting, features) for key in keys]
+        for reporting in reportings
+    }
+    for reporting, runs in futures.items():
+        rows = []
+        for (case, seed), run, baseline in zip(keys, runs, baselines, strict=True):
+            rows.append(row := compare_runs(run.result(), baseline))
+            if len(rows) == 1:
+                print(f"\n| {reporting} | {' | '.join(row)} |\n" + "|---" * (len(row) + 1) + "|")
+            cells = " | ".join(f"{value:.2f}" for value in row.values())
+            print(f"| {case.name}, seed {seed} | {cells} |", flush=True)
+        columns = {name: [row[name] for row in rows] for name in rows[0]}
+        summary[str(reporting)] = {"worst_speedup": min(columns["speedup"])} | {
+            name: (geometric_mean if "speedup" in name else max)(values)
+            for name, values in columns.items()
+        }
+    return summary
