@@ -278,7 +278,6 @@ components:
         inference_version: {$ref: "#/components/schemas/Version"}
         inference_digest: {$ref: "#/components/schemas/Digest"}
         retry_interval_seconds: {type: number, minimum: 0}
-        position: {type: string, maxLength: 63}
         deadline_seconds: {type: number, exclusiveMinimum: 0}
         minimum_sample_count: {type: integer, minimum: 1}
         upload_encoding: {$ref: "#/components/schemas/Encoding"}
@@ -296,6 +295,7 @@ components:
         candidate_compact_encoding: {$ref: "#/components/schemas/Encoding"}
         candidate_compact_digest: {$ref: "#/components/schemas/Digest"}
         candidate_compact_length: {type: integer, minimum: 2}
+        position: {type: string, maxLength: 63}
     ValidationReceipt:
       type: object
       required: [status]
@@ -313,8 +313,8 @@ components:
         version: {$ref: "#/components/schemas/Version"}
         staleness: {type: integer, minimum: 0}
         weight: {type: number}
-        position: {type: string, maxLength: 63}
         reason: {$ref: "#/components/schemas/Reason"}
+        position: {type: string, maxLength: 63}
     UploadProgress:
       type: object
       required: [status, offset]

@@ -89,6 +89,7 @@ def test_node_gives_every_documented_response(start_cluster):
         key = "4XX" if 400 <= response.status < 500 else str(response.status)
         validate_response(response, resolve_reference(operation["responses"][key]))
         observed.add((operation_id, key))
+        return response
 
     upload_headers = build_upload_headers(base, payload)
     documented_headers = {
@@ -96,12 +97,15 @@ def test_node_gives_every_documented_response(start_cluster):
     }
     required_names = {name for name, header in documented_headers.items() if "required" in header}
     assert required_names == upload_headers.keys()
+    # A damaged position is ignored, since a refusal would keep the device from getting a new one.
+    del documented_headers["fedpace-position"]
     for name in documented_headers:  # The node reads each of them.
         status = 416 if name == "content-range" else 400
         call_operation("uploadUpdate", status, upload_headers | {name: "invalid"}, payload)
     call_operation("getReceipt", 404)
     call_operation("uploadUpdate", 202, upload_headers | {"content-range": "bytes */256"}, b"")
-    call_operation("uploadUpdate", 200, upload_headers, payload)
+    headers = upload_headers | {"fedpace-position": "invalid"}
+    assert call_operation("uploadUpdate", 200, headers, payload).decode_json()["position"]
     device.wait_for_outcome(base)
     for operation_id in ("downloadWeights", "downloadWeightsByDigest"):
         call_operation(operation_id, 206, {"range": "bytes=0-3"})

@@ -1,6 +1,6 @@
 """Erasure on real nodes."""
 
-from tests.server.test_wrong_clock import add_measured_downtime, start_with_clock_ahead
+from tests.server.test_wrong_clock import start_with_clock_ahead
 from tests.support.installations import run_fedpace
 from tests.support.raw_device import RawDevice, change_settings, create_payload, get_admin_json
 from tests.support.traffic import call_admin
@@ -68,9 +68,7 @@ def test_version_after_an_outage_does_not_delay_the_erasure_of_earlier_ones(
     RawDevice(cluster.connection).publish_update(create_payload())
     RawDevice(cluster.connection).submit_update(create_payload())
     cluster.stop_nodes()
-    add_measured_downtime(cluster)
-    start_with_clock_ahead(cluster, tmp_path)
+    start_with_clock_ahead(cluster, tmp_path, is_measured=True)
     wait_until(lambda: get_metadata()["version"] == 2)
-    for days in (0, 30):
-        change_settings(cluster.connection, f"retention.erase_after_days={days}")
+    change_settings(cluster.connection, "retention.erase_after_days=30")
     wait_until(lambda: get_metadata()["pruned_version"] == 1)

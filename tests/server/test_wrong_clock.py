@@ -18,21 +18,26 @@ import pathlib, time
 get_time, path = time.time, pathlib.Path(__file__).with_name("lead_days")
 time.time = lambda: get_time() + int(path.read_text()) * 86400
 """
+_MEASURED_LEAD = """
+read_clock = time.clock_gettime
+time.clock_gettime = lambda clock_id: read_clock(clock_id) + int(path.read_text()) * 86400
+"""
 _SETTINGS = ["policy.name=fedbuff", "policy.options.buffer_size=1"]
 
 
-def set_clock_lead(tmp_path, lead_days):
+def set_clock_lead(tmp_path, lead_days, *, is_measured=False):
     """Return the environment of a process whose clock follows this and later calls."""
-    (tmp_path / "sitecustomize.py").write_text(_CLOCK_AHEAD)
+    (tmp_path / "sitecustomize.py").write_text(_CLOCK_AHEAD + _MEASURED_LEAD * is_measured)
     (tmp_path / "new_lead").write_text(str(lead_days))
     (tmp_path / "new_lead").replace(tmp_path / "lead_days")
     paths = filter(None, [str(tmp_path), os.environ.get("PYTHONPATH")])
     return {"PYTHONPATH": os.pathsep.join(paths)}
 
 
-def start_with_clock_ahead(cluster, tmp_path, lead_days=40):
+def start_with_clock_ahead(cluster, tmp_path, lead_days=40, *, is_measured=False):
+    """With `is_measured`, the kernel's clock has advanced too, as after real downtime."""
     for name in cluster.connection.node_urls:
-        cluster.start_node(name, set_clock_lead(tmp_path, lead_days))
+        cluster.start_node(name, set_clock_lead(tmp_path, lead_days, is_measured=is_measured))
     cluster.wait_until_ready()
 
 
