@@ -5,14 +5,18 @@ changes. A trial of probes starts and ends only in records that invalidate a run
 """
 
 import math
+from functools import partial
 
 from fedpace.ledger import pin
 from fedpace.ledger.records import Decision, DecisionReason, Evidence
+from fedpace.ledger.settings import ValidationSettings
 from fedpace.ledger.state import LedgerState, Metadata
 from fedpace.serving import budget, groups, requests
-from fedpace.serving.fleet import describe_fleet
+from fedpace.serving.fleet import FleetView, describe_fleet
 from fedpace.serving.history import MAX_DECISION_COUNT, MAX_SUMMARY_COUNT, REASONS_WITHOUT_RESULT
-from fedpace.serving.review import Review, get_request_limits, review_trial
+from fedpace.serving.probe_review import ProbeReviewer
+from fedpace.serving.review import Review, get_request_limits
+from fedpace.serving.sample import do_slow_devices_agree
 from fedpace.serving.state import (
     INITIAL_STRICTNESS,
     MAX_STRICTNESS,
@@ -22,6 +26,7 @@ from fedpace.serving.state import (
     ServingGate,
     TrialSummary,
 )
+from fedpace.serving.validation_review import ValidationReviewer
 
 _MAX_LATE_INVITATION_COUNT = 1024
 _LOST_SHARE_PRIOR_COUNT, _LOST_SHARE_WINDOW = 32, 128  # Requests.
@@ -68,7 +73,7 @@ def review_trial_if_due(state: LedgerState, evidence: Evidence) -> None:
             invitation.is_lost = _is_lost(state, evidence, invitation)
     fleet = describe_fleet(metadata.census, now_seconds, requests.get_max_gap_seconds(metadata))
     trial.slow_classes = fleet.slow_classes if evidence == Evidence.PROBES else None
-    review = review_trial(
+    review = _review_trial(
         gate,
         trial,
         fleet,
@@ -110,6 +115,30 @@ def restart_gate(metadata: Metadata) -> None:
         history.changes.clear()
     groups.reset_accepted_changes(gate)
     budget.restart_age(gate)
+
+
+def _review_trial(
+    gate: ServingGate,
+    trial: Comparison,
+    fleet: FleetView,
+    settings: ValidationSettings,
+    now_seconds: float,
+    *,
+    has_statistics: bool,
+) -> Review:
+    """`has_statistics` says that the model has running statistics, which slopes do not cover."""
+    reviewer_type = ValidationReviewer if trial.evidence == Evidence.VALIDATION else ProbeReviewer
+    create_reviewer = partial(
+        reviewer_type, gate, trial, fleet, settings, now_seconds, has_statistics
+    )
+    if do_slow_devices_agree(gate, trial, fleet):
+        review = create_reviewer(is_agreed=True).review_evidence()
+        # The gain may lie with the slow devices, so the fast ones alone can only reject for harm.
+        is_harm_measured = trial.evidence == Evidence.VALIDATION and review.group is not None
+        is_final = is_harm_measured or fleet.are_slow_devices_alike
+        if review.reason in (None, DecisionReason.ACCEPTED) or is_final:
+            return review
+    return create_reviewer(is_agreed=False).review_evidence()
 
 
 def _is_lost(state: LedgerState, evidence: Evidence, invitation: Invitation) -> bool:

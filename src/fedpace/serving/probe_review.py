@@ -1,0 +1,215 @@
+"""The sequential test on probes.
+
+Slopes are precise but can be biased, and losses are unbiased but noisy. The losses therefore
+decide until they have confirmed the slopes, and can refute them afterwards.
+"""
+
+import math
+
+from fedpace.ledger.records import DecisionReason
+from fedpace.serving import groups
+from fedpace.serving.estimates import (
+    ArmValue,
+    LossChange,
+    SlopeChange,
+    compute_quantile,
+    compute_tail_ratio,
+    estimate_arm_losses,
+    estimate_slopes,
+    limit_loss,
+    pool_changes,
+)
+from fedpace.serving.review import (
+    MAX_GROWTH_RATIO,
+    MAX_LOSS_EXCESS,
+    WORSE_NORMAL_VALUE,
+    Reviewer,
+    compute_change_ratio,
+    is_promising,
+    shows_gain,
+)
+from fedpace.serving.sample import (
+    Response,
+    are_slow_devices_known,
+    split_arms,
+)
+from fedpace.serving.state import (
+    CANDIDATE_ARM,
+    SERVED_ARM,
+)
+
+# Unpaired losses are noisy, so a false gain among them can hide a large regression. The second
+# value applies to the losses without a limit on large ones.
+_MIN_UNPAIRED_NORMAL_VALUE, _UNLIMITED_NORMAL_VALUE = 2.8, 2.0
+_DOUBT_NORMAL_VALUE = 1.0
+_REFUTING_REPORT_COUNT = 48
+_MIN_TAIL_SHARE = 0.5  # Of the fleet's `compute_tail_ratio`.
+# If fewer devices report losses, those can refute slopes but need not confirm them.
+_MIN_LOSS_SHARE = 0.5
+# Where slopes show a gain, the losses of consecutive trials must rule out this much harm.
+_MAX_POOLED_HARM, _POOLED_NORMAL_VALUE = 0.08, 1.5
+# Of the mean slope's gain. Following faulty updates costs the typical device about all of it.
+_MAX_TYPICAL_COST_SHARE = 0.1
+# Without losses, this multiple of a job's squared norm stands for the loss in the slopes' units.
+_SQUARE_NORM_RATIO = 2.0
+# Of the updates since the last restart to those at the start of the trial.
+_OUTDATED_UPDATE_RATIO, _AGREED_OUTDATED_RATIO = 4.0, 1.5
+
+
+class ProbeReviewer(Reviewer):
+    def _is_outdated(self) -> bool:
+        """A newer candidate may not have to wait, once updates from the slow devices arrive."""
+        gate, trial = self._gate, self._trial
+        is_agreed = self._sample.long_gap_count is None
+        ratio = _AGREED_OUTDATED_RATIO if is_agreed else _OUTDATED_UPDATE_RATIO
+        return (
+            (is_agreed or not self._sample.is_settled)
+            and gate.update_count > ratio * max(trial.start_update_count, trial.max_request_count)
+            and are_slow_devices_known(gate, self._fleet)
+        )
+
+    def _judge_sample(self) -> DecisionReason | None:
+        review, arms = self._review, split_arms(self._sample.responses)
+        if self._fleet.has_losses:
+            review.loss = estimate_arm_losses(
+                _list_losses(arms[SERVED_ARM]), _list_losses(arms[CANDIDATE_ARM])
+            )
+        loss, slopes = review.loss, estimate_slopes([_list_slopes(arm) for arm in arms])
+        needs_losses = self._fleet.has_losses and self._fleet.loss_share >= _MIN_LOSS_SHARE
+        if slopes is None or (needs_losses and not self._has_usable_losses(arms)):
+            return None if self._request_more(MAX_GROWTH_RATIO) else DecisionReason.TOO_FEW_REPORTS
+        review.slope = slopes.mean
+        review.is_promising = is_promising(slopes.mean, slopes.typical) and not (
+            loss and _is_doubted(loss)
+        )
+        if loss is not None and not needs_losses and not _is_doubted(loss):
+            loss = None
+        if loss is not None and (reason := self._judge_losses(loss, slopes)):
+            return reason
+        # With frozen parameters, only the statistics differ. They are averages of the devices' own.
+        is_frozen = self._has_statistics and not (slopes.mean.value or slopes.mean.standard_error)
+        if loss is None and is_frozen:
+            return DecisionReason.ACCEPTED
+        if loss is None and self._do_slopes_suffice(
+            slopes, _estimate_loss_scale(self._sample.responses)
+        ):
+            return DecisionReason.ACCEPTED
+        has_mean_gain = slopes.mean.get_upper_bound(self._normal_value) < 0
+        if loss is not None and (has_mean_gain or loss.limited.get_upper_bound(1.0) < 0):
+            # Most devices or the losses doubt the mean slope, so the losses must decide.
+            is_doubted = loss.limited.get_lower_bound(WORSE_NORMAL_VALUE) > 0
+            may_gain = loss.limited.value < 0 or review.slope_scale is not None
+            if may_gain and self._request_more(MAX_GROWTH_RATIO):
+                return None
+            review.slope_scale = None if is_doubted else review.slope_scale
+            return DecisionReason.NOT_BETTER
+        if slopes.mean.get_lower_bound(WORSE_NORMAL_VALUE) > 0:
+            return DecisionReason.WORSE
+        if has_mean_gain and slopes.typical.get_lower_bound(WORSE_NORMAL_VALUE) > 0:
+            review.group = groups.MAJORITY_GROUP
+            return DecisionReason.GROUP_WORSE
+        return self._await_gain(
+            slopes.typical if has_mean_gain else slopes.mean, self._normal_value
+        )
+
+    def _has_usable_losses(self, arms: list[list[Response]]) -> bool:
+        """Without the few devices that hold most of the loss, any candidate would look better."""
+        if self._review.loss is None or self._review.slope_scale is not None:
+            return self._review.loss is not None
+        is_agreed = self._sample.long_gap_count is None
+        max_seconds = self._fleet.slow_classes.medium_delay_seconds if is_agreed else math.inf
+        recent = [loss for seconds, loss in self._gate.recent_losses if seconds <= max_seconds]
+        sampled = [item.value for item in _list_losses(arms[CANDIDATE_ARM])]
+        return compute_tail_ratio(sampled) >= _MIN_TAIL_SHARE * compute_tail_ratio(recent)
+
+    def _has_slope_gain(self, slopes: SlopeChange) -> bool:
+        mean, typical = (
+            item.get_upper_bound(self._normal_value) for item in (slopes.mean, slopes.typical)
+        )
+        return mean < 0 and typical < -_MAX_TYPICAL_COST_SHARE * slopes.mean.value
+
+    def _do_slopes_suffice(self, slopes: SlopeChange, scale: float) -> bool:
+        """`scale` is the served loss in the units of the slopes."""
+        changes = slopes.mean, slopes.typical
+        self._review.change_ratio = max(compute_change_ratio(item, scale) for item in changes)
+        margin = (MAX_LOSS_EXCESS - self._gate.loss_excess) * scale
+        return self._has_slope_gain(slopes) or (
+            self._is_harmless(slopes.mean, slopes.pessimistic, scale)
+            and slopes.typical.get_upper_bound(WORSE_NORMAL_VALUE) < margin
+        )
+
+    def _do_losses_bound_harm(self, loss: LossChange, slopes: SlopeChange) -> bool:
+        """A gain can be too small for losses to show. They then only have to rule out harm."""
+        review, scale = self._review, abs(loss.estimate.served_loss)
+        if (pooled := review.pooled_loss) is None or slopes.mean.value > 0:
+            return False
+        if not self._has_slope_gain(slopes):
+            return self._is_harmless(loss.unlimited, loss.pessimistic, scale)
+        review.change_ratio = compute_change_ratio(pooled, 1.0)
+        if pooled.get_upper_bound(WORSE_NORMAL_VALUE) < 0:
+            self._confirm_slopes(slopes, -pooled.value * scale)
+        return (
+            pooled.get_upper_bound(_POOLED_NORMAL_VALUE) < _MAX_POOLED_HARM - self._gate.loss_excess
+            and loss.unlimited.get_lower_bound(_DOUBT_NORMAL_VALUE) <= 0
+        )
+
+    def _confirm_slopes(self, slopes: SlopeChange, gain: float) -> None:
+        if self._has_slope_gain(slopes) and not self._has_statistics:
+            self._review.slope_scale = limit_loss(-slopes.mean.value / gain)
+
+    def _judge_losses(self, loss: LossChange, slopes: SlopeChange) -> DecisionReason | None:
+        """Faulty firmware or long local jobs can make slopes show a gain that losses refute."""
+        review, scale = self._review, abs(loss.estimate.served_loss)
+        is_trusted = review.slope_scale is not None and slopes.mean.value < 0
+        if is_trusted and loss.estimate.report_count < _REFUTING_REPORT_COUNT:
+            pass  # Confirming the slopes again would take many more reports.
+        elif loss.limited.get_lower_bound(_MIN_UNPAIRED_NORMAL_VALUE) > 0:
+            review.slope_scale = None if is_trusted else review.slope_scale
+            return DecisionReason.WORSE
+        review.change_ratio = compute_change_ratio(loss.unlimited, scale)
+        review.pooled_loss = pool_changes(self._gate.pooled_loss, loss.unlimited, scale)
+        if shows_gain(
+            loss, max(self._normal_value, _MIN_UNPAIRED_NORMAL_VALUE), _UNLIMITED_NORMAL_VALUE
+        ):
+            gain = -min(loss.limited.value, loss.unlimited.value)
+            self._confirm_slopes(slopes, gain)
+        elif review.slope_scale is not None:
+            if _is_doubted(loss) or (
+                not self._do_slopes_suffice(slopes, review.slope_scale * scale)
+            ):
+                return None
+        elif not self._do_losses_bound_harm(loss, slopes):
+            return None
+        if groups.is_majority_harmed(self._gate, loss):
+            review.group = groups.MAJORITY_GROUP
+            return DecisionReason.GROUP_WORSE
+        return DecisionReason.ACCEPTED
+
+
+def _is_doubted(loss: LossChange) -> bool:
+    changes = loss.limited, loss.unlimited
+    return any(item.get_lower_bound(_DOUBT_NORMAL_VALUE) > 0 for item in changes)
+
+
+def _estimate_loss_scale(responses: list[Response]) -> float:
+    """A stable job's squared norm is at most twice its loss, in the units of the slopes."""
+    items = [response.observation for response in responses]
+    squares = [item.norm * item.norm * item.work_fraction for item in items]
+    return _SQUARE_NORM_RATIO * compute_quantile(squares, 0.5)
+
+
+def _list_losses(responses: list[Response]) -> list[ArmValue]:
+    return [
+        ArmValue(weight, loss, invitation.usual_loss)
+        for weight, invitation, observation in responses
+        for loss in (observation.served_loss, observation.candidate_loss)
+        if loss is not None
+    ]
+
+
+def _list_slopes(responses: list[Response]) -> list[ArmValue]:
+    return [
+        ArmValue(weight, observation.slope, observation.norm)
+        for weight, _, observation in responses
+        if observation.slope is not None
+    ]

@@ -1,0 +1,123 @@
+"""The sequential test on validation reports, which compare both models on the same rows."""
+
+import math
+
+from fedpace.ledger.records import DecisionReason, Evidence
+from fedpace.serving import groups
+from fedpace.serving.estimates import (
+    LossChange,
+    estimate_paired_losses,
+)
+from fedpace.serving.history import REASONS_WITHOUT_RESULT
+from fedpace.serving.review import (
+    ABSENCE_RATIO,
+    Reviewer,
+    compute_change_ratio,
+    is_promising,
+    shows_gain,
+)
+from fedpace.serving.state import (
+    Estimate,
+    HoldCause,
+)
+
+_LAST_NORMAL_VALUE = 2.0  # For the only look at all of a small fleet's validators.
+_CLEAR_GAIN_RATIO, _CLEAR_GAIN_TRIAL_COUNT = 0.1, 3
+# Shares of the gate's age. Waiting for the first costs little; after the second, a newer
+# candidate is more promising than further reports.
+_FREE_WAIT_RATIO, _DURATION_RATIO = 0.03, 0.1
+
+
+class ValidationReviewer(Reviewer):
+    def _judge_sample(self) -> DecisionReason | None:
+        review, gate, tolerance = self._review, self._gate, self._settings.max_regression_ratio
+        pairs = [
+            groups.get_loss_pair(item.weight, item.observation) for item in self._sample.responses
+        ]
+        loss = review.loss = estimate_paired_losses(pairs)
+        review.groups = groups.estimate_groups(self._trial.invitations.values(), self._settings)
+        if len(pairs) < self._required_count and self._lacks_main_losses(loss.estimate):
+            return DecisionReason.TOO_FEW_REPORTS
+        if groups.is_significantly_worse(loss.estimate, tolerance):
+            return DecisionReason.WORSE
+        review.group = groups.find_harmed_group(gate, review.groups, tolerance)
+        if review.group is not None:
+            return DecisionReason.GROUP_WORSE
+        is_last = self._has_asked_all and self._sample.is_settled
+        normal_value = (
+            min(self._normal_value, _LAST_NORMAL_VALUE) if is_last else self._normal_value
+        )
+        age_seconds = gate.get_age_seconds(self._now_seconds)
+        review.is_promising = is_promising(loss.limited, loss.unlimited)
+        is_better = shows_gain(loss, normal_value) or (is_last and self._has_clear_gain(loss))
+        scale = abs(loss.estimate.served_loss)
+        review.change_ratio = compute_change_ratio(loss.limited, scale)
+        if not (is_better or self._is_harmless(loss.unlimited, loss.pessimistic, scale)):
+            if is_last or (
+                self._sample.is_settled
+                and self._duration_seconds >= _DURATION_RATIO * age_seconds
+                and len(pairs) >= 2 * self._required_count
+            ):
+                return DecisionReason.NOT_BETTER
+            return self._await_gain(loss.limited, normal_value)
+        # A minority that reports false gains must not outweigh a regression on most devices.
+        estimate = loss.estimate
+        if estimate.median_difference > tolerance * abs(estimate.served_loss) or (
+            groups.is_majority_harmed(gate, loss)
+        ):
+            review.group = groups.MAJORITY_GROUP
+            return DecisionReason.GROUP_WORSE
+        return self._judge_rare_groups(self._duration_seconds < _FREE_WAIT_RATIO * age_seconds)
+
+    def _lacks_main_losses(self, estimate: Estimate) -> bool:
+        """Return whether the few devices that hold most of the served loss have not reported."""
+        version = self._trial.served_version
+        losses = [
+            item.served_loss if item.served_version == version else item.candidate_loss
+            for item in self._gate.decisions
+            if version in (item.served_version, item.candidate_version)
+            and item.evidence == Evidence.VALIDATION
+            and item.reason not in REASONS_WITHOUT_RESULT
+        ]
+        return 2 * abs(estimate.served_loss) * len(losses) < abs(math.fsum(losses))
+
+    def _has_clear_gain(self, loss: LossChange) -> bool:
+        """A sample of a whole small fleet has less error than the spread between its devices."""
+        estimate, served_version = loss.estimate, self._trial.served_version
+        if estimate.difference >= -_CLEAR_GAIN_RATIO * abs(estimate.served_loss):
+            return False
+        earlier = self._gate.decisions[1 - _CLEAR_GAIN_TRIAL_COUNT :]
+        gain_count = 1 + sum(
+            item.served_version == served_version
+            and item.candidate_loss - item.served_loss < -_CLEAR_GAIN_RATIO * abs(item.served_loss)
+            for item in earlier
+        )
+        return estimate.worse_count == 0 or gain_count == _CLEAR_GAIN_TRIAL_COUNT
+
+    def _judge_rare_groups(self, is_waiting_free: bool) -> DecisionReason | None:
+        """Accept a candidate that is better overall, or say whose reports it still needs."""
+        review, gate, settings = self._review, self._gate, self._settings
+        tolerance, timeout_seconds = settings.max_regression_ratio, settings.report_timeout_seconds
+        names = groups.list_unclear_cohorts(
+            gate, review.groups, tolerance, is_waiting_free=is_waiting_free
+        )
+        outstanding = [
+            item
+            for item in self._trial.invitations.values()
+            if item.observation is None and not item.is_lost
+        ]
+        can_ask = self._duration_seconds < timeout_seconds and not self._has_asked_all
+        if names and (can_ask or any(item.cohort_group in names for item in outstanding)):
+            review.wait_cause, review.group = HoldCause.RARE_COHORT, names[0]
+            review.awaited_cohorts = names if can_ask else []
+            return None
+        since_seconds = self._now_seconds - ABSENCE_RATIO * timeout_seconds
+        review.group = groups.find_silent_regressing_group(
+            gate, review.groups, tolerance, since_seconds
+        )
+        oldest_seconds = self._now_seconds - groups.get_max_latency(gate, settings)
+        is_expected = any(item.time_seconds > oldest_seconds for item in outstanding)
+        if is_expected and (review.group or is_waiting_free):
+            review.wait_cause = HoldCause.SLOW_DEVICES
+            return None
+        return DecisionReason.GROUP_WORSE if review.group else DecisionReason.ACCEPTED
