@@ -153,13 +153,6 @@ def test_one_validator_cannot_accept_a_regression_of_the_fleet(
     check_regression_is_withheld(driver, remaining_count=1)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="absent validators count until their timeout"
-)
-def test_three_remaining_validators_cannot_accept_a_regression_of_the_fleet():
-    check_regression_is_withheld(create_driver(40, 12), remaining_count=3)
-
-
 def check_regression_is_withheld(driver, remaining_count):
     """Each version lowers the loss of the remaining validators, and raises all the others."""
     coordinator, initial_digest = driver.coordinator, driver.metadata.inference.digest

@@ -84,12 +84,3 @@ def test_insignificant_gain_is_accepted_only_at_the_risk_of_earlier_gains(
     estimate = Estimate(40, 1.0, 0.975, error, median_difference=0.0, worse_count=20)
     options = {"tolerance": 0.02, "is_complete": True, "format_version": format_version}
     assert is_better(estimate, gate, **options) == expected
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the tolerance is a share of the mean loss"
-)
-def test_large_losses_of_a_minority_do_not_widen_the_tolerance_of_the_median_device():
-    minority = [(1000 * served, 1000 * candidate) for served, candidate in create_pairs(0.9, 25, 1)]
-    estimate = estimate_losses(create_pairs(4) + minority)
-    assert not is_better(estimate, Gate(), tolerance=0.02, is_complete=True)

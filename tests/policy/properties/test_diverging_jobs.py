@@ -8,7 +8,6 @@ import pytest
 from tests.policy.driver import PolicyDriver
 from tests.policy.properties.fleets import simulate_fleet
 from tests.policy.properties.quadratic_task import QuadraticTask
-from tests.policy.properties.test_known_issues import expect_failure
 
 
 def compute_peak_ratios(device_count, diverging_share, hours):
@@ -36,7 +35,6 @@ def test_window_without_a_diverging_job_does_not_look_better():
     assert np.mean(compute_peak_ratios(50, 0.15, 12)) <= 2
 
 
-@expect_failure("the norms and slopes of a few dozen updates are no bound on the loss")
 def test_occasional_diverging_jobs_do_not_raise_the_served_loss():
     assert max(compute_peak_ratios(20, 0.06, 12)) <= 1.05
 

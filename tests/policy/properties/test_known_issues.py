@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from fedpace.simulation.scenario import Distribution, Drift, load_scenario
+from fedpace.simulation.tasks.interface import TrainingJob
 from fedpace.simulation.virtual.engine import run_simulation
 from tests.policy.properties.fleets import HOUR, PLAIN_FEDBUFF, create_cohort, simulate_fleet
 from tests.policy.properties.quadratic_task import QuadraticTask
@@ -67,6 +68,33 @@ def test_five_devices_keep_the_loss_on_other_households(reporting):
     task = HouseholdTask(0, reporting, distance=0.0)
     losses = simulate_fleet(task, 0, 24, device_count=5).get_losses()
     assert losses.max() <= 1.05 * losses[0]
+
+
+@pytest.mark.parametrize(
+    ("task_type", "device_count"),
+    [(HouseholdTask, 5), (SparseDataTask, 100)],
+    ids=["few", "overfit"],
+)
+def test_no_model_suits_both_the_training_rows_and_other_data(task_type, device_count):
+    """One fleet's future data is its training rows, and the other's is the population's.
+
+    Both send the same updates and losses, so no gate can meet M2 in one and M3 in the other.
+    """
+    task = task_type(0, "loss", distance=0.0)
+
+    def measure_rows(weights):
+        jobs = (TrainingJob(weights, index, 0, 0) for index in range(device_count))
+        gradients, losses = zip(*map(task._measure_job, jobs), strict=True)
+        return np.array(gradients), np.mean(losses)
+
+    # A device's gradient is its curvature times its error, so the optimum is their mean error.
+    gradients, _ = measure_rows(task.optimum)
+    step = -gradients.sum(axis=0) / (task.curvatures * np.count_nonzero(gradients, axis=0))
+    limit, best_loss = 1.05 * task.evaluate(task.start).loss, measure_rows(task.optimum + step)[1]
+    # Both losses have the same curvature, so this segment holds every Pareto-optimal model.
+    models = (task.optimum + share * step for share in np.linspace(0, 1, 101))
+    safe = [measure_rows(item)[1] for item in models if task.evaluate(item).loss <= limit]
+    assert min(safe) > 1.02 * best_loss
 
 
 @expect_failure("without validation, the served model lags training by one or two windows")
@@ -140,7 +168,6 @@ def test_zero_model_learns_from_a_minority_with_large_updates(reporting):
     assert compute_final_ratio(task, 0, 8) <= 1.02
 
 
-@expect_failure("the check clips a rare group's gain, which may be a fit to faulty inputs")
 def test_gain_of_a_rare_group_is_served_at_a_cost_to_the_others():
     task = RareGroupTask(0, "loss", percent=6, shift=[0.6, 1.0], scale=1.0, noise=0.05)
     assert compute_final_ratio(task, 0, 8) <= 1.02

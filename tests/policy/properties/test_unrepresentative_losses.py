@@ -5,11 +5,11 @@ import math
 import numpy as np
 import pytest
 
-from fedpace.simulation.scenario import Distribution, Drift
-from tests.policy.driver import PolicyDriver
+from fedpace.simulation.scenario import Distribution, Drift, Interruption
 from tests.policy.properties.fleets import HOUR, create_cohort, simulate_fleet
 from tests.policy.properties.quadratic_task import QuadraticTask
-from tests.policy.properties.test_known_issues import expect_failure
+from tests.policy.properties.test_serving import TwoOptimaTask
+from tests.policy.properties.test_unequal_losses import RareGroupTask
 
 
 def add_wrong_decay(job, delta):
@@ -72,18 +72,29 @@ def test_model_is_learned_during_a_daily_fall_of_the_losses():
     assert losses[-1] <= 1.02 * task.evaluate(task.optimum).loss
 
 
-@expect_failure("the devices that report losses decide alone")
 def test_gain_of_a_majority_without_reported_losses_is_served():
     """The model is pretrained on the data of the quarter that reports losses."""
-    generator, has_loss = np.random.default_rng(0), np.arange(80) % 4 == 0
-    start, shift = generator.normal(size=(2, 16))
-    driver = PolicyDriver("fedpace-3", start, shapes=[(4, 4)])
-    for _ in range(150):
-        targets = start + np.outer(~has_loss, shift) + 0.5 * generator.normal(size=(80, 16))
-        errors = targets - driver.parameters
-        losses = np.where(has_loss, np.square(errors).mean(axis=1), np.nan)
-        driver.apply_updates(0.1 * errors, training_loss=losses)
-    assert np.square(driver.served - start - 0.75 * shift).mean() < 0.05 * np.square(shift).mean()
+    task = RareGroupTask(0, "loss", percent=75, shift=[0.5, 0.5], scale=1.0)
+    scaled = ScaledLossTask(task, lambda job: 1 if job.device_index >= 75 else math.nan)
+    losses = simulate_fleet(scaled, 0, 4, device_count=100).get_losses()
+    optimum = task.optimum + task.shift * np.repeat([0.6, 1], 16)
+    assert losses[-1] <= 1.1 * task.evaluate(optimum).loss < 0.5 * losses[0]
+
+
+def test_three_remaining_validators_cannot_accept_a_regression_of_the_fleet():
+    """They have the majority's data, and the other validators leave after an hour."""
+    majority, minority = {"data_mix": {"majority": 1}}, {"data_mix": {"minority": 1}}
+    cohorts = (
+        create_cohort("remaining", 300, share=0.03, **majority),
+        create_cohort("majority", 300, share=0.53, features=(), **majority),
+        create_cohort("minority", 3600, share=0.24, features=(), **minority),
+        create_cohort("leaving", share=0.2),
+    )
+    outages = (Interruption(HOUR, 24 * HOUR, 1.0, ("leaving",)),)
+    task = TwoOptimaTask("validation", distance=0.0)
+    result = simulate_fleet(task, 0, 4, device_count=100, cohorts=cohorts, outages=outages)
+    assert result.trials[-1].decision.evidence == "probes"
+    assert result.get_losses().max() <= 1.05 * result.get_losses()[0]
 
 
 @pytest.mark.parametrize(

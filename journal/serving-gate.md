@@ -1,0 +1,49 @@
+# One gate for the served model
+
+## Problem
+
+Release 0.3.0 had three checks: the default policy's own, the validation gate and the hook's. The manual listed 18 ways in which the served model still got worse. The policy's check compared losses of different times and different devices, so a daily cycle hid faulty firmware (+15%), and a seventh of the devices reporting let the loss triple. It also held a cold start for 1.5 to 3 hours.
+
+A prototype gave each sampled device its own probe job. It served a faulty model at 3.55 times the loss, accepted nothing on one task, and needed a protocol in which one version has several digests.
+
+## Design
+
+| Question | Choice | Rejected |
+|---|---|---|
+| How to probe | A probe is an ordinary version, so released firmware, downloads, base digests and the promises on versions are unchanged | A job per device: firmware that fetches `/versions/N/training` would fail its digest check |
+| Where on the line | Served, midpoint and candidate, by Simpson's rule. The same jobs then give concurrent losses of both ends | Gauss-Legendre nodes measure no loss of either model. The midpoint alone misses a barrier |
+| How to get slopes | One more row of the existing integer sums per probe, so replay covers them | The census's 32-value sketches: their error is many times the slope |
+| Who does not answer | The start of each probe is logged, so non-response is observed | Inferring it from updates, which cannot show a device that has never finished |
+| Probes' updates | Weight 0, hidden from the policy. Any policy can be gated | Training on them needs each policy to know their base |
+| Other policies | No probes by default: a user who names FedBuff expects FedBuff | |
+| The hook | Stays a filter before the gate. Its scores are logged, but the publisher decides on them | Moving its noise handling into the state machine was not attempted |
+
+## What each rule is for
+
+Figures are single runs on design seeds, from the property tests and the `scale` cases.
+
+| Rule | Without it | With it |
+|---|---|---|
+| The typical slope must gain at the full confidence level | At half of it, a model 26% worse passed under faulty firmware | Withheld |
+| Losses must confirm slopes | Slopes of -8 standard errors served a model 54% worse, where 8% of the devices had 100 times the loss | Withheld |
+| The candidate's losses must have the fleet's tail | A sample without those 8% showed -85% for a true +89% | Withheld |
+| An update's norm is limited to 3 times the 80th percentile | At 10 times, a tenth of reversed updates blocked a gain of 90% | Served |
+| Refuting confirmed slopes takes 48 losses and 2.8 standard errors | 19 losses refuted them by chance, and the next acceptance took 142 minutes | Accepts every 2 to 30 minutes |
+| A trial takes at most 128 probes plus 1/64 of the updates | At 1/8, one trial spent 137 minutes on an outdated candidate | |
+| A minority's losses only refute | With a seventh reporting, nothing was served in six hours | A gain of 10% |
+| A probe version ends when its arm is full | Versions of 40 jobs made every trial cost 100 to 150, one per 20 minutes | 30 to 60, one per 4 to 8 minutes |
+| Slow devices that the census shows alike are not awaited (measured with the previous rule) | 114 minutes to the loss of minute 60 | 66 minutes |
+| A likely gain may be accepted within a total of 3% | A rare group's gain of 4.5% stayed insignificant for ten hours, although every device validated | Served |
+| No trial while running statistics lag | The served loss rose 7 to 9 times | Under 1.05 |
+
+## Wrong guesses
+
+- **That the fast half can reject.** Where the gain lay with slow devices, it called gains of 40 to 68% `not_better` for two hours. It can now only accept.
+- **That slow devices' stale updates suffice as their vote.** They work under `fedpace-3`. Under a policy whose training weights oscillate, classes with the same data showed +6 and -5 standard errors at once. The census's clusters decide first.
+- **That losses could always bound the harm.** One minibatch's loss varies by 45 to 250% of the mean, so ruling out 5% takes over 1,000 probes. The bound is 8% at 1.5 standard errors, pooled over trials, which trades M3 against M2.
+- **That drift lag could be removed.** `fedpace-3` served its newest average on evidence about earlier ones. The gate serves only weights that it has measured, which takes one round trip plus half of the time between trials.
+
+## Open
+
+- Confirmed slopes are trusted until losses refute them. With a very heavy-tailed loss they cannot: on `bearing`, slopes of -9 standard errors accompanied a rise of 10% in one run.
+- Slow devices with their own data, and firmware without deadlines, cost an hour per trial until their first updates arrive. No evidence about them exists sooner.
