@@ -92,7 +92,7 @@ def create_model(path: Path) -> None:
 
 
 @app.command("train")
-def train_fleet(directory: Path, device_count: int = 20, update_count: int = 15) -> None:
+def train_fleet(directory: Path, device_count: int = 20, update_count: int = 40) -> None:
     """Run devices against the installation in DIRECTORY."""
     connection = load_connection(directory)
     torch.set_num_threads(1)
