@@ -93,7 +93,7 @@ async def test_calls_resume_after_the_server_restarts(cluster: ExtentCluster) ->
     with pytest.raises(PeerStoppedError):
         await _call_node2(cluster, b"")
     await cluster.start_node("node2")
-    assert await _call_node2(cluster, b"", "extent.probe") == encode_value(None)
+    assert await _call_node2(cluster, encode_value(None), "extent.probe") == encode_value(None)
 
 
 async def test_certificate_of_another_installation_is_refused(
