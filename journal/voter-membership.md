@@ -100,13 +100,18 @@ The times are for one core of an overloaded machine.
 | 3 | 2 (in CI) | 9,129 | 3 |
 | 3 | 3 | 50,595 | 11 |
 | 3 | 4 | 229,599 | 94 |
-| 4 | 2, the second adds the spare | 145,595 | 51 |
+| 3 | 5 | 997,031 | 358 |
+| 4 | 3, the second adds C again | 613,319 | 405 |
+| 4 | 3, the second adds the spare | 1,759,185 | 840 |
+
+The last two rows together are the default of `make check-membership`. Two complete replacements by spare
+nodes need five nodes and four changes, which was not searched; only the argument above covers that.
 
 `make check-membership ARGS="--node-count 4 --change-count 2"` runs a size, `--changed-nodes` fixes the
 nodes of the first changes, and `--disable RULE` prints a shortest counterexample.
 
 **Not modelled:** Raft's terms and uncommitted entries (logs are prefixes of one history), snapshots and
-trimming, damaged databases, the cold start's `add_voter`, bootstrap, the nonces (assumed to make the
+trimming, damaged databases, the cold start's `add_voter` and its refusals for two lost disks, bootstrap, the nonces (assumed to make the
 reports atomic), changes of the node list, addresses, and time. The search proves that progress is
 possible, not that a scheduler achieves it. The rules against flapping and for failure domains below only
 select among modelled steps, so they are safe, but their effect is unchecked.
