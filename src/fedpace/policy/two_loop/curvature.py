@@ -6,6 +6,7 @@ The gain is regressed from contrasts between the updates of one version. Their n
 moved their base models, so it does not bias the fit.
 """
 
+import math
 from typing import NamedTuple
 
 import numpy as np
@@ -16,6 +17,8 @@ from fedpace.policy.two_loop.covariance import TINY
 
 # Before any evidence, a job removes this share of its error in the stiffest direction.
 _PRIOR_STIFFNESS, _PRIOR_MASS = 0.5, 0.02
+# Larger movements measure a smaller gain, so the prior fades above this multiple of `min_energy`.
+_PRIOR_ENERGY_RATIO = 100.0
 _ENERGY_WINDOW, _MIN_SPREAD = 8, 1e-3
 
 
@@ -23,6 +26,7 @@ class GainFit(NamedTuple):
     energy: float = 0.0  # The recent mean; see `advance_fit`.
     agreement: float = 0.0
     mass: float = 0.0
+    prior_mass: float = _PRIOR_MASS
 
 
 def compute_contrast(weights: Float64Array, timing: Timing) -> Float64Array:
@@ -51,11 +55,12 @@ def advance_fit(
         mean_energy,
         fit.agreement + share * (agreement / unit - fit.agreement),
         fit.mass + share * (energy / unit - fit.mass),
+        _PRIOR_MASS / math.sqrt(1 + mean_energy / (_PRIOR_ENERGY_RATIO * min_energy + TINY)),
     )
 
 
 def compute_gain(fit: GainFit, max_curvature: float) -> float:
     """`max_curvature` is the largest variance^(3/4)."""
     limit = 1 / (max_curvature + TINY)  # No stable job removes more than its whole error.
-    agreement = max(fit.agreement, 0.0) + _PRIOR_MASS * _PRIOR_STIFFNESS * limit
-    return min(agreement / (fit.mass + _PRIOR_MASS), limit)
+    agreement = max(fit.agreement, 0.0) + fit.prior_mass * _PRIOR_STIFFNESS * limit
+    return min(agreement / (fit.mass + fit.prior_mass), limit)

@@ -34,6 +34,7 @@ class ModelState(NamedTuple):
     loops: StoredLoops
     trajectory: Trajectory
     preconditioner: Preconditioner
+    lagged_seconds: float = 0.0  # The mean age of `lagged_target`.
 
     def get_updated_mask(self) -> NDArray[np.bool_]:
         """Return whether each value has had an update since the start or the last rollback."""
@@ -71,9 +72,10 @@ def advance_model(
 
     lag, age = header.recent.lag_seconds, header.age_seconds
     lagged = state.lagged_target.to_vector()
-    velocity = (target - lagged) / np.float32(2 * lag + _MOMENTUM_AGE_SHARE * age)
-    lagged += np.float32(min(timing.elapsed, lag)) * velocity
-    momentum = np.float32(_MOMENTUM * lag * (1 - lag / age)) * velocity
+    lagged_seconds, travel = state.lagged_seconds + timing.elapsed, target - lagged
+    momentum = np.float32(_MOMENTUM * (1 - lag / age) * min(1.0, lag / lagged_seconds)) * travel
+    lagged_share = min(timing.elapsed, lag) / (2 * lag + _MOMENTUM_AGE_SHARE * age)
+    lagged += np.float32(lagged_share) * travel
     parameters = np.where(is_updated, current + (target + momentum), current)
     share = min(1.0, timing.elapsed / (_AVERAGING_AGE_SHARE * age))
     average = state.average + np.float32(share) * (current - state.average + target)
@@ -86,5 +88,6 @@ def advance_model(
         store_loops(loops, change),
         extend_trajectory(state.trajectory, change, timing.now, max_age_seconds),
         preconditioner,
+        (1 - lagged_share) * lagged_seconds,
     )
     return state, parameters, share

@@ -68,15 +68,15 @@ def plan_version(
     usual_seconds = 2 * max(options.admitted_delay_seconds, delays.slowest_seconds)
     horizon = min(_HORIZON_AGE_SHARE * state.progress.age_seconds, usual_seconds)
     discount = weighting.compute_discount(timing.now - timing.base_times, horizon)
+    late_discount = weighting.compute_discount(timing.now - timing.base_times, usual_seconds)
     participation = weighting.compute_participation(state.usual, batch, usual_seconds / 2)
     full, full_shares, slow_shares = windows.advance_full_window(
-        state.full, timing, participation * discount, horizon / 2
+        state.full, timing, participation * discount * late_discount, horizon / 2
     )
     round_count = state.age_seconds / (state.recent.lag_seconds or state.age_seconds)
     recent, recent_shares = windows.advance_recent_window(
         state.recent, timing, clock.interval_seconds, round_count
     )
-    late_discount = weighting.compute_discount(timing.now - timing.base_times, usual_seconds)
     clipping = weighting.compute_clipping(state.usual, batch, late_discount, state.weight_norm)
     clipping *= timing.base_times >= state.restart_seconds
     scaling = clipping * weighting.compute_work_scaling(batch)
