@@ -1,6 +1,6 @@
 """The served loss around outages, on the virtual clock. The last line of the output is JSON.
 
-    python -m benchmarks.outages --tasks evaluation --seeds 21,22,23,24
+    python -m benchmarks.outages --tasks evaluation --seeds 31,32,33,34
 
 The census was designed on the `design` tasks with seeds 0 and 1.
 """
@@ -27,10 +27,18 @@ BUILT_IN_TASKS = {
     "autoencoder": TaskSpec("autoencoder", {"hidden_size": 24, "code_size": 12}),
 }
 TASK_SETS = {
-    "design": [*BUILT_IN_TASKS, "linear-1", "mlp-1", "mlp-2", "mlp-4"],
+    "design": [
+        *BUILT_IN_TASKS,
+        "linear-1",
+        "mlp-1",
+        "mlp-2",
+        "mlp-4",
+        "embedding-1",
+        "embedding-2",
+    ],
     "evaluation": [
         *("residual-1", "residual-2", "residual-4", "convolutional-1", "convolutional-4"),
-        *("recurrent-2", "embedding-2", "adapter-1", "density-1", "normalized-3"),
+        *("recurrent-2", "embedding-5", "adapter-2", "density-1", "normalized-3"),
     ],
 }
 _REGION, _OTHERS = ("region",), ("others",)
@@ -134,7 +142,7 @@ def summarize_runs(rows):
 def measure_outages(
     faults: str = ",".join(FAULTS),
     tasks: str = "evaluation",
-    seeds: str = "21,22,23,24",
+    seeds: str = "31,32,33,34",
     device_count: int = 600,
     process_count: int = 4,
     assignments: list[str] = typer.Option([], "--set", help="A scenario's dotted.key=value."),  # noqa: B008

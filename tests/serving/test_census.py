@@ -134,7 +134,7 @@ def test_large_fleet_has_a_bounded_panel_that_notices_an_outage():
     fleet = CensusFleet(40_000)
     assert not fleet.run(1.5, 60).any()
     assert MAX_PANEL_COUNT / 2 <= len(panel.get_rows(fleet.census)) <= MAX_PANEL_COUNT
-    assert len(encode_value(fleet.census)) < 500_000
+    assert len(encode_value(fleet.census)) < 720_000
     fleet.is_offline = fleet.is_region
     assert fleet.run(0.5, 60)[-1]
 

@@ -11,7 +11,7 @@ from fedpace.errors import CorruptionError
 from fedpace.ledger.census_updates import decode_sketches
 from fedpace.model.schema import ModelSchema, TensorSpec
 from fedpace.serving.census import panel
-from fedpace.serving.census.sketch import compute_sketch
+from fedpace.serving.census.sketch import VIEW_SIZE, compute_sketch
 from fedpace.serving.census.state import Census
 from tests.support.core import SCHEMA, MemoryCoordinator
 
@@ -24,15 +24,25 @@ def test_sketch_keeps_the_cosine_of_two_updates_at_any_scale(size):
         updates = generator.standard_normal((2, size)) + generator.standard_normal(size)
         updates /= np.linalg.norm(updates, axis=1, keepdims=True)
         scaled = np.float32(updates * [[1e-20], [1e20]])
-        first, second = panel.normalize_rows(np.array([compute_sketch(schema, x) for x in scaled]))
+        sketches = np.array([compute_sketch(schema, update) for update in scaled])
+        first, second = panel.normalize_rows(sketches[:, :VIEW_SIZE])
         errors.append(first @ second - updates[0] @ updates[1])
     assert abs(np.mean(errors)) < 0.1 and np.std(errors) < 0.2
 
 
+def test_second_view_shows_which_values_an_update_uses():
+    schema, generator = ModelSchema((TensorSpec("table", (1000,)),)), np.random.default_rng(0)
+    is_used = np.arange(1000) // 500 == np.array([[0], [0], [1]])
+    updates = np.float32(is_used * generator.standard_normal((3, 1000)))
+    sketches = np.array([compute_sketch(schema, update) for update in updates])
+    first, same, other = panel.normalize_rows(sketches[:, VIEW_SIZE:])
+    assert first @ same > 0.7 and abs(first @ other) < 0.4
+
+
 def test_sketch_has_the_bits_that_stored_histories_hold():
-    schema = ModelSchema((TensorSpec("weight", (5000,)),))
-    sketch = compute_sketch(schema, np.float32(1) / np.arange(1, 5001, dtype=np.float32))
-    assert hashlib.sha256(sketch).hexdigest()[:16] == "b608c1457f940c16"
+    schema = ModelSchema((TensorSpec("weight", (50_000,)),))
+    sketch = compute_sketch(schema, np.float32(1) / np.arange(1, 50_001, dtype=np.float32))
+    assert hashlib.sha256(sketch).hexdigest()[:16] == "796a4da9a61bd035"
 
 
 def test_running_statistics_count_only_without_a_change_of_parameters():
@@ -41,7 +51,7 @@ def test_running_statistics_count_only_without_a_change_of_parameters():
         compute_sketch(schema, np.float32(values)).tolist()
         for values in ([1, 2, 0, 0], [1, 2, 900, 0], [0, 0, 1, 2], [0, 0, 0, 0])
     ]
-    assert sketches[0] == sketches[1] == sketches[2] != sketches[3] == [0] * 32
+    assert sketches[0] == sketches[1] == sketches[2] != sketches[3] == [0] * 64
 
 
 def prepare_version(format_version=4):
@@ -59,7 +69,9 @@ def test_version_logs_a_sketch_of_each_panel_device():
     assert numbers.tolist() == [0, 1, 2]
     assert np.array_equal(sketches["sketch"], [compute_sketch(SCHEMA, item) for item in updates])
     assert coordinator.apply_record(record)
-    assert panel.get_rows(coordinator.state.metadata.census)["signature"].any(axis=1).sum() == 3
+    assert (
+        panel.get_rows(coordinator.state.metadata.census)["signature"].any(axis=(1, 2)).sum() == 3
+    )
 
 
 def test_format_3_has_no_census():

@@ -69,7 +69,7 @@ def _is_spread_evenly(census: Census, masks: list[panel.Mask]) -> bool:
     """Return whether each mask of the panel's rows has its share of every cluster."""
     if not census.clusterings:
         return False
-    labels = panel.get_rows(census)["labels"][:, census.clusterings[-1].column]
+    labels = panel.get_rows(census)["labels"][:, census.clusterings[-1].column, 0]
     members = np.array(masks)
     tables = count_labels(labels, np.vstack([members, ~members])).sum(axis=2, keepdims=True)
     totals = np.broadcast_to(tables[0] + tables[len(masks)], tables.shape)

@@ -30,20 +30,15 @@ def find_absent_devices(census: Census, now_seconds: float) -> Mask | None:
     missed_ages = np.where(seen_ages >= gaps, np.fmod(seen_ages, gaps), np.inf)
     all_windows, sources, tables = _list_windows(seen_ages), [], []
     for clustering in census.clusterings:
-        labels, age_seconds = (
-            rows["labels"][:, clustering.column],
-            now_seconds - clustering.time_seconds,
-        )
+        age_seconds = now_seconds - clustering.time_seconds
         windows = np.append(all_windows[all_windows < age_seconds], age_seconds)[:, None]
-        is_seen, clusters = seen_ages < windows, get_clusters(labels)
-        tables.append(
-            (
-                count_labels(labels, is_seen),
-                count_labels(labels, is_seen | (missed_ages < windows)),
-                windows >= _WINDOW_DELAY_RATIO * _compute_mean_delays(rows, clusters),
-            )
-        )
-        sources += [(clusters, mask) for mask in is_seen]
+        is_seen = seen_ages < windows
+        has_event = is_seen | (missed_ages < windows)
+        for labels in rows["labels"][:, clustering.column].T:
+            clusters = get_clusters(labels)
+            is_long = windows >= _WINDOW_DELAY_RATIO * _compute_mean_delays(rows, clusters)
+            tables.append((count_labels(labels, is_seen), count_labels(labels, has_event), is_long))
+            sources += [(clusters, mask) for mask in is_seen]
     observed, totals, is_eligible = map(np.concatenate, zip(*tables, strict=True))
     ratio, score = (_END_RATIO, _END_SCORE) if census.absence else (_START_RATIO, _START_SCORE)
     deficit = find_deficit(observed, totals, is_eligible, ratio)

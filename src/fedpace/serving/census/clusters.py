@@ -17,6 +17,7 @@ from fedpace.serving.census.panel import (
     get_rows,
     normalize_rows,
 )
+from fedpace.serving.census.sketch import VIEW_COUNT
 from fedpace.serving.census.state import MAX_CLUSTERING_COUNT, Census, Clustering
 
 MAX_CLUSTER_COUNT, BLOCK_COUNT = 24, 8
@@ -32,7 +33,7 @@ _GOLDEN_RATIO = 0.6180339887498949
 def add_clustering(census: Census, now_seconds: float) -> None:
     """Store the present clusters, unless too few devices are reporting."""
     labels = assign_labels(get_rows(census), now_seconds)
-    if not (member_count := int(np.count_nonzero(labels))):
+    if not (member_count := int(np.count_nonzero(labels[:, 0]))):
         return
     clusterings = census.clusterings
     if len(clusterings) == MAX_CLUSTERING_COUNT:
@@ -43,21 +44,24 @@ def add_clustering(census: Census, now_seconds: float) -> None:
 
 
 def assign_labels(rows: PanelRows, now_seconds: float) -> NDArray[np.uint8]:
-    """Return 1 + cluster * BLOCK_COUNT + block for each device that is not overdue, or NO_LABEL.
+    """Return 1 + cluster * BLOCK_COUNT + block for each device and view; NO_LABEL if overdue.
 
     A block has the devices that are equally close to their next update. A device that has just
     gone offline has an older signature than the others, so tests compare only within a block.
     """
     phases = (now_seconds - rows["seen_seconds"]) / compute_expected_gaps(rows)
-    indexes = np.flatnonzero((phases < 1) & rows["signature"].any(axis=1))
-    labels = np.full(len(rows), NO_LABEL, np.uint8)
+    indexes = np.flatnonzero((phases < 1) & rows["signature"].any(axis=(1, 2)))
+    labels = np.full((len(rows), VIEW_COUNT), NO_LABEL, np.uint8)
     if len(indexes) < MIN_MEMBER_COUNT:
         return labels
     blocks = (_PHASE_COUNT * np.maximum(phases[indexes], 0)).astype(np.int64)
     blocks += _PHASE_COUNT * (rows["gap_seconds"][indexes] == 0)
     points = np.rint(_COORDINATE_SCALE * normalize_rows(rows["signature"][indexes]))
-    clusters = _run_k_means(points, min(math.isqrt(len(points)), MAX_CLUSTER_COUNT))
-    labels[indexes] = 1 + clusters * BLOCK_COUNT + blocks
+    cluster_count = min(math.isqrt(len(points)), MAX_CLUSTER_COUNT)
+    # Often only one view separates the groups, and the other would add noise to a joint clustering.
+    for view in range(VIEW_COUNT):
+        clusters = _run_k_means(np.ascontiguousarray(points[:, view]), cluster_count)
+        labels[indexes, view] = 1 + clusters * BLOCK_COUNT + blocks
     return labels
 
 

@@ -11,7 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedpace.model.arithmetic import Float64Array, sum_rows
-from fedpace.serving.census.sketch import SKETCH_SIZE, Sketches
+from fedpace.serving.census.sketch import SKETCH_SIZE, VIEW_COUNT, VIEW_SIZE, Sketches
 from fedpace.serving.census.state import (
     MAX_COHORT_COUNT,
     MAX_PANEL_COUNT,
@@ -117,13 +117,13 @@ def record_sketches(census: Census, keys: Integers, sketches: Sketches) -> None:
     is_kept = is_sampled(census, keys) & sketches.any(axis=1)
     if not (count := int(np.count_nonzero(is_kept))):
         return
-    directions = normalize_rows(sketches[is_kept])
+    directions = normalize_rows(sketches[is_kept].reshape(count, VIEW_COUNT, VIEW_SIZE))
     # The mean follows the model, so that updates of different versions can be compared.
     census.sketch_count += count
     share = count / max(min(census.sketch_count, _MEAN_WINDOW), count)
-    mean = np.array(census.mean_direction or [0.0] * SKETCH_SIZE)
+    mean = np.array(census.mean_direction or [0.0] * SKETCH_SIZE).reshape(VIEW_COUNT, VIEW_SIZE)
     mean += share * (sum_rows(directions) / count - mean)
-    census.mean_direction = mean.tolist()
+    census.mean_direction = mean.ravel().tolist()
     rows = get_rows(census)
     positions = np.searchsorted(rows["key"], keys[is_kept])
     signatures = rows["signature"][positions]
@@ -168,9 +168,9 @@ def _compute_gap_quantiles(rows: PanelRows, *quantiles: float) -> list[float]:
 
 
 def normalize_rows(integers: NDArray[np.int8] | NDArray[np.int16]) -> Float64Array:
-    """Return unit vectors. No row of `integers` may be 0."""
-    squares = np.square(integers, dtype=np.int64).sum(axis=1, keepdims=True)
-    return np.asarray(integers / np.sqrt(squares))
+    """Return unit vectors along the last axis. A vector of zeros stays as it is."""
+    squares = np.square(integers, dtype=np.int64).sum(axis=-1, keepdims=True)
+    return np.asarray(integers / np.sqrt(np.maximum(squares, 1)))
 
 
 def _add_devices(census: Census, keys: Integers, now_seconds: float) -> None:

@@ -56,7 +56,7 @@ def represents_fleet(census: Census, trait: Trait) -> bool:
         return True
     if not census.clusterings:
         return False
-    members, totals = (table.sum() for table in _count_members(census, is_member))
+    members, totals = (table[0].sum() for table in _count_members(census, is_member))
     if members >= max(1, _COMPLETE_SHARE * totals):
         return True
     return bool(members >= _MIN_SUBSET_COUNT) and not is_distinct(census, ~is_member)
@@ -70,17 +70,18 @@ def is_distinct(census: Census, is_member: Mask) -> bool | None:
     if not census.clusterings:
         return None
     others, totals = _count_members(census, ~is_member)
-    if min(others.sum(), totals.sum() - others.sum()) < _MIN_GROUP_COUNT:
+    if min(others[0].sum(), (totals - others)[0].sum()) < _MIN_GROUP_COUNT:
         return None
     deficit = find_deficit(others, totals, True, _MIN_COVERAGE_RATIO)
     return deficit is not None and deficit.score > _MAX_DEFICIT_SCORE
 
 
 def _count_members(census: Census, is_member: Mask) -> tuple[Integers, Integers]:
-    """Return the members and all devices of the latest clustering, as tables with one block."""
-    labels = panel.get_rows(census)["labels"][:, census.clusterings[-1].column]
-    tables = count_labels(labels, np.array([is_member, np.ones_like(is_member)]))
-    return tables[:1].sum(axis=2, keepdims=True), tables[1:].sum(axis=2, keepdims=True)
+    """Return the members and all devices of the latest clustering, in one block per view."""
+    views = panel.get_rows(census)["labels"][:, census.clusterings[-1].column].T
+    masks = np.array([is_member, np.ones_like(is_member)])
+    tables = np.array([count_labels(labels, masks) for labels in views]).sum(axis=3, keepdims=True)
+    return tables[:, 0], tables[:, 1]
 
 
 def _compute_speed_edges(rows: PanelRows) -> tuple[float, ...]:

@@ -1,4 +1,8 @@
-"""A count sketch of an update (Charikar et al., 2002), which keeps angles between updates."""
+"""Two count sketches of an update (Charikar et al., 2002), which keep the angles between updates.
+
+The first view is of the values, and shows where a device pulls the model. The second is of their
+magnitudes, and shows which values its data uses, even once the model fits that data.
+"""
 
 import functools
 import hashlib
@@ -11,13 +15,14 @@ from fedpace.model.schema import ModelSchema, Vector
 
 Sketches = NDArray[np.int8]
 
-SKETCH_SIZE = 32
+VIEW_COUNT, VIEW_SIZE = 2, 32
+SKETCH_SIZE = VIEW_COUNT * VIEW_SIZE
 _MAX_MAGNITUDE = 127
-_ROW_LENGTH = 64 * SKETCH_SIZE
+_ROW_LENGTH = 256 * VIEW_SIZE
 
 
 def compute_sketch(schema: ModelSchema, update: Vector) -> Sketches:
-    """Return SKETCH_SIZE values for the direction of a finite update; all 0 if it is 0.
+    """Return SKETCH_SIZE values for a finite update; all 0 if it is 0.
 
     Running statistics have other units than the parameters, so they count only if no parameter
     has changed.
@@ -25,13 +30,17 @@ def compute_sketch(schema: ModelSchema, update: Vector) -> Sketches:
     if len(schema.parameter_shapes) < len(schema.tensors):
         parameters, statistics = (update[indexes] for indexes in schema.role_indexes)
         update = parameters if parameters.any() or not len(statistics) else statistics
-    signs = _generate_signs(len(update))
-    # Adding one row at a time fixes the order of the additions, and needs no copy of the update.
-    partial = np.zeros(min(_ROW_LENGTH, len(update) + -len(update) % SKETCH_SIZE), np.float32)
-    for start in range(0, len(update), _ROW_LENGTH):
-        values = update[start : start + _ROW_LENGTH] * signs[start : start + _ROW_LENGTH]
+    return np.concatenate([_sketch_vector(update), _sketch_vector(np.sqrt(np.abs(update)))])
+
+
+def _sketch_vector(vector: Vector) -> Sketches:
+    signs = _generate_signs(len(vector))
+    # Adding one row at a time fixes the order of the additions.
+    partial = np.zeros(min(_ROW_LENGTH, len(vector) + -len(vector) % VIEW_SIZE), np.float32)
+    for start in range(0, len(vector), _ROW_LENGTH):
+        values = vector[start : start + _ROW_LENGTH] * signs[start : start + _ROW_LENGTH]
         partial[: len(values)] += values
-    totals = sum_rows(partial.reshape(-1, SKETCH_SIZE))
+    totals = sum_rows(partial.reshape(-1, VIEW_SIZE))
     sketch: Sketches = np.rint(totals / (np.abs(totals).max() or 1) * _MAX_MAGNITUDE).astype("i1")
     return sketch
 

@@ -5,9 +5,9 @@ import enum
 import msgspec
 import numpy as np
 
-from fedpace.serving.census.sketch import SKETCH_SIZE
+from fedpace.serving.census.sketch import VIEW_COUNT, VIEW_SIZE
 
-# With 98 bytes per row, the panel takes at most 0.4 MB.
+# With 170 bytes per row, the panel takes at most 0.7 MB.
 MAX_PANEL_COUNT = 4096
 MAX_CLUSTERING_COUNT = 8
 MAX_COHORT_COUNT = 255
@@ -27,15 +27,15 @@ PANEL_DTYPE = np.dtype(
         ("delay_seconds", "<f4"),  # The usual time from its base version to the arrival.
         ("cohort", "u1"),  # An index into `Census.cohorts`.
         ("traits", "u1"),
-        # The moving average of how the direction of its updates differs from the fleet's.
-        ("signature", "<i2", SKETCH_SIZE),
-        ("labels", "u1", MAX_CLUSTERING_COUNT),  # See `clusters.assign_labels`.
+        # The moving average of how the sketches of its updates differ from the fleet's.
+        ("signature", "<i2", (VIEW_COUNT, VIEW_SIZE)),
+        ("labels", "u1", (MAX_CLUSTERING_COUNT, VIEW_COUNT)),  # See `clusters.assign_labels`.
     ]
 )
 
 
 class Clustering(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
-    """A division of the devices that were reporting at `time_seconds`."""
+    """For each view, a division of the devices that were reporting at `time_seconds`."""
 
     time_seconds: float
     column: int  # In the panel's `labels`.
