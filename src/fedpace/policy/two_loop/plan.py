@@ -16,7 +16,7 @@ from fedpace.policy.two_loop.progress import Progress, advance_age
 # These are the rows of the weights, of their sums, and of the sums of base models. Row SINGLE
 # selects one update, and the rows from SAMPLES on have random signs.
 FULL, RECENT, RECENT_CONTRAST, SLOW_CONTRAST, SINGLE, SAMPLES = range(6)
-# An update from the first half of the model's age describes another model.
+# An update from the beginning of the model's age describes another model.
 _HORIZON_AGE_SHARE = 0.5
 # The age counts as at most this many lags, so that an old model can still follow a slow drift.
 _MAX_ROUND_COUNT = 1000.0
@@ -27,7 +27,7 @@ class HeaderState(NamedTuple):
     clock: Clock
     refusals: pacing.Refusals
     weight_norm: float
-    restart_seconds: float = 0.0  # An update from an earlier base model gets no weight.
+    start_version: int  # The trajectory has no earlier base model, so its updates get no weight.
     delays: pacing.Delays = pacing.Delays()
     progress: Progress = Progress()
     usual: weighting.WeightingState = weighting.WeightingState()
@@ -78,7 +78,7 @@ def plan_version(
         state.recent, timing, clock.interval_seconds, round_count
     )
     clipping = weighting.compute_clipping(state.usual, batch, late_discount, state.weight_norm)
-    clipping *= timing.base_times >= state.restart_seconds
+    clipping *= context.version - batch.staleness >= state.start_version
     scaling = clipping * weighting.compute_work_scaling(batch)
     contrasts = [
         compute_contrast(weights * (clipping > 0), timing)

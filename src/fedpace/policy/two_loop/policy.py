@@ -20,7 +20,7 @@ class TwoLoopPolicy(Options, frozen=True):
 
     def initialize_state(self, context: StepContext) -> PolicyState:
         clock, refusals = start_clock(context.version), pacing.Refusals(context.stale_count)
-        header = HeaderState(clock, refusals, compute_norm(context.parameters))
+        header = HeaderState(clock, refusals, compute_norm(context.parameters), context.version)
         model = start_model(context.parameters, 0.0, Preconditioner((False,) * len(context.shapes)))
         return _store_state(header, model, RestartState(context.parameters, context.version))
 
@@ -65,7 +65,7 @@ class TwoLoopPolicy(Options, frozen=True):
                 header.clock,
                 header.refusals,
                 compute_norm(restart.start),
-                timing.now,
+                context.version + 1,
                 header.delays,
             )
             parameters, share = restart.start, 1.0

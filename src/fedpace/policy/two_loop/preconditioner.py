@@ -60,7 +60,7 @@ def advance_preconditioner(
         if (count + index) % stride == 0:
             samples, is_due = sums[SAMPLES:].take(block, 1), (count + index) % period == 0
             factors = covariance.advance_factors(factors, samples, share, is_due)
-        spectrum = step.compute_spectrum(covariance.compute_variances(factors))
+        spectrum = step.compute_spectrum(covariance.compute_variances(factors), count)
         views.append(BlockView(block, factors, spectrum, state.is_small[index]))
     state = state._replace(
         factors=tuple(view.factors for view in views),

@@ -19,7 +19,7 @@ from fedpace.model.arithmetic import (
 )
 from fedpace.policy.two_loop.covariance import TINY
 
-_VARIANCE_FLOOR = 0.003  # Of the block's mean variance.
+_VARIANCE_FLOOR, _FLOOR_VERSION_COUNT = 0.003, 6  # The floor is a share of the mean variance.
 # The curvature limits each kind of step to a Newton step divided by its damping.
 _DAMPING, _PLAIN_DAMPING = 1.2, 2.0
 # Muon's Newton-Schulz polynomial (Jordan et al., 2024).
@@ -29,18 +29,22 @@ _MIN_SCALE = 0.8
 
 class Spectrum(NamedTuple):
     mean_variance: float
+    floor: float
     variances: Float64Array  # Over `mean_variance`, plus the floor.
     whitening: Float64Array  # `variances`^(3/8).
     curvatures: Float64Array  # Up to the gain; see `curvature.py`.
 
 
-def compute_spectrum(variances: Float64Array) -> Spectrum:
+def compute_spectrum(variances: Float64Array, version_count: float = math.inf) -> Spectrum:
+    """The floor starts at 1, because the first samples leave most directions unmeasured."""
+    ratio = version_count / _FLOOR_VERSION_COUNT
+    floor = _VARIANCE_FLOOR + 1 / (1 + ratio * ratio)
     mean = sum_values(variances) / variances.size + TINY
-    relative = variances / mean + _VARIANCE_FLOOR
+    relative = variances / mean + floor
     roots = np.sqrt(np.sqrt(relative))
     whitening = roots * np.sqrt(roots)
     curvatures = whitening * whitening * math.sqrt(mean * math.sqrt(mean))
-    return Spectrum(mean, relative, whitening, curvatures)
+    return Spectrum(mean, floor, relative, whitening, curvatures)
 
 
 def compute_scale(values: NDArray[np.floating]) -> float:
@@ -70,7 +74,7 @@ def compute_signal_share(
     power = noise = 0.0
     for correction, spectrum in zip(corrections, spectra, strict=True):
         power += compute_dot(correction, correction / spectrum.variances) / spectrum.mean_variance
-        noise += noise_variance * sum_values(1 - _VARIANCE_FLOOR / spectrum.variances)
+        noise += noise_variance * sum_values(1 - spectrum.floor / spectrum.variances)
     return max(0.0, 1 - noise / (2 * power + TINY))
 
 

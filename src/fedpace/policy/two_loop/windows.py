@@ -22,7 +22,7 @@ from fedpace.policy.two_loop.clock import Timing
 # The count at which noise and lag cost the same is this times the root of the round count.
 _NOISE_COUNT = 16.0
 # The full window lasts this share of the slow updates' lag.
-_FULL_WINDOW_SHARE = 0.2
+_FULL_WINDOW_SHARE = 0.3
 _RETENTION = 0.97  # Per version, of the statistics from which T is chosen.
 # The candidates for T, from 1 ms to 12 days.
 _LOG_CANDIDATES = np.arange(-28, 56) / 4
