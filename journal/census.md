@@ -10,10 +10,10 @@ A prototype held the served model while overdue devices differed from the rest, 
 
 | Part | Choice |
 |---|---|
-| Panel | Devices whose key hash ends in `level` zero bits; at most 4,096 rows of 98 bytes |
-| Sketch | A count sketch of an update's direction, 32 × int8, for at most 256 panel updates per version |
+| Panel | Devices whose key hash ends in `level` zero bits; at most 4,096 rows of 170 bytes |
+| Sketch | Count sketches of an update's values and of the square roots of their magnitudes, each 32 × int8, for at most 256 panel updates per version |
 | Signature | The moving average of a device's sketches, less the fleet's recent mean |
-| Clusters | k-means on the signatures of the devices that are not overdue, once per half turnover of the panel. Eight sets of labels are kept, at geometric ages |
+| Clusters | k-means, for each of the two views, on the signatures of the devices that are not overdue, once per half turnover of the panel. Eight sets of labels are kept, at geometric ages |
 | Contact | An update, or a logged check-in of a panel device that must wait |
 | Test | In windows of doubling length, contacts against missed contacts. A subset scan looks for a union of clusters with under 0.4 times the others' share of contacts |
 | End | The share is back above 0.6, or 24 hours have passed and the group leaves the panel |
@@ -22,7 +22,7 @@ A prototype held the served model while overdue devices differed from the rest, 
 
 **Where the sketches are computed.** On the upload path, each worker would need the panel's level, every header would grow, and `verify` would need a second check. The holders' totals are integers that the whole summation pipeline only adds. So each sketch gets a slot at the end of the totals, which only the holder of that update fills. Hedged calls, the sum tree and the child processes needed no change, and replay compares the sketches as it does a digest.
 
-**Uploads or check-ins as the sign of life.** I first used uploads alone, since they are in the ledger already. That detects an outage within 10 to 17 minutes in fleets of 300 to 5,000. But the policy lowers the job rate to about 0.25 per second, at which one of 120,000 devices has a job every four days. Admitting panel devices more often was rejected by arithmetic: they would spend several times the fleet's traffic, and a data cap would defeat it. A panel device that must wait is now logged in the background, at most once per 4,096 of the fleet's jobs.
+**Uploads or check-ins as the sign of life.** I first used uploads alone, since they are in the ledger already. That detects an outage within 3 to 18 minutes in fleets of 300 to 5,000. (The simulator also holds back each device's last upload before an outage, so these times are low by up to one check-in interval.) But the policy lowers the job rate to about 0.25 per second, at which one of 120,000 devices has a job every four days. Admitting panel devices more often was rejected by arithmetic: they would spend several times the fleet's traffic, and a data cap would defeat it. A panel device that must wait is now logged in the background, at most once per 4,096 of the fleet's jobs.
 
 **Hotelling's test or clusters.** The table gives the share of the variance of "is in the region" that each explains, as the mean over 12 recorded runs.
 
@@ -33,6 +33,19 @@ A prototype held the served model while overdue devices differed from the rest, 
 | 16 updates | 0.53 | 0.48 | 0.35 |
 
 The window of the fleet's mean (16, 64 or 256) changed these by at most 0.02. Clusters lose a little, most in fleets of 60. They won because a set of labels takes 1 byte per device instead of 32, needs no matrix factorization, and names the absent devices, which the timeout must remove.
+
+**Directions or magnitudes.** The first design had only directions, as the prototype. On unseen tasks it noticed no outage of an embedding model, whose loss then rose by up to 32%. A group's mean gradient vanishes once the model fits its data, but which values its updates touch does not. The same measure as above, one run each:
+
+| Task, devices | Direction | Root of magnitudes | Both in one clustering |
+|---|---|---|---|
+| `embedding-2`, 300 | 0.02 | 0.79 | 0.54 |
+| `embedding-1`, 300 | 0.01 | 0.49 | 0.27 |
+| Autoencoder, 300 | 0.40 | 0.99 | 0.97 |
+| Forecaster, 300 | 0.55 | 0.98 | 0.94 |
+| Forecaster, 60 | 0.08 | 0.53 | 0.43 |
+| `mlp-2`, 300 | 0.53 | 0.01 | 0.44 |
+
+Neither view suffices, and a joint clustering dilutes the better one, so each has its own. The two failed runs then peaked at 1.000. The census explains only part of their rise, though: with a random outage instead, and so without a hold, they rose by 17 and 18%, probably through overfitting, as they have no validation. The embedding tasks thereby became design tasks, and the evaluation was repeated with new seeds.
 
 **What counts as missing.** "Overdue by two gaps" needs two gaps, which is a day in a large fleet. Counting each due time that passes gives evidence from the first minute, at the rate of the panel's contacts. Comparing a group with the others, not with its own past, makes a random outage, a pause and a lower job rate invisible.
 

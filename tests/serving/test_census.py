@@ -154,3 +154,10 @@ def test_check_ins_show_an_outage_while_hardly_any_device_has_a_job():
     assert not fleet.run(3).any()
     fleet.is_offline = fleet.is_region
     assert fleet.run(1)[-1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a few devices prove no difference")
+def test_region_of_five_devices_is_absent():
+    fleet = start_fleet(15)
+    fleet.is_offline = fleet.is_region
+    assert fleet.run(6)[-1]

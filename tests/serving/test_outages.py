@@ -61,3 +61,21 @@ def test_second_burst_from_before_a_drift_does_not_undo_progress():
     losses = result.get_losses()[result.get_times() > 2.1 * HOUR]
     assert losses[-1] < 0.5 * losses[0]
     assert compute_peak_ratio(losses) <= 1.01
+
+
+def test_regions_that_are_never_online_together_do_not_hold_the_model_forever():
+    outages = tuple(
+        Interruption(hour * HOUR, HOUR, 1, (("minority", "majority")[hour % 2],))
+        for hour in range(1, 7)
+    )
+    losses = simulate_fleet(
+        DriftingRegionTask("validation", distance=0.0),
+        0,
+        7,
+        device_count=100,
+        cohorts=create_two_cohorts(),
+        outages=outages,
+        drifts=(Drift(1.5 * HOUR, 10),),
+        coordinator=Settings(validation=ValidationSettings(absence_timeout_seconds=2 * HOUR)),
+    ).get_losses()
+    assert losses[-1] < 0.5 * losses.max()
