@@ -1,0 +1,67 @@
+"""The old machine of a replaced voter forms no second cluster, although it still runs."""
+
+import asyncio
+import contextlib
+import signal
+
+import pytest
+
+from fedpace.log.etcd import membership
+from fedpace.log.etcd.gateway import Gateway, get_peer_url
+from fedpace.log.etcd.log import EtcdLog
+from tests.support.etcd_cluster import EtcdCluster, create_voter
+from tests.support.waiting import poll_until
+
+# More than ten election timeouts.
+_OBSERVATION_SECONDS = 8
+
+
+def replace_paused_node(cluster: EtcdCluster, name: str) -> None:
+    """As `node replace --host`: give `name` a new address, directory and certificate."""
+    cluster.processes["old_machine"] = cluster.processes.pop(name)
+    cluster.voters[name] = create_voter(name)
+    cluster.directories[name] = cluster.directory / f"{name}-replacement"
+    credentials_directory = cluster.directory / "credentials" / f"{name}-replacement"
+    cluster._node_tls[name] = cluster._authority.issue_node_files(credentials_directory, name, [])
+    cluster.log.set_voters(list(cluster.voters.values()))
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a cold start's member accepts a removed one"
+)
+async def test_old_machine_forms_no_quorum_with_an_old_disk(cluster: EtcdCluster):
+    old_voter = cluster.voters["node3"]
+    cluster.save_running_disk("node2")
+    # The pause stands for a partition. The records exceed the sockets' buffers, so that the old
+    # machine does not receive its removal afterwards.
+    cluster.signal_nodes(signal.SIGSTOP, "node3")
+    await cluster.append_records(20, record_bytes=1 << 20)
+    replace_paused_node(cluster, "node3")
+    await cluster.crash_at_failpoint("node3", "gate.after_add")
+    await cluster.append_records(5)
+    # The cold start chooses node1 and the old disk of node2. Then node1 crashes.
+    cluster.kill_nodes("node1", "node2")
+    cluster.restore_disk("node2")
+    cluster.start_nodes("node2", "node3")
+    await cluster.crash_at_failpoint("node1", "gate.after_second_start")
+
+    async def has_old_member() -> bool:
+        members = await membership.list_members(gateway, cluster.voters["node2"])
+        return any(str(get_peer_url(old_voter)) in member.peer_urls for member in members)
+
+    async with contextlib.AsyncExitStack() as stack:
+        # An isolated member accepts the certificate of its own node.
+        gateway = Gateway(cluster._node_tls["node2"])
+        stack.push_async_callback(gateway.close)
+        stale_log = EtcdLog([old_voter], "client", cluster.tls)
+        stack.push_async_callback(stale_log.close)
+        await poll_until(has_old_member)
+        cluster.signal_nodes(signal.SIGCONT, "old_machine")
+        sequence = None
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(_OBSERVATION_SECONDS):
+                sequence = await poll_until(lambda: stale_log.append_record(b"second cluster"))
+    assert sequence is None, f"sequence={sequence} was reused, of {max(cluster.acknowledged)}"
+    cluster.kill_nodes("old_machine")
+    cluster.start_nodes("node1")
+    await cluster.verify_recovery()
