@@ -34,6 +34,8 @@ Figures are single runs on design seeds, from the property tests and the `scale`
 | A probe version ends when its arm is full | Versions of 40 jobs made every trial cost 100 to 150, one per 20 minutes | 30 to 60, one per 4 to 8 minutes |
 | Slow devices that the census shows alike are not awaited (measured with the previous rule) | 114 minutes to the loss of minute 60 | 66 minutes |
 | A likely gain may be accepted within a total of 3% | A rare group's gain of 4.5% stayed insignificant for ten hours, although every device validated | Served |
+| Training restarts from the served weights at four times their loss | A diverged run stayed at 63 times the starting loss for eight hours | It ends at FedBuff's loss |
+| Each arm needs devices with long gaps, and losses are adjusted to the weighted mean | An unweighted adjustment showed -18% for a true +12% | Withheld |
 | No trial while running statistics lag | The served loss rose 7 to 9 times | Under 1.05 |
 
 ## Wrong guesses

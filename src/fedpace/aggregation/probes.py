@@ -19,7 +19,7 @@ from fedpace.ledger.updates import get_role_norms
 from fedpace.model.arithmetic import Float64Array, compute_dot
 from fedpace.model.encoding import round_vector
 from fedpace.model.schema import Vector
-from fedpace.policy.interface import StepContext
+from fedpace.policy.interface import Policy, ResumablePolicy, StepContext
 from fedpace.serving.state import PROBE_POSITIONS, SlowClasses
 
 ProbeSlopes = tuple[tuple[int, float | None], ...]
@@ -135,6 +135,21 @@ def remove_probe(selection: Selection, parent: Checkpoint) -> Checkpoint:
     hidden = state.pop(_TRAINING_KEY)
     training = hidden if selection.parent.probe else parent.training
     return replace(parent, training=training, policy=replace(parent.policy, state=state))
+
+
+def restore_training(
+    plan: ProbePlan, selection: Selection, parent: Checkpoint, policy: Policy
+) -> Checkpoint:
+    """Return the served weights if the gate has found that training diverged, as for a rollback."""
+    trial, saved = selection.probe_trial, parent.policy
+    if not (trial and trial.should_restore and saved and isinstance(policy, ResumablePolicy)):
+        return parent
+    served = plan.trial_weights.get(trial.served.digest)
+    return (
+        parent
+        if served is None
+        else Checkpoint(served, served, replace(saved, is_rolled_back=True))
+    )
 
 
 def insert_probe(

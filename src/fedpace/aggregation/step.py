@@ -33,6 +33,7 @@ from fedpace.aggregation.probes import (
     insert_probe,
     plan_probes,
     remove_probe,
+    restore_training,
 )
 from fedpace.aggregation.rounding import remove_inexact_form, select_tolerance
 from fedpace.aggregation.selection import Selection
@@ -179,6 +180,7 @@ def plan_step(selection: Selection, parent: Checkpoint) -> StepPlan:
     rows = all_rows.compress(~probes.is_probe)
     policy = create_policy(settings.policy, selection.format_version)
     parent = select_start(selection, remove_probe(selection, parent), policy)
+    parent = restore_training(probes, selection, parent, policy)
     context = StepContext(
         version=selection.parent.version,
         elapsed_seconds=selection.time_seconds - selection.parent.time_seconds,

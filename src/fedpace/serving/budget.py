@@ -71,6 +71,11 @@ def charge_updates(gate: ServingGate, update_count: int, probe_count: int) -> No
     gate.probe_credit = min(credit, _MAX_PROBE_DEBT / 2)
 
 
+def delay_probes(gate: ServingGate) -> None:
+    """Let training move away from the served weights before the next trial."""
+    gate.probe_credit = min(gate.probe_credit, -_PROBE_SCALE / 2)
+
+
 def select_arm(gate: ServingGate, trial: Comparison) -> int | None:
     """Return the arm of the next version if the trial needs, and can afford, another probe."""
     count, arm = min((count, arm) for arm, count in enumerate(trial.arm_counts))

@@ -23,6 +23,7 @@ _TRIMMED_SHARE = 0.25  # At each end. It exceeds the share of a faulty minority.
 _MIN_ARM_COUNT = 3
 # The same limit for an update's norm. A faulty update can be large and point the opposite way.
 _NORM_INFLUENCE_RATIO = 3.0
+_MAX_GAIN = 2.0  # Of a loss's regression on the device's usual loss.
 _TAIL_QUANTILE = 0.97
 _CUT_GAIN_SHARE = 0.1
 _POOLING_DECAY = 0.9
@@ -242,27 +243,40 @@ def _compare_arms(arms: Sequence[Sequence[ArmValue]], limit: float) -> tuple[Mea
     usual = [
         [item.covariate and max(-limit, min(item.covariate, limit)) for item in arm] for arm in arms
     ]
-    known = [value for values in usual for value in values if value is not None]
-    center = compute_mean(known).value if known else 0.0
-    means = []
-    for arm, values, covariates in zip(arms, losses, usual, strict=True):
-        offsets = [0.0 if value is None else value - center for value in covariates]
-        gain = _fit_gain(offsets, values)
-        adjusted = [value - gain * offset for value, offset in zip(values, offsets, strict=True)]
-        means.append(compute_mean(adjusted, [item.weight for item in arm]))
+    known = [
+        (value, item.weight)
+        for arm, values in zip(arms, usual, strict=True)
+        for item, value in zip(arm, values, strict=True)
+        if value is not None
+    ]
+    center = compute_mean(*zip(*known, strict=True)).value if known else 0.0
+    means = [
+        _compute_adjusted_mean(
+            values,
+            [0.0 if value is None else value - center for value in covariates],
+            [item.weight for item in arm],
+        )
+        for arm, values, covariates in zip(arms, losses, usual, strict=True)
+    ]
     return _combine_means(means, (-1, 1)), means[0].value
 
 
-def _fit_gain(inputs: Sequence[float], outputs: Sequence[float]) -> float:
-    """Return the least-squares slope, limited to the range in which a usual loss can predict."""
-    center = compute_mean(inputs).value
-    offsets = [value - center for value in inputs]
-    square_sum = math.fsum(_multiply(offsets, offsets))
-    return (
-        max(0.0, min(math.fsum(_multiply(offsets, outputs)) / square_sum, 2.0))
-        if square_sum
-        else 0.0
-    )
+def _compute_adjusted_mean(
+    values: Sequence[float], offsets: Sequence[float], weights: Sequence[float]
+) -> Mean:
+    """Return the regression estimate of the mean at the offset 0, or else the plain mean."""
+    plain, center = compute_mean(values, weights), compute_mean(offsets).value
+    centered = [offset - center for offset in offsets]
+    if not (square_sum := math.fsum(_multiply(centered, centered))):
+        return plain
+    gain = max(0.0, min(math.fsum(_multiply(centered, values)) / square_sum, _MAX_GAIN))
+    residuals = [value - gain * offset for value, offset in zip(values, offsets, strict=True)]
+    mean, shift = compute_mean(residuals, weights), compute_mean(offsets, weights).value
+    # The gain is uncertain, which matters if this arm's devices differ from the other arm's.
+    error = compute_mean(residuals).standard_error
+    gain_variance = min(error * error * len(values) / square_sum, _MAX_GAIN)
+    variance = mean.standard_error * mean.standard_error + shift * shift * gain_variance
+    return mean._replace(standard_error=math.sqrt(variance))
 
 
 def _multiply(left: Sequence[float], right: Sequence[float]) -> list[float]:

@@ -6,6 +6,7 @@ import numpy as np
 
 from fedpace.ledger.devices import compute_device_key
 from fedpace.ledger.records import (
+    DecisionReason,
     EvaluationRecord,
     EvaluationStartRecord,
     Evidence,
@@ -42,6 +43,7 @@ _MAX_USUAL_LOSS_COUNT, _USUAL_LOSS_WINDOW = 1024, 3
 _MAX_SILENT_GAP_SHARE = 0.05
 # Of `maximum_interval_seconds`: when validators that have never reported get another chance.
 _RETRY_RATIO = 5
+_DIVERGED_RATIO = 4.0
 _RECENT_LOSS_COUNT = 256
 _MIN_WORK_FRACTION = 1e-6  # A smaller one can be 0 as a float32.
 _MAX_IDLE_EXPIRY_COUNT = 32
@@ -57,7 +59,9 @@ def apply_publication(state: LedgerState, record: PublicationRecord, rows: Rows)
         _record_new_device(metadata)
     _record_updates(state, record, rows)
     _count_silence(metadata)
-    if record.is_trial_lost:
+    if gate.should_restore:
+        budget.delay_probes(gate)
+    if record.is_trial_lost or gate.should_restore:
         trials.cancel_trial(metadata)
     if metadata.census.absence is not None:
         # The candidates until the group's return will have forgotten it.
@@ -314,6 +318,16 @@ def _forget_validators(gate: ServingGate) -> None:
     gate.has_reports = gate.has_asked = False
 
 
+def _has_training_diverged(gate: ServingGate) -> bool:
+    """Training that is far worse than the served weights rarely recovers by itself."""
+    return any(
+        item.reason == DecisionReason.WORSE
+        and item.evidence == Evidence.PROBES
+        and item.candidate_loss > _DIVERGED_RATIO * item.served_loss > 0
+        for item in gate.decisions[-1:]
+    )
+
+
 def _update_step_inputs(state: LedgerState) -> None:
     """Only records that also invalidate a step in progress may change what a step reads."""
     metadata, gate = state.metadata, state.metadata.serving
@@ -328,7 +342,8 @@ def _update_step_inputs(state: LedgerState) -> None:
     if metadata.timeline is not None:
         gate.stale_count = metadata.timeline.stale_count
     gate.next_arm, trial = None, gate.get_trial(Evidence.PROBES)
+    gate.should_restore = trial is not None and _has_training_diverged(gate)
     # Every other version trains, so the policy's measurements of the fleet continue.
-    if trial is not None and state.get_current_entry().probe is None:
+    if trial is not None and not gate.should_restore and state.get_current_entry().probe is None:
         gate.next_arm = budget.select_arm(gate, trial)
         trial.probe_version_count += gate.next_arm is not None

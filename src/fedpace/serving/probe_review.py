@@ -76,7 +76,7 @@ class ProbeReviewer(Reviewer):
             )
         loss, slopes = review.loss, estimate_slopes([_list_slopes(arm) for arm in arms])
         needs_losses = self._fleet.has_losses and self._fleet.loss_share >= _MIN_LOSS_SHARE
-        if slopes is None or (needs_losses and not self._has_usable_losses(arms)):
+        if slopes is None or (needs_losses and loss is None):
             return None if self._request_more(MAX_GROWTH_RATIO) else DecisionReason.TOO_FEW_REPORTS
         review.slope = slopes.mean
         review.is_promising = is_promising(slopes.mean, slopes.typical) and not (
@@ -95,16 +95,21 @@ class ProbeReviewer(Reviewer):
         ):
             return DecisionReason.ACCEPTED
         has_mean_gain = slopes.mean.get_upper_bound(self._normal_value) < 0
-        if loss is not None and (has_mean_gain or loss.limited.get_upper_bound(1.0) < 0):
+        changes = (loss.limited, loss.unlimited) if loss else ()
+        if loss is not None and (
+            has_mean_gain or any(item.get_upper_bound(1.0) < 0 for item in changes)
+        ):
             # Most devices or the losses doubt the mean slope, so the losses must decide.
             is_doubted = loss.limited.get_lower_bound(WORSE_NORMAL_VALUE) > 0
-            may_gain = loss.limited.value < 0 or review.slope_scale is not None
+            may_gain = any(item.value < 0 for item in changes) or review.slope_scale is not None
             if may_gain and self._request_more(MAX_GROWTH_RATIO):
                 return None
             review.slope_scale = None if is_doubted else review.slope_scale
             return DecisionReason.NOT_BETTER
         if slopes.mean.get_lower_bound(WORSE_NORMAL_VALUE) > 0:
-            return DecisionReason.WORSE
+            # Slopes also resolve a rise that is far too small to matter.
+            is_material = loss is None or _is_doubted(loss)
+            return DecisionReason.WORSE if is_material else DecisionReason.NOT_BETTER
         if has_mean_gain and slopes.typical.get_lower_bound(WORSE_NORMAL_VALUE) > 0:
             review.group = groups.MAJORITY_GROUP
             return DecisionReason.GROUP_WORSE
@@ -112,10 +117,9 @@ class ProbeReviewer(Reviewer):
             slopes.typical if has_mean_gain else slopes.mean, self._normal_value
         )
 
-    def _has_usable_losses(self, arms: list[list[Response]]) -> bool:
+    def _has_usable_losses(self) -> bool:
         """Without the few devices that hold most of the loss, any candidate would look better."""
-        if self._review.loss is None or self._review.slope_scale is not None:
-            return self._review.loss is not None
+        arms = split_arms(self._sample.responses)
         is_agreed = self._sample.long_gap_count is None
         max_seconds = self._fleet.slow_classes.medium_delay_seconds if is_agreed else math.inf
         recent = [loss for seconds, loss in self._gate.recent_losses if seconds <= max_seconds]
@@ -163,9 +167,11 @@ class ProbeReviewer(Reviewer):
         is_trusted = review.slope_scale is not None and slopes.mean.value < 0
         if is_trusted and loss.estimate.report_count < _REFUTING_REPORT_COUNT:
             pass  # Confirming the slopes again would take many more reports.
-        elif loss.limited.get_lower_bound(_MIN_UNPAIRED_NORMAL_VALUE) > 0:
+        elif loss.limited.get_lower_bound(_MIN_UNPAIRED_NORMAL_VALUE) > 0 < loss.unlimited.value:
             review.slope_scale = None if is_trusted else review.slope_scale
             return DecisionReason.WORSE
+        if review.slope_scale is None and not self._has_usable_losses():
+            return None
         review.change_ratio = compute_change_ratio(loss.unlimited, scale)
         review.pooled_loss = pool_changes(self._gate.pooled_loss, loss.unlimited, scale)
         if shows_gain(

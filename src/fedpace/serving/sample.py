@@ -41,7 +41,8 @@ class Response(NamedTuple):
 
 class Sample(NamedTuple):
     responses: list[Response]
-    # Of the responses from devices with long gaps. None if the trial needs none.
+    # Of the responses from devices with long gaps, if each arm had the fewest.
+    # None if the trial needs none.
     long_gap_count: int | None
     is_settled: bool  # Whether the unanswered requests are too few to wait for.
 
@@ -84,7 +85,9 @@ def select_sample(
     is_settled, long_seconds = length == len(invitations), fleet.slow_classes.long_gap_seconds
     if is_agreed:
         return Sample(responses, None, is_settled)
-    long_count = sum(item.invitation.has_gap(long_seconds) for item in responses)
+    arms = split_arms(responses) if trial.evidence == Evidence.PROBES else [responses]
+    counts = [sum(item.invitation.has_gap(long_seconds) for item in arm) for arm in arms]
+    long_count = len(arms) * min(counts)
     return Sample(_stratify_responses(responses, fleet), long_count, is_settled)
 
 

@@ -175,6 +175,8 @@ class ServingGate(GateBase):
     # The requests of recently decided trials, under the same keys.
     late_invitations: dict[str, Invitation] = {}
     next_arm: int | None = None  # Of the next version, if it is a probe. Updated with `is_gated`.
+    # The next step restarts the policy from the served weights. Updated with `is_gated`.
+    should_restore: bool = False
     next_evidence: Evidence = Evidence.VALIDATION  # Of the next trial, as of the last version.
     served_time_seconds: float = 0.0  # When the served weights last changed.
 

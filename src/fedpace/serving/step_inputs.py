@@ -14,6 +14,7 @@ class ProbeTrial(NamedTuple):
     candidate: StoredWeights
     next_arm: int | None  # None: the next version is no probe.
     slow_classes: SlowClasses | None
+    should_restore: bool
 
 
 class StepInputs(NamedTuple):
@@ -35,6 +36,7 @@ def get_step_inputs(metadata: Metadata) -> StepInputs:
             trial.candidate.weights,
             gate.next_arm,
             trial.slow_classes,
+            gate.should_restore,
         )
     # Before the first version, nothing has updated `is_gated`.
     is_gated = gate.is_gated or can_probe(metadata)

@@ -100,7 +100,7 @@ def cancel_trial(metadata: Metadata) -> None:
     gate = metadata.serving
     if gate.trial is not None:
         _end_trial(metadata, gate.trial, DecisionReason.CANCELLED, Review())
-    gate.candidate, gate.next_arm = None, None
+    gate.candidate, gate.next_arm, gate.should_restore = None, None, False
 
 
 def restart_gate(metadata: Metadata) -> None:

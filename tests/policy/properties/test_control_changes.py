@@ -73,7 +73,7 @@ def test_option_change_keeps_the_progress(seed, reporting):
 @for_each_seed
 @pytest.mark.parametrize(
     ("is_guarded", "slack_tick_count"),
-    [(False, 30), (True, 30 + 60 + 2 * 32), pytest.param(True, 30, marks=_ROLLBACK_HOLD)],
+    [(False, 30), (True, 30 + 200), pytest.param(True, 30, marks=_ROLLBACK_HOLD)],
 )
 def test_rollback_continues_from_the_served_weights(seed, reporting, is_guarded, slack_tick_count):
     _, fleet, expected = start_interrupted_run(seed, reporting, is_guarded)
@@ -82,7 +82,7 @@ def test_rollback_continues_from_the_served_weights(seed, reporting, is_guarded,
     fleet.roll_back(entry)
     np.testing.assert_array_equal(fleet.read_checkpoint().training, served)
     # The running jobs are refused, and the served weights lag behind the training weights.
-    # The guard also waits for a baseline of 60 reports, and for two windows of 32.
+    # The gate also needs a strict first trial, and the jobs that pay for its probes.
     assert_progress_is_kept(fleet, expected, slack_tick_count)
 
 

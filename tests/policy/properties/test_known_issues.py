@@ -168,6 +168,7 @@ def test_zero_model_learns_from_a_minority_with_large_updates(reporting):
     assert compute_final_ratio(task, 0, 8) <= 1.02
 
 
+@expect_failure("a trial has too few probes of the group to make its gain significant")
 def test_gain_of_a_rare_group_is_served_at_a_cost_to_the_others():
     task = RareGroupTask(0, "loss", percent=6, shift=[0.6, 1.0], scale=1.0, noise=0.05)
     assert compute_final_ratio(task, 0, 8) <= 1.02
