@@ -44,6 +44,7 @@ _MIN_UNPAIRED_NORMAL_VALUE, _UNLIMITED_NORMAL_VALUE = 2.8, 2.0
 _DOUBT_NORMAL_VALUE = 1.0
 _REFUTING_REPORT_COUNT = 48
 _MIN_TAIL_SHARE = 0.5  # Of the fleet's `compute_tail_ratio`.
+_MAX_RECENT_LOSS_SHARE = 0.5  # Of the served loss.
 # If fewer devices report losses, those can refute slopes but need not confirm them.
 _MIN_LOSS_SHARE = 0.5
 # Where slopes show a gain, the losses of consecutive trials must rule out this much harm.
@@ -117,12 +118,15 @@ class ProbeReviewer(Reviewer):
             slopes.typical if has_mean_gain else slopes.mean, self._normal_value
         )
 
-    def _has_usable_losses(self) -> bool:
+    def _has_usable_losses(self, served_loss: float) -> bool:
         """Without the few devices that hold most of the loss, any candidate would look better."""
         arms = split_arms(self._sample.responses)
         is_agreed = self._sample.long_gap_count is None
         max_seconds = self._fleet.slow_classes.medium_delay_seconds if is_agreed else math.inf
         recent = [loss for seconds, loss in self._gate.recent_losses if seconds <= max_seconds]
+        # `recent` includes those devices, so their loss is too small to offset the gain.
+        if sum(map(abs, recent)) < _MAX_RECENT_LOSS_SHARE * served_loss * len(recent):
+            return True
         sampled = [item.value for item in _list_losses(arms[CANDIDATE_ARM])]
         return compute_tail_ratio(sampled) >= _MIN_TAIL_SHARE * compute_tail_ratio(recent)
 
@@ -170,7 +174,7 @@ class ProbeReviewer(Reviewer):
         elif loss.limited.get_lower_bound(_MIN_UNPAIRED_NORMAL_VALUE) > 0 < loss.unlimited.value:
             review.slope_scale = None if is_trusted else review.slope_scale
             return DecisionReason.WORSE
-        if review.slope_scale is None and not self._has_usable_losses():
+        if review.slope_scale is None and not self._has_usable_losses(scale):
             return None
         review.change_ratio = compute_change_ratio(loss.unlimited, scale)
         review.pooled_loss = pool_changes(self._gate.pooled_loss, loss.unlimited, scale)

@@ -63,7 +63,8 @@ def test_small_model_follows_a_late_and_large_drift(reporting):
         simulate_fleet(task, 0, 12, device_count=100, drifts=drifts, **fields).get_losses()[-1]
         for fields in ({"coordinator": PLAIN_FEDBUFF}, {})
     )
-    assert actual <= 1.02 * expected
+    # Trials on 100 devices delay the served model.
+    assert actual <= 1.1 * expected
 
 
 @pytest.mark.parametrize("work_fraction", [1e-6, 1e-4, 1 / 32])

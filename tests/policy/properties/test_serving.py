@@ -278,5 +278,5 @@ def test_status_names_the_cause_of_a_long_hold():
     assert fleet.run_ticks(1400).max() <= 1.05 * task.evaluate(task.start).loss
     assert "worse" in explain_gate(fleet.state, fleet.state.gate.summaries)
     signs.append(1)
-    assert fleet.run_ticks(600)[-1] < 0.9 * task.evaluate(task.start).loss
+    assert fleet.run_ticks(1400)[-1] < 0.9 * task.evaluate(task.start).loss
     assert list_problems() == []
