@@ -227,6 +227,9 @@ def test_every_problem_code_has_a_runbook():
     paths = (REPOSITORY_DIRECTORY / "src/fedpace").rglob("*.py")
     source = "".join(path.read_text() for path in paths)
     codes = set(re.findall(r'Problem\(\s*"(\w+)"', source))
+    # The trend passes its problem codes on, and has no other strings of several words.
+    trend_source = (REPOSITORY_DIRECTORY / "src/fedpace/monitoring/trend.py").read_text()
+    codes |= set(re.findall(r'"([a-z]+_[a-z_]+)"', trend_source))
     headings = re.findall(
         r"^## `(\w+)`", (REPOSITORY_DIRECTORY / "docs/runbooks.md").read_text(), re.M
     )
