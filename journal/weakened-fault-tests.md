@@ -55,6 +55,8 @@ Listed by the author of these changes (a model), from `git diff c518c5e -- tests
 | `crash_during_cleanup` chooses its node before it arms the failpoint | The same random draws and faults |
 | Check 28 takes a report after an `ignored` one as the first only if a `resume` command overlapped the two. In 0.3.0 any overlap with a pause sufficed | **The one remaining exemption.** The earlier check failed correct behaviour there: a pause ignores reports, so the next is the first that the ledger gets |
 | The operator's random rollbacks pass `--no-pin` | The behaviour that checks 18, 24 and 28 always examined. With a pin they would lose their evidence after the first rollback |
+| Check 9 requires the weight 0 of each update whose base the ledger marks as a probe, and compares only the others. Check 29 requires a probe's deadline of 1 ms on exactly those versions; where the record was pruned, all replies for a version must agree | New behaviour. Every other update and reply is checked as before |
+| Check 28 applies its rules on reports only to trials of validators, which must also supply its evidence. A trial of probes may accept nothing once devices validate | New behaviour, with a rule of its own |
 | New: scenarios `pin` and `certificates`, and check 35. `pin` omits check 28, which requires that accepted versions are served | Additions |
 | Reports show steal time, a node's log shows the progress of its restoration, and an unexpected exit shows the kernel's count of kills for lack of memory | Diagnostics, which no check reads |
 

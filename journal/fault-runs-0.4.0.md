@@ -1,0 +1,51 @@
+# Fault runs before release 0.4.0
+
+Every run during development is listed, in order. All had seed 1, and six cores of a busy virtual machine, of which the hypervisor often took a third. `overload` and `failover` ran alone, although they are specified for eight cores. The others ran two at a time. No check found a lost or changed acknowledged update.
+
+**These runs say little about time limits.** Side by side on those cores, release 0.3.0's source and the new one both had a median latency of 1 to 3 s in `processes`, against a timeout of 3 s. Failures of check 12 alone were therefore attributed to starved cores, and only some were examined. *Light* means at most 100 sessions/s instead of the scenario's own rate: a diagnostic, which does not replace the scenario.
+
+| Source | Scenario | Load | Steal time | Faults | Acknowledged | Result | Cause |
+|---|---|---|---|---|---|---|---|
+| `287d31d` | `overload` | Full |  | 1 | 9,483 | **Failed** 15, its own limit | [Restoration took over 90 s](bugs/slow-restore.md); three library calls outlasted the drain |
+| `287d31d` | `failover` | Full |  | 3 | 454 | **Failed** 12, 14, its own limit | [Handshakes](bugs/handshake-overload.md) on starved cores |
+| `287d31d` | `overload` | Full | | | | **Stopped** | Not restored within 90 s, then stopped to free the cores |
+| `bdf7394` and changes | `failover` | Full | 37% | 4 | 1,766 | **Failed** 12, its own limit | Likewise, with the first limit on costly handshakes |
+| `bdf7394` and changes | `overload` | Full | | | | **Stopped** | Not ready after 60 s, then stopped to free the cores |
+| `942a9cc` | `failover` | Full | 26% | 4 | 3,650 | **Failed** 12, its own limit | Likewise |
+| `98e1fec` | `failpoints` | Full | 34% | 3 | 10,485 | **Failed** 12 | Starved cores, presumably |
+| `98e1fec` | `embedded` | Full | 34% | 10 | 8,915 | **Failed** 12 | Starved cores, presumably |
+| `1442576` | `pin` | Full | 6% | 4 | 23,753 | **Failed** 12 | Starved cores, presumably |
+| `1442576` | `evaluation` | Full | 5% | 6 | 18,384 | Passed |  |
+| `6da2299` | `future_clock.embedded` | Full | 38% | 10 | 15,708 | Passed |  |
+| `dbd09dd` | `lost_disks` | Full | 37% | 6 | 17,754 | **Failed** 9, 12, 29 | Checks 9 and 29 did not know probes yet; 12 as above |
+| `d087fc2` | `certificates` | Full | 24% | 4 | 1,522 | **Failed** 9, 12, 28, 29 | Likewise. Handshakes starved the recorder from the start, so 28 lacked decisions |
+| `d087fc2` | `import` | Full | 27% | 4 | 14,908 | **Failed** 12 | Starved cores, presumably |
+| `a833e41` | `evaluation` | Full | 28% | 5 | 17,504 | Passed |  |
+| `eca25b7` | `small_fleet` | Full | 26% | 4 | 250 | Passed |  |
+| `fc041c7` | `lost_disks` | Light | 28% | 3 | 6,618 | **Failed** 12 | Starved cores, presumably |
+| `fc041c7` | `future_clock.cluster` | Light | 31% | 4 | 6,925 | **Failed** 12 | Starved cores, presumably |
+| `27c53bf` | `five_nodes` | Light | 28% | 2 | 7,777 | **Failed** 12 | Starved cores, presumably |
+| `27c53bf` | `erasure` | Light | 27% | 5 | 7,506 | **Failed** 32, the export | [The export lost a race](#findings) |
+| `2e25806` | `full_size` | Full | 29% | 5 | 2,367 | Passed |  |
+| `2e25806` | `lost_validations` | Light | 29% | 7 | 9,508 | **Failed** 12, its own limit | [A trial stayed open](#findings); 12 as above |
+| `47a6b35` | `membership` | Light | 28% | 2 | 9,763 | **Failed** 12 | Starved cores, presumably |
+| `a387597` | `sites.three` | Full | 10% | 1 | 4,402 | Passed |  |
+
+## Runs without a verdict
+
+| Runs | Purpose |
+|---|---|
+| Six of `overload`'s first round, with the nodes on two cores | [The restoration's timeline](bugs/slow-restore.md): 117, 79, 98, over 130, 131 and 121 s |
+| The first 12 s of `failover`, three times, and of `unusable_voters.catch_up` | [CPU time by process](bugs/handshake-overload.md) |
+| The start of `processes`, on `287d31d` and on the source with the new gate | The comparison above. Neither used clearly more CPU time |
+
+## Runs of the failure domains' author (a model)
+
+- `sites.two` at 60 sessions/s, on three shared cores with 34% steal time, **failed** check 12 only: 588 of 4,978 uploads and 213 of 4,357 check-ins. `sites.three` and `successive_losses` were stopped.
+- On `18c5c11`, which had wrongly lowered their load to 20 sessions/s, all three passed. The load is 60 again.
+
+## Findings
+
+- **Probes** have the weight 0 and a deadline of 1 ms, as designed. Checks 9, 28 and 29 now [require exactly that](weakened-fault-tests.md#the-harness-of-release-040-against-that-of-c518c5e).
+- **A trial stayed open** from 20 s to 154 s in `lost_validations`, with 142 reports, until a rollback cancelled it. The next stayed open to the end. Timeouts had lost many invitations, so this is probably the known issue of [lost validation requests](bugs/lost-validation-requests.md). That was not established.
+- **An export can lose a race with erasure.** Once the last version has expired, an idle cluster seals in each erasure interval, here 4 s, and erases each new seal at once. An export fails after four attempts that each take longer. Release 0.3.0 has the same rule. At an age of days the interval is hours, so nothing was changed.
