@@ -63,3 +63,25 @@ In the 8 of those 21 runs in which the outage did harm, the best of all versions
 So training continues, and its gains are served after the group's return. An evaluation hook with rows of the whole fleet is evidence about absent devices, and keeps serving during an outage.
 
 Serving the new weights only to the devices that are online would be safe for each device, since an offline one downloads nothing. It needs two served models, and was not built.
+
+## Results
+
+`python -m benchmarks.outages --faults region,random --device-count 200`: ten tasks and four seeds that the design did not use, under the defaults, half of them without validation. The outage lasts from hour 3 to hour 9.
+
+| Outage | Runs | Held | Served loss over 1.05 times its earlier minimum | Worst |
+|---|---|---|---|---|
+| A region with its own fifth of the data | 40 | 35, from 10 to 70 minutes after its start | 0 | 1.002 |
+| A random 30% | 40 | 0 | 1 | 1.075 |
+
+No control without the hold was run on these tasks, and on several of them the outage is probably harmless. One regional run (`convolutional-4`, no validation) served no gain in 12 hours.
+
+These were measured before the second view was added:
+
+| Run | Result |
+|---|---|
+| The three built-in tasks, 300 devices, 6 runs; without a gate they rise 2.2 to 6 times | At most 1.007 |
+| A region offline for 10 hours of each day, 48 hours, 4 runs | At most 1.026; gains were served after the first night. Training recovered within 2 to 8 hours, so it is not restored after an outage |
+| 120,000 devices, outages at hours 3 and 32 | Held after 12 and 29 minutes; no hold for a random 30% |
+| `python -m benchmarks outage`: three nodes, 20,000 devices, the publisher killed during the outage, then a burst of 15,000 | The served loss never rose; all 95,000 updates were resolved and 1,364 versions verified |
+
+On one core, a sketch of 50,000 values takes 0.15 ms. With a full panel, a search for an absence takes 6 ms and a clustering 21 ms, whatever the size of the fleet.
