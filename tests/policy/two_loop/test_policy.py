@@ -5,21 +5,18 @@ import hashlib
 import numpy as np
 import pytest
 
-from fedpace.policy import registry
 from fedpace.policy.two_loop.plan import HeaderState
-from fedpace.policy.two_loop.policy import TwoLoopPolicy
 from fedpace.policy.two_loop.storage import decode_state
 from tests.policy import test_outages
 from tests.policy.driver import PolicyDriver
 from tests.policy.quadratic import MIXED_STALENESS, create_cold_fleet, create_random_weights
 
-NAME = "fedpace-4"
+NAME = "fedpace.policy.two_loop.policy:TwoLoopPolicy"
 DEVICES = {"device_index": 100}
 
 
 @pytest.fixture(autouse=True)
 def select_policy(monkeypatch):
-    monkeypatch.setitem(registry.BUILT_IN_POLICIES, NAME, TwoLoopPolicy)
     monkeypatch.setattr(test_outages, "POLICY_NAME", NAME)
 
 
@@ -93,7 +90,7 @@ def run_random_versions(shapes, version_count, weight_scale=1.0, update_scale=0.
 def test_result_has_same_bits_on_every_machine():
     result = run_random_versions([(40, 30), (40,), (7,), (3, 2, 5)], 40)
     data = result.parameters.tobytes() + result.inference_parameters.tobytes()
-    assert hashlib.sha256(data).hexdigest()[:16] == "36704533d394496c"
+    assert hashlib.sha256(data).hexdigest()[:16] == "bdbb2bae62bf52d7"
 
 
 @pytest.mark.parametrize("shapes", [[()], [(1, 1), (1,)], [(300, 2), (5,)]])

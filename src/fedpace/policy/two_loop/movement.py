@@ -22,7 +22,7 @@ _TRANSPORT_RATIO = 2.5  # Of the fitted curvature.
 _PLAIN_SHARE = 0.25  # Of the updates in the recent window.
 # The radius is 0 up to this many devices, which soon overfit, and whole at twice as many.
 _MIN_DEVICE_COUNT = 8
-# The radius is half after this many updates, or two per device. Earlier steps are mostly noise.
+# The step is half after this many updates, or two per device. Earlier steps are mostly noise.
 _MAX_WARM_UP_COUNT = 200
 # A block whose updates are under this share of the largest block's gets a smaller radius.
 _MIN_UPDATE_SHARE = 0.01
@@ -32,11 +32,12 @@ def compute_radius(header: HeaderState, learning_rate: float) -> float:
     """Return the radius of the preconditioned step, relative to a block's scale."""
     ratio, device_count = header.recent.lag_seconds / header.age_seconds, header.delays.device_count
     fleet_share = min(max(device_count / _MIN_DEVICE_COUNT - 1, 0.0), 1.0)
+    return _RADIUS * learning_rate * math.sqrt(ratio * math.sqrt(ratio)) * fleet_share
+
+
+def compute_warm_up_share(header: HeaderState) -> float:
     count = header.progress.update_count
-    warm_up_share = count / (count + min(2 * device_count, _MAX_WARM_UP_COUNT))
-    return (
-        _RADIUS * learning_rate * math.sqrt(ratio * math.sqrt(ratio)) * fleet_share * warm_up_share
-    )
+    return count / (count + min(2 * header.delays.device_count, _MAX_WARM_UP_COUNT))
 
 
 def compute_movement(
@@ -75,6 +76,7 @@ def compute_movement(
         )
         scale *= min(1.0, spectrum.mean_variance / min_variance)
         total = step.compute_step(update, spectrum, gain, radius * scale)
+        total *= compute_warm_up_share(header)
         if preconditioner.kurtosis < growth.GAUSSIAN_KURTOSIS and not view.is_small:
             total = growth.remove_growth(
                 total, view.rotate_vector(average), preconditioner.kurtosis

@@ -13,6 +13,6 @@ class Options(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     # Check-in admits only as many devices as help, and at most `target_update_count` per version.
     update_budget: bool = True
     target_update_count: Annotated[int, msgspec.Meta(ge=1)] = 512
-    # Only the gate reads these two.
-    divergence_guard: bool = True
+    divergence_guard: bool = True  # Under the default's name, false switches the probes off.
+    # This one has no effect.
     untrained_start: bool = False

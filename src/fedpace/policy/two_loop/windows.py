@@ -44,6 +44,8 @@ class FullWindow(NamedTuple):
     # These two have a longer memory, so that they include a gateway that uploads once an hour.
     delay_total: float = 0.0
     square_delay_total: float = 0.0
+    silence_seconds: float = 0.0  # Since the last slow update.
+    period_seconds: float = 0.0  # The longest recent silence that a slow update has ended.
 
     @property
     def lag_seconds(self) -> float:
@@ -52,7 +54,8 @@ class FullWindow(NamedTuple):
 
     @property
     def duration_seconds(self) -> float:
-        return _FULL_WINDOW_SHARE * self.lag_seconds
+        """A gateway's batch must last until its next one."""
+        return max(_FULL_WINDOW_SHARE * self.lag_seconds, self.period_seconds)
 
 
 def advance_recent_window(
@@ -104,6 +107,11 @@ def advance_full_window(
     )
     squares = np.square(window.lag_seconds / 2 / delays)
     slow_weights = weights / (1 + squares * squares * squares)
+    silence = window.silence_seconds + timing.elapsed
+    period = window.period_seconds * _compute_retention(timing.elapsed, 4 * memory_seconds)
+    if (squares < 1).any():
+        silence, period = 0.0, max(period, window.silence_seconds)
+    window = window._replace(silence_seconds=silence, period_seconds=period)
     retention = _compute_retention(timing.elapsed, window.duration_seconds)
     window = window._replace(
         mass=retention * window.mass + sum_values(weights),
