@@ -3,6 +3,8 @@
 import numpy as np
 import pytest
 
+from benchmarks.policy.suite.catalog import list_cases
+from benchmarks.validation import measure_protection
 from fedpace.simulation.scenario import Distribution, Drift, load_scenario
 from fedpace.simulation.tasks.interface import TrainingJob
 from fedpace.simulation.virtual.engine import run_simulation
@@ -159,6 +161,12 @@ def test_minority_with_wrong_targets_does_not_raise_the_loss_of_the_others():
     for seed in range(4):
         task = RareGroupTask(seed, "loss", percent=30, shift=[0.3, 0])
         assert compute_majority_peak_ratio(task, seed) <= 1.05
+
+
+@expect_failure("the slopes of this task's updates do not show the rise of its loss")
+def test_wrong_decay_without_losses_does_not_raise_the_loss():
+    (case,) = list_cases("held_out", "hazard-3")
+    assert measure_protection("wrong_decay", case, "nothing", 11, 4, 300)["peak_ratio"] <= 1.05
 
 
 @expect_failure("the limit for abnormal updates grows only through the updates that it excludes")
