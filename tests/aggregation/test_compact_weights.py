@@ -55,7 +55,8 @@ class CompactCoordinator(MemoryCoordinator):
     "policy", [PolicySpec("fedbuff"), PolicySpec("fedpace-3", {"divergence_guard": False})]
 )
 @pytest.mark.parametrize("seed", range(12))
-def test_exported_model_is_the_one_that_devices_validate(policy, seed):
+@pytest.mark.parametrize("has_small_updates", [False, True])
+def test_exported_model_is_the_one_that_devices_validate(policy, seed, has_small_updates):
     generator = np.random.default_rng(seed)
     sizes = generator.integers(4, 30, 3).tolist()
     schema = ModelSchema(tuple(TensorSpec(f"tensor{i}", (size,)) for i, size in enumerate(sizes)))
@@ -65,7 +66,8 @@ def test_exported_model_is_the_one_that_devices_validate(policy, seed):
     coordinator = CompactCoordinator(Settings(policy), schema, initial)
     state = coordinator.state
     for version in range(5):
-        updates = generator.uniform(0.02, 0.1, (4, schema.size)) * ~is_frozen
+        draw = (generator.normal, 0, 0.05) if has_small_updates else (generator.uniform, 0.02, 0.1)
+        updates = draw[0](*draw[1:], (4, schema.size)) * ~is_frozen
         coordinator.upload_updates(*((f"meter-{i}", version, row) for i, row in enumerate(updates)))
         coordinator.publish_version()
         exported = coordinator.download_weights(state.inference, set())
@@ -74,7 +76,9 @@ def test_exported_model_is_the_one_that_devices_validate(policy, seed):
         training = state.get_current_entry().training
         trained = coordinator.download_weights(training, {Feature.COMPACT})
         assert trained[is_frozen].tobytes() == exported[is_frozen].tobytes()
-        assert (training.compact is None) == is_frozen.any()
+        # A value whose update is below its rounding error is not rounded without evidence.
+        if is_frozen.any() or not has_small_updates:
+            assert (training.compact is None) == is_frozen.any()
     assert (exported != initial).any()
 
 

@@ -233,11 +233,26 @@ def test_gain_of_a_minority_with_high_losses_is_no_rise(final_loss):
     assert not problems
 
 
-@pytest.mark.parametrize(("final_loss", "expected"), [(5.0, "improving"), (50.0, "rising")])
-def test_gain_of_the_majority_does_not_hide_the_mean_of_high_losses(final_loss, expected):
+TWO_DEVICES = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="two devices' losses count as defective"
+)
+
+
+@pytest.mark.parametrize(
+    ("group_scale", "final_loss", "expected"),
+    [
+        (8, 5.0, "improving"),
+        (8, 50.0, "rising"),
+        (1, 5.0, "improving"),
+        pytest.param(1, 50.0, "rising", marks=TWO_DEVICES),
+    ],
+)
+def test_gain_of_the_majority_does_not_hide_the_mean_of_high_losses(
+    group_scale, final_loss, expected
+):
     driver = TimelineDriver()
     for common, rare in np.geomspace([0.2, 5.0], [0.04, final_loss], 80).tolist():
-        driver.publish_version([common] * 184 + [rare] * 16)
+        driver.publish_version(([common] * 23 + [rare] * 2) * group_scale)
     quality, problems = assess_quality(driver.state)
     assert (quality.trend, bool(problems)) == (expected, expected == "rising")
 
