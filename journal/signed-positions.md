@@ -29,8 +29,14 @@ An old copy that only released firmware reports now keeps serving, with the prob
 Firmware without positions sends the same requests to a healthy node in these cases:
 
 - The copy lost only pending updates, and `admin/` was restored with it ([proof](bugs/old-copy-evidence.md)).
-- The copy has reused every lost number, and the devices only check in. Release 0.3.0 raised a warning here if the inode numbers had changed, as they do in any move.
+- The copy has reused every lost number, and the devices only check in.
 - A move missed a change of hook, and the old installation is stopped. The header has only the training version, which is unchanged. The clients discard the lower inference version.
+
+## Copied files
+
+The first version dropped release 0.3.0's marker file. A file-level restore that included `admin/` then raised no problem for firmware without positions, which every fleet has. The marker is back, and a changed one now raises `old_copy_suspected` for a day by itself. It covers the first two cases above, except after a block-level snapshot.
+
+The cost is a false report after a move or `chown -R`, unless `node confirm-current` is run. Also requiring a device that this run has not seen, as release 0.3.0 did, needs the Bloom filter again and misses lost pending updates. Letting an `admin/` beside the node confirm a move needs a second marker, since it may have been restored too.
 
 ## Tests
 

@@ -61,3 +61,17 @@ def test_second_operator_detects_a_link_from_before_the_upgrade(clusters, tmp_pa
         upgrade_installation(cluster)
     result = run_fedpace("revoke", tmp_path / "operator", "meter", "--yes", expected_status=1)
     assert "the linked model 'second' does not" in result.stderr
+
+
+@pytest.mark.timeout(180)
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="release 0.2.0 logs no links")
+def test_second_operator_detects_a_link_that_only_a_remote_admin_directory_has(clusters, tmp_path):
+    for cluster in clusters:
+        (cluster.directory / "admin/linked.json").unlink()  # A node cannot read a remote admin/.
+        upgrade_installation(cluster)
+    token = clusters[0].connection.get_device_token("meter")
+    result = run_fedpace("revoke", tmp_path / "operator", "meter", "--yes", expected_status=None)
+    if result.returncode:
+        assert "the linked model 'second' does not" in result.stderr
+    else:
+        check_revocation(clusters, token)

@@ -196,6 +196,17 @@ def test_month_changes_an_hour_after_a_pause_or_downtime(change):
     assert ledger.list_problem_codes() == []
 
 
+@pytest.mark.timeout(30)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it logs the same as real downtime")
+def test_clock_that_stays_in_a_later_month_resets_no_usage():
+    (ledger := Ledger()).upload_update()
+    ledger.reboot(40)
+    ledger.advance_time(2 / 24)
+    ledger.upload_update()
+    ledger.step_clock(-40)
+    assert ledger.count_monthly_jobs() == 2
+
+
 @pytest.mark.parametrize(
     ("error_days", "duration_days", "is_uploading"),
     [(40, 0.01, True), (40, 2, False), (-9.5, 0.1, True), (-21000, 2, True), (5, 2, True)],

@@ -7,6 +7,7 @@ import shlex
 import shutil
 import subprocess
 import sys
+import time
 from contextlib import chdir, suppress
 
 import pytest
@@ -15,6 +16,7 @@ from fedpace.deployment.connection import load_connection
 from fedpace.deployment.launcher import LocalCluster
 from fedpace.ledger.records import ALL_NODES, ClockRecord, StartRecord
 from fedpace.protocol.messages import MAX_POSITION_LENGTH
+from fedpace.server.stale_data import stored_state
 from fedpace.server.stale_data.admin_state import build_position
 from fedpace.server.stale_data.evidence import StaleDataEvidence
 from tests.support.core import MemoryCoordinator
@@ -61,6 +63,8 @@ def start_copy_without_admin_state(cluster, tmp_path):
     restore_copy(cluster, tmp_path)
     for name in ("highest_version", "ledger_position.json"):
         (cluster.directory / "admin" / name).unlink(missing_ok=True)
+    # As with a block-level snapshot, the files do not show that they were restored.
+    (cluster.directory / "node1/data/old_copy.json").unlink()
     start_node(cluster)
     return lost_base
 
@@ -148,6 +152,7 @@ def test_positions_from_a_move_a_recovery_or_elsewhere_stop_nothing(cluster, tmp
     cluster.stop_nodes()
     source = (cluster.directory / "node1").rename(tmp_path / "moved")
     shutil.copytree(source, cluster.directory / "node1")
+    run_fedpace("node", "confirm-current", cluster.directory)
     start_node(cluster)
     for text in (position, other_position, position[::-1], position[:-1], "é" * 20, "A" * 500):
         assert send_position(cluster, text).status == 200
@@ -326,6 +331,55 @@ def test_receipts_position_reveals_a_lost_update_if_admin_was_restored_too(start
     start_node(cluster)
     send_position(cluster, position)
     assert "device 'meter' was given" in read_stop_message(cluster)
+
+
+def test_file_copy_is_reported_until_confirmed(start_cluster, tmp_path):
+    cluster, position = lose_pending_update(start_cluster, tmp_path, ["node1", "admin"])
+    for _ in range(2):
+        start_node(cluster)
+        assert list_problem_codes(cluster) == ["old_copy_suspected"]
+        cluster.stop_nodes()
+    run_fedpace("node", "confirm-current", cluster.directory)
+    start_node(cluster)
+    assert list_problem_codes(cluster) == []
+    send_position(cluster, position)  # The confirmation has invalidated no position.
+    assert "device 'meter' was given" in read_stop_message(cluster)
+
+
+def test_report_of_a_file_copy_ends_after_a_day(cluster):
+    cluster.stop_nodes()
+    state = stored_state.load_state(data_directory := cluster.directory / "node1/data")
+    state.suspicion.copy_time_seconds = time.time() - 86460
+    stored_state.save_state(data_directory, state)
+    start_node(cluster)
+    assert list_problem_codes(cluster) == []
+
+
+@pytest.mark.timeout(120)
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="claims stop no node")
+def test_old_copy_refuses_a_revoked_token_after_unsigned_claims(cluster, tmp_path):
+    revoked = RawDevice(cluster.connection, "stolen")
+    remote_directory = copy_admin_directory(cluster, tmp_path / "remote")
+    run_fedpace("revoke", remote_directory, "stolen", "--yes")
+    assert_refusal(revoked.send_request("check-in/stolen"), "unauthenticated")
+    start_copy_without_admin_state(cluster, tmp_path)
+    for name in "abc":
+        report_version(cluster, 2, name)
+    with suppress(OSError):  # A node that has stopped accepts no token.
+        wait_until(lambda: report_version(cluster, 2, "a").status == 200)
+        if revoked.send_request("check-in/stolen").status == 200:
+            pytest.fail("the old copy accepts the revoked token")
+
+
+@pytest.mark.timeout(120)
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no request differs")
+def test_device_without_a_position_reveals_a_lost_pending_update(start_cluster, tmp_path):
+    cluster, _ = lose_pending_update(start_cluster, tmp_path, ["node1", "admin"])
+    (cluster.directory / "node1/data/old_copy.json").unlink()  # As with a block-level snapshot.
+    start_node(cluster)
+    assert report_version(cluster, 0, "meter").status == 200
+    if not list_problem_codes(cluster):
+        pytest.fail("status has no problem, although an acknowledged update is lost")
 
 
 def test_command_from_another_host_stops_an_old_copy(cluster, tmp_path):

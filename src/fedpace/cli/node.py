@@ -184,7 +184,7 @@ def certify_member(
 def confirm_node_data(
     directory: Annotated[Path, typer.Argument(help="A stopped embedded node's directory.")],
 ) -> None:
-    """Let an embedded node start that was wrongly reported as an old copy of its directory."""
+    """Confirm that an embedded node's directory is current, after a move or a wrong report."""
     from fedpace.deployment.node_files import find_node_directory
     from fedpace.server.stale_data.guard import confirm_current_data
 

@@ -10,7 +10,7 @@ from fedpace.server.stale_data.next_version import MAX_VERSION, compute_unreacha
 from fedpace.server.stale_data.positions import PositionSigner
 
 # Evidence is reported for this long, and a wrong digest counts for this long after a start.
-_EVIDENCE_SECONDS = 86400.0
+EVIDENCE_SECONDS = 86400.0
 _CLAIMING_DEVICE_COUNT = 3
 _MAX_CLAIM_COUNT = 1000
 _MINIMUM_DISTINCT_BYTE_COUNT = 20  # A SHA-256 has 30 on average; zeroed or erased memory has one.
@@ -90,7 +90,7 @@ class StaleDataEvidence:
             entry is not None
             and digest != entry.training.digest
             and version > self._start_version
-            and now < self._start_seconds + _EVIDENCE_SECONDS
+            and now < self._start_seconds + EVIDENCE_SECONDS
             and device_id not in self._claims
             and len(self._claims) < _MAX_CLAIM_COUNT
             and sorted(digest) != sorted(entry.training.digest)  # Another byte order.
@@ -106,9 +106,9 @@ class StaleDataEvidence:
     def describe_evidence(self, metadata: Metadata, now_seconds: float) -> str:
         """Return an empty string if there is none, or if it is over a day old."""
         skip = metadata.runs.last_skip
-        if skip is not None and now_seconds < skip.time_seconds + _EVIDENCE_SECONDS:
+        if skip is not None and now_seconds < skip.time_seconds + EVIDENCE_SECONDS:
             return f"{skip.cause}; the ledger has skipped to version={skip.version}"
-        is_recent = now_seconds < self._description_seconds + _EVIDENCE_SECONDS
+        is_recent = now_seconds < self._description_seconds + EVIDENCE_SECONDS
         return self._description if is_recent else ""
 
     def _add_claim(

@@ -14,7 +14,6 @@ from collections.abc import Container, Mapping
 from contextlib import suppress
 from functools import partial
 
-import msgspec
 import structlog
 
 from fedpace.errors import FedpaceError, InputError, UnavailableError
@@ -22,34 +21,29 @@ from fedpace.ledger.records import SkipVersionsRecord
 from fedpace.protocol.admin_messages import Problem
 from fedpace.protocol.messages import HIGHEST_VERSION_HEADER, POSITION_HEADER
 from fedpace.protocol.tokens import Role
-from fedpace.runtime.durability import replace_file
 from fedpace.runtime.retries import retry_until_available
 from fedpace.server.authentication import read_root_secret
 from fedpace.server.directory import NodeDirectory, lock_directory
 from fedpace.server.replica.replica import Replica
-from fedpace.server.stale_data import admin_state
+from fedpace.server.stale_data import admin_state, stored_state
 from fedpace.server.stale_data.archived_state import read_later_metadata
-from fedpace.server.stale_data.evidence import StaleDataEvidence, compute_skip_version
+from fedpace.server.stale_data.evidence import (
+    EVIDENCE_SECONDS,
+    StaleDataEvidence,
+    compute_skip_version,
+)
 from fedpace.server.stale_data.next_version import compute_unreachable_version
 
-_STATE_NAME = "old_copy.json"
 _POLL_SECONDS = 1.0
 _ARCHIVE_RETRY_SECONDS = 60.0
 # The command that brought the evidence gets its answer. Devices are refused meanwhile.
 _STOP_DELAY_SECONDS = 0.5
+_COPY_DESCRIPTION = (
+    "the node's files were copied or changed owner since its previous start; if they were restored "
+    "from a backup, it has lost the later updates and revocations"
+)
 
 _logger = structlog.get_logger()
-
-
-class _StopState(msgspec.Struct):
-    """It is stored, because a service manager restarts the node at once."""
-
-    stop_cause: str = ""
-    dismissal_count: int = 0
-
-
-class _StateFile(msgspec.Struct):
-    state: _StopState = msgspec.field(name="suspicion")  # As release 0.3.0 names it.
 
 
 class StaleDataGuard:
@@ -60,22 +54,30 @@ class StaleDataGuard:
         self._directory, self._replica, metadata = directory, replica, replica.state.metadata
         self._first_sequence, self._start_version = loaded_sequence + 1, metadata.version
         self._run_id, self._start_seal = secrets.token_hex(8), metadata.get_last_seal()
-        self._action_requested, self._state = asyncio.Event(), _load_state(directory)
+        self._action_requested = asyncio.Event()
+        self._state = stored_state.load_state(directory.data_directory)
+        self._suspicion = self._state.suspicion
         self._evidence = StaleDataEvidence(
             read_root_secret(directory.credentials_directory),
             metadata,
-            self._state.dismissal_count,
+            self._suspicion.dismissal_count,
             replica.clock.get_time(),
         )
-        self._evidence.stop_cause = self._state.stop_cause
+        self._evidence.stop_cause = self._suspicion.stop_cause
         self._admin_directory = None
         if replica.is_embedded and (admin := admin_state.find_admin_directory(directory)):
             self._admin_directory = admin
-            if not self._state.stop_cause:
+            if not self._suspicion.stop_cause:
                 if cause := admin_state.describe_later_state(admin, metadata):
                     raise self._create_error(cause, "delete that file")
                 self.check_position(admin_state.read_position(admin))
         self._raise_if_stopped()
+        if replica.is_embedded:
+            # A restore that includes admin/ leaves no other evidence unless devices send positions.
+            if stored_state.is_file_copy(directory.data_directory, self._state):
+                self._suspicion.copy_time_seconds = metadata.time_seconds
+                _logger.warning(_COPY_DESCRIPTION)
+            stored_state.renew_marker(directory.data_directory, self._state)
 
     def sign_position(self) -> str:
         return self._evidence.signer.sign_position(self._replica.state.metadata)
@@ -118,6 +120,9 @@ class StaleDataGuard:
     def find_problems(self) -> list[Problem]:
         metadata, now_seconds = self._replica.state.metadata, self._replica.clock.get_time()
         description = self._evidence.describe_evidence(metadata, now_seconds)
+        copy_seconds = self._suspicion.copy_time_seconds
+        if copy_seconds is not None and now_seconds < copy_seconds + EVIDENCE_SECONDS:
+            description = description or _COPY_DESCRIPTION
         return [Problem("old_copy_suspected", description)] if description else []
 
     async def run(self, own_tokens: Container[str]) -> None:
@@ -161,7 +166,7 @@ class StaleDataGuard:
 
     async def _check_archive(self, own_tokens: Container[str]) -> None:
         """After `confirm-current` it is skipped, since the other history stays in the archive."""
-        if self._state.dismissal_count or not self._replica.is_embedded:
+        if self._suspicion.dismissal_count or not self._replica.is_embedded:
             return
         read_metadata = partial(read_later_metadata, self._replica, self._start_seal, own_tokens)
         later = await retry_until_available(read_metadata, _ARCHIVE_RETRY_SECONDS)
@@ -183,8 +188,9 @@ class StaleDataGuard:
     def _raise_if_stopped(self) -> None:
         if not (cause := self._evidence.stop_cause):
             return
+        self._suspicion.stop_cause = cause
         with suppress(OSError):
-            _save_state(self._directory, _StopState(cause, self._state.dismissal_count))
+            stored_state.save_state(self._directory.data_directory, self._state)
         path = shlex.quote(str(self._directory.root))
         raise self._create_error(cause, f"run `fedpace node confirm-current {path}`")
 
@@ -202,24 +208,23 @@ class StaleDataGuard:
 
 
 def confirm_current_data(directory: NodeDirectory) -> None:
-    """Let a stopped node start again, and make the positions that devices hold invalid."""
+    """Dismiss the report of a file copy, and the cause for which the node has stopped.
+
+    Only the second invalidates the devices' positions, so they still reveal an old copy.
+    """
+    data_directory = directory.data_directory
     with lock_directory(directory):
-        if not (state := _load_state(directory)).stop_cause:
-            raise InputError(f"no device or command has stopped {directory.root} as an old copy")
-        if (admin_directory := admin_state.find_admin_directory(directory)) is not None:
-            (admin_directory / admin_state.POSITION_NAME).unlink(missing_ok=True)
-        _save_state(directory, _StopState(dismissal_count=state.dismissal_count + 1))
+        suspicion = (state := stored_state.load_state(data_directory)).suspicion
+        if suspicion.stop_cause:
+            suspicion.dismissal_count += 1
+            if (admin_directory := admin_state.find_admin_directory(directory)) is not None:
+                (admin_directory / admin_state.POSITION_NAME).unlink(missing_ok=True)
+        elif suspicion.copy_time_seconds is None and not stored_state.is_file_copy(
+            data_directory, state
+        ):
+            raise InputError(f"{directory.root} was neither copied nor stopped as an old copy")
+        suspicion.stop_cause, suspicion.copy_time_seconds, state.marker_identity = "", None, None
+        stored_state.save_state(data_directory, state)
         if os.geteuid() == 0:  # The service's user must still be able to read it.
-            owner = directory.data_directory.stat()
-            os.lchown(directory.data_directory / _STATE_NAME, owner.st_uid, owner.st_gid)
-
-
-def _load_state(directory: NodeDirectory) -> _StopState:
-    with suppress(FileNotFoundError, msgspec.DecodeError, UnicodeError):
-        content = (directory.data_directory / _STATE_NAME).read_bytes()
-        return msgspec.json.decode(content, type=_StateFile).state
-    return _StopState()
-
-
-def _save_state(directory: NodeDirectory, state: _StopState) -> None:
-    replace_file(directory.data_directory / _STATE_NAME, msgspec.json.encode(_StateFile(state)))
+            owner = data_directory.stat()
+            os.lchown(data_directory / stored_state.STATE_NAME, owner.st_uid, owner.st_gid)
