@@ -9,16 +9,16 @@ Every run during development is listed, in order. All had seed 1, and six cores 
 | `287d31d` | `overload` | Full |  | 1 | 9,483 | **Failed** 15, its own limit | [Restoration took over 90 s](bugs/slow-restore.md); three library calls outlasted the drain |
 | `287d31d` | `failover` | Full |  | 3 | 454 | **Failed** 12, 14, its own limit | [Handshakes](bugs/handshake-overload.md) on starved cores |
 | `287d31d` | `overload` | Full | | | | **Stopped** | Not restored within 90 s, then stopped to free the cores |
-| `bdf7394` and changes | `failover` | Full | 37% | 4 | 1,766 | **Failed** 12, its own limit | Likewise, with the first limit on costly handshakes |
+| `bdf7394` and changes | `failover` | Full | 37% | 4 | 1,766 | **Failed** 12, its own limit | Handshakes, with the first limit on costly handshakes |
 | `bdf7394` and changes | `overload` | Full | | | | **Stopped** | Not ready after 60 s, then stopped to free the cores |
-| `942a9cc` | `failover` | Full | 26% | 4 | 3,650 | **Failed** 12, its own limit | Likewise |
+| `942a9cc` | `failover` | Full | 26% | 4 | 3,650 | **Failed** 12, its own limit | Handshakes |
 | `98e1fec` | `failpoints` | Full | 34% | 3 | 10,485 | **Failed** 12 | Starved cores, presumably |
 | `98e1fec` | `embedded` | Full | 34% | 10 | 8,915 | **Failed** 12 | Starved cores, presumably |
 | `1442576` | `pin` | Full | 6% | 4 | 23,753 | **Failed** 12 | Starved cores, presumably |
 | `1442576` | `evaluation` | Full | 5% | 6 | 18,384 | Passed |  |
 | `6da2299` | `future_clock.embedded` | Full | 38% | 10 | 15,708 | Passed |  |
-| `dbd09dd` | `lost_disks` | Full | 37% | 6 | 17,754 | **Failed** 9, 12, 29 | Checks 9 and 29 did not know probes yet; 12 as above |
-| `d087fc2` | `certificates` | Full | 24% | 4 | 1,522 | **Failed** 9, 12, 28, 29 | Likewise. Handshakes starved the recorder from the start, so 28 lacked decisions |
+| `dbd09dd` | `lost_disks` | Full | 37% | 6 | 17,754 | **Failed** 9, 12, 29 | Checks 9 and 29 did not know probes yet; starved cores |
+| `d087fc2` | `certificates` | Full | 24% | 4 | 1,522 | **Failed** 9, 12, 28, 29 | Probes, likewise. Handshakes starved the recorder from the start, so 28 lacked decisions |
 | `d087fc2` | `import` | Full | 27% | 4 | 14,908 | **Failed** 12 | Starved cores, presumably |
 | `a833e41` | `evaluation` | Full | 28% | 5 | 17,504 | Passed |  |
 | `eca25b7` | `small_fleet` | Full | 26% | 4 | 250 | Passed |  |
@@ -27,9 +27,11 @@ Every run during development is listed, in order. All had seed 1, and six cores 
 | `27c53bf` | `five_nodes` | Light | 28% | 2 | 7,777 | **Failed** 12 | Starved cores, presumably |
 | `27c53bf` | `erasure` | Light | 27% | 5 | 7,506 | **Failed** 32, the export | [The export lost a race](#findings) |
 | `2e25806` | `full_size` | Full | 29% | 5 | 2,367 | Passed |  |
-| `2e25806` | `lost_validations` | Light | 29% | 7 | 9,508 | **Failed** 12, its own limit | [A trial stayed open](#findings); 12 as above |
+| `2e25806` | `lost_validations` | Light | 29% | 7 | 9,508 | **Failed** 12, its own limit | [A trial stayed open](#findings); starved cores |
 | `47a6b35` | `membership` | Light | 28% | 2 | 9,763 | **Failed** 12 | Starved cores, presumably |
 | `a387597` | `sites.three` | Full | 10% | 1 | 4,402 | Passed |  |
+| `0947372` | `successive_losses` | Full | | | | **Stopped** | Not restored in time, then stopped during the export. It needs six cores of its own, and shared them with `sites.two` by mistake |
+| `09fa08b` | `sites.two` | Full | 19% | 1 | 5,733 | **Failed** 5, 12 | Starved by that mistake: two updates were pending for over 16 s |
 
 ## Runs without a verdict
 
