@@ -20,6 +20,16 @@ Answers carry the ledger's sequence number, the identifier of the run that wrote
 
 A position has at most 34 characters while the sequence and version numbers fit 32 bits. That is at most 102 bytes per check-in in both directions together, 2.4% of the 4,200 that the data cap assumes for a request.
 
+With the schema digest, a request sends 143 bytes more. Measured on a node with TLS, one connection per request, as TCP payload plus 52 bytes per segment (the largest of two to four requests):
+
+| The client's first curve | Check-in: sent, received | Upload of 256 bytes: sent, received |
+|---|---|---|
+| The data cap's estimate | 1,700; 2,500 | 1,972; 2,500 |
+| P-256 | 1,113; 2,016 | 1,687; 1,923 |
+| P-384 | 1,939; 2,097 | 2,513; 2,052 |
+
+The estimate covers both headers. A P-384 client exceeds it when it sends 569 bytes more, the size of a second ClientHello after a retry request. The constants enter replayed usage counters, so they are unchanged.
+
 A skip on a healthy node rejects the jobs in progress, and continues from the served weights. Three faulty devices can cause one per start. A single device that claims a later version gets 503 until the ledger has passed that number, where it used to get an answer that the clients discard.
 
 An old copy that only released firmware reports now keeps serving, with the problem in status, so it also keeps accepting tokens whose revocation it lost.
