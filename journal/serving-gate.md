@@ -27,6 +27,7 @@ Figures are single runs on design seeds, from the property tests and the `scale`
 | The typical slope must gain at the full confidence level | At half of it, a model 26% worse passed under faulty firmware | Withheld |
 | Losses must confirm slopes | Slopes of -8 standard errors served a model 54% worse, where 8% of the devices had 100 times the loss | Withheld |
 | The candidate's losses must have the fleet's tail | A sample without those 8% showed -85% for a true +89% | Withheld |
+| That rule is waived once the fleet's recent loss is under half of the served one | Losses that converge to 0 look like a tail, so the manual's task served nothing | Served after 60 minutes |
 | An update's norm is limited to 3 times the 80th percentile | At 10 times, a tenth of reversed updates blocked a gain of 90% | Served |
 | Refuting confirmed slopes takes 48 losses and 2.8 standard errors | 19 losses refuted them by chance, and the next acceptance took 142 minutes | Accepts every 2 to 30 minutes |
 | A trial takes at most 128 probes plus 1/64 of the updates | At 1/8, one trial spent 137 minutes on an outdated candidate | |
@@ -49,3 +50,4 @@ Figures are single runs on design seeds, from the property tests and the `scale`
 
 - Confirmed slopes are trusted until losses refute them. With a very heavy-tailed loss they cannot: on `bearing`, slopes of -9 standard errors accompanied a rise of 10% in one run.
 - Slow devices with their own data, and firmware without deadlines, cost an hour per trial until their first updates arrive. No evidence about them exists sooner.
+- Slopes alone are not safe under faulty firmware. On the held-out `hazard-3`, slopes of -2 standard errors accompanied a rise of 85% in one trial. With a seventh reporting, a trial has about five losses, too few to refute that; pooling them across trials was not tried. With all losses, the same run stayed at 1.00.
