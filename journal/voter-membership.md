@@ -1,6 +1,7 @@
 # Voter membership
 
-**Status: designed and model-checked, not built.** The live protocol still has three fixed voters.
+**Status: designed and model-checked. Only [the isolated start](#the-isolated-start) is built.** The live
+protocol still has three fixed voters.
 
 ## Problem
 
@@ -27,7 +28,7 @@ disk among the current voters. A, B and C are the first voters.
    empty disk, which today's cold start accepts, while the real cluster may run elsewhere.
 
 The second case needs no new protocol: `node replace` also leaves a removed member, if its machine is only
-cut off. The manual tells operators to keep that machine off, and nothing enforces it.
+cut off. Up to 0.3.0, only the manual's advice to keep that machine off prevented it.
 
 ## The protocol
 
@@ -127,13 +128,41 @@ select among modelled steps, so they are safe, but their effect is unchecked.
   four nodes did not finish in a minute. Crashes only disable steps, and an isolated pair has two outcomes.
   With those and smaller reductions, which the code explains, the same size has 9,129.
 
+## The isolated start
+
+`tests/log/etcd/test_replaced_voter.py` reproduces case 2 through the supervisors. node3 is paused and
+replaced at another address. A cold start chooses node1 and an old disk of node2, and node1 crashes. The old
+machine resumes, and is elected by node2. Without the fix, it acknowledged sequence 11 again, of 37. That
+node2 had no client port did not help, since the old machine has one.
+
+`StopReport` now carries the node's certificate, and the second member's `StartCommand` that of the first.
+Until its restart with the client port, the second passes that one and its own as `--peer-trusted-ca-file`.
+`node replace` issues a new certificate, so the old machine has neither.
+
+The plan differed in two points:
+
+- **It isolated both members.** The first starts before its partner is chosen, so that would cost a
+  restart. It is unnecessary: the first has every committed entry and applies every membership change of its
+  log, so it refuses a removed member. A member that it still lists is a real voter, and whatever the two
+  commit is in the first's log. This is an argument; the model treats the pair's start as one step.
+- **It added two barriers** to get the commit index on disk. The defragmentation and the fingerprint already
+  commit one each.
+
+Limits:
+
+- If the coordinator or either member runs 0.3.0, the start is not isolated, and works as before. The second
+  member could instead find its partner by `attempt_id` and take the certificate from a handshake. That would
+  protect only a cold start during one upgrade, so it was not built.
+- A certificate that is renewed during the isolation can fail that attempt. The next one reads the new file.
+- An empty second member takes the same path, but no test lets an old machine reach it.
+- A machine that was moved by copying its credentials, without `node replace`, shares its certificate.
+
 ## Implementation plan
 
-Land the steps in this order. The first is useful alone, since it closes case 2 for `node replace`.
+Land the steps in this order.
 
 | File | Change |
 |---|---|
-| `log/etcd/cold_member.py`, `member.py`, `gate_messages.py` | `StopReport` carries the node's certificate, and `StartCommand` the partner's. The private phase passes both as `--peer-trusted-ca-file`; the real etcd test shows that this works. Commit two barriers before the restart, so that the commit index is on disk. A partner of 0.3.0 sends no certificate: start as today |
 | `ledger/records.py`, new `ledger/voters.py` | `VoterRecord(voter_revision, roster, change, member_id, node)`, valid only if `voter_revision` is the current one, so that records are a compare-and-set. The state has the revision, epoch, roster, change, and each node's removal count and time. A missing roster means the members with etcd ports, at epoch 0. `MemberRecord` cannot remove a node of the roster |
 | `Member`, `deployment/layout.py`, `server/config.py` | Every node gets etcd ports, in new optional fields, since 0.3.0 takes `etcd_peer_port` to mean a voter. An upgraded node proposes its own, after checking that they are free and that it has etcd. Replace each use of `is_voter` by the roster |
 | New `log/etcd/roster.py` | The file `etcd/roster`: cluster ID, epoch, the roster's `Member`s, and every node's address. Write it atomically, with a checksum; a damaged file counts as missing. `init` and `import` write epoch 0, and so does a start that finds a WAL but no file under format 3. A member is not `running` until its node has stored the current roster |

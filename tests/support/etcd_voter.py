@@ -3,8 +3,10 @@
 import asyncio
 import importlib
 import os
+import pickle
 import shutil
 import signal
+import sys
 from pathlib import Path
 
 from fedpace.errors import UnavailableError
@@ -23,6 +25,8 @@ def run_voter(
     with directory.with_suffix(".log").open("ab") as output:
         os.dup2(output.fileno(), 1)
         os.dup2(output.fileno(), 2)
+    if "TEST_RELEASE_DIRECTORY" in environment:
+        execute_released_voter(directory, voter, voters, tls, environment)
     os.environ.update(environment)
     importlib.reload(failpoints)  # The fork server imported it without this environment.
     process.QUOTA_BYTES = int(environment.get("TEST_QUOTA_BYTES", process.QUOTA_BYTES))
@@ -54,6 +58,20 @@ def run_voter(
     if "TEST_FIREWALL" in environment:
         refuse_other_members(voter, voters)
     asyncio.run(run_supervisor(directory, voter, voters, tls))
+
+
+def execute_released_voter(
+    directory: Path, voter: Member, voters: list[Member], tls: TlsFiles, environment: dict[str, str]
+) -> None:
+    """Replace this process by `run_voter` of the release in TEST_RELEASE_DIRECTORY."""
+    os.chdir(environment["TEST_RELEASE_DIRECTORY"])
+    program = (
+        "import pickle, sys; from tests.support.etcd_voter import run_voter; "
+        "run_voter(*pickle.loads(bytes.fromhex(sys.argv[1])), {})"
+    )
+    arguments = pickle.dumps((directory, voter, voters, tls)).hex()
+    command = [sys.executable, "-c", program, arguments]
+    os.execve(sys.executable, command, environment | {"PYTHONPATH": str(Path("src").resolve())})
 
 
 def refuse_other_members(voter: Member, voters: list[Member]) -> None:

@@ -4,8 +4,6 @@ import asyncio
 import contextlib
 import signal
 
-import pytest
-
 from fedpace.log.etcd import membership
 from fedpace.log.etcd.gateway import Gateway, get_peer_url
 from fedpace.log.etcd.log import EtcdLog
@@ -26,9 +24,6 @@ def replace_paused_node(cluster: EtcdCluster, name: str) -> None:
     cluster.log.set_voters(list(cluster.voters.values()))
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a cold start's member accepts a removed one"
-)
 async def test_old_machine_forms_no_quorum_with_an_old_disk(cluster: EtcdCluster):
     old_voter = cluster.voters["node3"]
     cluster.save_running_disk("node2")

@@ -34,6 +34,8 @@ class ColdMember:
         is_bootstrap = command.initial_cluster is not None and bool(command.initial_cluster.token)
         if not is_bootstrap:
             member.make_private()
+        if command.partner_certificate:
+            await member.isolate_with_partner(command.partner_certificate)
         if command.initial_cluster is not None:
             await member.start_empty(command.initial_cluster)
         elif command.is_first:
@@ -45,6 +47,9 @@ class ColdMember:
         else:
             member.start_process()
         if not is_bootstrap:
+            # Each of the next two steps commits a barrier. The second barrier's fsync stores a
+            # commit index behind the first member's whole log, so the restart, which ends the
+            # isolation, cannot return to an earlier membership.
             await member.defragment_after_catching_up()
             await member.run_until_exit(self._compare_data())
             await self._restart_with_client_port()

@@ -5,8 +5,9 @@
 3. In every other attempt, each member with free space verifies a copy of its data. A verified
    member is preferred below, and only its database may be copied to another.
 4. One member gets the entries of any newer log, starts alone, and tells which members are voters.
-5. One other starts. No client can reach either until they have compared their data. If it differs,
-   both stop.
+5. One other starts, and accepts only the first as a peer: with an old or empty disk, it could elect
+   a removed member that still runs. The first has applied every removal, so it needs no isolation.
+   No client can reach either until they have compared their data. If it differs, both stop.
 6. Both restart with their client ports. The third rejoins by itself once these two have a quorum.
 
 A command carries the nonce of the member's report, so a restart or a newer attempt invalidates it.
@@ -128,7 +129,12 @@ class ColdStartCoordinator:
             await log_transfer.add_voter(self._client, first_name, members, new_voter, reports)
             members = await self._start_alone(first_name, reports[first_name], attempt_id)
         initial_cluster = None if keeps_data else InitialCluster(map_peer_urls(members, voters))
-        command = StartCommand(reports[second_name].nonce, initial_cluster, attempt_id=attempt_id)
+        command = StartCommand(
+            reports[second_name].nonce,
+            initial_cluster,
+            attempt_id=attempt_id,
+            partner_certificate=reports[first_name].certificate,
+        )
         await self._client.start_member(second_name, command)
         reach_failpoint("gate.after_second_start")
         await self._wait_until_running([first_name, second_name])

@@ -34,11 +34,17 @@ class MemberDirectory:
         self.reserve_path = self.root / "reserve"
         # A temporary copy of the data, while a cold start verifies it.
         self.copy_root = self.root / "copy"
+        # The certificates that an isolated member accepts. Each isolated start rewrites the file.
+        self.trusted_peers_path = self.root / "trusted-peers.pem"
 
     def create_marker(self, path: Path) -> None:
         self.root.mkdir(mode=0o700, parents=True, exist_ok=True)
         path.touch()
         self.synchronize_entries()
+
+    def write_trusted_peers(self, *certificates: bytes) -> None:
+        self.root.mkdir(mode=0o700, parents=True, exist_ok=True)
+        self.trusted_peers_path.write_bytes(b"\n".join(certificates))
 
     def delete_markers(self) -> None:
         self.bootstrap_path.unlink(missing_ok=True)

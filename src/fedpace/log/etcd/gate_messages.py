@@ -68,6 +68,8 @@ class StopReport(msgspec.Struct):
     is_verified: bool | None = None
     # The database may be a copy of another member's, so their agreement shows nothing.
     is_unchecked: bool = False
+    # The PEM certificate that the member presents to its peers. Releases before 0.4 send none.
+    certificate: bytes = b""
 
 
 class Command(msgspec.Struct):
@@ -90,3 +92,5 @@ class StartCommand(Command):
     is_first: bool = False
     # Shared by the two members that compare their data.
     attempt_id: str = ""
+    # If given, the only other member that this one accepts until they have compared their data.
+    partner_certificate: bytes = b""

@@ -48,6 +48,7 @@ class LocalMember:
         self._verified_inode: int | None = None
         # The snapshots that the process had received before its unfinished defragmentation.
         self._earlier_snapshot_count: int | None = None
+        self._is_isolated = False
         self._guard = SnapshotGuard(directory.snapshot_directory)
         self._tls = tls
         self._gateway = gateway
@@ -65,9 +66,26 @@ class LocalMember:
         """Keep clients from the next process."""
         self.client_voter = create_private_voter(self.voter)
 
+    def read_certificate(self) -> bytes:
+        return self._tls.certificate_path.read_bytes()
+
+    async def isolate_with_partner(self, partner_certificate: bytes) -> None:
+        """Let the next process connect only to the member that has `partner_certificate`.
+
+        It also accepts this node's certificate, since the supervisor uses the peer port.
+        """
+        await run_to_completion(
+            lambda: self.directory.write_trusted_peers(self.read_certificate(), partner_certificate)
+        )
+        self._is_isolated = True
+
     def start_process(self, initial_cluster: InitialCluster | None = None) -> None:
         self.is_verified = self._verified_inode = self._earlier_snapshot_count = None
-        flags = {"listen-client-urls": get_client_url(self.client_voter)} if self.is_private else {}
+        flags: dict[str, object] = {}
+        if self.is_private:
+            flags["listen-client-urls"] = get_client_url(self.client_voter)
+        if self._is_isolated:
+            flags["peer-trusted-ca-file"] = self.directory.trusted_peers_path
         initial_cluster = initial_cluster or InitialCluster({})
         command = build_command(
             self.directory, self.voter, self.listen_address, self._tls, initial_cluster, **flags
@@ -94,7 +112,7 @@ class LocalMember:
             self._crash_count += self.process.has_data_failure()
             self.process = None
         self._guard.disable()
-        self.client_voter = self.voter
+        self.client_voter, self._is_isolated = self.voter, False
 
     async def delete_refused_snapshots(self) -> bool:
         """Return whether there were any, which means that the guard has stopped the member."""

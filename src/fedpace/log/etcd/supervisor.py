@@ -386,4 +386,5 @@ class EtcdSupervisor:
             directory.has_free_space(),
             self._member.is_verified,
             directory.unchecked_path.exists(),
+            self._member.read_certificate(),
         )
