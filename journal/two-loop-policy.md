@@ -58,6 +58,29 @@ The prototype's failure was not its radius. Under local Adam, the layer-norm gai
 
 On 23 small tasks with 20 to 970 devices and no gate, an earlier build ended six hours at 1.05 times the loss of `fedpace-3` and 0.57 times that of plain FedBuff (geometric means). Fleets of 30 to 40 devices were its weakness, at 1.2 to 3.3 times `fedpace-3`; later changes brought two of them to 1.3 and 1.7. `recurrent-4`, with 20 devices, overfitted to 1.14 times plain FedBuff's loss. The small held-out suite was not run.
 
+## Results in the simulator
+
+These are served models behind the gate, with validating devices, on seed 1, against the further tuned baselines. Job counts agree within 1%. The policy was tuned on these cases. The geometric means are 2.1 and 2.2, so **the goal of 4 is missed**, and so is that of no case below 1.
+
+| Case | Speed-up, hour 3 | Speed-up, hour 6 | Final loss | Worst class | Peak / earlier minimum |
+|---|---|---|---|---|---|
+| `keyword-correlated` | 1.40 | 1.07 | 1.05 | 0.81 | 1.00 |
+| `bearing-independent` | 2.73 | 0.75 | 1.05 | 1.01 | 1.00 |
+| `appliance-outage` | 10.00 | 8.00 | 0.77 | 0.78 | 1.00 |
+| `convolution-correlated` | 2.46 | 3.75 | 0.58 | 0.30 | 1.00 |
+| `convolution-all_slow` | 2.31 | 6.69 | 0.53 | 0.55 | 1.00 |
+| `autoencoder-correlated` | 3.16 | 3.33 | 0.41 | 0.18 | 1.00 |
+| `autoencoder-all_slow` | 1.41 | 2.09 | 0.24 | 0.18 | 1.01 |
+| `residual-independent` | 1.00 | 1.05 | 0.99 | 0.98 | 1.00 |
+| `residual-radio_window` | 0.90 | 1.02 | 0.98 | 0.87 | 1.01 |
+| `tokens-mostly_slow` | 2.00 | 2.18 | 0.97 | 0.97 | 1.00 |
+| `softmax-independent` | 1.54 | 1.60 | 1.00 | 0.99 | 1.00 |
+| `factorization-correlated` | 1.24 | 1.07 | 0.98 | 0.99 | 1.00 |
+| `forecaster-mostly_slow` | 3.93 | 3.64 | 0.88 | 0.90 | 1.00 |
+| `forecaster-correlated` | 2.57 | 3.72 | 0.55 | 0.42 | 1.00 |
+
+On `bearing`, the served loss stayed at 0.563 from hour 4 on; whether the gate or the candidates stalled was not examined. The rule against growth now spares the plain step, and was not rerun for four hours since. The further tuning lowered that baseline's held loss from 0.58 to 0.51, and `appliance`'s from 0.39 to 0.29. Fleets that report nothing, deadlines, and `fedpace-3` on this suite were not measured.
+
 ## What blocks the default
 
 `experiments/two_loop_default.patch` switches the name `fedpace-4`. With it:
