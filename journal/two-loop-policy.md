@@ -88,8 +88,8 @@ On `bearing`, the served loss stayed at 0.563 from hour 4 on; whether the gate o
 | Test in `tests/policy/properties` | State |
 |---|---|
 | `test_rollback_continues_from_the_served_weights`, ungated | One case takes 86 ticks, and the limit is 85. A rollback discards the momentum |
-| The same, gated | The gate's first trial after a rollback takes 90 probes, or about 300 ticks. The patch raises the slack from 154, which was the earlier check's. That trial sometimes ends as `too_few_reports` with 86 reports and no slope |
-| `test_group_behind_a_periodic_gateway_is_learned[2]` | It passed on one of the last two builds. The gate refused three candidates in a row on an earlier one |
+| The same, gated | The gate's first trial after a rollback takes 90 probes, or about 300 ticks. That broke the test's earlier slack of 154. The slack and the gate have changed since, and the case was not rerun |
+| `test_group_behind_a_periodic_gateway_is_learned[2]` | It passed on one of the last two builds. The gate refused three candidates in a row on an earlier one. It is now an expected failure under the default too |
 | `test_upgrade_keeps_the_served_model_and_improves_it` | The first steps raised a converged candidate's loss about 15 times, and the gate then needs a long trial. A smaller first step was added last, and this test was not confirmed with it |
 
 The last complete run of those tests was three builds earlier. The tutorial, the documented examples and the server's tests have not completed with the patch.
