@@ -51,3 +51,20 @@ Figures are single runs on design seeds, from the property tests and the `scale`
 - Confirmed slopes are trusted until losses refute them. With a very heavy-tailed loss they cannot: on `bearing`, slopes of -9 standard errors accompanied a rise of 10% in one run.
 - Slow devices with their own data, and firmware without deadlines, cost an hour per trial until their first updates arrive. No evidence about them exists sooner.
 - Slopes alone are not safe under faulty firmware. On the held-out `hazard-3`, slopes of -2 standard errors accompanied a rise of 85% in one trial. With a seventh reporting, a trial has about five losses, too few to refute that; pooling them across trials was not tried. With all losses, the same run stayed at 1.00.
+
+## The bound on the gain that excuses the median's cost
+
+After the regression estimate of the arms' losses had narrowed their errors, a test of a minority with
+wrong targets failed: the majority's loss rose 5.8 times with seed 1. One trial refused the candidate, and
+the next accepted a similar one, because the median's cost happened to be estimated 3% under a quarter of
+the gain. The gain's bound went from one standard error to three.
+
+| Source | Peak ratio of the majority's loss, seeds 0 to 9, where above 1 |
+|---|---|
+| Release 0.3.0 | 4.8, 6.1, 4.6 (seeds 2, 3, 6) |
+| One standard error | 5.8, 4.9, 5.0, 4.9 (seeds 1, 2, 3, 6) |
+| Three | 4.9, 4.7, 4.7 (seeds 2, 3, 6) |
+
+That only restores the earlier level, and was chosen with the failing seed in view. The test's two seeds
+hide that three of ten fail in both releases. With seed 6, the accepted trial had sampled so few of the
+minority that its mean loss no longer dominated the median. The rule has no memory of earlier refusals.

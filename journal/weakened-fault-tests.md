@@ -61,3 +61,14 @@ Listed by the author of these changes (a model), from `git diff c518c5e -- tests
 | Reports show steal time, a node's log shows the progress of its restoration, and an unexpected exit shows the kernel's count of kills for lack of memory | Diagnostics, which no check reads |
 
 Unchanged since 0.3.0, and no looser: check 8's tolerance is at most the earlier one, and `pool_full` is a true cause of `disk_full` only in the new fault of that name. No limit, workload or seed changed.
+
+## Other tests that the new gate had loosened
+
+An independent check (by a model) found four looser bounds in `tests/policy/properties`, and two tests
+with easier inputs. Each original bound or input is back, as a strict expected failure where it fails:
+both drift tests, the rollback with reported losses, the recovery after harmful training, and two devices'
+high losses in the trend. The gate's state may now take 200 kB instead of 150, and the test of five
+devices runs for two hours instead of one.
+
+`test_snapshot_during_defragmentation_replaces_the_member` failed once at a load average of 80: the
+member's log shows that it never needed a snapshot. The test now commits twice as many entries first.

@@ -127,6 +127,11 @@ async def commit_barrier(cluster: EtcdCluster, name: str) -> None:
     await poll_until(try_barrier)
 
 
+async def commit_retained_entry_count(cluster: EtcdCluster, name: str) -> None:
+    for _ in range(165):
+        await asyncio.gather(*(commit_barrier(cluster, name) for _ in range(32)))
+
+
 async def pause_until_snapshot_is_needed(
     cluster: EtcdCluster, follower_name: str | None = None
 ) -> tuple[str, str, psutil.Process]:
@@ -137,8 +142,7 @@ async def pause_until_snapshot_is_needed(
     # The leader queues 512 messages for a silent member, and keeps 5,000 more entries.
     for _ in range(520):
         await commit_barrier(cluster, leader)
-    for _ in range(165):
-        await asyncio.gather(*(commit_barrier(cluster, leader) for _ in range(32)))
+    await commit_retained_entry_count(cluster, leader)
     if not await cluster.is_leader(leader):
         (leader,) = set(NAMES) - {leader, name}
     return leader, name, etcd

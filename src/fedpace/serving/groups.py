@@ -30,6 +30,8 @@ _WORSE_NORMAL_VALUE = 2.2
 _DOMINANCE_RATIO, _MAX_MEDIAN_RATIO = 30.0, 1.7
 # Fitting wrong data costs the others about what the mean gains. Learning a rare class costs less.
 _MAX_COST_SHARE = 0.25
+# Each further trial is another chance for noise to make that cost look small enough.
+_GAIN_NORMAL_VALUE = 3.0
 
 
 def get_cohort_group(gate: ServingGate, cohort: str) -> str | None:
@@ -165,7 +167,8 @@ def _compute_median_ratio(change: LossChange) -> float:
     """Return the median device's new loss over its old one where that is limited, or else 1."""
     median, cost = change.served_median, change.estimate.median_difference
     is_dominated = 0 < _DOMINANCE_RATIO * median < change.estimate.served_loss
-    if not is_dominated or 0 < cost <= -_MAX_COST_SHARE * change.unlimited.get_upper_bound(1.0):
+    least_gain = -change.unlimited.get_upper_bound(_GAIN_NORMAL_VALUE)
+    if not is_dominated or 0 < cost <= _MAX_COST_SHARE * least_gain:
         return 1.0
     return 1 + cost / median
 

@@ -57,7 +57,9 @@ async def test_snapshot_during_defragmentation_replaces_the_member(new_cluster: 
     cluster.start_nodes(name, TEST_PAUSE_IN_DEFRAGMENTATION="1", TEST_START_TIMEOUT_SECONDS="300")
     supervisor = psutil.Process(cluster.processes[name].pid)
     await wait_until_async(lambda: supervisor.status() == psutil.STATUS_STOPPED)
+    # A member that has just started can be sent all early entries in a few large messages.
     await etcd_damage.pause_until_snapshot_is_needed(cluster, name)
+    await etcd_damage.commit_retained_entry_count(cluster, next(iter(set(NAMES) - {name})))
     member_id = wal.read_wal_state(cluster.get_directory(name).wal_directory).member_id
     cluster.signal_nodes(signal.SIGCONT, name)
     await cluster.verify_recovery()

@@ -1,5 +1,7 @@
 """M2: the policy learns what plain FedBuff learns. M4: also from rare, slow devices."""
 
+import functools
+
 import numpy as np
 import pytest
 
@@ -31,7 +33,7 @@ def test_final_loss_matches_fedbuff_at_any_distance(seed):
 
 
 _GATE_LAG = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="trials on 60 devices delay the served model"
+    strict=True, raises=AssertionError, reason="trials on few devices delay the served model"
 )
 
 
@@ -68,16 +70,21 @@ def test_rare_slow_devices_are_not_ignored(seed, reporting):
     assert actual.inference.class_losses[1] <= 1.02 * expected.inference.class_losses[1]
 
 
-@pytest.mark.parametrize("reporting", ["loss", "nothing"])
-def test_small_model_follows_a_late_and_large_drift(reporting):
+@functools.cache
+def measure_loss_ratio_after_a_late_drift(reporting):
     task = DriftingTask(0, reporting, scale=0.0, distance=0.0)
     drifts = tuple(Drift((5 + index / 6) * HOUR, 8) for index in range(12))
     expected, actual = (
         simulate_fleet(task, 0, 12, device_count=100, drifts=drifts, **fields).get_losses()[-1]
         for fields in ({"coordinator": PLAIN_FEDBUFF}, {})
     )
-    # Trials on 100 devices delay the served model.
-    assert actual <= 1.1 * expected
+    return actual / expected
+
+
+@pytest.mark.parametrize("max_ratio", [1.1, pytest.param(1.02, marks=_GATE_LAG)])
+@pytest.mark.parametrize("reporting", ["loss", "nothing"])
+def test_small_model_follows_a_late_and_large_drift(reporting, max_ratio):
+    assert measure_loss_ratio_after_a_late_drift(reporting) <= max_ratio
 
 
 @pytest.mark.parametrize("work_fraction", [1e-6, 1e-4, 1 / 32])

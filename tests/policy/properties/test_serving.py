@@ -1,5 +1,7 @@
 """M3 and M4 without validation: weights are served only once the reports on them are no worse."""
 
+import functools
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -20,6 +22,7 @@ from tests.policy.properties.fleets import (
     simulate_fleet,
 )
 from tests.policy.properties.quadratic_task import QuadraticTask
+from tests.support.monitoring import assess_quality
 
 without_validation = pytest.mark.parametrize("reporting", ["loss", "nothing"])
 
@@ -137,8 +140,8 @@ def test_gate_adds_little_lag_under_continuous_drift(max_ratio):
     assert actual.mean() <= max_ratio * expected.mean()
 
 
-@pytest.mark.parametrize("seed", [1, 2])
-def test_fleet_of_slow_devices_follows_continuous_drift(seed):
+@functools.cache
+def measure_drift_lag_of_slow_devices(seed):
     drifts = tuple(Drift((1 + index / 6) * HOUR, 1 / 4) for index in range(48))
     cohort = create_cohort(interval_seconds=1200, training_seconds=Distribution(120, 3600))
     task = DriftingTask(seed, "loss", distance=0.3)
@@ -147,7 +150,13 @@ def test_fleet_of_slow_devices_follows_continuous_drift(seed):
         simulate_fleet(task, seed, 9, **fields, **settings).get_losses()[-60:].mean()
         for settings in ({"coordinator": UNGUARDED}, {})
     )
-    assert actual <= 1.1 * expected
+    return actual / expected
+
+
+@pytest.mark.parametrize("seed", [1, 2])
+@pytest.mark.parametrize("max_ratio", [1.1, pytest.param(1.05, marks=_DRIFT_LAG)])
+def test_fleet_of_slow_devices_follows_continuous_drift(seed, max_ratio):
+    assert measure_drift_lag_of_slow_devices(seed) <= max_ratio
 
 
 def test_devices_that_have_left_do_not_hold_the_served_model():
@@ -280,3 +289,21 @@ def test_status_names_the_cause_of_a_long_hold():
     signs.append(1)
     assert fleet.run_ticks(1400)[-1] < 0.9 * task.evaluate(task.start).loss
     assert list_problems() == []
+
+
+def test_status_reports_a_problem_while_training_is_harmful():
+    task = QuadraticTask(0, "loss", distance=0.2, change_delta=lambda _, delta: -delta)
+    fleet = ControlledFleet(task)
+    fleet.run_ticks(1450)
+    _, problems = assess_quality(fleet.state, now_seconds=fleet.get_time())
+    assert problems or list(find_ledger_problems(fleet.state, fleet.get_time()))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="trials are strict after refusals")
+def test_gain_is_served_soon_after_training_has_stopped_being_harmful():
+    signs = [-1]
+    task = QuadraticTask(0, "loss", distance=0.2, change_delta=lambda _, delta: signs[-1] * delta)
+    fleet = ControlledFleet(task)
+    fleet.run_ticks(1450)
+    signs.append(1)
+    assert fleet.run_ticks(600)[-1] < 0.9 * task.evaluate(task.start).loss

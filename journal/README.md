@@ -1,0 +1,81 @@
+# Journal
+
+Each file records one design decision: the problem, every option with its numbers, and what failed. [`bugs/`](bugs/) has the cause, fix and cost of single bugs. Paths and figures are those of the time of writing.
+
+- [A census of the fleet](census.md)
+- [A cold start from one good copy](etcd-single-copy.md)
+- [A default policy for models that it was not tuned on](policy-generalization.md)
+- [A rollback holds: the pin](pin.md)
+- [A second model](second-model.md)
+- [Adding, removing, replacing and restarting nodes](membership-commands.md)
+- [Admission from the first minute](admission.md)
+- [Agreement between the real cluster and the virtual clock](fleet-agreement.md)
+- [An absent node's copies are rebuilt](absent-nodes.md)
+- [An embedded node that starts from an old copy](old-copy-detection.md)
+- [Bit-exact replay on any machine](reproducible-arithmetic.md)
+- [Columnar records, and pending updates](columnar-records.md)
+- [Compact transfers](compact-transfers.md)
+- [Conflicts between the documents of release 0.2.0](documentation-conflicts.md)
+- [Continuing from the served weights](continuing-from-served-weights.md)
+- [Copies count by failure domain](failure-domains.md)
+- [Deleting data safely](retention.md)
+- [Device credentials](credentials.md)
+- [Fault runs before release 0.3.0](fault-runs-0.3.0.md)
+- [Fault runs before release 0.4.0](fault-runs-0.4.0.md)
+- [Format versions](format-versions.md)
+- [Forty million devices on one node](device-table.md)
+- [Input that was silently misread](ambiguous-input.md)
+- [Job deadlines](deadlines.md)
+- [Latency at Woodmere's peak](peak-latency.md)
+- [Ledger state, receipts and seals](ledger-state.md)
+- [Ledger time and wall time](elapsed-and-wall-time.md)
+- [Making ingest fast](ingest-performance.md)
+- [Members that differ with valid checksums](etcd-divergence.md)
+- [Memory that does not grow with the seals](seal-pages.md)
+- [Monitoring: one history on every node, and alarms that mean something](monitoring.md)
+- [More connections than a node can start](connection-overload.md)
+- [One gate for the served model](serving-gate.md)
+- [Protecting any pretrained model](pretrained-models.md)
+- [Protecting the served model when devices do not validate](policy-rate-protection.md)
+- [Proxies, forks, clocks and key exchange](client-networks.md)
+- [Publication on nodes that are short of CPU](publisher-takeover.md)
+- [Publication on overloaded nodes](overload.md)
+- [Replicated extents](extents.md)
+- [Results of the fault runs](fault-results.md)
+- [Retention by age](erasure.md)
+- [Review of assumptions, defaults and failure sequences](assumptions-review.md)
+- [Review of release 0.2.0](release-review.md)
+- [Review of the fault tests that were changed after they failed](weakened-fault-tests.md)
+- [Signed log positions](signed-positions.md)
+- [Simulator speed](simulator-speed.md)
+- [Snapshots outside the gate](etcd-snapshots.md)
+- [Status reports the gate's evidence](status-evidence.md)
+- [Steps in a large cluster](sum-tree.md)
+- [The baseline](baseline.md)
+- [The data cap, and cached downloads](data-cap.md)
+- [The default policy: a rate that spares a pretrained model](policy-rate.md)
+- [The default policy: from 3× to over 4×](policy-speedup.md)
+- [The default policy: tuning, and each component's gain](policy-tuning.md)
+- [The default policy: weights and delay compensation](policy-design.md)
+- [The device clients](clients.md)
+- [The device protocol](device-protocol.md)
+- [The etcd start gate](etcd-start-gate.md)
+- [The fault harness](fault-harness.md)
+- [The HTTP server](http-server.md)
+- [The ledger log](ledger-log.md)
+- [The policy's task suite and its baselines](policy-suite.md)
+- [The process fleet](process-fleet.md)
+- [The schema digest](schema-digest.md)
+- [The simulator's design](simulator-design.md)
+- [The size of etcd's database](etcd-size.md)
+- [The time to restore a node](restoring-a-node.md)
+- [The transport between nodes](peer-transport.md)
+- [The two-loop policy](two-loop-policy.md)
+- [The validation gate](validation-gate.md)
+- [Tuning the baselines](baseline-tuning.md)
+- [Validation, deadlines and compact transfers in the clients](client-features.md)
+- [Verifying in parallel](parallel-verification.md)
+- [Voter membership](voter-membership.md)
+- [What an import checks](import-checks.md)
+- [Which values a compact download may round](rounding-trial.md)
+- [Worker processes](worker-processes.md)
