@@ -250,9 +250,6 @@ def test_cohort_without_a_net_regression_withholds_nothing(get_urban_loss):
     assert len(decisions) > 30 and {decision.reason for decision in decisions} == {"accepted"}
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the mean gains ten times what the others lose"
-)
 def test_large_losses_of_a_minority_do_not_widen_the_tolerance_of_the_median_device():
     def get_loss(validator, version):
         return 1000 * 0.9**version if validator.device_id[-1] in "036" else 4.0**version

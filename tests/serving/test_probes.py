@@ -9,6 +9,7 @@ from fedpace.ledger import records
 from fedpace.ledger.check_in import get_job_terms
 from fedpace.ledger.settings import Settings, ValidationSettings
 from fedpace.ledger.snapshot import encode_snapshot
+from fedpace.ledger.updates import Outcome
 from fedpace.policy.interface import PolicySpec
 from fedpace.protocol.messages import Feature
 from fedpace.serving.hold import get_hold
@@ -184,3 +185,19 @@ def test_repeated_job_record_changes_nothing():
 def test_only_the_default_policy_is_probed_by_default(policy, options, expected):
     settings = Settings(policy, validation=ValidationSettings(**options)).resolve_defaults()
     assert can_probe(MemoryCoordinator(settings).state.metadata) == expected
+
+
+def test_probe_update_that_a_raised_staleness_bound_rescues_has_no_weight():
+    fleet = ProbedFleet()
+    fleet.train_until_probe(0)
+    state, probe_version = fleet.state, fleet.state.version
+    fleet.train_versions(2)
+    fleet.upload_updates(("late-meter", probe_version, 1.0))
+    for max_staleness in (1, 1000):
+        settings = replace(state.settings, max_staleness=max_staleness)
+        assert fleet.apply_record(records.SettingsRecord(state.control_epoch, settings))
+    assert state.metadata.minimum_base_version > probe_version
+    [number] = state.updates.get_pending_numbers()
+    fleet.publish_version()
+    [row] = state.updates.copy_rows(np.array([number]))
+    assert (row["outcome"], row["weight"]) == (Outcome.APPLIED, 0)

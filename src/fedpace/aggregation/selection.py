@@ -21,6 +21,8 @@ from fedpace.policy.interface import TrialResult
 from fedpace.serving.history import list_decisions, list_trial_results
 from fedpace.serving.step_inputs import ProbeTrial
 
+_UNKNOWN_PROBE = Probe(trial=-1, arm=0)  # Its updates get the weight 0, and measure no trial.
+
 
 @dataclass(frozen=True)
 class Selection:
@@ -80,11 +82,14 @@ def select_updates(
     rows = state.updates.copy_rows(numbers)
     is_stale = metadata.version - rows["base_version"] > metadata.settings.max_staleness
     inputs, versions = get_rules(metadata).get_step_inputs(state), metadata.versions
-    # Which older entries are in memory depends on when this node applied the last seal.
+    # Which older entries are in memory depends on when this node applied the last seal. After
+    # `max_staleness` was raised, their pending updates are applied, and may come from probes.
+    first_version = metadata.minimum_base_version
+    old_probe = _UNKNOWN_PROBE if inputs.can_probe else None
     base_probes = {
         version: probe
         for version in np.unique(rows["base_version"]).tolist()
-        if version >= metadata.minimum_base_version and (probe := versions[version].probe)
+        if (probe := versions[version].probe if version >= first_version else old_probe)
     }
     return Selection(
         schema=metadata.schema,
