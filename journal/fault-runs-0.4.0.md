@@ -51,3 +51,16 @@ Every run during development is listed, in order. All had seed 1, and six cores 
 - **Probes** have the weight 0 and a deadline of 1 ms, as designed. Checks 9, 28 and 29 now [require exactly that](weakened-fault-tests.md#the-harness-of-release-040-against-that-of-c518c5e).
 - **A trial stayed open** from 20 s to 154 s in `lost_validations`, with 142 reports, until a rollback cancelled it. The next stayed open to the end. Timeouts had lost many invitations, so this is probably the known issue of [lost validation requests](bugs/lost-validation-requests.md). That was not established.
 - **An export can lose a race with erasure.** Once the last version has expired, an idle cluster seals in each erasure interval, here 4 s, and erases each new seal at once. An export fails after four attempts that each take longer. Release 0.3.0 has the same rule. At an age of days the interval is hours, so nothing was changed.
+
+## The suite on an idle machine
+
+Source `d14731e`, seed 1, eight scenarios at a time on 32 cores, with at most 5% steal time. Of 48 scenarios,
+41 passed and four failed. No check found a lost or changed acknowledged update. `successive_losses` had no
+verdict after five minutes, and the run was ended before `failover` and `overload`.
+
+| Failed | Check | Cause |
+|---|---|---|
+| `every_failpoint.cleanup`, `failed_writes.cluster` | 9: a probe's update had a weight | The operator lowered and raised `max_staleness` while the update was pending. Its base was then below `minimum_base_version`, where the step does not read version entries, so it counted as ordinary. Such updates now get the weight 0 wherever probes are possible. Keeping the entries of pending updates would be exact, but changes which entries a snapshot holds |
+| `firewalls.coordinator`, `firewalls.ports` | 28: probes accepted a version although devices validate | In a replay of both, `is_distinct` was true for the validators in one clustering only. The first guess, that the firewall had silenced the validators, was wrong. **Open.** Requiring two clusterings to agree would also delay the detection of a biased subset, which has not been measured |
+
+Earlier, at a load average of 85, one scenario of the continuous integration (source `8a3062f`) failed check 12, with 5% of its requests unanswered.
