@@ -55,8 +55,8 @@ Every run during development is listed, in order. All had seed 1, and six cores 
 ## The suite on an idle machine
 
 Source `d14731e`, seed 1, eight scenarios at a time on 32 cores, with at most 5% steal time. Of 48 scenarios,
-41 passed and four failed. No check found a lost or changed acknowledged update. `successive_losses` had no
-verdict after five minutes, and the run was ended before `failover` and `overload`.
+42 passed and four failed. No check found a lost or changed acknowledged update. The run's timeout of 26 minutes
+ended it at the start of `failover` and `overload`.
 
 | Failed | Check | Cause |
 |---|---|---|
