@@ -7,8 +7,8 @@ import pytest
 from numpy.testing import assert_allclose
 
 from fedpace.policy.interface import HoldReason
+from fedpace.policy.parts import load_part
 from fedpace.released.policies.fedpace_3.curvature import BlockState
-from fedpace.released.policies.fedpace_3.parts import load_part
 from fedpace.released.policies.fedpace_3.rate import RateState
 from tests.policy.driver import PolicyDriver
 from tests.policy.properties.test_known_issues import expect_failure

@@ -4,18 +4,18 @@ import numpy as np
 import pytest
 from numpy.testing import assert_allclose, assert_array_equal
 
+from fedpace.policy.parts import load_part, store_part
+from fedpace.policy.recent import (
+    append_recent,
+    compute_quantiles,
+    limit_outliers,
+)
 from fedpace.released.policies.fedpace_3 import rate, reversal
 from fedpace.released.policies.fedpace_3.constraints import apply_step_where_updated, tie_steps
 from fedpace.released.policies.fedpace_3.eigenbasis import (
     orthonormalize_columns,
     refine_basis,
     select_basis_sizes,
-)
-from fedpace.released.policies.fedpace_3.parts import load_part, store_part
-from fedpace.released.policies.fedpace_3.recent import (
-    append_recent,
-    compute_quantiles,
-    limit_outliers,
 )
 
 

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from fedpace.released.policies.fedpace_3.parts import load_part, store_part
+from fedpace.policy.parts import load_part, store_part
 from fedpace.released.policies.fedpace_3.rate import RateState
 from tests.policy.driver import PolicyDriver
 

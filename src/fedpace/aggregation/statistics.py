@@ -24,8 +24,8 @@ from fedpace.model.arithmetic import Float64Array, compute_dot, sum_values
 from fedpace.model.schema import Vector
 from fedpace.policy.history import store_snapshot, sum_base_offsets
 from fedpace.policy.interface import PolicyState, StepContext, StepResult, UpdateBatch
-from fedpace.released.policies.fedpace_3.parts import load_part, store_part
-from fedpace.released.policies.fedpace_3.recent import append_recent, compute_quantiles
+from fedpace.policy.parts import load_part, store_part
+from fedpace.policy.recent import append_recent, compute_quantiles
 
 # The state is stored beside the policy's, under this prefix.
 _PREFIX = "fedpace.statistics."

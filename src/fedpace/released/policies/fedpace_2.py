@@ -10,6 +10,7 @@ from fedpace.model.arithmetic import Float64Array, compute_norm
 from fedpace.model.schema import Vector
 from fedpace.policy.history import sum_base_offsets
 from fedpace.policy.interface import PolicyState, StepContext, StepResult, UpdateBatch
+from fedpace.policy.parts import load_part, store_part
 from fedpace.released.policies.fedpace_3 import (
     optimizer,
     progress,
@@ -23,7 +24,6 @@ from fedpace.released.policies.fedpace_3 import (
 from fedpace.released.policies.fedpace_3.layout import Layout, create_layout
 from fedpace.released.policies.fedpace_3.optimizer import OptimizerState, WeightedUpdates
 from fedpace.released.policies.fedpace_3.options import PolicyOptions
-from fedpace.released.policies.fedpace_3.parts import load_part, store_part
 
 _FALLBACK_KEY = "model.fallback"
 # Replay compares the encoded state, so these keys and parts come first, in this order.

@@ -3,9 +3,9 @@
 import msgspec
 
 from fedpace.policy.interface import Pace, PolicyState, StepContext, UpdateBatch
+from fedpace.policy.parts import load_part, store_part
 from fedpace.released.policies.fedpace_3 import delays, pacing, scheduling, timing
 from fedpace.released.policies.fedpace_3.options import PolicyOptions
-from fedpace.released.policies.fedpace_3.parts import load_part, store_part
 
 
 def initialize_timing() -> PolicyState:

@@ -14,8 +14,8 @@ from fedpace.model.arithmetic import Float64Array, sum_values
 from fedpace.model.schema import Vector
 from fedpace.policy.averaging import blend_values
 from fedpace.policy.interface import StepContext, UpdateBatch
+from fedpace.policy.recent import compute_quantiles
 from fedpace.released.policies.fedpace_3.optimizer import WeightedUpdates
-from fedpace.released.policies.fedpace_3.recent import compute_quantiles
 from fedpace.released.policies.fedpace_3.signals import MEAN
 from fedpace.released.policies.fedpace_3.weighting import Weighting
 

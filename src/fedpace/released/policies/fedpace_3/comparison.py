@@ -17,7 +17,7 @@ from fedpace.model.arithmetic import (
     compute_exponential,
     sum_values,
 )
-from fedpace.released.policies.fedpace_3.recent import compute_quantiles
+from fedpace.policy.recent import compute_quantiles
 from fedpace.released.policies.fedpace_3.reports import (
     INVERSE_NORM,
     LOSS,

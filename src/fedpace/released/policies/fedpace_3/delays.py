@@ -12,7 +12,7 @@ import numpy as np
 
 from fedpace.model.arithmetic import Float64Array
 from fedpace.policy.interface import StepContext, UpdateBatch
-from fedpace.released.policies.fedpace_3.recent import compute_quantiles
+from fedpace.policy.recent import compute_quantiles
 from fedpace.released.policies.fedpace_3.scheduling import ScheduleState
 
 # A gap is idle above both the round trip and this many mean intervals. It counts as the latter.

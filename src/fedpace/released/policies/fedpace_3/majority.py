@@ -13,8 +13,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedpace.model.arithmetic import Float64Array, sum_values
+from fedpace.policy.recent import compute_quantiles
 from fedpace.released.policies.fedpace_3.comparison import compare_groups
-from fedpace.released.policies.fedpace_3.recent import compute_quantiles
 from fedpace.released.policies.fedpace_3.reports import ACCEPTED, LOSS, OPEN_PROBES, ReportTable
 
 _MIN_DEVICE_COUNT = 4

@@ -16,6 +16,7 @@ from fedpace.model.schema import Vector
 from fedpace.policy.averaging import blend_values
 from fedpace.policy.history import select_snapshots, store_snapshot
 from fedpace.policy.interface import PolicyState, StepContext
+from fedpace.policy.parts import load_part, store_part
 from fedpace.released.policies.fedpace_3 import (
     constraints,
     curvature,
@@ -25,7 +26,6 @@ from fedpace.released.policies.fedpace_3 import (
     weighting,
 )
 from fedpace.released.policies.fedpace_3.layout import Layout, initialize_blocks
-from fedpace.released.policies.fedpace_3.parts import load_part, store_part
 
 # Older base models count as the oldest snapshot. Their updates have almost no weight.
 _MAX_SNAPSHOT_AGE = 1024

@@ -11,7 +11,7 @@ import numpy as np
 
 from fedpace.model.arithmetic import Float64Array
 from fedpace.policy.interface import Pace, StepContext, UpdateBatch
-from fedpace.released.policies.fedpace_3.recent import append_recent, compute_quantiles
+from fedpace.policy.recent import append_recent, compute_quantiles
 
 BUFFER_SIZE = 4
 # The interval is the geometric mean of the delays' 10th and 90th percentiles, over this count.

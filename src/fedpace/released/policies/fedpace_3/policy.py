@@ -11,6 +11,7 @@ from fedpace.model.arithmetic import Float64Array, sum_values
 from fedpace.model.schema import Vector
 from fedpace.policy.history import sum_base_offsets
 from fedpace.policy.interface import PolicyState, StepContext, StepResult, UpdateBatch
+from fedpace.policy.parts import load_part, store_part
 from fedpace.released.policies.fedpace_3 import active_timing as timing
 from fedpace.released.policies.fedpace_3 import (
     backlog,
@@ -29,7 +30,6 @@ from fedpace.released.policies.fedpace_3 import (
 )
 from fedpace.released.policies.fedpace_3.optimizer import OptimizerState, WeightedUpdates
 from fedpace.released.policies.fedpace_3.options import PolicyOptions
-from fedpace.released.policies.fedpace_3.parts import load_part, store_part
 
 # The baseline period moves the training weights by about this share of its mean update.
 _BASELINE_RATE = 0.1

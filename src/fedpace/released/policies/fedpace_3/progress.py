@@ -14,7 +14,7 @@ import numpy as np
 
 from fedpace.model.arithmetic import Float64Array, sum_values
 from fedpace.policy.interface import StepContext, UpdateBatch
-from fedpace.released.policies.fedpace_3.recent import (
+from fedpace.policy.recent import (
     append_recent,
     compute_quantiles,
     limit_outliers,

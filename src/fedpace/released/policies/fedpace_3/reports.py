@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 from fedpace.model.arithmetic import Float64Array, compute_dot, compute_logarithm, sum_values
 from fedpace.model.schema import Vector
 from fedpace.policy.interface import UpdateBatch
-from fedpace.released.policies.fedpace_3.recent import (
+from fedpace.policy.recent import (
     MAX_COUNT_PER_VERSION,
     append_recent,
     compute_quantiles,

@@ -18,7 +18,7 @@ import numpy as np
 
 from fedpace.model.arithmetic import Float64Array, compute_dot, sum_values
 from fedpace.model.schema import Vector
-from fedpace.released.policies.fedpace_3.recent import append_recent, limit_outliers
+from fedpace.policy.recent import append_recent, limit_outliers
 
 _PERIOD_LOSS_COUNT = 256
 # A period's mean loss has risen if it exceeds the lowest one by this share and standard errors.

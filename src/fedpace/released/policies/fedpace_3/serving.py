@@ -28,9 +28,9 @@ from numpy.typing import NDArray
 from fedpace.model.arithmetic import compute_norm
 from fedpace.model.schema import Vector
 from fedpace.policy.interface import HoldReason, StepContext, UpdateBatch
+from fedpace.policy.recent import compute_quantiles
 from fedpace.released.policies.fedpace_3 import verdict
 from fedpace.released.policies.fedpace_3.majority import compare_medians
-from fedpace.released.policies.fedpace_3.recent import compute_quantiles
 from fedpace.released.policies.fedpace_3.reports import (
     ACCEPTED,
     CLOSED,

@@ -14,10 +14,10 @@ import numpy as np
 from fedpace.model.arithmetic import Float64Array, compute_dot, compute_norm, sum_values
 from fedpace.model.schema import Vector
 from fedpace.policy.interface import UpdateBatch
+from fedpace.policy.recent import append_recent
 from fedpace.released.policies.fedpace_3 import rate, signals
 from fedpace.released.policies.fedpace_3.optimizer import OptimizerState, WeightedUpdates
 from fedpace.released.policies.fedpace_3.options import DEFAULT_LEARNING_RATE
-from fedpace.released.policies.fedpace_3.recent import append_recent
 
 _DELAYED_RATE = 1.0  # A job that undoes its whole error is stable below pi / 2.
 _MIN_TREND_NORM = 0.5  # In typical norms. Independent updates give at most about 0.16.

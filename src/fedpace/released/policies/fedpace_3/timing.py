@@ -1,9 +1,9 @@
 """The pace and the schedule, with their entries of the policy state."""
 
 from fedpace.policy.interface import Pace, PolicyState, StepContext, UpdateBatch
+from fedpace.policy.parts import load_part, store_part
 from fedpace.released.policies.fedpace_3 import pacing, scheduling
 from fedpace.released.policies.fedpace_3.options import PolicyOptions
-from fedpace.released.policies.fedpace_3.parts import load_part, store_part
 
 
 def initialize_timing() -> PolicyState:

@@ -11,8 +11,8 @@ from typing import NamedTuple
 from fedpace.model.arithmetic import compute_norm
 from fedpace.model.schema import Vector
 from fedpace.policy.interface import HoldReason
+from fedpace.policy.recent import compute_quantiles
 from fedpace.released.policies.fedpace_3.comparison import compare_groups
-from fedpace.released.policies.fedpace_3.recent import compute_quantiles
 from fedpace.released.policies.fedpace_3.reports import (
     ACCEPTED,
     CLOSED,

@@ -13,7 +13,7 @@ import numpy as np
 
 from fedpace.model.arithmetic import Float64Array, compute_dot, sum_values
 from fedpace.policy.interface import UpdateBatch
-from fedpace.released.policies.fedpace_3.recent import append_recent, compute_quantiles
+from fedpace.policy.recent import append_recent, compute_quantiles
 
 # The discount is 1/2 at this share of the schedule's age plus _AGE_OFFSET versions.
 _RECENT_AGE_SHARE, _AGE_OFFSET = 0.4, 30

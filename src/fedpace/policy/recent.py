@@ -1,4 +1,7 @@
-"""The most recent values of a header field, and their quantiles."""
+"""The most recent values of a header field, and their quantiles.
+
+Released histories replay through this module, so its results must not change.
+"""
 
 import numpy as np
 

@@ -1,4 +1,7 @@
-"""Stores the typed state of each part in the flat PolicyState of a checkpoint."""
+"""Stores the typed state of each part in the flat PolicyState of a checkpoint.
+
+Released histories replay through this module, so its results must not change.
+"""
 
 from typing import Any, NamedTuple, TypeVar
 
