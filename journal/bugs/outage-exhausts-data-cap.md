@@ -34,6 +34,8 @@ Three real nodes with their peer ports blocked did report different offsets. Onc
 
 The changes were measured together. The C client stays below 0.2 in the same cases. Delays in proportion to the lost bytes were rejected by calculation: the share allows 18 bodies of 100 KB a month, so two lost ones would silence a device for a day. An option to restore the interval would not have helped a program that does not set it. Without a cap, a restarted device now returns late by about a fifth of the outage.
 
-**Still open.** Each restart begins the count again, and a client without storage has no evidence of the earlier ones. A download that is corrupt every time costs a whole model per attempt; even one attempt a day exceeds the share, and no fix was tried.
+**Corrupt downloads** cost a whole model per attempt: 2.8 times the cap in a month, and over the share even at one attempt a day. Here the delay is in proportion to the bytes after all, because TLS and the nodes' checksums make corruption rare. The first retry is immediate and bypasses caches. The next wait for 1/64, 1/8 and then all of their bytes. Halving, as for uploads, cannot work, since only the whole model has a digest.
+
+**Still open.** Each restart begins the count again, and a client without storage has no evidence of the earlier ones.
 
 **Tests.** `tests/server/test_outage_retries.py`, and `test_data_cap_lengthens_retries_across_calls` in `tests/client/test_c_client.py`. The month-long cases are in `tests/client/test_outage_traffic.py`.

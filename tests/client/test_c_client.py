@@ -434,6 +434,16 @@ def test_month_of_lost_bodies_fits_the_data_cap(program_directory, tmp_path, off
     assert sum(sizes) + remaining_count * sum(sizes[-2:]) < 2_000_000
 
 
+@pytest.mark.parametrize("interval_seconds", [0, 6400])
+def test_corrupt_downloads_wait_for_their_bytes_under_a_data_cap(run_call, interval_seconds):
+    fields = {"retry_interval_seconds": interval_seconds} if interval_seconds else {}
+    responses = [*[format_response(200, bytes(len(PAYLOAD)))] * 5, format_range(0)]
+    script = DISCONNECT.join([format_vector("train", **fields), *responses])
+    result = run_call("corrupt", script, attempt_count=12)
+    expected = [1000 * interval_seconds * share for share in (0, 1 / 64, 1 / 8, 1, 1)]
+    assert (result["result"], result["sleeps"]) == ("ok", expected)
+
+
 def test_retries_before_the_first_check_in_slow_down_with_the_outage(run_call):
     sleeps = run_call("restarted", b"", attempt_count=12)["sleeps"]
     elapsed_milliseconds = np.cumsum(sleeps)

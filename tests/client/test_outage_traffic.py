@@ -112,9 +112,19 @@ async def test_restarted_client_returns_soon_after_a_short_outage(outage):
         outage.time_seconds += failure.value.retry_after_seconds
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each attempt fetches a whole model")
 async def test_corrupt_downloads_fit_the_check_in_share_and_the_reserve(outage):
     client = create_device_client()
     check_in = await client.check_in()
     share = await outage.measure_cap_share(lambda: client.download_model(check_in), "has digest")
     assert share < 0.2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a restart forgets the failures")
+async def test_check_ins_of_a_client_that_restarts_daily_fit_their_share_and_the_reserve(outage):
+    outage.answers_check_ins, clients = False, {}
+
+    async def check_in():
+        day = outage.time_seconds // 86400
+        await clients.setdefault(day, create_device_client()).check_in()
+
+    assert await outage.measure_cap_share(check_in) < 0.2

@@ -216,6 +216,7 @@ typedef struct {
     /* The inference downloads after which a rollback has reached the firmware. */
     uint8_t rollback_download_count;
     uint8_t lost_body_count; /* Upload bodies that failed, less those acknowledged since. */
+    uint8_t corruption_count; /* Corrupt downloads, less the intact ones since. */
     bool has_progressed;     /* Whether the current attempt has raised transfer_offset. */
     bool has_queried_offset; /* Whether a node has answered an offset query in this attempt. */
     bool is_connected;

@@ -1,6 +1,10 @@
 /* Resumable, verified download of one version. */
 #include "internal.h"
 
+#define REQUEST_BYTES 4200 /* What retry_interval_milliseconds allows for. */
+#define MAX_CORRUPTION_COUNT 3
+#define MAX_CORRUPTION_DELAY_MILLISECONDS (31 * UINT32_C(86400000))
+
 uint32_t fedpace_get_download_length(const fedpace_model *model) {
     return model->compact_length ? model->compact_length : model->length;
 }
@@ -61,6 +65,18 @@ static fedpace_status download_range(fedpace_client *client, const fedpace_model
     return client->has_failed || *offset == first ? FEDPACE_UNAVAILABLE : FEDPACE_OK;
 }
 
+/* Under a data cap, the delay grows to the interval of as many bytes in requests. The shorter
+ * first delays cost three downloads, which the cap's reserve covers. */
+static uint32_t record_corrupt_download(fedpace_client *client, uint32_t length) {
+    const uint32_t interval = client->retry_interval_milliseconds;
+    const uint32_t count = client->corruption_count, request_count = 1 + length / REQUEST_BYTES;
+    if (count < MAX_CORRUPTION_COUNT) client->corruption_count++;
+    if (count == 0 || interval == FEDPACE_UNKNOWN_INTERVAL) return 0;
+    const uint32_t delay =
+        get_minimum(interval, MAX_CORRUPTION_DELAY_MILLISECONDS / request_count) * request_count;
+    return delay >> 3 * (MAX_CORRUPTION_COUNT - count);
+}
+
 static fedpace_status attempt_download(fedpace_client *client, const fedpace_model *model,
                                        const fedpace_storage *storage, uint32_t *offset,
                                        uint32_t *highest_offset) {
@@ -72,9 +88,13 @@ static fedpace_status attempt_download(fedpace_client *client, const fedpace_mod
         if (status != FEDPACE_OK) return status;
     }
     if (!fedpace_hash_storage(client, storage, length, digest, NULL)) return FEDPACE_STORAGE_ERROR;
-    if (fedpace_is_same_digest(digest, get_download_digest(model))) return FEDPACE_OK;
+    if (fedpace_is_same_digest(digest, get_download_digest(model))) {
+        if (client->corruption_count) client->corruption_count--;
+        return FEDPACE_OK;
+    }
     *offset = 0;
     client->refusal = (fedpace_refusal){.reason = "digest_mismatch"};
+    client->refusal.retry_after_milliseconds = record_corrupt_download(client, length);
     return FEDPACE_UNAVAILABLE;
 }
 

@@ -10,7 +10,7 @@
  * the flash. The result is JSON. The call "cycle" announces every feature, and then downloads,
  * validates and uploads as the offer says. The call "inference" downloads OFFSET times. The call
  * "outage" checks in, and then repeats an upload until it is answered, at most 100 times. The
- * call "restarted" repeats a check-in likewise.
+ * call "restarted" repeats a check-in likewise, and "corrupt" a download.
  */
 #include <inttypes.h>
 #include <math.h>
@@ -168,6 +168,19 @@ static fedpace_status repeat_upload(fedpace_client *client, const fedpace_update
     return status;
 }
 
+static fedpace_status repeat_download(fedpace_client *client, const fedpace_model *model,
+                                      const fedpace_storage *storage) {
+    fedpace_offer offer;
+    uint32_t offset = 0;
+    fedpace_status status = fedpace_check_in(client, &offer);
+    for (int count = 0; count < 100; count++) {
+        status = fedpace_download(client, model, storage, &offset);
+        if (status != FEDPACE_UNAVAILABLE) break;
+        record_sleep(NULL, client->refusal.retry_after_milliseconds);
+    }
+    return status;
+}
+
 static fedpace_status repeat_check_in(fedpace_client *client, fedpace_offer *offer) {
     fedpace_status status;
     for (int count = 0; count < 100; count++) {
@@ -229,6 +242,7 @@ int main(int argument_count, char **arguments) {
                  : !strcmp(call, "check-in") ? fedpace_check_in(&client, &offer)
                  : !strcmp(call, "outage")   ? repeat_upload(&client, &update, &storage, &receipt)
                  : !strcmp(call, "restarted") ? repeat_check_in(&client, &offer)
+                 : !strcmp(call, "corrupt")   ? repeat_download(&client, &update.base, &storage)
                  : !strcmp(call, "inference")
                      ? download_between_check_ins(&client, &storage, &offer, offset)
                  : !strcmp(call, "download")

@@ -31,7 +31,10 @@ class Download:
         content, self._content = self._content, bytearray()
         if (digest := compute_digest(content).hex()) != self._digest:
             self._has_received_corrupt_bytes = True
-            raise TransientError(f"{self._path} has digest {digest}, expected {self._digest}")
+            error = TransientError(f"{self._path} has digest {digest}, expected {self._digest}")
+            error.corrupt_byte_count = len(content)
+            raise error
+        self._transport.transfer_backoff.record_intact_download()
         return content
 
     async def _fetch_range(self, url: str) -> None:

@@ -16,6 +16,11 @@ _INITIAL_CAP_DELAY_SECONDS = 16.0
 # While no check-in has said whether there is a cap, the delay doubles this much more slowly. It
 # is then about a fifth of the outage's duration, and a month's outage has about 120 attempts.
 _UNKNOWN_CAP_FAILURES_PER_DOUBLING = 4
+_REQUEST_BYTES = 4200  # What `interval_seconds` allows for.
+# The share of its bytes that each successive corrupt download waits for. The rest is three
+# downloads, which the cap's reserve covers.
+_CORRUPTION_SHARES = (0.0, 1 / 64, 1 / 8, 1.0)
+_MAX_CORRUPTION_DELAY_SECONDS = 31 * 86400.0
 _MINIMUM_BODY_BYTES, _MAX_LOST_BODY_COUNT = 256, 16
 
 
@@ -43,6 +48,7 @@ class TransientError(Exception):
     """One attempt failed, and another may succeed. The request may have taken effect."""
 
     request_count = 1  # Of the attempt: 2 if a node answered an offset query before it failed.
+    corrupt_byte_count = 0  # Of a complete download with the wrong digest.
 
     def __init__(
         self, message: str, *, reason: Reason | None = None, retry_after_seconds: float = 0.0
@@ -61,6 +67,7 @@ class DataCapBackoff:
     def __init__(self, policy: RetryPolicy, node_count: int) -> None:
         self._exempt_count = min(_EXEMPT_FAILURES_PER_NODE * node_count, _MAX_EXEMPT_FAILURES)
         self._policy = policy
+        self._corruption_count = 0
         self.record_answer()
 
     def record_answer(self) -> None:
@@ -91,6 +98,17 @@ class DataCapBackoff:
             maximum_seconds, doubling_count = interval_seconds * request_count, counted_failures
         seconds *= 2.0 ** min(doubling_count, 64)
         return min(seconds, maximum_seconds, MAX_RETRY_AFTER_SECONDS)
+
+    def record_corrupt_download(self, interval_seconds: float | None, byte_count: int) -> float:
+        """Return the least delay, which grows to the interval of as many bytes in requests."""
+        share = _CORRUPTION_SHARES[self._corruption_count]
+        self._corruption_count = min(self._corruption_count + 1, len(_CORRUPTION_SHARES) - 1)
+        seconds = (interval_seconds or 0.0) * (1 + byte_count // _REQUEST_BYTES)
+        return share * min(seconds, _MAX_CORRUPTION_DELAY_SECONDS)
+
+    def record_intact_download(self) -> None:
+        """It cancels only one corrupt download, since another path may stay corrupt."""
+        self._corruption_count = max(self._corruption_count - 1, 0)
 
     def record_body(self, *, is_acknowledged: bool) -> None:
         self._lost_body_count = min(

@@ -207,6 +207,11 @@ class Transport:
                         self.retry_interval_seconds, error.request_count
                     )
                 )
+                if error.corrupt_byte_count:
+                    corruption_seconds = cap_backoff.record_corrupt_download(
+                        self.retry_interval_seconds, error.corrupt_byte_count
+                    )
+                    minimum_seconds = max(minimum_seconds, corruption_seconds)
                 schedule = schedule or RetrySchedule(self._policy, len(self._urls), random.Random())
                 elapsed_seconds = time.monotonic() - start_seconds
                 node_index, delay_seconds = schedule.schedule_retry(
@@ -219,7 +224,9 @@ class Transport:
                         f"; attempt {schedule.failure_count}, to {self._describe_route(url)}, "
                         f"failed with: {error}"
                     )
-                    unavailable.retry_after_seconds = min(delay_seconds, MAX_RETRY_AFTER_SECONDS)
+                    unavailable.retry_after_seconds = min(
+                        delay_seconds, max(MAX_RETRY_AFTER_SECONDS, minimum_seconds)
+                    )
                     raise unavailable from error
                 if self._on_retry is not None:
                     self._on_retry(error)
