@@ -7,7 +7,7 @@ from typing import Annotated
 from typer import Option
 
 from benchmarks import installation, options
-from benchmarks.generated_devices import generate_devices
+from benchmarks.generated_devices import generate_devices, label_devices
 from benchmarks.load.processes import START_DELAY_SECONDS, LoadPlan, LoadRun
 from benchmarks.load.workloads import Enrollment
 from benchmarks.report import print_report, summarize_counts
@@ -22,6 +22,9 @@ def measure_devices(
         int,
         Option("--known", min=0, help="Devices in the first snapshot. Half of the load is theirs."),
     ] = 0,
+    has_labels: Annotated[
+        bool, Option("--labels", help="Label every device twice through the API, before the load.")
+    ] = False,
     node_count: options.NodeCount = 1,
     process_count: options.ProcessCount = 3,
     audit_stride: options.AuditStride = 100,
@@ -34,15 +37,19 @@ def measure_devices(
     with installation.run_local_cluster(
         parent_directory, split_cpus(0)[0], arguments, prepare
     ) as cluster:
-        start_time = time.time() + START_DELAY_SECONDS
-        plan = LoadPlan(
-            cluster.directory,
-            Enrollment(device_count),
-            start_time,
-            process_count,
-            audit_stride=audit_stride,
-        )
         with create_memory_sampler(lambda: installation.get_process_ids(cluster)) as memory:
+            labelled_count = max(device_count, device_count // 2 + known_count) * has_labels
+            label_seconds = [
+                label_devices(cluster.directory, labelled_count, name)
+                for name in ("region", "firmware")
+            ]
+            plan = LoadPlan(
+                cluster.directory,
+                Enrollment(device_count),
+                time.time() + START_DELAY_SECONDS,
+                process_count,
+                audit_stride=audit_stride,
+            )
             result = LoadRun(plan).wait_for_result()
             cpu_seconds = measure_cpu_seconds(installation.get_process_ids(cluster))
             name, kill_seconds = next(iter(cluster.processes)), time.monotonic()
@@ -58,6 +65,7 @@ def measure_devices(
     report = summarize_counts(result) | verification
     report |= {
         "device_count": status["device_count"],
+        "label_seconds": [round(seconds, 1) for seconds in label_seconds],
         "seal_count": seal_count,
         "uploads_per_second": round(device_count / len(result.latencies["acknowledgement"])),
         "acknowledgement_p99_seconds": latencies.compute_percentile(99),

@@ -2,11 +2,15 @@
 
 import asyncio
 import math
+import time
+from functools import partial
 from pathlib import Path
 
 import numpy as np
 
+from fedpace.client.rollout import change_device_labels
 from fedpace.deployment.node_files import load_node_config
+from fedpace.deployment.sources import call_admin_api
 from fedpace.history.reader import read_sealed_state
 from fedpace.history.sealing import Root
 from fedpace.ledger.devices import DEVICE_DTYPE, DeviceTable, compute_device_key
@@ -14,6 +18,8 @@ from fedpace.ledger.records import decode_value
 from fedpace.log.ledger_log import Manifest
 from fedpace.server.bootstrap import open_offline_store, write_bootstrap
 from fedpace.server.directory import NodeDirectory
+
+_LABEL_BATCH_SIZE, _LABEL_VALUE_COUNT = 4_000_000, 50
 
 
 def generate_devices(directory: Path, *, first_index: int, device_count: int) -> None:
@@ -36,3 +42,14 @@ def generate_devices(directory: Path, *, first_index: int, device_count: int) ->
             await write_bootstrap(directories, store, state, [])
 
     asyncio.run(write_seal())
+
+
+def label_devices(directory: Path, device_count: int, name: str) -> float:
+    """Give the load's devices the label `name` on running nodes. Return the seconds taken."""
+    start_seconds = time.monotonic()
+    labels = [(f"{name}={index}",) for index in range(_LABEL_VALUE_COUNT)]
+    for start in range(0, device_count, _LABEL_BATCH_SIZE):
+        indexes = range(start, min(start + _LABEL_BATCH_SIZE, device_count))
+        changes = {f"meter-{index}": labels[index % len(labels)] for index in indexes}
+        call_admin_api(directory, partial(change_device_labels, changes=changes))
+    return time.monotonic() - start_seconds

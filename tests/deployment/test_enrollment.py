@@ -10,7 +10,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from fedpace.deployment.connection import load_connection
-from fedpace.deployment.enrollment import read_device_ids, write_tokens
+from fedpace.deployment.enrollment import read_device_ids, read_device_labels, write_tokens
 from fedpace.errors import InputError
 from fedpace.protocol.messages import validate_device_id
 from tests.support.installations import create_test_installation, run_fedpace
@@ -90,6 +90,40 @@ def test_column_option_selects_another_column(tmp_path):
 def test_invalid_file_names_the_cause(tmp_path, content, expected):
     with pytest.raises(InputError, match=expected):
         read_content(tmp_path, content)
+
+
+@pytest.mark.parametrize(
+    "content",
+    [
+        "device_id,region,firmware\n007,north east,2.10\n008,süd,\n",
+        "\ufeffMeters\r\nFirmware;Device ID; REGION\r\n2.10;007;North  East\r\n;008;SU\u0308D\r\n",
+        "id,region,,firmware,token\n007,north east,x,2.10,a\n008,süd\n008,Süd\nTotal,2\n",
+    ],
+)
+def test_saved_variants_give_the_same_labels(tmp_path, content):
+    (path := tmp_path / "devices.csv").write_text(content)
+    assert read_device_labels(path, None, None).changes == {
+        "007": ("firmware=2.10", "region=north east"),
+        "008": ("firmware=", "region=süd"),
+    }
+
+
+@pytest.mark.parametrize(
+    ("content", "names", "expected"),
+    [
+        ("id,region\n1,a\n1,b\n", None, "line 3: .* region=b, but an earlier line .* region=a"),
+        ("id,region\n1,a\n", ["zone"], "one column named zone, .* are: region"),
+        ("id,region,Region\n1,a,b\n", None, "one column named region"),
+        ("id\n1\n", None, "1 to 8 columns of labels, got 0"),
+        ("id,a,b,c,d,e,f,g,h,i\n1\n", None, "got 9; select some with --labels"),
+        ("id,region\n1," + "x" * 65, None, "line 2: the label region must have at most 64 bytes"),
+        ("id,kWh/day\n1,2\n", None, "name must have 1 to 32 bytes of letters"),
+    ],
+)
+def test_invalid_labels_name_the_cause(tmp_path, content, names, expected):
+    (path := tmp_path / "devices.csv").write_text(content)
+    with pytest.raises(InputError, match=expected):
+        read_device_labels(path, None, names)
 
 
 def test_enroll_writes_private_tokens_and_no_formula(directory, tmp_path):

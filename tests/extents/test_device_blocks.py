@@ -1,10 +1,11 @@
-"""A large device table is sealed as several extents, while uploads continue."""
+"""A large device table, with its labels, is sealed as several extents, while uploads continue."""
 
 from fedpace.history import sealing
 from fedpace.history.reader import read_sealed_state
 from fedpace.ledger import records
 from fedpace.ledger.settings import RetentionSettings
 from fedpace.ledger.snapshot import are_states_equal
+from fedpace.rollout.labels import build_label_records
 from tests.support.extent_cluster import VOTERS
 
 
@@ -16,6 +17,10 @@ async def test_blocks_are_restored_retained_and_pruned_with_their_snapshot(
     for _ in range(7):
         await cluster.upload_update()
     replica, store = cluster.get_replica(), cluster.stores["node1"]
+    changes = {f"meter-{index}": (f"region={index % 3}",) for index in range(40)}
+    assert await cluster.commit_record(
+        next(build_label_records(changes, replica.state.metadata.labels))
+    )
     expected_rows = replica.state.devices.get_rows().tobytes()
     contents = sealing.capture_seal_contents(replica.state, replica.get_unsealed_records())
     await cluster.upload_update()
@@ -23,8 +28,11 @@ async def test_blocks_are_restored_retained_and_pruned_with_their_snapshot(
     assert await cluster.commit_record(records.SealRecord("node1", replica.incarnation, seal))
     await cluster.collect_garbage()
     assert len(seal.device_blocks) == 3
-    await cluster.wait_for_copies(list(seal.device_blocks), VOTERS)
-    assert (await read_sealed_state(store.read, seal)).devices.get_rows().tobytes() == expected_rows
+    assert len(seal.label_blocks) > 1
+    await cluster.wait_for_copies([*seal.device_blocks, *seal.label_blocks], VOTERS)
+    sealed_state = await read_sealed_state(store.read, seal)
+    assert sealed_state.devices.get_rows().tobytes() == expected_rows
+    assert {device_id: sealed_state.find_labels(device_id) for device_id in changes} == changes
 
     await cluster.publish_version()
     later_seal = await cluster.seal_history()
@@ -33,5 +41,5 @@ async def test_blocks_are_restored_retained_and_pruned_with_their_snapshot(
     await cluster.publish_version()
     assert are_states_equal(cluster.get_replica("node2").state, replica.state)
     await cluster.set_retention(RetentionSettings(prune_after_versions=1))
-    await cluster.wait_for_copies(list(seal.device_blocks), [])
-    await cluster.wait_for_copies(list(later_seal.device_blocks), VOTERS)
+    await cluster.wait_for_copies([*seal.device_blocks, *seal.label_blocks], [])
+    await cluster.wait_for_copies([*later_seal.device_blocks, *later_seal.label_blocks], VOTERS)

@@ -6,12 +6,16 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
+from fedpace.cli.labels import store_labels
 from fedpace.cli.options import (
+    ColumnOption,
     InstallationArgument,
     YesOption,
     confirm_action,
+    split_list,
     validate_output_path,
 )
+from fedpace.cli.output import print_warning
 from fedpace.errors import InputError
 from fedpace.protocol.tokens import Role, derive_role_key
 
@@ -23,9 +27,6 @@ if TYPE_CHECKING:
 _CHECKED_DEVICE_COUNT = 20
 
 _RoleOption = Annotated[Role, typer.Option(case_sensitive=False, help="The kind of credential.")]
-_ColumnOption = Annotated[
-    str | None, typer.Option(help="The CSV column of identifiers. Default: device_id or similar.")
-]
 _RefreshOption = Annotated[
     bool,
     typer.Option(
@@ -65,25 +66,33 @@ def enroll_devices(
     directory: InstallationArgument,
     devices: Annotated[Path, typer.Argument(help="A CSV file with a header row.")],
     output: Annotated[Path, typer.Argument(help="A new .csv or .jsonl file.")],
-    column: _ColumnOption = None,
+    column: ColumnOption = None,
+    labels: Annotated[
+        str, typer.Option(help="The columns to store as labels, comma-separated.")
+    ] = "",
     refresh: _RefreshOption = False,
 ) -> None:
-    """Write a token for every device in a CSV file. It needs no running node."""
-    from fedpace.deployment.enrollment import read_device_ids, write_tokens
+    """Write a token for every device in a CSV file. Only --labels needs a running node."""
+    from fedpace.deployment.enrollment import read_device_labels, write_tokens
 
     if output.exists():
         raise InputError(f"{output} already exists; name a new file")
     validate_output_path(output)
-    device_ids = read_device_ids(devices, column, _print_warning)
-    write_tokens(output, _load_issuer(directory, refresh), device_ids)
-    typer.echo(f"Wrote the tokens of {len(device_ids):,} devices to {output}")
+    changes, other_columns = read_device_labels(devices, column, split_list(labels), print_warning)
+    issuer = _load_issuer(directory, refresh)
+    if split_list(labels):  # First, so that the command can be repeated if no node answers.
+        store_labels(directory, changes)
+    write_tokens(output, issuer, list(changes))
+    typer.echo(f"Wrote the tokens of {len(changes):,} devices to {output}")
+    if other_columns:
+        typer.echo(f"Columns that --labels could also store: {', '.join(other_columns)[:300]}")
 
 
 def revoke_credentials(
     directory: InstallationArgument,
     names: Annotated[list[str] | None, typer.Argument(help="Device identifiers or names.")] = None,
     devices: Annotated[Path | None, typer.Option("--file", help="A CSV file of names.")] = None,
-    column: _ColumnOption = None,
+    column: ColumnOption = None,
     role: _RoleOption = Role.DEVICE,
     is_confirmed: YesOption = False,
 ) -> None:
@@ -95,7 +104,7 @@ def revoke_credentials(
     connection = load_and_probe_connection(directory)
     names = [
         *(names or []),
-        *([] if devices is None else read_device_ids(devices, column, _print_warning)),
+        *([] if devices is None else read_device_ids(devices, column, print_warning)),
     ]
     if not names:
         raise InputError("name the credentials to revoke, or pass --file")
@@ -107,7 +116,7 @@ def revoke_credentials(
     if role is Role.DEVICE and (
         unknown_ids := asyncio.run(find_unknown_devices(connection, names[:_CHECKED_DEVICE_COUNT]))
     ):
-        _print_warning(
+        print_warning(
             f"no update was ever acknowledged from {', '.join(map(repr, unknown_ids))}; "
             "check the spelling and the letter case, or the intended device's token is still valid"
         )
@@ -169,7 +178,7 @@ def link_credentials(
     connection = load_connection(directory)
     if remove:
         for message in asyncio.run(remove_link(connection, other)):
-            _print_warning(message)
+            print_warning(message)
         typer.echo(f"Unlinked {other}. Its secrets can still issue tokens for {directory}.")
     else:
         asyncio.run(link_and_synchronize(connection, load_connection(other)))
@@ -192,7 +201,3 @@ def _print_changed_models(connection: "Connection") -> None:
 
     names = [repr(member.model_name) for member in load_group(connection)]
     typer.echo(f"Changed {'the models' if names[1:] else 'only the model'} {', '.join(names)}.")
-
-
-def _print_warning(message: str) -> None:
-    typer.echo(f"warning: {message}", err=True)

@@ -93,6 +93,8 @@ def show_receipts(
     if as_json:
         print_json(report)
         return
+    if report.labels:
+        typer.echo(f"Labels: {', '.join(report.labels)}")
     last_upload = ""
     if report.last_upload_seconds is not None:
         last_upload = f", the last at {tables.format_time(report.last_upload_seconds)} UTC"

@@ -10,6 +10,9 @@ from fedpace.errors import InputError
 InstallationArgument = Annotated[
     Path, typer.Argument(metavar="DIRECTORY", help="The directory that `fedpace init` wrote.")
 ]
+ColumnOption = Annotated[
+    str | None, typer.Option(help="The CSV column of identifiers. Default: device_id or similar.")
+]
 JsonOption = Annotated[bool, typer.Option("--json", help="Print JSON.")]
 YesOption = Annotated[bool, typer.Option("--yes", "-y", help="Do not ask for confirmation.")]
 ScenarioAssignmentsOption = Annotated[

@@ -18,6 +18,10 @@ def print_json(value: object) -> None:
     typer.echo(msgspec.json.encode(value))
 
 
+def print_warning(message: str) -> None:
+    typer.echo(f"warning: {message}", err=True)
+
+
 def print_table(rows: Iterable[Mapping[str, object]]) -> None:
     """Print rows with equal keys. A column of only None is left out, and so is an empty table."""
     if not (cells := format_cells(rows)):

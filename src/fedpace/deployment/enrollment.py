@@ -1,10 +1,12 @@
-"""Issues device tokens in bulk, from a CSV file of identifiers."""
+"""Reads a CSV file of device identifiers and labels, and issues tokens in bulk."""
 
 import csv
+import functools
 import json
 import re
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 
@@ -13,6 +15,7 @@ from fedpace.deployment.private_files import open_private_file
 from fedpace.errors import InputError
 from fedpace.files.csv_files import TOTAL_NAMES, CsvTable, normalize_column_name, open_csv
 from fedpace.files.text_files import open_text, report_read_failure
+from fedpace.protocol.labels import MAX_LABEL_SET_COUNT, MAX_NAME_COUNT, LabelSet, format_label
 from fedpace.protocol.tokens import Role
 
 # In order of preference.
@@ -44,6 +47,55 @@ class _TokenLine(msgspec.Struct):
     device_id: str
 
 
+class DeviceLabels(NamedTuple):
+    changes: dict[str, LabelSet]  # By device_id, in file order. An empty cell gives `name=`.
+    other_columns: list[str]
+
+
+class _LabelColumns:
+    """Collects the cells of the columns `names`, or with None of all columns that can be labels."""
+
+    def __init__(self, path: Path, names: Sequence[str] | None) -> None:
+        self._path = path
+        self._names = None if names is None else [*dict.fromkeys(map(normalize_column_name, names))]
+        self._indexes: dict[str, int] = {}
+        self._distinct_cells: dict[tuple[str, ...], tuple[str, ...]] = {}
+        self._cells: dict[int, tuple[str, ...]] = {}
+        self.other_columns: list[str] = []
+
+    def select_columns(self, table: CsvTable) -> None:
+        # A token is a secret, and each device has its own.
+        excluded_names = ("", "token", table.columns[table.key_index])
+        columns = [name for name in table.columns if name not in excluded_names]
+        names = columns if self._names is None else self._names
+        if self._names is None and not 0 < len(names) <= MAX_NAME_COUNT:
+            raise InputError(
+                f"{self._path} must have 1 to {MAX_NAME_COUNT} columns of labels, got "
+                f"{len(names)}" + ("; select some with --labels" if names else "")
+            )
+        for name in names:
+            if columns.count(name) != 1:
+                raise InputError(
+                    f"{self._path} must have one column named {name}, but its columns for labels "
+                    f"are: {', '.join(columns)[:300] or 'none'}"
+                )
+        self._indexes = {name: table.columns.index(name) for name in sorted(names)}
+        self.other_columns = [name for name in columns if name not in names]
+
+    def add_row(self, line_number: int, cells: Sequence[str]) -> None:
+        if self._indexes:
+            selected = tuple([cells[index] for index in self._indexes.values()])
+            self._cells[line_number] = self._distinct_cells.setdefault(selected, selected)
+
+    def get_labels(self, line_number: int) -> LabelSet:
+        return _format_labels(tuple(self._indexes), self._cells.get(line_number, ()))
+
+
+@functools.lru_cache(maxsize=MAX_LABEL_SET_COUNT)  # Devices with equal cells share one tuple.
+def _format_labels(names: tuple[str, ...], cells: tuple[str, ...]) -> LabelSet:
+    return tuple(map(format_label, names, cells))
+
+
 def read_device_ids(
     path: Path,
     column: str | None = None,
@@ -53,15 +105,28 @@ def read_device_ids(
 
     `report_skipped_row` gets a message for a total that could also name a device.
     """
-    device_ids: dict[str, None] = {}
+    return list(read_device_labels(path, column, [], report_skipped_row).changes)
+
+
+def read_device_labels(
+    path: Path,
+    column: str | None,
+    label_names: Sequence[str] | None,
+    report_skipped_row: Callable[[str], None] = lambda message: None,
+) -> DeviceLabels:
+    """As `read_device_ids`, with the labels in the columns `label_names`, or with None in all."""
+    if _is_json_lines(path) and (label_names is None or label_names):
+        raise InputError(f"labels need a CSV file, got {path}")
+    changes, label_columns = dict[str, LabelSet](), _LabelColumns(path, label_names)
     rows = (
         _read_json_lines(path)
         if _is_json_lines(path)
-        else _read_csv_rows(path, column, report_skipped_row)
+        else _read_csv_rows(path, column, label_columns, report_skipped_row)
     )
     for line_number, device_id in rows:
         try:
             validate_name(device_id)
+            labels = label_columns.get_labels(line_number)
         except InputError as error:
             raise InputError(f"{path}, line {line_number}: {error}") from error
         if _ROUNDED_NUMBER_PATTERN.fullmatch(device_id):
@@ -69,10 +134,14 @@ def read_device_ids(
                 f"{path}, line {line_number}: device_id={device_id!r} is a number that a "
                 "spreadsheet has rounded; format the column as text and export it again"
             )
-        device_ids[device_id] = None
-    if not device_ids:
+        if (earlier_labels := changes.setdefault(device_id, labels)) != labels:
+            raise InputError(
+                f"{path}, line {line_number}: device_id={device_id!r} has {', '.join(labels)}, "
+                f"but an earlier line gives it {', '.join(earlier_labels)}"
+            )
+    if not changes:
         raise InputError(f"{path} has no rows below its header")
-    return list(device_ids)
+    return DeviceLabels(changes, label_columns.other_columns)
 
 
 def _is_json_lines(path: Path) -> bool:
@@ -90,7 +159,10 @@ def _read_json_lines(path: Path) -> Iterator[tuple[int, str]]:
 
 
 def _read_csv_rows(
-    path: Path, column: str | None, report_skipped_row: Callable[[str], None]
+    path: Path,
+    column: str | None,
+    label_columns: _LabelColumns,
+    report_skipped_row: Callable[[str], None],
 ) -> list[tuple[int, str]]:
     """Return each device's line number and identifier, without summary rows and headers."""
     key_names = ID_COLUMNS if column is None else (normalize_column_name(column),)
@@ -98,6 +170,7 @@ def _read_csv_rows(
     possible_counts: list[tuple[int, str]] = []
     final_total = None
     with open_csv(path, key_names, "--column") as table:
+        label_columns.select_columns(table)
         for line_number, cells in table.rows:
             value = cells[table.key_index]
             has_token = any(cell.startswith(f"{Role.DEVICE}.") for cell in cells)
@@ -117,6 +190,7 @@ def _read_csv_rows(
                     is_row_count = re.sub(r"\D", "", value) == str(len(rows))
                     final_total = item if is_total and is_row_count else None
                 continue
+            label_columns.add_row(line_number, cells)
             is_escaped = value.startswith("'") and value[1:].startswith(_ESCAPED_PREFIXES)
             rows.append((line_number, value[1:] if is_escaped else value))
             final_total = item if is_total and value == label else None

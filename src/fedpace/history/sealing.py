@@ -15,7 +15,7 @@ from fedpace.extents.checksum import compute_checksum
 from fedpace.extents.retried_appends import ExtentAppender
 from fedpace.history.reader import EncodedRecords
 from fedpace.history.seal_spans import encode_spans
-from fedpace.ledger.devices import DeviceCapture
+from fedpace.ledger.devices import DEVICE_DTYPE, DeviceCapture
 from fedpace.ledger.records import (
     Extent,
     Member,
@@ -30,6 +30,7 @@ from fedpace.ledger.seal_pages import build_page, replace_with_page, select_page
 from fedpace.ledger.snapshot import encode_snapshot
 from fedpace.ledger.state import LedgerState
 from fedpace.log.ledger_log import Manifest
+from fedpace.rollout.label_table import Block
 
 _RECEIPTS_PER_BUCKET = 1024
 # 28 MiB. A node copies, writes and reads one block at a time.
@@ -67,6 +68,7 @@ class SealContents:
     versions: list[VersionEntry]
     snapshot: list[bytes]
     later_devices: DeviceCapture | None  # None if `snapshot` has every device.
+    label_blocks: list[Block]  # Empty if `snapshot` has the labels.
     earlier_seals: list[SealEntry]
 
 
@@ -75,7 +77,9 @@ def capture_seal_contents(state: LedgerState, records: EncodedRecords) -> SealCo
     previous = metadata.seals[-1] if metadata.seals else None
     sealed_version = previous.version if previous else -1
     update_count = state.get_sealed_update_count()
-    has_blocks = metadata.format_version >= 2 and len(state.devices) > DEVICE_BLOCK_ROW_COUNT
+    row_count = max(len(state.devices), state.labels.row_count)
+    has_blocks = metadata.format_version >= 2 and row_count > DEVICE_BLOCK_ROW_COUNT
+    block_bytes = DEVICE_BLOCK_ROW_COUNT * DEVICE_DTYPE.itemsize
     return SealContents(
         format_version=metadata.format_version,
         previous_sequence=previous.sequence if previous else 0,
@@ -87,6 +91,7 @@ def capture_seal_contents(state: LedgerState, records: EncodedRecords) -> SealCo
         versions=[entry for entry in metadata.versions.values() if entry.version > sealed_version],
         snapshot=encode_snapshot(state, DEVICE_BLOCK_ROW_COUNT if has_blocks else None),
         later_devices=state.devices.capture_rows() if has_blocks else None,
+        label_blocks=list(state.labels.iterate_blocks(block_bytes)) if has_blocks else [],
         earlier_seals=list(metadata.seals),
     )
 
@@ -103,6 +108,7 @@ async def write_seal(
     base_versions = contents.receipts["base_version"]
     # Before the snapshot, whose file number tells garbage collection that earlier files are closed.
     device_blocks = await _write_device_blocks(contents.later_devices, store)
+    label_blocks = [await store.append("snapshot", block) for block in contents.label_blocks]
     snapshot, metadata = await store.append("snapshot", contents.snapshot), contents.snapshot[0]
     return Seal(
         previous_sequence=contents.previous_sequence,
@@ -128,6 +134,7 @@ async def write_seal(
         ),
         policy_state=await store.append("snapshot", [policy_state]) if policy_state else None,
         device_blocks=device_blocks,
+        label_blocks=tuple(label_blocks),
     )
 
 

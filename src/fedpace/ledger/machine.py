@@ -19,6 +19,7 @@ from fedpace.ledger.state import LedgerState, Metadata
 from fedpace.ledger.timeline import machine as timeline
 from fedpace.ledger.updates import RESOLUTION_DTYPE, Outcome, UpdateNumbers
 from fedpace.released.rules import RELEASED_RULES
+from fedpace.rollout.labels import apply_label_record
 from fedpace.serving.census.machine import record_presence
 
 _MAX_ARCHIVE_GAP_COUNT = 1024
@@ -76,6 +77,8 @@ def _apply_other_record(state: LedgerState, record: Record) -> bool:
             return _apply_control_record(state, record)
         case records.PresenceRecord():
             record_presence(state.metadata.census, record.keys, record.time_seconds)
+        case records.LabelRecord():
+            return apply_label_record(state, record)
         case records.SkipVersionsRecord():
             return _apply_skip(state, record)
         case records.SealRecord():

@@ -164,6 +164,7 @@ class Seal(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     pages: tuple[SealPage, ...]
     spans: Extent  # The byte ranges that `records` refer to.
     device_blocks: tuple[Extent, ...] = ()  # The device rows after those in `snapshot`.
+    label_blocks: tuple[Extent, ...] = ()  # From format 4 on: the labels, if not in `snapshot`.
 
     @property
     def seal_count(self) -> int:
@@ -175,7 +176,12 @@ class Seal(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         return [self.records, self.receipts, self.index, self.versions, *pages, self.spans]
 
     def get_extents(self) -> list[Extent]:
-        extents = [*self.get_ledger_extents(), self.snapshot, *self.device_blocks]
+        extents = [
+            *self.get_ledger_extents(),
+            self.snapshot,
+            *self.device_blocks,
+            *self.label_blocks,
+        ]
         return extents if self.policy_state is None else [*extents, self.policy_state]
 
 
@@ -410,6 +416,17 @@ class DomainLossRecord(TimedRecord, frozen=True, tag="domain_loss"):
     is_lost: bool
 
 
+class LabelRecord(TimedRecord, frozen=True, tag="label"):
+    """Changes devices' labels, unless another one came after `revision`. From format 4 on.
+
+    `rows` is an array of `fedpace.rollout.labels.CHANGE_DTYPE`, with indexes into `changes`.
+    """
+
+    revision: int
+    changes: list[tuple[str, ...]]
+    rows: bytes
+
+
 class CredentialsRecord(TimedRecord, frozen=True, tag="credentials"):
     """Changes which tokens are valid. It holds no secret, and repeating it changes nothing.
 
@@ -631,6 +648,7 @@ Record = (
     | AbsenceRecord
     | DomainLossRecord
     | CredentialsRecord
+    | LabelRecord
     | EvaluationStartRecord
     | EvaluationRecord
     | ValidationRequestRecord

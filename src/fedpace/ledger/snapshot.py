@@ -1,10 +1,11 @@
-"""The stored form of the state: a length, the metadata, the unsealed updates, the devices.
+"""The stored form of the state: a length, the metadata, the unsealed updates, labels and devices.
 
 Format 2 has only the pending updates, followed by their numbers. Format 1 has every update from
-the first pending one on. A large device table continues in further blocks of rows.
+the first pending one on. A large fleet's devices and labels continue in further blocks.
 """
 
 import struct
+import sys
 
 import msgspec
 import numpy as np
@@ -15,6 +16,7 @@ from fedpace.ledger.rows import RowBuffer, convert_rows
 from fedpace.ledger.state import LedgerState, Metadata
 from fedpace.ledger.updates import UPDATE_DTYPE, UpdateTable
 from fedpace.released.formats import format_1, format_2, format_3
+from fedpace.rollout.label_table import LabelTable
 
 _LENGTH_FORMAT = struct.Struct("<Q")
 _COMPARED_ROW_COUNT = 1 << 16
@@ -25,10 +27,11 @@ class SnapshotHeader(msgspec.Struct, forbid_unknown_fields=True):
     metadata: Metadata
     first_update: int  # `UpdateTable.first_number`.
     update_count: int
+    label_bytes: int = 0  # From format 4 on.
 
 
 class SnapshotDecoder:
-    """Takes the snapshot, and then each further block of device rows."""
+    """Takes the snapshot, and then each further block of device rows or labels."""
 
     def __init__(self, data: bytes | memoryview) -> None:
         header, offset = _decode_header(data)
@@ -45,20 +48,24 @@ class SnapshotDecoder:
         rows = np.frombuffer(data, update_dtype, count, offset)
         numbers = np.frombuffer(data, "<i8", number_count, offset + rows.nbytes)
         self._updates = UpdateTable(convert_rows(rows, UPDATE_DTYPE), header.first_update, numbers)
-        devices = np.frombuffer(
-            memoryview(data)[offset + rows.nbytes + numbers.nbytes :], device_dtype
-        )
+        remainder = memoryview(data)[offset + rows.nbytes + numbers.nbytes :]
+        self._labels = LabelTable()
+        self.add_label_block(remainder[: header.label_bytes])
+        devices = np.frombuffer(remainder[header.label_bytes :], device_dtype)
         self._devices = RowBuffer(convert_rows(devices, DEVICE_DTYPE))
 
     def add_device_block(self, data: bytes | memoryview) -> None:
         self._devices.append_rows(np.frombuffer(data, DEVICE_DTYPE))
 
+    def add_label_block(self, data: bytes | memoryview) -> None:
+        self._labels.add_block(data)
+
     def build_state(self) -> LedgerState:
-        return LedgerState(self._metadata, DeviceTable(self._devices), self._updates)
+        return LedgerState(self._metadata, DeviceTable(self._devices), self._updates, self._labels)
 
 
 def encode_snapshot(state: LedgerState, device_count: int | None = None) -> list[bytes]:
-    """Return consecutive parts of a snapshot with the first `device_count` devices, or all."""
+    """Return consecutive parts of a snapshot; with `device_count`, that many and no labels."""
     updates, format_version = state.updates, state.metadata.format_version
     devices = state.devices.get_rows()[:device_count]
     if format_version == 1:
@@ -70,10 +77,11 @@ def encode_snapshot(state: LedgerState, device_count: int | None = None) -> list
         rows, numbers = updates.copy_rows(pending_numbers), pending_numbers.astype("<i8").tobytes()
         if format_version in _RELEASED_UPDATE_DTYPES:
             rows = format_1.remove_added_columns(rows, _RELEASED_UPDATE_DTYPES[format_version])
-    header = encode_value(
-        SnapshotHeader(state.metadata, state.get_sealed_update_count(), len(rows)), format_version
-    )
-    return [_LENGTH_FORMAT.pack(len(header)) + header, rows.tobytes(), numbers, devices.tobytes()]
+    labels = next(state.labels.iterate_blocks(sys.maxsize), []) if device_count is None else []
+    counts = state.get_sealed_update_count(), len(rows), sum(map(len, labels))
+    header = encode_value(SnapshotHeader(state.metadata, *counts), format_version)
+    header = _LENGTH_FORMAT.pack(len(header)) + header
+    return [header, rows.tobytes(), b"".join([numbers, *labels]), devices.tobytes()]
 
 
 def decode_snapshot_metadata(data: bytes | memoryview) -> Metadata:
@@ -89,6 +97,7 @@ def are_states_equal(first: LedgerState, second: LedgerState) -> bool:
     """Compare what the two snapshots would hold, bit for bit, without copying the device tables."""
     return (
         encode_snapshot(first, 0) == encode_snapshot(second, 0)
+        and first.labels == second.labels
         and len(first.devices) == len(second.devices)
         and all(
             _get_device_bytes(first, start) == _get_device_bytes(second, start)

@@ -6,7 +6,7 @@ the records since the last seal.
 
 import math
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import cached_property
 from typing import Generic, Never, TypeVar
 
@@ -40,10 +40,13 @@ from fedpace.model.schema import ModelSchema
 from fedpace.policy.budget import compute_wait_seconds
 from fedpace.policy.interface import Pace
 from fedpace.policy.trigger import compute_publication_interval
+from fedpace.protocol.labels import LabelSet
 from fedpace.protocol.reasons import Reason
 from fedpace.released.clock_jumps import ClockJump, ClockLag
 from fedpace.released.erasure_clock import ErasureClock
 from fedpace.released.gate.state import Gate
+from fedpace.rollout.label_table import LabelTable
+from fedpace.rollout.state import LabelCatalog
 from fedpace.serving.census.state import Census
 from fedpace.serving.state import ServingGate
 
@@ -112,6 +115,7 @@ class Metadata(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     # From format 3 on: when an import created the root secret, or 0. It identifies that secret.
     root_key_time_seconds: float = 0.0
     pin: Pin | None = None  # From format 4 on.
+    labels: LabelCatalog = msgspec.field(default_factory=LabelCatalog)  # From format 4 on.
     census: Census = msgspec.field(default_factory=Census)  # From format 4 on.
     clock: ClockHistory = msgspec.field(default_factory=ClockHistory)  # From format 4 on.
     rounding: RoundingTrial = msgspec.field(default_factory=RoundingTrial)  # From format 4 on.
@@ -188,6 +192,7 @@ class LedgerState:
     metadata: Metadata
     devices: DeviceTable
     updates: UpdateTable
+    labels: LabelTable = field(default_factory=LabelTable)
 
     model_name = _MetadataField[str]()
     schema = _MetadataField[ModelSchema]()
@@ -262,6 +267,11 @@ class LedgerState:
 
     def find_device(self, device_id: str) -> Device | None:
         return self.devices.find_device(compute_device_key(device_id))
+
+    def find_labels(self, device_id: str) -> LabelSet:
+        """Return the device's labels, each as `name=value`."""
+        set_index, _ = self.labels.find_row(compute_device_key(device_id))
+        return self.metadata.labels.label_sets[set_index]
 
     def check_admission(self, device: Device | None, base_version: int) -> Reason | None:
         """Return why a new update is refused, or None. TOO_STALE and SUPERSEDED are permanent.

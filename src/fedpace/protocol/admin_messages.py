@@ -114,6 +114,7 @@ class DeviceReport(msgspec.Struct, frozen=True):
     last_upload_seconds: float | None = None
     has_more_receipts: bool = False
     has_more_refusals: bool = False
+    labels: tuple[str, ...] = ()
 
 
 class VersionReport(msgspec.Struct, frozen=True):

@@ -8,7 +8,9 @@ import msgspec
 from fedpace.ledger import records
 from fedpace.ledger.settings import Settings
 from fedpace.ledger.timeline.state import Event, EventKind, Timeline
+from fedpace.protocol.labels import get_label_name
 from fedpace.protocol.tokens import LINK_PREFIX, REVOCATION_PREFIX, format_readmission_subject
+from fedpace.rollout.labels import count_record_devices
 
 # For each kind, so that a node that keeps restarting cannot displace the rollbacks.
 MAX_EVENT_COUNT = 50
@@ -45,6 +47,10 @@ def describe_record(
         case records.DomainLossRecord(domain=domain, is_lost=is_lost):
             change = "was declared lost" if is_lost else "is back"
             return EventKind.MEMBER, f"Failure domain {domain} {change}"
+        case records.LabelRecord(changes=changes):
+            names = sorted({get_label_name(label) for change in changes for label in change})
+            count = count_record_devices(record)
+            return EventKind.LABELS, f"Labels of {count:,} devices changed: {', '.join(names)}"
         case records.CredentialsRecord(minimum_generations=generations) if generations:
             return EventKind.CREDENTIALS, _describe_subjects(list(generations), format_version)
         case _:

@@ -105,6 +105,7 @@ class EventKind(enum.StrEnum):
     POLICY_RESET = "policy_reset"
     PIN = "pin"
     UNPIN = "unpin"
+    LABELS = "labels"
 
 
 class Event(msgspec.Struct, frozen=True, gc=False, forbid_unknown_fields=True):

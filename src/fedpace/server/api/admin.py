@@ -17,6 +17,7 @@ from fedpace.ledger.settings import Settings
 from fedpace.log.ledger_log import MAX_RECORD_BYTES
 from fedpace.policy.interface import Pace
 from fedpace.policy.resumption import is_resumable_change
+from fedpace.rollout.labels import validate_label_record
 from fedpace.server.config import validate_member
 from fedpace.server.http.extent_messages import (
     ACCESS_PATTERN,
@@ -42,6 +43,7 @@ _CONTROL_RECORD_TYPE: Any = (
     | records.AbsenceRecord
     | records.DomainLossRecord
     | records.CredentialsRecord
+    | records.LabelRecord
 )
 # An export or a verification must leave threads and disk time for the devices.
 _MAX_CONCURRENT_READS = 3
@@ -106,6 +108,8 @@ class AdminApi:
             )
         elif isinstance(record, records.MemberRecord):
             _validate_member_record(record, self._replica.state.members)
+        elif isinstance(record, records.LabelRecord):
+            validate_label_record(self._replica.state, record)
         elif isinstance(record, records.DomainLossRecord):
             validate_domain_loss(self._replica.state.metadata, record)
         return build_json_response({"is_valid": await self._replica.commit_record(record)})

@@ -56,7 +56,8 @@ _logger = structlog.get_logger()
 
 def compute_seal_threshold(state: LedgerState) -> int:
     """Return the size of the unsealed records, in bytes, at which a seal is due."""
-    device_count = len(state.devices)
+    # A device's labels take about a fifth of the space of its row.
+    device_count = len(state.devices) + state.labels.row_count // 5
     target_bytes = max(
         _SMALL_FLEET_SEAL_BYTES,
         _TARGET_SEAL_BYTES_PER_DEVICE * device_count,

@@ -81,6 +81,7 @@ class ReportCollector:
             last_upload_seconds=last_upload_seconds,
             has_more_receipts=base_version >= 0,
             has_more_refusals=len(refusals) > count,
+            labels=state.find_labels(device_id),
         )
         return convert_to_wall_times(state.metadata.clock, report)
 
