@@ -9,6 +9,7 @@ Each file records one design decision: the problem, every option with its number
 - [A second model](second-model.md)
 - [Adding, removing, replacing and restarting nodes](membership-commands.md)
 - [Admission from the first minute](admission.md)
+- [The audit trail](audit.md)
 - [Agreement between the real cluster and the virtual clock](fleet-agreement.md)
 - [An absent node's copies are rebuilt](absent-nodes.md)
 - [An embedded node that starts from an old copy](old-copy-detection.md)

@@ -17,6 +17,7 @@ from fedpace.cli.options import (
     JsonOption,
     NodeAssignmentsOption,
     NodeCountOption,
+    SourceArgument,
     TlsOption,
     split_list,
 )
@@ -24,9 +25,6 @@ from fedpace.cli.output import print_json
 from fedpace.errors import InputError
 from fedpace.protocol.messages import DEFAULT_PORT
 
-_SourceArgument = Annotated[
-    Path, typer.Argument(metavar="DIRECTORY", help="A running installation, or an export.")
-]
 _AllowPolicyOption = Annotated[
     list[str] | None,
     typer.Option(
@@ -42,7 +40,7 @@ def register_commands(app: typer.Typer) -> None:
 
 
 def verify_directory(
-    directory: _SourceArgument,
+    directory: SourceArgument,
     from_version: Annotated[
         int, typer.Option(min=0, help="Start at the last snapshot at or before this version.")
     ] = 0,
@@ -82,7 +80,7 @@ def verify_directory(
 
 
 def export_directory(
-    directory: _SourceArgument,
+    directory: SourceArgument,
     output: Annotated[Path, typer.Argument(help="An absent or empty directory.")],
     offline: Annotated[
         bool,
@@ -120,7 +118,7 @@ def export_directory(
         async with (
             open_stopped_node(directory, other_nodes or [], log_losses.append)
             if offline
-            else open_history(directory)
+            else open_history(directory, purpose="export")
         ) as source:
             with Console(stderr=True).status("Reading the ledger") as status:
                 return await write_export(

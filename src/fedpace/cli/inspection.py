@@ -123,7 +123,7 @@ def show_lineage(
     from fedpace.ledger.timeline.outliers import OUTLIER_NORM_RATIO
 
     async def read_lineage() -> "LineageStep":
-        async with open_history(directory) as source:
+        async with open_history(directory, purpose="lineage") as source:
             return await find_lineage(source, version)
 
     step = asyncio.run(read_lineage())

@@ -13,6 +13,9 @@ InstallationArgument = Annotated[
 ColumnOption = Annotated[
     str | None, typer.Option(help="The CSV column of identifiers. Default: device_id or similar.")
 ]
+SourceArgument = Annotated[
+    Path, typer.Argument(metavar="DIRECTORY", help="A running installation, or an export.")
+]
 JsonOption = Annotated[bool, typer.Option("--json", help="Print JSON.")]
 YesOption = Annotated[bool, typer.Option("--yes", "-y", help="Do not ask for confirmation.")]
 ScenarioAssignmentsOption = Annotated[

@@ -62,7 +62,7 @@ async def verify_in_parallel(
                     raise
                 source = remainder
 
-    async with open_history(directory) as source:
+    async with open_history(directory, purpose="verify") as source:
         report = await source.retry_after_pruning(verify_retained_history)
         if is_export(directory):  # An import also reads extents that no replay needs.
             state = await read_importable_state(source)

@@ -14,6 +14,7 @@ from fedpace.deployment.connection import Connection, load_connection
 from fedpace.deployment.version_check import check_node_version
 from fedpace.history.export import is_export, open_export
 from fedpace.history.reader import History, HistorySource
+from fedpace.protocol.admin_messages import HistoryPurpose
 from fedpace.protocol.tokens import Role
 
 _Result = TypeVar("_Result")
@@ -74,11 +75,11 @@ def call_admin_api(
 
 @asynccontextmanager
 async def open_history(
-    directory: Path, history: History | None = None
+    directory: Path, history: History | None = None, *, purpose: HistoryPurpose = "unspecified"
 ) -> AsyncIterator[HistorySource]:
     """`history` is that of an earlier call, whose extents another process reads."""
     if is_export(directory):
         yield open_export(directory)
         return
     async with create_admin_client(load_and_probe_connection(directory)) as client:
-        yield await client.open_history(history)
+        yield await client.open_history(history, purpose=purpose)

@@ -13,6 +13,7 @@ import numpy as np
 
 from fedpace.extents.checksum import compute_checksum
 from fedpace.extents.retried_appends import ExtentAppender
+from fedpace.history.audit import list_attributions
 from fedpace.history.reader import EncodedRecords
 from fedpace.history.seal_spans import encode_spans
 from fedpace.ledger.devices import DEVICE_DTYPE, DeviceCapture
@@ -135,6 +136,7 @@ async def write_seal(
         policy_state=await store.append("snapshot", [policy_state]) if policy_state else None,
         device_blocks=device_blocks,
         label_blocks=tuple(label_blocks),
+        has_attributions=bool(await asyncio.to_thread(list_attributions, contents.records)),
     )
 
 

@@ -331,6 +331,8 @@ def _apply_metadata_record(metadata: Metadata, record: Record) -> bool:
                 metadata.runs.add_run(metadata.sequence, record.run_id)
             if not record.is_fence:
                 metadata.absences.pop(record.node, None)
+        case records.ReadRecord():
+            pass
         case records.AbsenceRecord():
             return absences.apply_absence(metadata, record)
         case records.CloseRecord():

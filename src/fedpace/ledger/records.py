@@ -22,6 +22,7 @@ from fedpace.released.formats.conversion import NotRepresentableError
 
 # The latest format. The first byte of each stored value is the format that its reader needs.
 FORMAT_VERSION = 4
+AUDIT_FORMAT_VERSION = 4  # The first with attributions.
 ALL_NODES = "*"
 VOTER_COUNT = 3
 LOSS_NAME = "loss"  # The key of `EvaluationRecord.scores` that decides.
@@ -165,6 +166,7 @@ class Seal(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     spans: Extent  # The byte ranges that `records` refer to.
     device_blocks: tuple[Extent, ...] = ()  # The device rows after those in `snapshot`.
     label_blocks: tuple[Extent, ...] = ()  # From format 4 on: the labels, if not in `snapshot`.
+    has_attributions: bool = False  # Whether an audit must read `records`.
 
     @property
     def seal_count(self) -> int:
@@ -221,6 +223,16 @@ class Decision(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     slope_score: float = 0.0
 
 
+class Attribution(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """Who caused a record, through which node. The state machine ignores it."""
+
+    wall_seconds: float
+    actor: str  # The token's role and name.
+    node: str
+    action: str
+    description: str
+
+
 class _Record(msgspec.Struct, frozen=True, tag_field="type", forbid_unknown_fields=True):
     def get_extents(self) -> list[Extent]:
         """Return the extents that this record makes part of the history."""
@@ -238,6 +250,7 @@ class TimedRecord(_Record, frozen=True, kw_only=True):
     """A record that monitoring lists as an event. From format 2 on, its node sets the time."""
 
     event_time_seconds: float = 0.0
+    attribution: Attribution | None = None
 
 
 class StartRecord(TimedRecord, frozen=True, tag="start"):
@@ -330,6 +343,7 @@ class RollbackRecord(WriterRecord, frozen=True, tag="rollback"):
     inference: StoredWeights
     control_epoch: int
     is_pinned: bool = False  # From format 4 on; see `fedpace.ledger.pin`.
+    attribution: Attribution | None = None
 
     def get_extents(self) -> list[Extent]:
         return list(dict.fromkeys([self.training.extent, self.inference.extent]))
@@ -343,6 +357,7 @@ class PinRecord(WriterRecord, frozen=True, tag="pin"):
     is_pinned: bool
     # The version to serve first, and a copy of its inference weights. None keeps the served one.
     target: tuple[int, StoredWeights] | None = None
+    attribution: Attribution | None = None
 
     def get_extents(self) -> list[Extent]:
         return [self.target[1].extent] if self.target else []
@@ -437,6 +452,12 @@ class CredentialsRecord(TimedRecord, frozen=True, tag="credentials"):
     current_key_id: int = 0
     minimum_key_id: int = 0
     minimum_generations: dict[str, int] = {}
+
+
+class ReadRecord(_Record, frozen=True, tag="read"):
+    """An operator is about to read the history, or a device's receipts. From format 4 on."""
+
+    attribution: Attribution
 
 
 class EvaluationStartRecord(_Record, frozen=True, tag="evaluation_start"):
@@ -649,6 +670,7 @@ Record = (
     | DomainLossRecord
     | CredentialsRecord
     | LabelRecord
+    | ReadRecord
     | EvaluationStartRecord
     | EvaluationRecord
     | ValidationRequestRecord

@@ -1,5 +1,7 @@
 """JSON bodies of the administration API."""
 
+from typing import Literal
+
 import msgspec
 
 from fedpace.protocol.messages import Receipt
@@ -8,6 +10,8 @@ from fedpace.protocol.reasons import Reason
 from fedpace.protocol.scheduling_status import SchedulingStatus
 from fedpace.protocol.storage_status import RedundancyStatus, StorageStatus
 
+# Why a client reads the history. The audit trail has it.
+HistoryPurpose = Literal["export", "verify", "lineage", "audit", "unspecified"]
 # A client that offers this ALPN name beside "http/1.1" skips an overloaded node's connection queue.
 OPERATOR_PROTOCOL = "fedpace-operator"
 # Upper bounds of the delay from a base version's publication to the upload: a device's speed.

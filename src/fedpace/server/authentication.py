@@ -86,16 +86,18 @@ class Authenticator:
 
     def authorize_administrator(
         self, metadata: Revocations, header: str | None, *, read_only: bool = False
-    ) -> None:
-        """Accept an administrator token, or with `read_only` also a monitor token."""
+    ) -> str:
+        """Return the subject of an administrator token, or with `read_only` of a monitor token."""
         if not read_only:
             _check_not_basic(header)
-        role = self._authenticate_header(metadata, header)[0].role
+        claims, subject = self._authenticate_header(metadata, header)
+        role = claims.role
         if role is not Role.ADMINISTRATOR and not (read_only and role is Role.MONITOR):
             expected = "administrator or monitor" if read_only else "administrator"
             raise RefusedError(
                 Reason.FORBIDDEN, f"this endpoint needs an {expected} token, got role={role}"
             )
+        return subject
 
     def _authenticate_header(self, metadata: Revocations, header: str | None) -> tuple[Claims, str]:
         if not header:

@@ -6,6 +6,7 @@ from fedpace.extents.store import ExtentStore
 from fedpace.history.seal_reader import SealReader
 from fedpace.log.etcd.supervisor import EtcdSupervisor
 from fedpace.server.activity import Activity
+from fedpace.server.audit import AuditLog
 from fedpace.server.authentication import Authenticator
 from fedpace.server.backpressure import Backpressure
 from fedpace.server.certificates import CertificateMonitor
@@ -44,3 +45,4 @@ class Services:
     supervisor: EtcdSupervisor | None
     certificates: CertificateMonitor | None  # None if no port uses TLS.
     stale_data_guard: StaleDataGuard
+    audit_log: AuditLog

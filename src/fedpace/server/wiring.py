@@ -15,6 +15,7 @@ from fedpace.log.sqlite_log import SqliteLog
 from fedpace.maintenance.jobs import run_maintenance
 from fedpace.model.encoding import get_max_payload_length
 from fedpace.runtime.child_process import start_process
+from fedpace.server.audit import AuditLog
 from fedpace.server.authentication import Authenticator
 from fedpace.server.backpressure import Backpressure
 from fedpace.server.certificates import CertificateMonitor
@@ -194,6 +195,7 @@ def start_services(
     return Services(
         config=config,
         authenticator=authenticator,
+        audit_log=AuditLog(replica),
         replica=replica,
         store=store,
         seal_reader=seal_reader,

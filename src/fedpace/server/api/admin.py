@@ -4,7 +4,8 @@ import asyncio
 import math
 import sys
 from collections.abc import Mapping
-from typing import Any
+from typing import Any, get_args
+from urllib.parse import parse_qsl
 
 import msgspec
 
@@ -17,6 +18,7 @@ from fedpace.ledger.settings import Settings
 from fedpace.log.ledger_log import MAX_RECORD_BYTES
 from fedpace.policy.interface import Pace
 from fedpace.policy.resumption import is_resumable_change
+from fedpace.protocol.admin_messages import HistoryPurpose
 from fedpace.rollout.labels import validate_label_record
 from fedpace.server.config import validate_member
 from fedpace.server.http.extent_messages import (
@@ -51,13 +53,13 @@ _MAX_CONCURRENT_READS = 3
 
 async def authorize_administrator(
     services: Services, request: Request, *, read_only: bool = False
-) -> None:
-    """Pass a read barrier, which also applies any revocation, and check the credential."""
+) -> str:
+    """Pass a read barrier, which also applies any revocation, and return the token's subject."""
     header, replica = request.headers.get("authorization"), services.replica
     authorize = services.authenticator.authorize_administrator
     authorize(replica.state.metadata, header, read_only=read_only)
     await replica.run_read_barrier()
-    authorize(replica.state.metadata, header, read_only=read_only)
+    return authorize(replica.state.metadata, header, read_only=read_only)
 
 
 class AdminApi:
@@ -89,7 +91,7 @@ class AdminApi:
         return build_json_response(_replace_infinities(document))
 
     async def _commit_record(self, request: Request) -> Response:
-        await authorize_administrator(self._services, request)
+        actor = await authorize_administrator(self._services, request)
         record = await request.read_json(_CONTROL_RECORD_TYPE, MAX_RECORD_BYTES)
         if isinstance(record, records.SettingsRecord):
             metadata = self._replica.state.metadata
@@ -112,7 +114,8 @@ class AdminApi:
             validate_label_record(self._replica.state, record)
         elif isinstance(record, records.DomainLossRecord):
             validate_domain_loss(self._replica.state.metadata, record)
-        return build_json_response({"is_valid": await self._replica.commit_record(record)})
+        is_valid = await self._services.audit_log.commit_change(actor, record)
+        return build_json_response({"is_valid": is_valid})
 
     def _validate_settings(self, settings: Settings) -> Pace:
         """Only voters need the hook's and the policy's modules, so only they refuse for good."""
@@ -126,17 +129,22 @@ class AdminApi:
             raise
 
     async def _get_history(self, request: Request) -> Response:
-        await authorize_administrator(self._services, request)
+        actor = await authorize_administrator(self._services, request)
+        query = parse_qsl(request.query_string)
+        purposes = (item for item in get_args(HistoryPurpose) if ("purpose", item) in query)
+        await self._services.audit_log.log_history_read(actor, next(purposes, "unspecified"))
         history = capture_history(self._replica.state, self._replica.get_unsealed_records())
         return build_response(BINARY_TYPE, encode_value(history))
 
     async def _check_access(self, request: Request) -> Response:
-        await authorize_administrator(self._services, request)
+        """A worker calls this before it reads extents from its own disk."""
+        actor = await authorize_administrator(self._services, request)
+        await self._services.audit_log.log_payload_read(actor)
         return build_json_response({})
 
     async def _read_extents(self, request: Request) -> Response:
         """Return each requested extent's bytes, or null where every copy is corrupt or gone."""
-        await authorize_administrator(self._services, request)
+        await self._check_access(request)
         extents = decode_extent_list(await request.read_body(MAX_RECORD_BYTES))
         async with self._read_slots:
             contents = await self._services.store.read_extents(extents)

@@ -42,7 +42,7 @@ class OperationsApi:
         return build_json_response(self._services.stale_data_guard.check_position(recorded))
 
     async def _roll_back(self, request: Request) -> Response:
-        await authorize_administrator(self._services, request)
+        actor = await authorize_administrator(self._services, request)
         rollback, replica = await request.read_json(RollbackRequest), self._replica
         deadline = time.monotonic() + _MAX_READ_SECONDS
         entry = await self._services.versions.get_entry(rollback.version)
@@ -52,7 +52,8 @@ class OperationsApi:
             raise RefusedError(Reason.PRUNED, f"version={entry.version} was pruned")
         incarnation = replica.incarnation
         weights = await self._copy_weights(entry, deadline)
-        await replica.commit_record(
+        await self._services.audit_log.commit_change(
+            actor,
             RollbackRecord(
                 node=replica.node_name,
                 incarnation=incarnation,
@@ -62,12 +63,12 @@ class OperationsApi:
                 inference=weights,
                 control_epoch=rollback.control_epoch,
                 is_pinned=rollback.is_pinned and supports_pin(replica.state.metadata),
-            )
+            ),
         )
         return build_json_response(self._find_result(rollback))
 
     async def _set_pin(self, request: Request) -> Response:
-        await authorize_administrator(self._services, request)
+        actor = await authorize_administrator(self._services, request)
         pin, replica = await request.read_json(PinRequest), self._replica
         deadline, incarnation = time.monotonic() + _MAX_READ_SECONDS, replica.incarnation
         if not supports_pin(replica.state.metadata):
@@ -88,7 +89,8 @@ class OperationsApi:
         record = PinRecord(
             replica.node_name, incarnation, now_seconds, pin.control_epoch, pin.is_pinned, target
         )
-        return build_json_response({"is_valid": await replica.commit_record(record)})
+        is_valid = await self._services.audit_log.commit_change(actor, record)
+        return build_json_response({"is_valid": is_valid})
 
     async def _copy_weights(self, entry: VersionEntry, deadline: float) -> StoredWeights:
         """Store the inference weights again, since their old copies may be only in an archive."""

@@ -102,8 +102,8 @@ class StatusApi:
         return build_response(CONTENT_TYPE_LATEST, content)
 
     async def _get_dashboard(self, request: Request) -> Response:
-        self._authorize_request(request)
-        query = await answer_query(request.query_string, self._reports)
+        actor = self._authorize_request(request)
+        query = await answer_query(request.query_string, self._reports, actor)
         status = await self._collector.collect_cluster_status()
         now_seconds, has_proxy = (
             self._replica.clock.get_time(),
@@ -136,12 +136,12 @@ class StatusApi:
         return self._build_report(list(map(build_decision_report, reversed(summaries))))
 
     async def _get_device_report(self, request: Request, device_id: str) -> Response:
-        await authorize_administrator(self._services, request, read_only=True)
-        count = _parse_count(request)
-        return build_json_response(await self._reports.collect_device_report(device_id, count))
+        actor = await authorize_administrator(self._services, request, read_only=True)
+        report = await self._reports.collect_device_report(actor, device_id, _parse_count(request))
+        return build_json_response(report)
 
-    def _authorize_request(self, request: Request, *, read_only: bool = True) -> None:
-        self._services.authenticator.authorize_administrator(
+    def _authorize_request(self, request: Request, *, read_only: bool = True) -> str:
+        return self._services.authenticator.authorize_administrator(
             self._replica.state.metadata, request.headers.get("authorization"), read_only=read_only
         )
 

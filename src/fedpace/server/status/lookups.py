@@ -11,7 +11,7 @@ from fedpace.transport.http.messages import parse_integer, shorten_text
 _THOUSANDS_SEPARATOR = re.compile(r"(?<=\d),(?=\d{3}\b)")  # As the page shows versions.
 
 
-async def answer_query(query_string: str, reports: ReportCollector) -> Query:
+async def answer_query(query_string: str, reports: ReportCollector, actor: str) -> Query:
     """A lookup that fails becomes a message, so that the rest of the page still shows."""
     fields = dict(parse_qsl(query_string))
     query = Query({key: fields[key] for key in ("range", "device", "version") if key in fields}, [])
@@ -19,7 +19,7 @@ async def answer_query(query_string: str, reports: ReportCollector) -> Query:
         raise InputError(f"range must be one of {list(RANGE_SECONDS)}, got {shorten_text(name)}")
     try:
         if device_id := fields.get("device", "").strip():
-            query.device = await reports.collect_device_report(device_id, ROW_COUNT)
+            query.device = await reports.collect_device_report(actor, device_id, ROW_COUNT)
     except FedpaceError as error:
         query.errors.append(str(error))
     try:

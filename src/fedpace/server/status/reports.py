@@ -59,8 +59,9 @@ class ReportCollector:
             await asyncio.sleep(0)  # A thousand estimates must not hold up the devices' requests.
         return convert_to_wall_times(state.metadata.clock, reports)
 
-    async def collect_device_report(self, device_id: str, count: int) -> DeviceReport:
+    async def collect_device_report(self, actor: str, device_id: str, count: int) -> DeviceReport:
         validate_device_id(device_id)
+        await self._services.audit_log.log_lookup(actor, device_id)
         state, receipts = self._replica.state, list[ReceiptReport]()
         device = state.find_device(device_id)
         base_version = device.history.base_version if device else -1

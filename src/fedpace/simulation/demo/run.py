@@ -107,5 +107,5 @@ async def _get_metadata(connection: Connection) -> Metadata:
 
 
 async def _verify_installation(directory: Path) -> VerificationReport:
-    async with open_history(directory) as source:
+    async with open_history(directory, purpose="verify") as source:
         return await verify_history(source)
