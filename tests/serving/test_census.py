@@ -5,7 +5,7 @@ import numpy as np
 import pytest
 
 from fedpace.ledger.records import decode_value, encode_value
-from fedpace.serving.census import panel, sampling
+from fedpace.serving.census import coverage, panel, sampling
 from fedpace.serving.census.state import MAX_PANEL_COUNT, Census, Trait
 from tests.support.census_fleet import HOUR, CensusFleet
 
@@ -127,7 +127,7 @@ def test_reporters_represent_the_fleet_if_they_are_enough_and_random(
     fleet = CensusFleet(600)
     fleet.has_loss = select_reporters(fleet)
     fleet.run(3)
-    assert sampling.represents_fleet(fleet.census, Trait.REPORTS_LOSS) == is_representative
+    assert coverage.represents_fleet(fleet.census, Trait.REPORTS_LOSS) == is_representative
 
 
 def test_large_fleet_has_a_bounded_panel_that_notices_an_outage():
@@ -161,3 +161,39 @@ def test_region_of_five_devices_is_absent():
     fleet = start_fleet(15)
     fleet.is_offline = fleet.is_region
     assert fleet.run(6)[-1]
+
+
+def list_verdicts(fleet, hours):
+    """Return whether the reporters represented the fleet after each five minutes."""
+    verdicts = []
+    for _ in range(12 * hours):
+        fleet.run(1 / 12, 300)
+        verdicts.append(coverage.represents_fleet(fleet.census, Trait.REPORTS_LOSS))
+    return np.array(verdicts)
+
+
+def start_reporting_fleet(device_count, share):
+    fleet = CensusFleet(device_count)
+    fleet.has_loss = fleet.generator.random(device_count) < share
+    fleet.run(3)
+    return fleet
+
+
+def test_random_reporters_stay_representative_through_hundreds_of_clusterings():
+    fleet = start_reporting_fleet(400, 0.2)
+    fleet.directions *= 0  # The clusters are then noise, so each clustering is a new test.
+    assert list_verdicts(fleet, 96).all()
+
+
+def test_reporters_stay_representative_while_most_devices_are_offline():
+    fleet = start_reporting_fleet(400, 0.2)
+    fleet.is_offline = fleet.generator.random(400) < 0.8
+    assert list_verdicts(fleet, 4).all()
+
+
+def test_reporters_do_not_represent_the_fleet_while_a_region_has_none():
+    fleet = start_reporting_fleet(200, 0.3)
+    has_loss, fleet.has_loss = fleet.has_loss, fleet.has_loss & ~fleet.is_region
+    assert not list_verdicts(fleet, 24)[24:].any()
+    fleet.has_loss = has_loss
+    assert list_verdicts(fleet, 4)[-1]

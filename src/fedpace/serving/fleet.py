@@ -6,7 +6,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fedpace.serving.census import panel, sampling
+from fedpace.serving.census import coverage, panel
 from fedpace.serving.census.scan import count_labels, find_deficit
 from fedpace.serving.census.state import Census, Trait
 from fedpace.serving.state import SlowClasses
@@ -48,7 +48,7 @@ def describe_fleet(census: Census, now_seconds: float, max_gap_seconds: float) -
     return FleetView(
         known_validator_count=_count_true(can_validate),
         validator_count=_count_true(can_validate & (is_online | ~has_uploaded)),
-        has_losses=sampling.represents_fleet(census, Trait.REPORTS_LOSS),
+        has_losses=coverage.represents_fleet(census, Trait.REPORTS_LOSS),
         loss_share=_count_true(panel.has_trait(rows, Trait.REPORTS_LOSS))
         / max(_count_true(has_uploaded), 1),
         slow_classes=SlowClasses(medium_seconds, slow_seconds, long_gap_seconds),

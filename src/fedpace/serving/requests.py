@@ -9,7 +9,7 @@ from fedpace.ledger.records import Evidence, JobRecord
 from fedpace.ledger.state import LedgerState, Metadata
 from fedpace.policy.registry import DEFAULT_NAMES
 from fedpace.serving import groups
-from fedpace.serving.census import panel, sampling
+from fedpace.serving.census import coverage, panel
 from fedpace.serving.census.state import Trait
 from fedpace.serving.state import Comparison, Invitation, get_invitation_key, get_probe_key
 
@@ -53,7 +53,7 @@ def select_evidence(metadata: Metadata) -> Evidence:
     if not can_probe(metadata):
         return Evidence.VALIDATION
     is_usable = has_validators(metadata) and not metadata.serving.was_validation_silent
-    if is_usable and sampling.represents_fleet(metadata.census, Trait.VALIDATES):
+    if is_usable and coverage.represents_fleet(metadata.census, Trait.VALIDATES):
         return Evidence.VALIDATION
     return Evidence.PROBES
 

@@ -1,8 +1,9 @@
 """A bounded sample of the fleet, which shows whether the devices that report represent it.
 
 `panel` selects the devices, `sketch` summarizes their updates, `clusters` groups the devices with
-similar updates, and `absence` finds groups that have stopped reporting. `machine` connects them,
-and `sampling` answers the gate's other questions. Every result has the same bits on any CPU.
+similar updates, and `absence` finds groups that have stopped reporting. `coverage` tests whether
+a subset represents the fleet, `machine` connects them, and `sampling` describes the speeds. Every
+result has the same bits on any CPU.
 
 Except for the absence timeout, every duration is a multiple of a measured one, so the census works
 on any time scale. See journal/census.md.

@@ -30,17 +30,18 @@ _COORDINATE_SCALE = 1024
 _GOLDEN_RATIO = 0.6180339887498949
 
 
-def add_clustering(census: Census, now_seconds: float) -> None:
-    """Store the present clusters, unless too few devices are reporting."""
+def add_clustering(census: Census, now_seconds: float) -> bool:
+    """Store the present clusters. Return False if too few devices are reporting."""
     labels = assign_labels(get_rows(census), now_seconds)
     if not (member_count := int(np.count_nonzero(labels[:, 0]))):
-        return
+        return False
     clusterings = census.clusterings
     if len(clusterings) == MAX_CLUSTERING_COUNT:
         del clusterings[_find_redundant_index(clusterings, now_seconds)]
     column = min(set(range(MAX_CLUSTERING_COUNT)) - {item.column for item in clusterings})
     get_rows(census)["labels"][:, column] = labels
     clusterings.append(Clustering(now_seconds, column, member_count))
+    return True
 
 
 def assign_labels(rows: PanelRows, now_seconds: float) -> NDArray[np.uint8]:

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from fedpace.serving.census import panel
+from fedpace.serving.census import coverage, panel
 from fedpace.serving.census.absence import find_absent_devices
 from fedpace.serving.census.clusters import MIN_MEMBER_COUNT, add_clustering
 from fedpace.serving.census.panel import Arrivals, Integers, Mask
@@ -45,7 +45,8 @@ def record_version(
     # During an absence, the clusterings from before it are the only record of the absent group.
     if census.absence is None and _is_clustering_due(census, now_seconds, timeout_seconds):
         _discard_old_state(census, now_seconds, timeout_seconds)
-        add_clustering(census, now_seconds)
+        if add_clustering(census, now_seconds):
+            coverage.record_clustering(census)
         census.unclustered_count = 0
 
 

@@ -7,15 +7,11 @@ from typing import NamedTuple
 import numpy as np
 
 from fedpace.serving.census import panel
-from fedpace.serving.census.panel import Integers, Mask, PanelRows
-from fedpace.serving.census.scan import count_labels, find_deficit
+from fedpace.serving.census.panel import Integers, PanelRows
 from fedpace.serving.census.state import Census, Trait
 
 _SPEED_QUANTILES = (0.5, 0.75, 0.9)
 UNKNOWN_SPEED = len(_SPEED_QUANTILES) + 1  # Of a device that has not uploaded yet.
-_COMPLETE_SHARE, _MIN_SUBSET_COUNT, _MIN_GROUP_COUNT = 0.95, 30, 12
-# A subset is biased if some clusters have less than this share of their due, with this score.
-_MIN_COVERAGE_RATIO, _MAX_DEFICIT_SCORE = 0.6, 4.0
 
 
 class Strata(NamedTuple):
@@ -43,45 +39,6 @@ def classify_speeds(rows: PanelRows) -> Integers:
 
 def compute_typical_gap(census: Census) -> float:
     return panel.compute_typical_gap(panel.get_rows(census))
-
-
-def represents_fleet(census: Census, trait: Trait) -> bool:
-    """Return whether the devices with `trait` may decide for all devices."""
-    rows = panel.get_rows(census)
-    is_member = panel.has_trait(rows, trait)
-    # Only an upload shows whether a device reports its loss.
-    is_known = panel.has_trait(rows, Trait.UPLOADS) | (trait != Trait.REPORTS_LOSS)
-    member_count = np.count_nonzero(is_member)
-    if member_count >= max(1, _COMPLETE_SHARE * np.count_nonzero(is_known)):
-        return True
-    if not census.clusterings:
-        return False
-    members, totals = (table[0].sum() for table in _count_members(census, is_member))
-    if members >= max(1, _COMPLETE_SHARE * totals):
-        return True
-    return bool(members >= _MIN_SUBSET_COUNT) and not is_distinct(census, ~is_member)
-
-
-def is_distinct(census: Census, is_member: Mask) -> bool | None:
-    """Return whether some rows of the panel hold data that the other rows lack.
-
-    None: the latest clustering has too few of them, or of the others.
-    """
-    if not census.clusterings:
-        return None
-    others, totals = _count_members(census, ~is_member)
-    if min(others[0].sum(), (totals - others)[0].sum()) < _MIN_GROUP_COUNT:
-        return None
-    deficit = find_deficit(others, totals, True, _MIN_COVERAGE_RATIO)
-    return deficit is not None and deficit.score > _MAX_DEFICIT_SCORE
-
-
-def _count_members(census: Census, is_member: Mask) -> tuple[Integers, Integers]:
-    """Return the members and all devices of the latest clustering, in one block per view."""
-    views = panel.get_rows(census)["labels"][:, census.clusterings[-1].column].T
-    masks = np.array([is_member, np.ones_like(is_member)])
-    tables = np.array([count_labels(labels, masks) for labels in views]).sum(axis=3, keepdims=True)
-    return tables[:, 0], tables[:, 1]
 
 
 def _compute_speed_edges(rows: PanelRows) -> tuple[float, ...]:

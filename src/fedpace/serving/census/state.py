@@ -53,6 +53,13 @@ class Absence(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     speed_class: int | None = None
 
 
+class Coverage(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
+    """The evidence of successive clusterings that the devices with a trait are a biased subset."""
+
+    bias_score: float = 0.0
+    is_biased: bool = True  # A new subset has to pass one test.
+
+
 class Census(msgspec.Struct, forbid_unknown_fields=True):
     rows: bytearray = bytearray()  # An array of PANEL_DTYPE.
     level: int = 0  # The panel samples one device in 2^level.
@@ -63,5 +70,6 @@ class Census(msgspec.Struct, forbid_unknown_fields=True):
     # The panel's contacts since the last clustering, and since the last search for an absence.
     unclustered_count: int = 0
     unreviewed_count: int = 0
+    coverages: dict[int, Coverage] = {}  # By trait, if enough devices have it for a test.
     absence: Absence | None = None
     return_seconds: float | None = None  # When the last absence ended.
