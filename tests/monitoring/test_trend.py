@@ -233,18 +233,13 @@ def test_gain_of_a_minority_with_high_losses_is_no_rise(final_loss):
     assert not problems
 
 
-TWO_DEVICES = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="two devices' losses count as defective"
-)
-
-
 @pytest.mark.parametrize(
     ("group_scale", "final_loss", "expected"),
     [
         (8, 5.0, "improving"),
         (8, 50.0, "rising"),
         (1, 5.0, "improving"),
-        pytest.param(1, 50.0, "rising", marks=TWO_DEVICES),
+        (1, 50.0, "rising"),
     ],
 )
 def test_gain_of_the_majority_does_not_hide_the_mean_of_high_losses(

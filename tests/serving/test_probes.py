@@ -139,6 +139,7 @@ def test_lost_candidate_ends_its_trial_and_training_continues():
     replay_log(fleet, fleet.log)
 
 
+@pytest.mark.filterwarnings("error::RuntimeWarning")
 def test_work_fraction_that_rounds_to_zero_is_measured():
     fleet = ProbedFleet(work_fraction=1e-300)
     fleet.train_versions(30)

@@ -40,7 +40,8 @@ def select_tolerance(
         is_protected = ~(np.abs(total) >= np.abs(errors))
     if np.logical_and(errors != 0, is_protected).any():
         return 0.0
-    norms = np.sort(batch.norm / batch.work_fraction)
+    # The ledger stores a `work_fraction` as a float32, which can round it to 0.
+    norms = np.sort(batch.norm / np.maximum(batch.work_fraction, np.finfo(np.float32).tiny))
     tolerance = _UPDATE_NORM_SHARE * float(norms[(len(norms) - 1) // 2])
     errors, total = errors[is_parameter], total[is_parameter]
     return tolerance if _is_every_tensor_within_tolerance(schema, errors, total, tolerance) else 0.0

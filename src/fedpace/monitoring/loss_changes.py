@@ -12,10 +12,14 @@ from numpy.typing import NDArray
 
 from fedpace.ledger.timeline.loss_panel import LOSS_DTYPE, get_rows
 from fedpace.ledger.timeline.state import LossPanel, LossSnapshot, LossSum
+from fedpace.ledger.timeline.updates import FORMAT_3_ABSURD_LOSS_RATIO
+
+_Losses = NDArray[np.float32]
 
 _NORMAL_VALUE = 3.0  # Of the confidence bounds.
 _MIN_PAIR_COUNT = 8
-# So many devices can be defective. Their losses are lowered to the next highest.
+# So many devices can be defective. Their losses are lowered to the next highest, unless they are
+# plausible and double the mean.
 _DEFECT_COUNT, _DEFECT_SHARE = 2, 0.01
 _MAJORITY_SHARE = 0.75
 _DAY_SECONDS, _SAME_HOUR_SECONDS = 86400.0, 7200.0
@@ -73,23 +77,24 @@ def compare_panel(panel: LossPanel, pooled: LossChanges | None) -> LossChanges |
     """
     rows = get_rows(panel)
 
-    def compare_snapshot(snapshot: LossSnapshot) -> LossChange | None:
+    def pair_snapshot(snapshot: LossSnapshot) -> tuple[_Losses, _Losses]:
         losses = np.frombuffer(snapshot.losses, LOSS_DTYPE)
         known = rows[: len(losses)]
         is_paired = (known["first_version"] <= snapshot.version) & (
             known["version"] > snapshot.version
         )
-        return _compare_pairs(losses[is_paired], known["loss"][is_paired])
+        return losses[is_paired], known["loss"][is_paired]
 
     repeated = rows[rows["version"] > rows["first_version"]]
     first, latest = repeated["first_loss"], repeated["loss"]
-    if (total := _compare_pairs(first, latest)) is None:
+    if (total := _compare_confirmed(first, latest, pooled.others[:2] if pooled else [])) is None:
         return None
     # The first and the latest snapshots pair few devices, which need not resemble the others.
     changes = {
         item: change
         for item in panel.snapshots
-        if (change := compare_snapshot(item)) and 2 * change.sample_count >= total.sample_count
+        if (change := _compare_pairs(*pair_snapshot(item)))
+        and 2 * change.sample_count >= total.sample_count
     }
     middle_version = (repeated["first_version"].min() + repeated["version"].max()) / 2
     middle = min(changes, key=lambda item: abs(item.version - middle_version), default=None)
@@ -99,31 +104,41 @@ def compare_panel(panel: LossPanel, pooled: LossChanges | None) -> LossChanges |
     # Selecting by the first loss alone would favour devices whose first report was low by chance.
     magnitudes = np.maximum(np.abs(first), np.abs(latest))
     is_typical = magnitudes <= np.quantile(magnitudes, _MAJORITY_SHARE)
-    recent = changes[middle] if middle else total
+    before, after = pair_snapshot(middle) if middle else (first, latest)
+    recent = _compare_confirmed(before, after, [pooled.recent] if pooled else [])
     return LossChanges(
         "the training loss of the same devices",
-        _confirm_change(total, pooled.others[:2] if pooled else []),
-        _confirm_change(recent, [pooled.recent] if pooled else []),
+        total,
+        recent or total,
         list(changes.values()),
         changes[yesterday] if yesterday and distances[yesterday] <= _SAME_HOUR_SECONDS else None,
         _compare_pairs(first[is_typical], latest[is_typical]),
     )
 
 
-def _confirm_change(paired: LossChange, pooled: Sequence[LossChange]) -> LossChange:
+def _compare_confirmed(
+    before: _Losses, after: _Losses, pooled: Sequence[LossChange]
+) -> LossChange | None:
     """A doubling or halving that few devices cause counts if the pooled reports show it too."""
-    is_confirmed = any(
-        (paired.ratio >= 1 and item.has_risen(1)) or (paired.ratio <= -0.5 and item.has_fallen(0.5))
-        for item in pooled
-    )
-    return paired._replace(is_confirmed=is_confirmed)
+    robust, whole = _compare_pairs(before, after), _compare_pairs(before, after, is_robust=False)
+    if robust is None or whole is None:
+        return None
+    if any(item.has_risen(1) for item in pooled) and max(robust.ratio, whole.ratio) >= 1:
+        return (whole if whole.ratio >= 1 else robust)._replace(is_confirmed=True)
+    has_halved = robust.ratio <= -0.5 and any(item.has_fallen(0.5) for item in pooled)
+    return robust._replace(is_confirmed=has_halved)
 
 
-def _compare_pairs(before: NDArray[np.float32], after: NDArray[np.float32]) -> LossChange | None:
+def _compare_pairs(before: _Losses, after: _Losses, *, is_robust: bool = True) -> LossChange | None:
+    """Without `is_robust`, only the losses that the pooled reports discard count as defective."""
     if (count := len(before)) < _MIN_PAIR_COUNT:
         return None
     pairs = np.array([before, after], np.float64)
-    limit = np.sort(np.abs(pairs).max(axis=0))[-1 - max(_DEFECT_COUNT, int(_DEFECT_SHARE * count))]
+    magnitudes = np.sort(np.abs(pairs).max(axis=0))
+    limit = magnitudes[-1 - max(_DEFECT_COUNT, int(_DEFECT_SHARE * count))]
+    if not is_robust:
+        is_plausible = magnitudes <= FORMAT_3_ABSURD_LOSS_RATIO * np.median(magnitudes)
+        limit = magnitudes[is_plausible].max(initial=limit)
     pairs = pairs.clip(-limit, limit)
     error = float(np.std(pairs[1] - pairs[0], ddof=1)) / math.sqrt(count)
     return LossChange(float(pairs[0].mean()), float(pairs[1].mean()), error, count)
