@@ -7,6 +7,7 @@ from fedpace.ledger import records
 from fedpace.ledger.records import Seal
 from fedpace.ledger.settings import EvaluationSettings, RetentionSettings
 from fedpace.maintenance import garbage
+from tests.support.evaluations import build_evaluation
 from tests.support.extent_cluster import VOTERS
 from tests.support.maintained_cluster import MaintainedCluster, StartMaintained
 from tests.support.waiting import wait_until_async
@@ -139,7 +140,7 @@ async def test_pruning_keeps_what_replay_and_receipts_need(
         await cluster.upload_update("node2"),
         (await cluster.publish_version()).training.extent,
     ]
-    accepted = records.EvaluationRecord(3, cluster.metadata.versions[3].inference, {}, True)
+    accepted = build_evaluation(cluster.metadata, cluster.metadata.versions[3])
     assert await cluster.commit_record(accepted)
     await _prune_at(cluster, seal)
 
@@ -177,7 +178,7 @@ async def test_late_evaluation_cannot_offer_a_pruned_model(
     await cluster.change_settings(evaluation=EvaluationSettings(hook="module:function"))
     evaluated, _ = [await cluster.publish_version() for _ in range(2)]
     await _prune_at(cluster, await cluster.seal_history())
-    record = records.EvaluationRecord(evaluated.version, evaluated.inference, {}, True)
+    record = build_evaluation(cluster.metadata, evaluated)
     assert not await cluster.commit_record(record)
 
 

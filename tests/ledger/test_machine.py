@@ -10,6 +10,7 @@ from fedpace.ledger.updates import Outcome
 from fedpace.policy.interface import Pace
 from fedpace.protocol.reasons import Reason
 from tests.support.core import MEAN_POLICY, MemoryCoordinator
+from tests.support.evaluations import build_evaluation
 
 
 @pytest.fixture
@@ -133,11 +134,8 @@ def test_inference_version_follows_only_accepted_evaluations():
     coordinator = MemoryCoordinator(Settings(policy=MEAN_POLICY, evaluation=evaluation))
     advance_versions(coordinator, 3)
     metadata = coordinator.state.metadata
-    for version, is_accepted, expected in [(2, True, 2), (3, False, 2), (1, True, 2)]:
-        weights = metadata.versions[version].inference
-        coordinator.apply_record(
-            records.EvaluationRecord(version, weights, {"loss": 1.0}, is_accepted)
-        )
+    for version, loss, expected in [(2, 1.0, 2), (3, 2.0, 2), (1, 1.0, 2)]:
+        coordinator.apply_record(build_evaluation(metadata, metadata.versions[version], loss))
         assert metadata.inference_version == expected
 
 

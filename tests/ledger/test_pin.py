@@ -6,6 +6,7 @@ import pytest
 from fedpace.errors import InputError
 from fedpace.ledger import records
 from tests.support.core import MemoryCoordinator
+from tests.support.evaluations import build_evaluation
 from tests.support.validation import GateDriver, create_validators
 
 
@@ -66,8 +67,8 @@ def test_pin_holds_against_the_hook():
     assert coordinator.apply_record(records.SettingsRecord(state.control_epoch, settings))
     assert coordinator.apply_record(prepare_pin(coordinator))
     publish_versions(coordinator, 1)
-    inference = state.get_current_entry().inference
-    assert coordinator.apply_record(records.EvaluationRecord(1, inference, {"loss": 0.1}, True))
+    record = build_evaluation(state.metadata, state.get_current_entry())
+    assert record.is_accepted and coordinator.apply_record(record)
     assert (state.inference_version, state.inference_scores) == (0, {})
 
 

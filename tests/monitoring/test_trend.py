@@ -318,7 +318,8 @@ def publish_and_evaluate(driver, losses):
 
 
 def create_hook_driver():
-    settings = Settings(policy=MEAN_POLICY, evaluation=EvaluationSettings("hooks:first"))
+    evaluation = EvaluationSettings("hooks:first", max_regression_ratio=1.0)
+    settings = Settings(policy=MEAN_POLICY, evaluation=evaluation)
     return TimelineDriver(MemoryCoordinator(settings))
 
 

@@ -27,9 +27,11 @@ from tests.support.monitoring import assess_quality
 class HookDriver:
     """`compute_loss` gets the first weight, which is 1 in version 0."""
 
-    def __init__(self, hook="holdout:first", hook_process=None, **sections):
+    def __init__(self, hook="holdout:first", hook_process=None, format_version=4, **sections):
         settings = Settings(MEAN_POLICY, evaluation=EvaluationSettings(hook), **sections)
-        self.coordinator = MemoryCoordinator(settings, weights=np.ones(4, np.float32))
+        self.coordinator = MemoryCoordinator(
+            settings, weights=np.ones(4, np.float32), format_version=format_version
+        )
         self.state, self.compute_loss = self.coordinator.state, float
         self.start_evaluator(hook_process)
 
@@ -214,3 +216,22 @@ def test_served_loss_is_the_hooks_after_its_evaluation_has_left_the_state(monkey
     assert not any(driver.is_value_served(9.0) for _ in range(5))
     served = assess_quality(driver.state)[0].served
     assert served == LossEstimate("hook", 0.5, 1, 1)
+
+
+def test_version_is_compared_with_weights_that_were_served_while_the_hook_ran():
+    driver = HookDriver(validation=ValidationSettings("required"))
+    driver.is_value_served(0.5)
+
+    def compute_loss(value):
+        if value == 1:  # Without validation, the candidate is served.
+            driver.change_settings(validation=ValidationSettings("off"))
+        return value
+
+    driver.compute_loss = compute_loss
+    assert driver.is_value_served(0.51)
+    assert driver.coordinator.log[-1].losses == records.HookLosses(1, (0.5,))
+
+
+def test_format_3_gets_the_decision_without_its_losses():
+    driver = HookDriver(format_version=3)
+    assert [driver.is_value_served(value) for value in (0.5, 0.6, 0.4)] == [True, False, True]

@@ -17,6 +17,7 @@ from fedpace.serving.check_ins import should_ask_device
 from fedpace.serving.groups import MAX_COHORT_COUNT
 from fedpace.serving.history import MAX_SUMMARY_COUNT
 from tests.support.core import MEAN_POLICY, MemoryCoordinator
+from tests.support.evaluations import build_evaluation
 from tests.support.validation import GateDriver, Validator, create_validators, replay_log
 
 FLEET = create_validators(300)
@@ -144,11 +145,12 @@ def test_version_needs_both_the_hook_and_the_devices():
     assert open_trial(driver) is None
     driver.publish_version()
     for version, is_accepted in [(1, True), (2, False)]:
-        weights, scores = driver.metadata.versions[version].inference, {"loss": float(version)}
-        assert driver.apply_record(records.EvaluationRecord(version, weights, scores, is_accepted))
+        record = build_evaluation(driver.metadata, driver.metadata.versions[version], version)
+        assert driver.apply_record(record) and record.is_accepted == is_accepted
     assert driver.metadata.inference_version == 0
     driver.run_fleet(600)
-    assert (driver.metadata.inference_version, driver.metadata.inference_scores) == (1, {"loss": 1})
+    assert driver.metadata.inference_version == 1
+    assert driver.metadata.inference_scores == {"loss": 1, "best_loss": 1}
 
 
 def test_repeated_evaluation_of_an_older_version_is_never_served():
@@ -157,8 +159,8 @@ def test_repeated_evaluation_of_an_older_version_is_never_served():
     open_trial(driver)
     driver.publish_version()
     for version in (2, 1):
-        weights = driver.metadata.versions[version].inference
-        assert driver.apply_record(records.EvaluationRecord(version, weights, {}, True))
+        record = build_evaluation(driver.metadata, driver.metadata.versions[version])
+        assert driver.apply_record(record) and record.is_accepted
         driver.check_in(FLEET[version])
     driver.run_fleet(3600)
     assert driver.served_versions == [0, 2]

@@ -11,6 +11,7 @@ from fedpace.ledger.updates import RESOLUTION_DTYPE, Outcome
 from fedpace.monitoring.movement import Movement
 from fedpace.monitoring.quality import QualityAssessment
 from tests.support.core import MEAN_POLICY, MemoryCoordinator
+from tests.support.evaluations import build_evaluation
 
 
 class TimelineDriver:
@@ -81,8 +82,8 @@ class TimelineDriver:
 
     def evaluate_version(self, loss):
         entry = self.state.get_current_entry()
-        record = records.EvaluationRecord(entry.version, entry.inference, {"loss": loss}, True)
-        assert self.coordinator.apply_record(record)
+        record = build_evaluation(self.state.metadata, entry, loss)
+        assert record.is_accepted and self.coordinator.apply_record(record)
 
     def roll_back(self, version):
         record = self.coordinator.prepare_rollback(self.state.versions[version])

@@ -470,6 +470,14 @@ class EvaluationStartRecord(_Record, frozen=True, tag="evaluation_start"):
         return [self.inference.extent]
 
 
+class HookLosses(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """The results of an evaluation's further calls of the hook, in order."""
+
+    served_version: int
+    served: tuple[float | None, ...] = ()  # None: the hook raised an exception.
+    repeated: tuple[float, ...] = ()  # Of the evaluated version.
+
+
 class EvaluationRecord(_Record, frozen=True, tag="evaluation"):
     """Scores of a version's inference weights. If `is_accepted`, they are offered to devices."""
 
@@ -478,6 +486,8 @@ class EvaluationRecord(_Record, frozen=True, tag="evaluation"):
     scores: dict[str, float]
     is_accepted: bool
     hook: str = ""  # From format 3 on. The record is ignored if another hook is in force.
+    # From format 4 on. The record is ignored unless its scores and its decision follow from them.
+    losses: HookLosses | None = None
 
     def get_extents(self) -> list[Extent]:
         return [self.inference.extent] if self.is_accepted else []

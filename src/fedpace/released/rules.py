@@ -26,6 +26,7 @@ class Format3Rules(Rules):
     """Release 0.3.0. Nodes also apply these rules during a rolling upgrade from it."""
 
     has_run_ids = False
+    logs_hook_losses = False
 
     def select_sketched_numbers(
         self, state: LedgerState, numbers: UpdateNumbers, rows: Rows

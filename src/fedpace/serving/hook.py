@@ -1,7 +1,10 @@
 """The evaluation hook's transitions. Only a version that it accepts becomes a candidate."""
 
-from fedpace.ledger.records import EvaluationRecord, EvaluationStartRecord
+from msgspec.structs import replace
+
+from fedpace.ledger.records import LOSS_NAME, EvaluationRecord, EvaluationStartRecord
 from fedpace.ledger.state import Metadata
+from fedpace.serving.hook_review import MissingLossError, review_version
 from fedpace.serving.state import Candidate
 
 # For `fedpace versions`; older evaluations stay in the sealed records.
@@ -15,6 +18,23 @@ def is_evaluation_due(metadata: Metadata) -> bool:
         last.version >= metadata.version and last.hook in ("", hook)
         for last in metadata.evaluations[-1:]
     )
+
+
+def has_valid_verdict(metadata: Metadata, record: EvaluationRecord) -> bool:
+    """Return whether the record's decision follows from its losses and the current state.
+
+    A trial or the operator can change the reference while a record is in flight. The version is
+    then scored again. A failure of the hook needs no evidence, since it serves nothing.
+    """
+    if LOSS_NAME not in record.scores:
+        return not (record.scores or record.is_accepted)
+    if record.losses is None or record.losses.served_version != metadata.inference_version:
+        return False
+    try:
+        verdict = review_version(metadata, record.version, record.scores, record.losses)
+    except MissingLossError:
+        return False
+    return verdict == (record.scores, record.is_accepted)
 
 
 def record_evaluation(metadata: Metadata, record: EvaluationStartRecord | EvaluationRecord) -> bool:
@@ -34,5 +54,6 @@ def record_evaluation(metadata: Metadata, record: EvaluationStartRecord | Evalua
         return False
     if is_retained:
         gate.hook_candidate = None
-    metadata.evaluations = [*metadata.evaluations[1 - MAX_EVALUATION_COUNT :], record]
+    result = replace(record, losses=None)
+    metadata.evaluations = [*metadata.evaluations[1 - MAX_EVALUATION_COUNT :], result]
     return True

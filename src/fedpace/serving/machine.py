@@ -22,7 +22,7 @@ from fedpace.ledger.updates import RESOLUTION_DTYPE, Outcome, get_role_norms
 from fedpace.serving import budget, groups, requests, trials, usage
 from fedpace.serving.census import panel
 from fedpace.serving.estimates import limit_loss
-from fedpace.serving.hook import record_evaluation
+from fedpace.serving.hook import has_valid_verdict, record_evaluation
 from fedpace.serving.state import (
     CANDIDATE_ARM,
     MAX_STRICTNESS,
@@ -97,6 +97,8 @@ def offer_candidate(metadata: Metadata, candidate: Candidate) -> None:
 
 
 def apply_evaluation(metadata: Metadata, record: EvaluationStartRecord | EvaluationRecord) -> bool:
+    if isinstance(record, EvaluationRecord) and not has_valid_verdict(metadata, record):
+        return False
     # Without a hook, a step in progress has read the served weights, so they must not change.
     if not metadata.settings.evaluation.hook or not record_evaluation(metadata, record):
         return False

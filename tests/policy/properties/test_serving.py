@@ -22,6 +22,7 @@ from tests.policy.properties.fleets import (
     simulate_fleet,
 )
 from tests.policy.properties.quadratic_task import QuadraticTask
+from tests.support.evaluations import build_evaluation
 from tests.support.monitoring import assess_quality
 
 without_validation = pytest.mark.parametrize("reporting", ["loss", "nothing"])
@@ -201,7 +202,9 @@ class HookedFleet(ControlledFleet):
         super().__init__(task, Settings(evaluation=EvaluationSettings(hook="hooks:score")))
 
     def log_result(self, entry, *, is_accepted):
-        record = records.EvaluationRecord(entry.version, entry.inference, {}, is_accepted)
+        record = records.EvaluationRecord(entry.version, entry.inference, {}, False)
+        if is_accepted:
+            record = build_evaluation(self.state.metadata, entry)
         assert self.apply_record(record)
 
     def compute_served_loss(self):

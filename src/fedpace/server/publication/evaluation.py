@@ -1,30 +1,26 @@
-"""Scores versions with the operator's hook, and decides which are offered for inference.
+"""Scores versions with the operator's hook. `fedpace.serving.hook_review` decides on them.
 
 The hook always gets the newest version; those published while it runs are skipped.
 """
 
-import math
 from functools import partial
 
 import structlog
+from msgspec.structs import replace
 
+from fedpace.ledger.machine import get_rules
 from fedpace.ledger.records import (
     LOSS_NAME,
     EvaluationRecord,
     EvaluationStartRecord,
+    HookLosses,
     VersionEntry,
 )
-from fedpace.server.publication.hook_baseline import (
-    BEST_LOSS_NAME,
-    NOISE_RATIO_NAME,
-    compute_best_loss,
-    is_always_better,
-    load_hook_noise,
-)
-from fedpace.server.publication.hook_process import HookError, HookProcess
+from fedpace.server.publication.hook_process import HookError, HookProcess, HookResultError
 from fedpace.server.replica.replica import Replica
 from fedpace.server.replica.versions import VersionCatalog
 from fedpace.serving.hook import is_evaluation_due
+from fedpace.serving.hook_review import MissingLossError, review_version
 
 _logger = structlog.get_logger()
 
@@ -50,45 +46,46 @@ class Evaluator:
         if retention.prune_after_versions or retention.erase_after_days:
             await self._replica.commit_record(EvaluationStartRecord(entry.version, entry.inference))
         try:
-            scores, is_accepted = await self._evaluate_version(entry, hook)
-            if not is_accepted:
-                _logger.error("version regressed", version=entry.version, scores=scores)
+            record = await self._evaluate_version(entry, hook)
         except HookError as error:
             _logger.error("evaluation failed", version=entry.version, cause=str(error))
             self._hook_process.stop_worker()  # The next process imports a corrected module.
-            scores, is_accepted = {}, False
-        if self._replica.state.settings.evaluation.hook == hook:
-            await self._replica.commit_record(
-                EvaluationRecord(entry.version, entry.inference, scores, is_accepted, hook)
-            )
+            record = EvaluationRecord(entry.version, entry.inference, {}, False, hook)
+        if record.scores and not record.is_accepted:
+            _logger.error("version regressed", version=entry.version, scores=record.scores)
+        metadata = self._replica.state.metadata
+        if not get_rules(metadata).logs_hook_losses:
+            record = replace(record, losses=None)
+        if metadata.settings.evaluation.hook == hook:
+            await self._replica.commit_record(record)
 
-    async def _evaluate_version(
-        self, entry: VersionEntry, hook: str
-    ) -> tuple[dict[str, float], bool]:
-        """Return the scores of `entry`, and whether it may be served."""
+    async def _evaluate_version(self, entry: VersionEntry, hook: str) -> EvaluationRecord:
+        """Call the hook until the gate's review has the losses that it needs."""
         score_weights = partial(self._hook_process.score_weights, hook, self._replica.state.schema)
         content = await self._versions.read_weights(entry.version, entry.inference)
         scores = await score_weights(content)
-        scores.pop(NOISE_RATIO_NAME, None)
-        state, loss = self._replica.state, scores[LOSS_NAME]
-        served_scores = state.inference_scores
-        candidate_scores = [item.scores for item in state.gate.list_candidates()]
-        if entry.version == state.inference_version and not served_scores:
-            return scores | {BEST_LOSS_NAME: loss}, True
-        served_content = await self._versions.read_weights(state.inference_version, state.inference)
-        noise = load_hook_noise(state.evaluations if served_scores else [], hook)
-        score_served = partial(score_weights, served_content)
-        score_candidate = partial(score_weights, content)
-        best_loss = await compute_best_loss(
-            score_served, score_candidate, served_scores, candidate_scores, noise
-        )
-        if noise.ratio:
-            scores[NOISE_RATIO_NAME] = noise.ratio
-        ratio = self._replica.state.settings.evaluation.max_regression_ratio
-        best_loss = min(best_loss, loss)
-        is_accepted = loss <= best_loss + ratio * abs(best_loss)
-        is_lowest = all(loss < item.get(LOSS_NAME, math.inf) for item in candidate_scores)
-        if noise.ratio and is_lowest and not is_accepted:
-            # A change of the data that was taken for noise can leave `best_loss` unattainable.
-            is_accepted = await is_always_better(score_served, score_candidate, loss)
-        return scores | {BEST_LOSS_NAME: best_loss}, is_accepted
+        losses, served_content, served_error = None, None, None
+        while True:
+            metadata = self._replica.state.metadata
+            if losses is None or losses.served_version != metadata.inference_version:
+                losses, served_content = HookLosses(metadata.inference_version), None
+            try:
+                verdict = review_version(metadata, entry.version, scores, losses)
+                break
+            except MissingLossError as missing:
+                is_served = missing.is_served
+            if not is_served:
+                loss = (await score_weights(content))[LOSS_NAME]
+                losses = replace(losses, repeated=(*losses.repeated, loss))
+                continue
+            served_content = served_content or await self._versions.read_weights(
+                metadata.inference_version, metadata.inference
+            )
+            try:
+                served_loss: float | None = (await score_weights(served_content))[LOSS_NAME]
+            except HookResultError as error:
+                served_loss, served_error = None, error
+            losses = replace(losses, served=(*losses.served, served_loss))
+        if served_error is not None and not verdict.scores:
+            raise served_error
+        return EvaluationRecord(entry.version, entry.inference, *verdict, hook, losses)
