@@ -15,6 +15,8 @@ from fedpace.log.etcd import catch_up, health, keyspace, member, membership, pro
 from fedpace.log.etcd.gateway import Gateway
 from fedpace.runtime import failpoints
 from fedpace.runtime.retries import retry_until_available
+from fedpace.runtime.tasks import start_supervised_task
+from fedpace.server.replica.slowness import SlownessMonitor
 from fedpace.transport.peers import PeerClient, PeerServer
 from fedpace.transport.tls import TlsFiles
 
@@ -145,6 +147,11 @@ async def run_supervisor(
     )
     await server.start()
     task = asyncio.create_task(etcd_supervisor.run())
+    if "TEST_SLOWNESS_MONITOR" in os.environ:
+        monitor = SlownessMonitor(
+            voter.name, lambda: voters, directory, tls, server, client, etcd_supervisor
+        )
+        start_supervised_task("slowness", monitor.run())
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, task.cancel)
     await asyncio.wait([task])
     await client.close()

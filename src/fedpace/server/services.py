@@ -20,6 +20,7 @@ from fedpace.server.replica.broadcast import Broadcast
 from fedpace.server.replica.heartbeats import HeartbeatMonitor
 from fedpace.server.replica.refusal_log import RefusalLog
 from fedpace.server.replica.replica import Replica
+from fedpace.server.replica.slowness import SlownessMonitor
 from fedpace.server.replica.versions import VersionCatalog
 from fedpace.server.stale_data.guard import StaleDataGuard
 
@@ -43,6 +44,7 @@ class Services:
     spool: Spool
     broadcast: Broadcast
     supervisor: EtcdSupervisor | None
+    slowness: SlownessMonitor | None  # None on an embedded node.
     certificates: CertificateMonitor | None  # None if no port uses TLS.
     stale_data_guard: StaleDataGuard
     audit_log: AuditLog

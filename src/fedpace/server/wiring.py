@@ -40,6 +40,7 @@ from fedpace.server.replica.broadcast import Broadcast
 from fedpace.server.replica.heartbeats import HeartbeatMonitor
 from fedpace.server.replica.refusal_log import RefusalLog
 from fedpace.server.replica.replica import Replica
+from fedpace.server.replica.slowness import SlownessMonitor
 from fedpace.server.replica.versions import VersionCatalog
 from fedpace.server.replica.wall_clocks import serve_wall_clock
 from fedpace.server.services import Services
@@ -166,9 +167,21 @@ def start_services(
     stack.callback(sum_process.close)
     summation = Summation(replica, store, monitor, missing, sum_process, storage.peer_client)
     leadership = Leadership(replica, monitor, Publisher(replica, store, summation, missing))
-    if storage.peer_server is not None:
+    slowness = None
+    if storage.peer_server is not None and storage.peer_client is not None:
         summation.register_handler(storage.peer_server)
         monitor.register_handler(storage.peer_server, leadership.can_publish)
+        slowness = SlownessMonitor(
+            config.name,
+            lambda: replica.state.members.values(),
+            directory.data_directory,
+            TlsFiles(directory.credentials_directory),
+            storage.peer_server,
+            storage.peer_client,
+            storage.supervisor,
+        )
+        leadership.slowness = slowness.state
+        group.create_task(slowness.run())
     group.create_task(backpressure.run(front_end.reader.shared))
     group.create_task(ingest.run())
     group.create_task(spool.delete_unreported_files())
@@ -220,6 +233,7 @@ def start_services(
         spool=spool,
         broadcast=broadcast,
         supervisor=storage.supervisor,
+        slowness=slowness,
         certificates=(
             CertificateMonitor(TlsFiles(directory.credentials_directory))
             if config.is_tls_enabled() or not replica.is_embedded

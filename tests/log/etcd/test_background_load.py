@@ -40,11 +40,12 @@ async def test_idle_commits_do_not_grow_with_the_node_count(cluster: EtcdCluster
 
 
 @pytest.mark.timeout(120)
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing detects a slow leader")
 async def test_slow_leader_transfers_its_role(new_cluster: EtcdCluster):
     cluster = new_cluster
     # A busy test machine must not extend a pause into an ordinary election.
-    await cluster.initialize_log(TEST_ELECTION_TIMEOUT_MILLISECONDS="2000")
+    await cluster.initialize_log(
+        TEST_ELECTION_TIMEOUT_MILLISECONDS="2000", TEST_SLOWNESS_MONITOR="1"
+    )
     leader = await cluster.find_leader()
     etcd = psutil.Process((await cluster.read_status(leader)).process_id)
 

@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import Awaitable, Callable, Iterator, Sequence
 from functools import partial
 
 from yarl import URL
@@ -210,15 +210,15 @@ class LocalMember:
         if await run_to_completion(self.directory.can_rewrite_database):
             await self.retry_until_exit(self.defragment_database)
 
-    async def transfer_leadership(self) -> None:
-        """If this member is the leader, transfer that role to avoid an election timeout."""
+    async def transfer_leadership(self, names: Sequence[str]) -> None:
+        """If this member is the leader, transfer that role to the first of `names` that votes."""
         status = await membership.read_member_status(self._gateway, self.voter)
         if status.leader != status.header.member_id:
             return
-        for member in await membership.list_members(self._gateway, self.voter):
-            if member.id != status.leader and not member.is_learner:
-                await membership.transfer_leadership(self._gateway, self.voter, member.id)
-                return
+        members = await membership.list_members(self._gateway, self.voter)
+        member_ids = {member.name: member.id for member in members if not member.is_learner}
+        if name := next(filter(member_ids.__contains__, names), None):
+            await membership.transfer_leadership(self._gateway, self.voter, member_ids[name])
 
     @contextlib.contextmanager
     def _record_corruption(self) -> Iterator[None]:

@@ -20,6 +20,7 @@ from pathlib import Path
 
 import msgspec
 import structlog
+from yarl import URL
 
 from fedpace.errors import FedpaceError, InputError, UnavailableError
 from fedpace.ledger.records import VOTER_COUNT, Member
@@ -47,7 +48,7 @@ from fedpace.log.etcd.gate_messages import (
     StopReport,
     SupervisorStatus,
 )
-from fedpace.log.etcd.gateway import Gateway
+from fedpace.log.etcd.gateway import Gateway, get_peer_url
 from fedpace.log.etcd.health import HealthMonitor
 from fedpace.log.etcd.member import LocalMember
 from fedpace.log.etcd.process import (
@@ -185,16 +186,24 @@ class EtcdSupervisor:
                     await self._rejoin_when_possible()
                 finally:
                     self._task_group = None
-                    await self._transfer_leadership()
+                    await self._resign_leadership()
         finally:
             await self._member.stop()
             await self._gateway.close()
 
-    async def _transfer_leadership(self) -> None:
+    def get_running_url(self) -> URL | None:
+        return get_peer_url(self._member.voter) if self._phase == "running" else None
+
+    async def transfer_leadership(self, names: Sequence[str]) -> None:
         if self._phase == "running":
-            with contextlib.suppress(UnavailableError, TimeoutError):
-                async with asyncio.timeout(_TRANSFER_TIMEOUT_SECONDS):
-                    await self._member.transfer_leadership()
+            await self._member.transfer_leadership(names)
+
+    async def _resign_leadership(self) -> None:
+        """Spare the others an election timeout."""
+        names = [other.name for other in self._client.get_other_voters()]
+        with contextlib.suppress(UnavailableError, TimeoutError):
+            async with asyncio.timeout(_TRANSFER_TIMEOUT_SECONDS):
+                await self.transfer_leadership(names)
 
     async def _rejoin_when_possible(self) -> None:
         while True:

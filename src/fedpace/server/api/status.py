@@ -68,6 +68,8 @@ class StatusApi:
             raise UnavailableError("this voter's etcd member has not rejoined yet")
         if supervisor is not None and await supervisor.is_member_stalled():
             raise UnavailableError("this voter's etcd member does not commit")
+        if (slowness := self._services.slowness) is not None and slowness.state.is_slow:
+            raise UnavailableError("this node's disk or CPU is much slower than its peers'")
         await self._replica.confirm_quorum()
         return build_json_response({"status": "ok"})
 

@@ -14,6 +14,7 @@ from fedpace.model.encoding import get_max_payload_length
 from fedpace.server.publication.publisher import Publisher
 from fedpace.server.replica.heartbeats import HeartbeatMonitor
 from fedpace.server.replica.replica import RETRY_SECONDS, Replica
+from fedpace.server.replica.slowness import SlownessState
 
 _POLL_SECONDS = 0.1
 # How long a publisher may fail its heartbeats before a standby claims the role. Nodes that are
@@ -41,12 +42,14 @@ class Leadership:
         # Why the last attempt to publish failed; None once the ledger has a newer version.
         self._failure: tuple[int, str] | None = None
         self.job_errors: dict[str, str] = {}  # Of the jobs that keep failing, by name.
+        self.slowness = SlownessState()  # In a cluster, that of the node's monitor.
 
     def is_publisher(self) -> bool:
         return self._replica.state.publisher == self._replica.node_name
 
     def can_publish(self) -> bool:
-        return time.monotonic() - self._failure_time >= _FAILURE_MEMORY_SECONDS
+        has_failed = time.monotonic() - self._failure_time < _FAILURE_MEMORY_SECONDS
+        return not has_failed and not self.slowness.is_slow
 
     def get_failure(self) -> str | None:
         """Return why this node last failed to publish the version that is still outstanding."""

@@ -102,6 +102,8 @@ class StatusCollector:
         problems += services.stale_data_guard.find_problems()
         if services.certificates is not None:
             problems += services.certificates.find_problems()
+        if services.slowness is not None:
+            problems += services.slowness.find_problems()
         if (failure := services.leadership.get_failure()) is not None:
             problems.append(Problem("publication_failing", failure))
         for job, error in services.leadership.job_errors.items():
