@@ -8,6 +8,7 @@ import psutil
 import pytest
 
 from fedpace.log.etcd import membership
+from fedpace.log.etcd.gateway import Gateway
 from tests.support.etcd_cluster import EtcdCluster, read_records
 from tests.support.waiting import poll_until
 
@@ -21,11 +22,14 @@ async def count_idle_entries(cluster: EtcdCluster, node_count: int) -> int:
         for log in logs:
             stack.push_async_callback(log.close)
             await poll_until(log.read_head)
+        head = max(cluster.acknowledged)
         for log in logs:
-            task = asyncio.create_task(read_records(log, max(cluster.acknowledged), 1))
+            batches = log.follow_records(head - 1)
+            await anext(batches)  # The follower has found its position, which needs barriers.
+            task = asyncio.ensure_future(anext(batches))
             stack.push_async_callback(asyncio.wait, [task])
             stack.callback(task.cancel)
-        await asyncio.sleep(1)  # Each follower first reads its position.
+        await asyncio.sleep(1)
         before = await poll_until(read_status)
         await asyncio.sleep(3)
         after = await poll_until(read_status)
@@ -33,10 +37,25 @@ async def count_idle_entries(cluster: EtcdCluster, node_count: int) -> int:
 
 
 @pytest.mark.timeout(120)
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each idle node commits barriers")
 async def test_idle_commits_do_not_grow_with_the_node_count(cluster: EtcdCluster):
     small_count = await count_idle_entries(cluster, 2)
     assert await count_idle_entries(cluster, 24) <= 2 * small_count
+
+
+async def test_node_of_a_large_cluster_follows_without_a_watch(cluster: EtcdCluster, monkeypatch):
+    watched_voters = []
+    monkeypatch.setattr(Gateway, "watch_key", lambda _, voter, key: watched_voters.append(voter))
+    head = await cluster.log.read_head()
+    log = cluster.create_log("node9")
+    log.set_interval_factor(3)
+    follower = asyncio.create_task(read_records(log, head, 40))
+    for _ in range(2):
+        await cluster.append_records(20)
+        await asyncio.sleep(1)
+    records = await follower
+    await log.close()
+    assert not watched_voters
+    assert records[:40] == (await read_records(cluster.log, head, 40))[:40]
 
 
 @pytest.mark.timeout(120)

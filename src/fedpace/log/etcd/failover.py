@@ -4,10 +4,15 @@ A request that a dead leader received is never answered, so silence has to trigg
 repeating every slow append would add load exactly when etcd is overloaded. A slow request
 therefore starts a probe, which all requests share: barriers to every member. The request is
 repeated only when a probe has committed and the request is still unanswered.
+
+Between distant sites or on busy cores every request is slow, so "slow" is relative to the best
+member in the last probe. See journal/large-clusters.md.
 """
 
 import asyncio
 import contextlib
+import math
+import time
 import zlib
 from collections.abc import Awaitable, Callable, Sequence
 from typing import Any, TypeVar
@@ -20,8 +25,14 @@ from fedpace.log.etcd.keyspace import commit_barrier
 _Result = TypeVar("_Result")
 
 TIMEOUT_SECONDS = 4.0
-_PROBE_DELAY_SECONDS = 0.15
-_PROBE_INTERVAL_SECONDS = 0.1
+# A request starts a probe after twice the least recent latency, within this range.
+_MINIMUM_PROBE_DELAY_SECONDS, _MAX_PROBE_DELAY_SECONDS = 0.15, 0.6
+# For this long, times `interval_factor`, a probe's latency counts as recent.
+_LATENCY_MEMORY_SECONDS = 2.0
+# A probe repeats its barriers, at the first interval for as long as an election can take.
+_PROBE_INTERVAL_SECONDS, _OUTAGE_INTERVAL_SECONDS, _ELECTION_SECONDS = 0.1, 0.4, 1.5
+# A member without a leader holds a barrier until it has one, or for this long.
+_MAX_PROBE_INTERVAL_SECONDS = 2.5
 # How long a request may trail a committed probe. It doubles with each attempt.
 _GRACE_SECONDS = 0.1
 _ERROR_DELAY_SECONDS = 0.02
@@ -43,6 +54,10 @@ class Failover:
         self.preferred = next((voter for voter in voters if voter.name == node_name), default)
         self._probe: asyncio.Future[None] | None = None
         self._barriers: set[asyncio.Future[None]] = set()
+        # All nodes probe the same three members, so each of many nodes probes less often.
+        self.interval_factor = 1.0
+        self._latency_seconds, self._latency_time = 0.0, -math.inf
+        self._failure_time: float | None = None  # The start of the probes that have all failed.
 
     async def run_request(self, request: Callable[[Member], Awaitable[_Result]]) -> _Result:
         """Return the first result of `request`, which may run more than once."""
@@ -54,10 +69,13 @@ class Failover:
                 while True:
                     candidates = (self.preferred, *self.voters)
                     voter = next(voter for voter in candidates if voter not in corrupt_voters)
-                    task = start_task(request(voter))
+                    task, start_time = start_task(request(voter)), time.monotonic()
                     try:
                         if await self._wait_for_answer(task, grace_seconds):
-                            return task.result()
+                            result, self._failure_time = task.result(), None
+                            if time.monotonic() - start_time < self._latency_seconds / 2:
+                                self._latency_time = -math.inf
+                            return result
                         grace_seconds *= 2
                     except (CompactedError, NoSpaceError):
                         raise
@@ -83,7 +101,11 @@ class Failover:
             barrier.cancel()
 
     async def _wait_for_answer(self, task: asyncio.Future[Any], grace_seconds: float) -> bool:
-        await asyncio.wait([task], timeout=_PROBE_DELAY_SECONDS)
+        is_recent = (
+            time.monotonic() - self._latency_time < _LATENCY_MEMORY_SECONDS * self.interval_factor
+        )
+        latency_seconds = min(self._latency_seconds * is_recent, _MAX_PROBE_DELAY_SECONDS / 2)
+        await asyncio.wait([task], timeout=max(2 * latency_seconds, _MINIMUM_PROBE_DELAY_SECONDS))
         if not task.done():
             await asyncio.wait([task, self._start_probe()], return_when=asyncio.FIRST_COMPLETED)
         if not task.done():
@@ -100,21 +122,27 @@ class Failover:
         has_succeeded = asyncio.Event()
 
         async def probe_member(voter: Member) -> None:
+            barrier_time = time.monotonic()
             await commit_barrier(self._gateway, voter)
             if not has_succeeded.is_set():
-                self.preferred = voter
+                self.preferred, self._latency_time = voter, time.monotonic()
+                self._latency_seconds = self._latency_time - barrier_time
+                self._failure_time = None
                 has_succeeded.set()
 
-        loop = asyncio.get_running_loop()
-        start_time = loop.time()
-        while not has_succeeded.is_set() and loop.time() - start_time < TIMEOUT_SECONDS:
+        start_time = time.monotonic()
+        failure_time = self._failure_time = self._failure_time or start_time
+        while not has_succeeded.is_set() and time.monotonic() - start_time < TIMEOUT_SECONDS:
             # Slower probes run to completion. Cancelling them would discard their TLS connections.
             for voter in self.voters:
                 barrier = start_task(probe_member(voter))
                 self._barriers.add(barrier)
                 barrier.add_done_callback(self._barriers.discard)
-            # An election takes under a second. A longer outage is probed less often.
-            is_recent = loop.time() - start_time < 1.5
+            shortest, longest = (
+                (_PROBE_INTERVAL_SECONDS, _OUTAGE_INTERVAL_SECONDS)
+                if time.monotonic() - failure_time < _ELECTION_SECONDS
+                else (_OUTAGE_INTERVAL_SECONDS, _MAX_PROBE_INTERVAL_SECONDS)
+            )
             with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(_PROBE_INTERVAL_SECONDS * (1 if is_recent else 4)):
+                async with asyncio.timeout(min(shortest * self.interval_factor, longest)):
                     await has_succeeded.wait()

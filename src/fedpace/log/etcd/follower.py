@@ -2,14 +2,19 @@
 
 The watch always starts at the current revision and is never trusted to be complete: etcd before
 3.4.31 and 3.5.13 can lose events, and a member that is cut off keeps the stream open but silent.
+
+A watch wakes etcd and the node for each record. In a large cluster, a node without a vote therefore
+reads records in batches: when a request needs them, and otherwise at each poll of the head.
 """
 
 import asyncio
 import contextlib
+import random
 from collections import deque
 from collections.abc import AsyncGenerator
 
 from fedpace.errors import CorruptionError, UnavailableError
+from fedpace.ledger.records import Member
 from fedpace.log.etcd import keyspace
 from fedpace.log.etcd.failover import Failover, start_task
 from fedpace.log.etcd.gateway import CompactedError, Gateway
@@ -20,8 +25,10 @@ from fedpace.log.ledger_log import TrimmedError
 _WATCH_GRACE_SECONDS = 0.03
 # How long it may do so before it is reopened, on the member that currently answers requests.
 _WATCH_TIMEOUT_SECONDS = 0.3
-# After this long without an event, a barrier distinguishes an idle log from a silent member.
-_IDLE_SECONDS = 0.5
+# The head is read after this long without a new one, and less often while the log stays idle.
+_POLL_SECONDS, _MAX_POLL_SECONDS, _POLL_TIMEOUT_SECONDS = 0.5, 2.0, 2.0
+# Above this `interval_factor`, which means over six nodes without a vote, there is no watch.
+_MAX_WATCHING_FACTOR = 2.0
 _MAX_BUFFER_BYTES = 8 << 20
 RETRY_SECONDS = 0.1
 
@@ -45,7 +52,7 @@ class Follower:
 
     async def follow_records(self, position: Position) -> AsyncGenerator[list[bytes], None]:
         """Yield the records after `position`."""
-        watch_task = start_task(self._maintain_watch())
+        tasks = start_task(self._maintain_watch()), start_task(self._poll_head())
         read_count = 4
         try:
             while True:
@@ -53,9 +60,8 @@ class Follower:
                 if records:
                     yield records
                 elif self._head <= position:
-                    if not await self._wait_for_change(_IDLE_SECONDS):
-                        with contextlib.suppress(UnavailableError):
-                            self.observe_head(await self._read_head())
+                    self._changed.clear()
+                    await self._changed.wait()
                 elif not await self._wait_for_watch(position):
                     try:
                         records, position = await self._read_records(position, read_count)
@@ -64,10 +70,11 @@ class Follower:
                     except UnavailableError:
                         await asyncio.sleep(RETRY_SECONDS)
                     else:
-                        read_count = keyspace.compute_read_count(records)
+                        read_count = keyspace.compute_read_count(records, read_count)
                         yield records
         finally:
-            watch_task.cancel()
+            for task in tasks:
+                task.cancel()
 
     def _take_buffered_records(self, position: Position) -> tuple[list[bytes], Position]:
         """Return the records in the revisions directly after `position`, and the last position.
@@ -87,12 +94,27 @@ class Follower:
             self._buffer_bytes -= len(record)
         return records, position
 
-    async def _wait_for_change(self, timeout_seconds: float) -> bool:
-        self._changed.clear()
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(timeout_seconds):
-                return await self._changed.wait()
-        return False
+    async def _poll_head(self) -> None:
+        """Unlike a barrier, a member's own head costs no Raft entry and no fsync."""
+        # The first request to a member verifies it with a barrier, which a failover need not await.
+        await asyncio.gather(*map(self._read_member_head, self._failover.voters))
+        idle_count = 0
+        while True:
+            head = self._head
+            interval_seconds = min(_POLL_SECONDS * (1 + idle_count // 2), _MAX_POLL_SECONDS)
+            # The jitter keeps all nodes from applying a version at the same moment.
+            await asyncio.sleep(interval_seconds * random.uniform(0.5, 1))
+            if self._head == head:
+                # A member that is cut off looks like an idle log, so the others are asked in turn.
+                preferred, voters = self._failover.preferred, self._failover.voters
+                voters = sorted(voters, key=lambda voter: voter != preferred)
+                await self._read_member_head(voters[idle_count % len(voters)])
+            idle_count = idle_count + 1 if self._head == head else 0
+
+    async def _read_member_head(self, voter: Member) -> None:
+        with contextlib.suppress(UnavailableError, CorruptionError, TimeoutError):
+            async with asyncio.timeout(_POLL_TIMEOUT_SECONDS):
+                self.observe_head(await keyspace.read_local_head(self._gateway, voter))
 
     async def _wait_for_watch(self, position: Position) -> bool:
         """Return whether the watch advanced beyond `position` within its grace period."""
@@ -105,21 +127,24 @@ class Follower:
                     await self._changed.wait()
         return self._watch_revision > position.revision
 
-    async def _read_head(self) -> Position:
-        return await self._failover.run_request(
-            lambda voter: keyspace.read_head(self._gateway, voter)
-        )
-
     async def _read_records(self, after: Position, count: int) -> tuple[list[bytes], Position]:
         return await self._failover.run_request(
             lambda voter: keyspace.read_records(self._gateway, voter, after, self._head, count)
         )
 
+    def _should_watch(self) -> bool:
+        return self._failover.interval_factor <= _MAX_WATCHING_FACTOR
+
     async def _maintain_watch(self) -> None:
         while True:
-            task = start_task(self._consume_watch())
+            while not self._should_watch():
+                await asyncio.sleep(_MAX_POLL_SECONDS)
+            task = start_task(self._consume_watch(voter := self._failover.preferred))
             try:
-                while not task.done():
+                # A member that has lost the preference may be slow, and its watch with it.
+                while (
+                    not task.done() and voter == self._failover.preferred and self._should_watch()
+                ):
                     expected_revision, start_revision = self._head.revision, self._watch_revision
                     await asyncio.wait([task], timeout=_WATCH_TIMEOUT_SECONDS)
                     # Opening includes a TLS handshake, so it gets more time.
@@ -132,8 +157,7 @@ class Follower:
             self._watch_revision = 0
             await asyncio.sleep(RETRY_SECONDS)
 
-    async def _consume_watch(self) -> None:
-        voter = self._failover.preferred
+    async def _consume_watch(self, voter: Member) -> None:
         stream = self._gateway.watch_key(voter, keyspace.HEAD_KEY)
         async with contextlib.aclosing(stream):
             async for response in stream:

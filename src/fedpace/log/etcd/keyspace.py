@@ -134,6 +134,11 @@ async def read_head(gateway: Gateway, voter: Member) -> Position:
     return (await _run_transaction(gateway, voter, [], is_barrier=True))[1]
 
 
+async def read_local_head(gateway: Gateway, voter: Member) -> Position:
+    """Return the member's own head, which is committed but possibly stale."""
+    return (await _run_transaction(gateway, voter, []))[1]
+
+
 async def read_root(gateway: Gateway, voter: Member, write: Request = _BARRIER) -> LogRoot | None:
     """Return the current root, or None before initialization.
 
@@ -218,10 +223,11 @@ async def read_records(
     return records, after
 
 
-def compute_read_count(records: list[bytes]) -> int:
+def compute_read_count(records: list[bytes], previous_count: int = 0) -> int:
     """Return the `revision_count` for the read that follows the one that returned `records`."""
     mean_bytes = 1 + sum(map(len, records)) // len(records)
-    return max(1, min(_MAX_READ_COUNT, 4 * len(records), _TARGET_READ_BYTES // mean_bytes))
+    count = max(4 * len(records), previous_count)
+    return max(1, min(_MAX_READ_COUNT, count, _TARGET_READ_BYTES // mean_bytes))
 
 
 async def compact_records(gateway: Gateway, voter: Member, root: LogRoot) -> None:

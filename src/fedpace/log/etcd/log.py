@@ -38,6 +38,10 @@ class EtcdLog(LedgerLog):
         """Use new addresses for the voters."""
         self._failover.voters = list(voters)
 
+    def set_interval_factor(self, factor: float) -> None:
+        """Probe the members `factor` times less often."""
+        self._failover.interval_factor = factor
+
     async def initialize_log(self, manifest: Manifest) -> None:
         await self._run_operation(keyspace.create_root, manifest)
 

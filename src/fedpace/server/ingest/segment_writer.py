@@ -26,7 +26,7 @@ from fedpace.runtime.failpoints import reach_failpoint
 from fedpace.server.ingest.calls import COMMIT_SEGMENT, StoredSegment
 from fedpace.server.ingest.throttle import CommitThrottle
 from fedpace.server.ingest.upload_request import UploadRequest, validate_payload
-from fedpace.server.replica.batching import Batcher, compute_batch_interval
+from fedpace.server.replica.batching import BURST_COUNT, Batcher, compute_batch_interval
 from fedpace.server.replica.view import ViewReader
 from fedpace.transport.channel import Channel
 
@@ -78,6 +78,7 @@ class SegmentWriter:
             max_concurrent_batches=_MAX_CONCURRENT_SEGMENTS,
             get_interval_seconds=self._compute_interval_seconds,
             wait_before_batch=self._throttle.wait_before_commit,
+            burst_count=BURST_COUNT,
         )
 
     async def run(self) -> None:

@@ -11,14 +11,16 @@ from fedpace.errors import FedpaceError
 _Item = TypeVar("_Item")
 
 # Every node applies every record, and every barrier is a Raft write. So all nodes together start
-# at most about 300 such operations per second.
+# at most about 300 such operations per second, on average.
 _INTERVAL_SECONDS_PER_NODE = 0.003
 # An operation costs the ledger process about half a millisecond, whatever its size.
 _MINIMUM_INTERVAL_SECONDS = 0.008
+# A node below its share of that rate starts this many batches without waiting for the interval.
+BURST_COUNT = 4
 
 
 def compute_batch_interval(node_count: int) -> float:
-    """Return the least time between a node's operations on the log."""
+    """Return the least mean time between a node's operations on the log."""
     return max(_INTERVAL_SECONDS_PER_NODE * node_count, _MINIMUM_INTERVAL_SECONDS)
 
 
@@ -33,18 +35,21 @@ class Batcher(Generic[_Item]):
         max_concurrent_batches: int,
         get_interval_seconds: Callable[[], float],
         wait_before_batch: Callable[[], Awaitable[None]] | None = None,
+        burst_count: int = 1,
     ) -> None:
         """`get_interval_seconds` is the least time between the starts of batches not yet full.
 
+        With a `burst_count` above 1, it is the rate of a token bucket of that size.
         `wait_before_batch` can delay full batches too. Items that arrive meanwhile join the batch.
         """
         self._process_batch = process_batch
         self._max_batch_size = max_batch_size
         self._get_interval_seconds = get_interval_seconds
-        self._wait_before_batch = wait_before_batch
+        self._wait_before_batch, self._burst_count = wait_before_batch, burst_count
         self._slots = asyncio.Semaphore(max_concurrent_batches)
         self._queue: deque[tuple[_Item, asyncio.Future[None]]] = deque()
         self._has_items = asyncio.Event()
+        self._running_count = 0
 
     def submit(self, item: _Item) -> asyncio.Future[None]:
         """Return a future that ends with the item's batch, and with its FedpaceError if any."""
@@ -52,6 +57,9 @@ class Batcher(Generic[_Item]):
         self._queue.append((item, future))
         self._has_items.set()
         return future
+
+    def is_idle(self) -> bool:
+        return not self._queue and not self._running_count
 
     async def run(self) -> NoReturn:
         start_time = 0.0
@@ -64,7 +72,10 @@ class Batcher(Generic[_Item]):
                     await asyncio.sleep(wait_seconds)
                 if self._wait_before_batch is not None:
                     await self._wait_before_batch()
-                start_time = time.monotonic()
+                # The bucket's unused tokens count as an earlier start.
+                now, interval_seconds = time.monotonic(), self._get_interval_seconds()
+                earliest_time = now - (self._burst_count - 1) * interval_seconds
+                start_time = min(max(start_time + interval_seconds, earliest_time), now)
                 count = min(len(self._queue), self._max_batch_size)
                 group.create_task(self._run_batch([self._queue.popleft() for _ in range(count)]))
                 if not self._queue:
@@ -72,11 +83,13 @@ class Batcher(Generic[_Item]):
 
     async def _run_batch(self, batch: list[tuple[_Item, asyncio.Future[None]]]) -> None:
         failure = None
+        self._running_count += 1
         try:
             await self._process_batch([item for item, _ in batch])
         except FedpaceError as error:
             failure = error
         finally:
+            self._running_count -= 1
             self._slots.release()
         for _, future in batch:
             if future.done():

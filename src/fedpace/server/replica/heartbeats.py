@@ -1,9 +1,9 @@
 """Which members answer, as a hint for assigning work. Safety never depends on it."""
 
 import asyncio
+import itertools
 import math
-from collections.abc import Callable
-from typing import NoReturn
+from collections.abc import Callable, Collection
 
 import msgspec
 
@@ -17,6 +17,8 @@ from fedpace.transport.peers import PeerClient, PeerServer, PeerStoppedError
 
 INTERVAL_SECONDS = 0.25
 _TIMEOUT_SECONDS = 1.5
+# Each interval probes all voters, and this many of the other members in turn.
+_OTHER_MEMBER_COUNT = 12
 
 
 class Heartbeat(msgspec.Struct, frozen=True):
@@ -28,6 +30,13 @@ class Heartbeat(msgspec.Struct, frozen=True):
 
 
 _HEARTBEAT = Call[None, Heartbeat]("heartbeat", None, Heartbeat)
+
+
+def select_members(members: Collection[Member], round_index: int) -> list[Member]:
+    others = [member for member in members if not member.is_voter]
+    round_count = math.ceil(len(others) / _OTHER_MEMBER_COUNT) or 1
+    voters = [member for member in members if member.is_voter]
+    return voters + others[round_index % round_count :: round_count]
 
 
 class HeartbeatMonitor:
@@ -83,12 +92,12 @@ class HeartbeatMonitor:
             return heartbeat.can_publish
         return any(item and item.healthy_publisher == name for item in self._heartbeats.values())
 
-    async def run(self) -> NoReturn:
+    async def run(self) -> None:
         probes: dict[str, asyncio.Task[None]] = {}
         async with asyncio.TaskGroup() as group:
-            while True:
-                for name, member in self._replica.state.members.items():
-                    is_idle = name not in probes or probes[name].done()
+            for round_index in itertools.count():
+                for member in select_members(self._replica.state.members.values(), round_index):
+                    is_idle = (name := member.name) not in probes or probes[name].done()
                     if name != self._replica.node_name and self._peer_client and is_idle:
                         probes[name] = group.create_task(
                             self._probe_member(self._peer_client, member)

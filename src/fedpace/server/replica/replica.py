@@ -2,8 +2,10 @@
 
 import asyncio
 import itertools
+import random
 import secrets
 import sys
+import time
 from collections.abc import Callable
 from contextlib import aclosing, suppress
 from dataclasses import dataclass
@@ -24,21 +26,24 @@ from fedpace.ledger.runs import RUN_ID_BITS
 from fedpace.ledger.segments import Segment, build_segment_records
 from fedpace.ledger.state import LedgerState
 from fedpace.log.etcd.gateway import NoSpaceError
+from fedpace.log.etcd.log import EtcdLog
 from fedpace.log.ledger_log import LedgerLog, Manifest, TrimmedError
 from fedpace.runtime.retries import retry_until_available
 from fedpace.server.activity import Activity
-from fedpace.server.replica.batching import Batcher, compute_batch_interval
+from fedpace.server.replica.batching import BURST_COUNT, Batcher, compute_batch_interval
 from fedpace.server.replica.clock import LedgerClock
 from fedpace.server.replica.ledger_copies import LedgerCopies
 
 RETRY_SECONDS = 0.2
 _APPLY_TIMEOUT_SECONDS = 5.0
-# With one, a request would wait for the rest of an operation's round trip and then for its own.
-_MAX_CONCURRENT_OPERATIONS = 2
+# A request waits for a free slot and then for its own round trip, which between sites is 160 ms.
+_MAX_CONCURRENT_OPERATIONS = 6
 # A node that has had no answer from the ledger for the interval asks, and after the timeout counts
 # as cut off. The timeout is longer than an election.
 _PROBE_INTERVAL_SECONDS, _PROBE_TIMEOUT_SECONDS = 0.5, 2.0
 _CUT_OFF_TIMEOUT_SECONDS = 0.7
+# The nodes that do not vote together probe as often as this many voters.
+_PROBING_NODE_COUNT = 3
 
 _logger = structlog.get_logger()
 
@@ -91,6 +96,7 @@ class Replica:
             max_batch_size=sys.maxsize,
             max_concurrent_batches=_MAX_CONCURRENT_OPERATIONS,
             get_interval_seconds=lambda: compute_batch_interval(len(self.state.members)),
+            burst_count=BURST_COUNT,
         )
 
     def get_unsealed_records(self) -> EncodedRecords:
@@ -231,16 +237,29 @@ class Replica:
         return manifest
 
     async def _probe_quorum(self) -> NoReturn:
+        """Only a voter acts on `has_quorum` without a request, so another node probes rarely."""
+        idle_time = 0.0
         while True:
             count = self._answer_count
             await asyncio.sleep(_PROBE_INTERVAL_SECONDS)
-            if count == self._answer_count and self.incarnation:
+            is_due = time.monotonic() >= idle_time
+            if is_due or count != self._answer_count:
+                idle_seconds = _PROBE_INTERVAL_SECONDS * (self._compute_interval_factor() - 1)
+                idle_time = time.monotonic() + idle_seconds * random.uniform(0.5, 1.5)
+            is_needed = is_due or not self._operations.is_idle()
+            if is_needed and count == self._answer_count and self.incarnation:
                 # Python 3.11's `wait_for` drops a cancellation that coincides with the result.
                 with suppress(FedpaceError, TimeoutError):
                     async with asyncio.timeout(_PROBE_TIMEOUT_SECONDS):
                         await self._operations.submit(None)
                 if count == self._answer_count:
                     self.has_quorum, self._is_cut_off = False, True
+
+    def _compute_interval_factor(self) -> float:
+        members = self.state.members
+        if self.node_name in members and members[self.node_name].is_voter:
+            return 1.0
+        return max(sum(not item.is_voter for item in members.values()) / _PROBING_NODE_COUNT, 1.0)
 
     async def _run_operation(self, batch: list[_SegmentCommit | None]) -> None:
         state, commits = self.state, dict[records.Extent, _SegmentCommit]()
@@ -363,6 +382,8 @@ class Replica:
 
     def _configure_store(self) -> None:
         state = self.state
+        if isinstance(self.log, EtcdLog):
+            self.log.set_interval_factor(self._compute_interval_factor())
         self._reserve_disk_space()
         self._store.set_members(
             dict(state.members), list_absent_nodes(state.metadata), state.metadata.lost_domains
