@@ -36,6 +36,9 @@ _MAX_PROBE_INTERVAL_SECONDS = 2.5
 # How long a request may trail a committed probe. It doubles with each attempt.
 _GRACE_SECONDS = 0.1
 _ERROR_DELAY_SECONDS = 0.02
+# A distant leader commits as soon as a local follower. A change of member costs new connections, so
+# the node's own or current member wins a probe unless it is later by a third, or by this much.
+_MAX_HANDICAP_SECONDS = 0.06
 
 
 def start_task(awaitable: Awaitable[_Result]) -> asyncio.Future[_Result]:
@@ -47,7 +50,7 @@ def start_task(awaitable: Awaitable[_Result]) -> asyncio.Future[_Result]:
 
 class Failover:
     def __init__(self, gateway: Gateway, voters: Sequence[Member], node_name: str) -> None:
-        self._gateway = gateway
+        self._gateway, self._node_name = gateway, node_name
         self.voters = list(voters)
         # A voter starts with its own member. Other nodes spread over the three.
         default = self.voters[zlib.crc32(node_name.encode()) % len(self.voters)]
@@ -120,13 +123,18 @@ class Failover:
     async def _probe_members(self) -> None:
         """Prefer the first member that commits a barrier, if one does before the timeout."""
         has_succeeded = asyncio.Event()
+        is_voter = any(voter.name == self._node_name for voter in self.voters)
+        home_name = self._node_name if is_voter else self.preferred.name
 
         async def probe_member(voter: Member) -> None:
             barrier_time = time.monotonic()
             await commit_barrier(self._gateway, voter)
+            latency_seconds = time.monotonic() - barrier_time
+            if voter.name != home_name:
+                await asyncio.sleep(min(latency_seconds / 3, _MAX_HANDICAP_SECONDS))
             if not has_succeeded.is_set():
                 self.preferred, self._latency_time = voter, time.monotonic()
-                self._latency_seconds = self._latency_time - barrier_time
+                self._latency_seconds = latency_seconds
                 self._failure_time = None
                 has_succeeded.set()
 
