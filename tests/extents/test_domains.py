@@ -7,7 +7,10 @@ import os
 import pytest
 
 from fedpace.errors import UnavailableError
+from fedpace.extents.checksum import compute_checksum
+from fedpace.extents.local import LocalFiles
 from fedpace.extents.placement import Placement
+from fedpace.extents.runs import Span
 from fedpace.history.retention import Retention
 from fedpace.ledger.records import DomainLossRecord, Extent
 from fedpace.maintenance import surplus
@@ -194,3 +197,30 @@ async def test_bytes_are_counted_by_their_reachable_copies(start_maintained, mon
     counts = await count_without("node4", "node6")
     assert (counts.bytes_by_copy_count[:3], counts.single_domain_bytes) == ([0, 10_000, 0], 10_000)
     assert (await count_without("node3", "node4", "node6")).bytes_by_copy_count[0] == 10_000
+
+
+async def test_copy_on_a_node_that_is_no_holder_is_counted(start_maintained):
+    cluster = await start_maintained(6, domains="abcaab", max_file_bytes=1 << 20)
+    extents = await write_history(cluster, "node4")
+    copies = {extent: await cluster.stores["node4"].read(extent) for extent in extents}
+    await cluster.stores["node5"].locations.disk.write_extents(copies)
+    await wait_until_async(
+        lambda: not any(n.store.is_repairing() for n in cluster.stores.nodes.values())
+    )
+    store, ledger = cluster.stores["node1"], cluster.get_replica()
+    counts = await count_copies(store, ledger, lambda name: name != "node4")
+    assert counts.bytes_by_copy_count[:3] == [0, 0, 0]
+
+
+def test_hole_is_a_stored_range_only_if_it_is_an_intact_extent(tmp_path):
+    files, name = LocalFiles(tmp_path), "model-node1-1-0-00000001"
+    with open(tmp_path / name, "wb") as file:
+        file.seek(2 << 16)
+        file.write(b"x" * (1 << 16))
+    zeros, lost = (
+        Extent(name, index << 16, 1 << 16, compute_checksum(bytes([index]) * (1 << 16)), ())
+        for index in range(2)
+    )
+    assert files.find_damaged_extents([zeros, lost]) == {lost: False}
+    span = Span(name, 0, 3 << 16, ())
+    assert files.list_stored_ranges(span) == [(0, 1 << 16), (2 << 16, 3 << 16)]

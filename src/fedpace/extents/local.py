@@ -40,6 +40,8 @@ _Result = TypeVar("_Result")
 
 # Forgetting a name costs only one more fsync of the directory.
 _MAX_DURABLE_NAME_COUNT = 1024
+# For each file. Forgetting one only lowers the count of copies in status.
+_MAX_SPARSE_RANGE_COUNT = 4096
 # Buffers of varying sizes fragment the heap, so a scrub raises resident memory by several of these.
 MAX_CHECK_BYTES = 1 << 20
 
@@ -52,6 +54,8 @@ class LocalFiles:
         create_directory(directory)
         self._direct_flag = getattr(os, "O_DIRECT", 0)
         self._durable_names: set[str] = set()
+        # By file name, the start and end of intact extents whose zeros are holes.
+        self._sparse_ranges: dict[str, list[tuple[int, int]]] = {}
 
     def read_extent(self, extent: Extent) -> memoryview | None:
         """Return the verified bytes, or None if they are missing, unreadable or corrupt."""
@@ -98,14 +102,19 @@ class LocalFiles:
         ]
 
     def list_stored_ranges(self, span: Span) -> list[tuple[int, int]]:
-        """Return the start and end of each part of `span` that is no hole."""
-        ranges, end, span_end = [], span.offset, span.offset + span.length
+        """Return the start and end of each part of `span` that is data, or a verified hole."""
+        ranges, end, span_end = list[tuple[int, int]](), span.offset, span.offset + span.length
         # Past the last data, SEEK_DATA fails too.
         with contextlib.suppress(OSError), self._open_file(span.file_name, os.O_RDONLY) as file:
+            ranges += [
+                (max(first, span.offset), min(last, span_end))
+                for first, last in self._sparse_ranges.get(span.file_name, ())
+                if first < span_end and last > span.offset
+            ]
             while (start := os.lseek(file, end, os.SEEK_DATA)) < span_end:
                 end = min(os.lseek(file, start, os.SEEK_HOLE), span_end)
                 ranges.append((start, end))
-        return ranges
+        return _merge_ranges(ranges)
 
     def find_damaged_extents(self, extents: Iterable[Extent]) -> dict[Extent, bool]:
         """Read the extents. Map each one that is missing to False, and each corrupt one to True.
@@ -128,6 +137,10 @@ class LocalFiles:
                         and not self._has_unwritten_end(extent)
                         and is_same_file()
                     )
+                if (sparse_extents := incomplete.difference(damaged)) and is_same_file():
+                    ranges = [(item.offset, item.offset + item.length) for item in sparse_extents]
+                    ranges = _merge_ranges([*self._sparse_ranges.get(file_name, ()), *ranges])
+                    self._sparse_ranges[file_name] = ranges[:_MAX_SPARSE_RANGE_COUNT]
         return damaged
 
     def _has_unwritten_end(self, extent: Extent) -> bool:
@@ -196,6 +209,7 @@ class LocalFiles:
     def delete_file(self, file_name: str) -> int:
         """Return the number of bytes freed."""
         path = self.directory / file_name
+        self._sparse_ranges.pop(file_name, None)
         try:
             freed_bytes = path.stat().st_blocks * 512
             path.unlink()
@@ -333,6 +347,16 @@ def _group_by_file(ranges: Iterable[_Range]) -> Iterator[tuple[str, list[_Range]
     ordered = sorted((item for item in ranges if item.length), key=_get_position)
     for file_name, file_ranges in groupby(ordered, key=lambda item: item.file_name):
         yield file_name, list(file_ranges)
+
+
+def _merge_ranges(ranges: Iterable[tuple[int, int]]) -> list[tuple[int, int]]:
+    merged: list[tuple[int, int]] = []
+    for start, end in sorted(ranges):
+        if merged and start <= merged[-1][1]:
+            merged[-1] = merged[-1][0], max(merged[-1][1], end)
+        else:
+            merged.append((start, end))
+    return merged
 
 
 def _get_position(item: ByteRange) -> tuple[str, int]:

@@ -1,7 +1,7 @@
 """Counts how much of the retained history has how few copies on reachable nodes.
 
 Nodes report which byte ranges their files have, without reading them. Corrupt copies are left to
-the scrubber, and the copies of a node that is no holder are not counted.
+the scrubber.
 """
 
 import asyncio
@@ -45,7 +45,7 @@ async def count_copies(
 
     async def count_batch(batch: list[_RetainedSpan]) -> None:
         domains = store.locations.placement.domains
-        stored_ranges = await _query_holders(store, [span for _, span in batch], is_reachable)
+        stored_ranges = await _query_stored_ranges(store, [span for _, span in batch], is_reachable)
         for sequence, span in batch:
             for length, names in _split_by_holders(span, stored_ranges[span]):
                 byte_counts[sequence][len(names), domains.count_domains(names)] += length
@@ -87,25 +87,37 @@ async def _iterate_spans(store: ExtentStore, retained: RetainedSet) -> AsyncIter
                 yield entry.sequence, span
 
 
-async def _query_holders(
+async def _query_stored_ranges(
     store: ExtentStore, spans: list[Span], is_reachable: Callable[[str], bool]
 ) -> dict[Span, dict[str, list[tuple[int, int]]]]:
     """Return for each span, by node, the parts of it that the node has."""
-    placement, requests = store.locations.placement, defaultdict[str, list[Span]](list)
+    placement = store.locations.placement
+    names = set(filter(is_reachable, placement.members))
     stored_ranges: dict[Span, dict[str, list[tuple[int, int]]]] = {span: {} for span in spans}
-    for span in stored_ranges:
-        # A node that is leaving is no holder, but still has what was written to it.
-        names = placement.members.keys() & {*placement.get_holders(span), *span.holders}
-        for name in filter(is_reachable, names):
-            requests[name].append(span)
 
-    async def query_node(name: str) -> None:
+    async def query_node(name: str, node_spans: list[Span]) -> None:
         with suppress(FedpaceError):
-            results = await store.list_stored_ranges(name, requests[name])
-            for span, ranges in zip(requests[name], results, strict=True):
+            results = await store.list_stored_ranges(name, node_spans)
+            for span, ranges in zip(node_spans, results, strict=True):
                 stored_ranges[span][name] = ranges
 
-    await asyncio.gather(*map(query_node, requests))
+    async def query_nodes(names_by_span: Mapping[Span, set[str]]) -> None:
+        requests = defaultdict[str, list[Span]](list)
+        for span, span_names in names_by_span.items():
+            for name in span_names:
+                requests[name].append(span)
+        await asyncio.gather(*map(query_node, requests, requests.values()))
+
+    holders = {span: names.intersection(placement.get_holders(span)) for span in spans}
+    await query_nodes(holders)
+    # A node that is leaving, or that stood in for an absent one, is no holder but has copies.
+    await query_nodes(
+        {
+            span: names - holders[span]
+            for span, ranges in stored_ranges.items()
+            if any(len(part) < COPY_COUNT for _, part in _split_by_holders(span, ranges))
+        }
+    )
     return stored_ranges
 
 
