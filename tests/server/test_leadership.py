@@ -7,7 +7,7 @@ from types import SimpleNamespace
 import pytest
 
 from fedpace.errors import UnavailableError
-from fedpace.ledger.records import Member
+from fedpace.ledger.records import ClaimRecord, Member
 from fedpace.server.publication import leadership
 from fedpace.server.replica.heartbeats import HeartbeatMonitor
 from tests.support.core import SCHEMA
@@ -94,6 +94,20 @@ async def test_standby_claims_only_with_evidence(
     monitor = await exchange_heartbeats(blocked_links)
     await leadership.Leadership(replica, monitor, None)._watch_publisher()
     assert bool(claims) == is_claim_expected
+
+
+async def test_slow_publisher_hands_its_role_to_the_fastest_voter():
+    replica, claims = create_replica("publisher"), asyncio.Queue()
+    replica.commit_record = claims.put
+    replica.state.get_publication_time, replica.wait_for_change = lambda: 9.0, asyncio.sleep
+    node = leadership.Leadership(replica, None, None)
+    for _ in range(3):
+        node.slowness.add_comparison(0.3, {"standby": 0.004, "third": 0.002}, 0.0)
+    task = asyncio.create_task(node.run(None))
+    await wait_until_async(claims.qsize)
+    task.cancel()
+    assert claims.get_nowait() == ClaimRecord("third", "publisher")
+    assert not node.can_publish()
 
 
 async def test_failing_job_is_reported_until_it_succeeds():

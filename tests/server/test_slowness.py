@@ -17,8 +17,8 @@ FAST_PEERS = {"second": 0.004, "first": 0.002}
 
 def add_comparisons(state, count, delay_seconds, peer_delays=FAST_PEERS, now=0.0):
     for _ in range(count):
-        names = state.add_comparison(delay_seconds, peer_delays, now)
-    return names
+        state.add_comparison(delay_seconds, peer_delays, now)
+    return state.faster_names
 
 
 @pytest.mark.parametrize(
@@ -44,10 +44,10 @@ def test_node_is_slow_only_beside_a_faster_majority(delay_seconds, peer_delays, 
 def test_brief_changes_of_the_delay_change_nothing():
     state = SlownessState()
     for _ in range(5):
-        add_comparisons(state, 3, 0.3)
+        add_comparisons(state, 2, 0.3)
         assert not state.is_slow
         add_comparisons(state, 1, 0.002)
-    assert add_comparisons(state, 4, 0.3) == ["first", "second"]
+    assert add_comparisons(state, 3, 0.3) == ["first", "second"]
     for _ in range(5):
         add_comparisons(state, 7, 0.002)
         assert state.is_slow
@@ -65,9 +65,9 @@ def test_delay_that_follows_a_role_stops_moving_it():
                 other: max(delays[other], states[other].get_held_delay(now))
                 for other in states.keys() - {name}
             }
-            names = state.add_comparison(delays[name], dict(sorted(peer_delays.items())), now)
-            if state.is_slow and names and name == holder:
-                holder = names[0]
+            state.add_comparison(delays[name], dict(sorted(peer_delays.items())), now)
+            if state.faster_names and name == holder:
+                holder = state.faster_names[0]
                 move_times.append(now)
     assert move_times[0] < 3
     assert 0 < sum(now > 1800 for now in move_times) <= 1800 / 600

@@ -19,7 +19,7 @@ from pathlib import Path
 NORMAL_DELAY_SECONDS = 0.025
 _SAMPLE_COUNT = 5
 # The intervals are random, because a fixed one can coincide with the period of a CPU quota.
-_NORMAL_INTERVAL_RANGE, _FAST_INTERVAL_RANGE = (0.5, 1.5), (0.05, 0.35)
+_NORMAL_INTERVAL_RANGE, _FAST_INTERVAL_RANGE = (0.4, 1.2), (0.02, 0.3)
 # A sample that has not ended after this long counts alone, since no other can follow it.
 _HUNG_SECONDS = 1.0
 _BLOCK = bytes(4096)

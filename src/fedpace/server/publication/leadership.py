@@ -67,6 +67,8 @@ class Leadership:
                 elif not self.is_publisher():
                     self._publisher.release_obsolete_results()
                     await self._watch_publisher()
+                elif names := self.slowness.faster_names:
+                    await self._hand_over(names[0])
                 elif wait_seconds > 0:
                     await replica.wait_for_change(min(wait_seconds, 1.0))
                 else:
@@ -97,6 +99,14 @@ class Leadership:
                 if (failure_count := failure_count + 1) >= _REPORTED_FAILURE_COUNT:
                     self.job_errors[job.__name__] = str(error)
                 await asyncio.sleep(retry_seconds)
+
+    async def _hand_over(self, name: str) -> None:
+        """A standby would claim the role only once a version is late, which it may never be."""
+        self.slowness.faster_names = []  # A refused record waits for the next comparison.
+        replica, member = self._replica, self._replica.state.members.get(name)
+        record = ClaimRecord(name, replica.node_name)
+        if member is not None and member.is_voter and await replica.commit_record(record):
+            _logger.info("handed over publication", next_publisher=name)
 
     def _get_seconds_until_due(self) -> float:
         return self._replica.state.get_publication_time() - self._replica.clock.get_time()

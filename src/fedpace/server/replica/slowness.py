@@ -33,7 +33,7 @@ _INTERVAL_SECONDS, _TIMEOUT_SECONDS = 0.5, 1.5
 _DELAY_RATIO = 2.0
 # So many comparisons in a row change the state. The first outlasts a peer's interval between
 # samples, so that a delay which begins on all nodes at once is known on all of them.
-_SLOW_COMPARISON_COUNT, _NORMAL_COMPARISON_COUNT = 4, 8
+_SLOW_COMPARISON_COUNT, _NORMAL_COMPARISON_COUNT = 3, 8
 # From its second episode on, a node that has recovered still reports its delay for this long, and
 # twice as long after each further one. A delay that follows a role then stops moving that role.
 _HOLD_SECONDS, _MAX_HOLD_SECONDS = 15.0, 600.0
@@ -60,6 +60,7 @@ class SlownessState:
     def __init__(self) -> None:
         self.is_slow = False
         self.delay_seconds = 0.0  # At the last comparison that found this node slow.
+        self.faster_names: list[str] = []  # While it is slow, fastest first.
         self._opposite_count = self._episode_count = 0
         self._recovery_time = self._hold_time = -math.inf
 
@@ -72,8 +73,8 @@ class SlownessState:
 
     def add_comparison(
         self, delay_seconds: float, peer_delays: Mapping[str, float], now: float
-    ) -> list[str]:
-        """Return the much faster peers, fastest first. An unreachable one has an infinite delay."""
+    ) -> None:
+        """An unreachable peer has an infinite delay."""
         limit_seconds = delay_seconds / (_DELAY_RATIO * self._get_margin())
         names = [name for name, seconds in peer_delays.items() if seconds < limit_seconds]
         # A single faster node could neither commit alone nor take everyone's requests.
@@ -88,7 +89,8 @@ class SlownessState:
             self._opposite_count, self.is_slow = 0, is_slower
             if not is_slower:
                 self._end_episode(now)
-        return sorted(names, key=peer_delays.__getitem__) if is_slower else []
+        names.sort(key=peer_delays.__getitem__)
+        self.faster_names = names if is_slower and self.is_slow else []
 
     def _get_margin(self) -> int:
         return 1 if self.is_slow else 2
@@ -144,14 +146,14 @@ class SlownessMonitor:
             delays = await asyncio.gather(*map(self._read_delay, peers))
             peer_delays = {peer.name: seconds for peer, seconds in zip(peers, delays, strict=True)}
         was_slow, delay_seconds = state.is_slow, self._probe.get_typical_seconds()
-        faster_names = state.add_comparison(delay_seconds, peer_delays, time.monotonic())
+        state.add_comparison(delay_seconds, peer_delays, time.monotonic())
         if state.is_slow and not was_slow:
             _logger.warning("node is slow", delay_seconds=delay_seconds, peer_delays=peer_delays)
         elif was_slow and not state.is_slow:
             _logger.info("node is no longer slow")
-        if state.is_slow and faster_names and self._supervisor is not None:
+        if state.faster_names and self._supervisor is not None:
             with suppress(UnavailableError):  # The next comparison repeats it.
-                await self._supervisor.transfer_leadership(faster_names)
+                await self._supervisor.transfer_leadership(state.faster_names)
 
     async def _read_delay(self, member: Member) -> float:
         try:
