@@ -5,6 +5,7 @@ import contextlib
 import json
 import os
 import queue
+import shutil
 import subprocess
 import sys
 import tempfile
@@ -102,8 +103,10 @@ def run_busy_loops(count_per_core: int) -> Iterator[None]:
 
 def is_supported(name: str) -> bool:
     scenario = SCENARIOS[name]
-    return scenario.exclusive_core_count <= len(_CORES) and (
-        not scenario.is_isolated or is_isolation_available()
+    return (
+        scenario.exclusive_core_count <= len(_CORES)
+        and all(map(shutil.which, scenario.required_programs))
+        and (not scenario.is_isolated or is_isolation_available())
     )
 
 
@@ -143,7 +146,7 @@ def run_suite(arguments: argparse.Namespace) -> int:
             group = [name for name in names if SCENARIOS[name].exclusive_core_count == count]
             results += run_scenarios(arguments, group, directory, core_sets)
     if skipped := [name for name in requested if name not in names]:
-        print(f"skipped, for lack of root, namespaces or cores: {skipped}", flush=True)
+        print(f"skipped, for lack of root, namespaces, programs or cores: {skipped}", flush=True)
     reports = [report for report in results if report]
     kinds = sum((Counter(report.event_counts) for report in reports), Counter[str]())
     totals = {

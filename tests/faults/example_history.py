@@ -10,6 +10,8 @@ import copy
 import itertools
 import math
 
+from msgspec.structs import replace
+
 from tests.faults.checks import CHECKS
 from tests.faults.history import (
     LIBRARY_NODE_INDEX,
@@ -48,6 +50,8 @@ from tests.faults.scenario import (
     PIN_GUARANTEE,
     PRUNING_GUARANTEE,
     REBUILD_GUARANTEE,
+    SLOW_NODE_GUARANTEE,
+    VOTER_GUARANTEE,
 )
 
 _MODEL_DIGESTS = ["model0", "model1", "model2", "model3", "model1"]
@@ -279,11 +283,49 @@ def create_erased_history() -> History:
     return history
 
 
+def _add_steady_uploads(history: History, interval_seconds: float) -> None:
+    """Every node acknowledges a copy of a's update in each interval, until the end of the load."""
+    row = history.updates[0]
+    upload, _, receipt = (
+        item for item in history.requests if item.device_id == "a" and item.http_status == 200
+    )
+    for number, index in itertools.product(
+        range(round(history.run.load_end / interval_seconds)), range(history.run.node_count)
+    ):
+        device_id, start = f"steady-{number}-{index}", number * interval_seconds
+        history.updates.append(replace(row, device_id=device_id))
+        history.requests += [
+            replace(
+                upload,
+                device_id=device_id,
+                node_index=index,
+                start=start,
+                end=start + 0.01,
+                is_retried=True,
+            ),
+            replace(receipt, device_id=device_id),
+        ]
+
+
+def create_voter_loss_history() -> History:
+    history = create_domain_loss_history()
+    history.run.events[0].kind = "lose_voter"
+    return history
+
+
+def create_slow_node_history() -> History:
+    history = create_history()
+    history.run.events = [Event("slow_node:delay_fsyncs", 20, 40, [2])]
+    _add_steady_uploads(history, interval_seconds=0.1)
+    return history
+
+
 def create_domain_loss_history() -> History:
     """Domain c is lost. The two copies in a and the one in b are all that can remain."""
     history = create_history()
     history.run.failure_domains = ["a", "b", "c", "a", "a"]
-    history.run.events.append(Event("lose_domain", 5, 25, [2]))
+    history.run.node_count, history.run.events = 5, [Event("lose_domain", 5, 25, [2])]
+    _add_steady_uploads(history, interval_seconds=1)
     history.run.copy_searches = [CopySearch(1, [0, 1, 3, 4], [0, 1, 3])]
     return history
 
@@ -301,6 +343,8 @@ def create_pinned_history() -> History:
 
 
 HISTORY_VARIANTS = {
+    SLOW_NODE_GUARANTEE: create_slow_node_history,
+    VOTER_GUARANTEE: create_voter_loss_history,
     PIN_GUARANTEE: create_pinned_history,
     DOMAIN_GUARANTEE: create_domain_loss_history,
     REBUILD_GUARANTEE: create_domain_loss_history,

@@ -29,6 +29,7 @@ RETIREMENT_GUARANTEE, EVALUATION_GUARANTEE, IMPORT_GUARANTEE = 23, 24, 25
 LIBRARY_GUARANTEE, ARCHIVE_OUTAGE_GUARANTEE = 26, 27
 GATE_GUARANTEE, DATA_CAP_GUARANTEE, ERASURE_GUARANTEE = 28, 31, 32
 DOMAIN_GUARANTEE, REBUILD_GUARANTEE, PIN_GUARANTEE = 33, 34, 35
+SLOW_NODE_GUARANTEE, VOTER_GUARANTEE = 36, 37
 INITIAL_MAX_STALENESS = 20
 # The resolution deadline is maximum_interval_seconds plus this.
 DEADLINE_MARGIN_SECONDS = 15.0
@@ -50,6 +51,7 @@ class Scenario:
     node_count: int = 3
     # One for each node. The first three must be those that `init` makes the voters.
     failure_domains: tuple[str, ...] = ()
+    round_trip_seconds: float = 0.0  # Between those domains. It needs `is_isolated`.
     worker_count: int = 2
     # Arguments of `fedpace init`.
     model_arguments: tuple[str, ...] = ("--parameter-count", "256")
@@ -78,6 +80,7 @@ class Scenario:
     seconds: float = 75.0
     # If above 0, the scenario needs this many cores that no other scenario uses.
     exclusive_core_count: int = 0
+    required_programs: tuple[str, ...] = ()
     # Returns further violations, such as a missed failover time.
     check_report: Callable[[Report], list[str]] = lambda report: []
 
@@ -146,6 +149,8 @@ def run_scenario(
 def create_cluster(scenario: Scenario, directory: Path, seed: int) -> Cluster:
     installation = directory / "installation"
     network = Network(directory, scenario.node_count) if scenario.is_isolated else None
+    if network and scenario.round_trip_seconds:
+        network.delay_links(scenario.failure_domains, scenario.round_trip_seconds)
     settings = [
         f"max_staleness={INITIAL_MAX_STALENESS}",
         f"maximum_interval_seconds={scenario.maximum_interval_seconds}",

@@ -17,7 +17,9 @@ from tests.faults.injection import (
     imports,
     membership,
     sequences,
+    slow_nodes,
     unusable_voters,
+    voter_faults,
     workers,
 )
 from tests.faults.injection.cluster import Cluster
@@ -43,6 +45,8 @@ from tests.faults.scenario import (
     REBUILD_GUARANTEE,
     RESUMPTION_GUARANTEE,
     RETIREMENT_GUARANTEE,
+    SLOW_NODE_GUARANTEE,
+    VOTER_GUARANTEE,
     Scenario,
 )
 
@@ -236,6 +240,13 @@ _LOSING_NODES = Scenario(
     exclusive_core_count=6,
     guarantees=(*COMMON_GUARANTEES, REBUILD_GUARANTEE),
 )
+_LOSING_VOTERS = replace(
+    _LOSING_NODES,
+    is_isolated=True,
+    status_timeout_seconds=5,
+    exclusive_core_count=4,
+    guarantees=(*COMMON_GUARANTEES, VOTER_GUARANTEE),
+)
 _MEMORY = Scenario(
     faults=[functools.partial(accumulate_versions, version_count=100_000)],
     round_count=1,
@@ -346,6 +357,75 @@ DEFAULT_SCENARIOS = {
             guarantees=(*_LOSING_NODES.guarantees, DOMAIN_GUARANTEE),
         )
         for name, domains in (("two", "aababb"), ("three", "acbabc"))
+    },
+    "sites.distant": replace(
+        _run_once(
+            _LOSING_NODES,
+            *(
+                functools.partial(domain_faults.lose_site, is_publisher=is_publisher)
+                for is_publisher in (False, True)
+            ),
+        ),
+        node_count=6,
+        failure_domains=tuple("abcabc"),
+        round_trip_seconds=0.08,
+        is_isolated=True,
+        # A status asks every node, and waits 3.5 s for one that is silent.
+        status_timeout_seconds=5,
+        guarantees=(*_LOSING_NODES.guarantees, DOMAIN_GUARANTEE),
+    ),
+    "slow_nodes": replace(
+        _run_once(
+            _LOSING_NODES,
+            *(
+                functools.partial(
+                    slow_nodes.slow_down_node, slowdown=slowdown, is_publisher=is_publisher
+                )
+                for slowdown in (slow_nodes.delay_fsyncs, slow_nodes.throttle_cpu)
+                for is_publisher in (False, True)
+            ),
+            slow_nodes.slow_down_all_nodes,
+        ),
+        workloads=(Workload(sessions_per_second=100),),
+        status_timeout_seconds=5,
+        required_programs=("strace",),
+        guarantees=(*COMMON_GUARANTEES, SLOW_NODE_GUARANTEE),
+    ),
+    # Its nodes without a vote read the log in batches, instead of watching it.
+    "twelve_nodes": replace(
+        _UNARCHIVED,
+        node_count=12,
+        worker_count=0,
+        workloads=(Workload(sessions_per_second=60, validator_fraction=0.15),),
+        exclusive_core_count=6,
+        faults=[*faults.PROCESS_FAULTS, *faults.CLUSTER_PROCESS_FAULTS, disk_faults.erase_disk],
+    ),
+    "voters.six_losses": replace(
+        _run_once(_LOSING_VOTERS, voter_faults.lose_voters_in_turn),
+        node_count=9,
+        guarantees=(*_LOSING_VOTERS.guarantees, REBUILD_GUARANTEE),
+    ),
+    "voters.restart": _run_once(_LOSING_VOTERS, voter_faults.restart_beside_dead_voter),
+    **{
+        f"voters.{name}": replace(
+            _run_once(
+                _LOSING_VOTERS,
+                functools.partial(voter_faults.return_former_voters, old_disk_count=count),
+            ),
+            node_count=6,
+            guarantees=(*_LOSING_VOTERS.guarantees, REBUILD_GUARANTEE),
+        )
+        for name, count in (("one_old_disk", 1), ("two_old_disks", 2))
+    },
+    **{
+        f"voters.flapping_{name}": replace(
+            _run_once(
+                _LOSING_VOTERS,
+                functools.partial(voter_faults.flap_link, is_whole_node=is_whole_node),
+            ),
+            node_count=node_count,
+        )
+        for name, is_whole_node, node_count in (("node", True, 3), ("link", False, 5))
     },
     "successive_losses": replace(
         _run_once(_LOSING_NODES, domain_faults.lose_nodes_in_turn), node_count=7

@@ -60,6 +60,21 @@ def set_fields(target: object, **fields: object) -> None:
         setattr(target, name, value)
 
 
+def remove_uploads(node_index: int, start: float) -> Change:
+    """Leave that node without an acknowledgement for 4 s."""
+    return remove_requests(
+        lambda item: item.node_index == node_index and 0 <= item.start - start < 3
+    )
+
+
+def delay_uploads(start: float, end: float) -> Change:
+    def change(history: History) -> None:
+        for request in history.requests:
+            request.end += 0.5 * (request.kind == "upload" and start < request.start < end)
+
+    return change
+
+
 def change_row(device_id: str, **fields: object) -> Change:
     return lambda history: set_fields(get_row(history, device_id), **fields)
 
@@ -329,7 +344,17 @@ DOCTORED_HISTORIES: list[tuple[int, str, Change]] = [
         lambda history: set_fields(get_row(history, "a"), reason="payload_unavailable"),
     ),
     (33, "header lost", lambda history: history.updates.remove(get_row(history, "a"))),
-    (33, "service stopped", lambda history: set_fields(history.run.events[-1], end=40)),
+    *(
+        (number, name, remove_uploads(index, start))
+        for number in (33, 37)
+        for name, index, start in (
+            ("one node stalled", 1, 6),
+            ("stall after the return", 0, 30),
+            ("returned node stalled", 2, 35),
+        )
+    ),
+    (36, "slow uploads", delay_uploads(31, 33)),
+    (36, "no baseline", remove_requests(lambda item: item.kind == "upload" and item.start < 20)),
     (35, "pin lost", change_response("check_in", 45, inference_version=5)),
     (35, "pin of an older version", change_response("check_in", 42, inference_version=3)),
     (35, "training stopped", lambda history: set_fields(history.run.events[-1], end=43.5)),
@@ -379,6 +404,7 @@ def test_empty_history_fails_every_check() -> None:
         ("kill_node", [0], False),
         ("pause_worker", [0, 1], False),
         ("kill_node", [0, 1], True),
+        ("lose_voter", [0, 1], False),
         ("archive_outage", [0, 1, 2], False),
     ],
 )

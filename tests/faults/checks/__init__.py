@@ -6,6 +6,7 @@ from tests.faults.checks import (
     availability,
     commands,
     evaluation,
+    latency,
     outcomes,
     redundancy,
     retention,
@@ -53,6 +54,8 @@ CHECKS: dict[int, Callable[[Evidence], Verdict]] = {
     33: redundancy.check_domain_losses,
     34: redundancy.check_rebuilt_copies,
     35: commands.check_pins,
+    36: latency.check_latency_beside_slow_node,
+    37: redundancy.check_voter_losses,
 }
 
 

@@ -26,6 +26,10 @@ VOTER_COUNT = 3
 HARMLESS_FAULTS = ("clock_jump", "archive_outage")
 # Requests on the worker's connections may fail, but the node must continue.
 _WORKER_FAULTS = ("kill_worker", "pause_worker", "crash_worker_at")
+# The cluster replaces such a voter, so its loss does not add up with another fault to an outage.
+VOTER_LOSS_KIND = "lose_voter"
+# The fault's nodes are all the voters that remain, and at least one of them restarts.
+QUORUM_LOSS_KIND = "lose_quorum"
 # Messages abbreviate digests.
 _DIGEST_PATTERN = re.compile(r"([0-9a-f]{8})[0-9a-f]{56}")
 
@@ -208,7 +212,8 @@ class Evidence:
             (index, fault.start, self.get_recovery_time(fault, index))
             for fault in self.faults
             for index in fault.node_indexes
-            if index < VOTER_COUNT and not fault.kind.startswith(HARMLESS_FAULTS + _WORKER_FAULTS)
+            if index < VOTER_COUNT
+            and not fault.kind.startswith((*HARMLESS_FAULTS, *_WORKER_FAULTS, VOTER_LOSS_KIND))
         ]
         if self.run.node_count == 1:
             return sorted((start, end) for _, start, end in impairments)

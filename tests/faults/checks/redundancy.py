@@ -1,11 +1,13 @@
-"""Guarantees 33 and 34: the loss of a failure domain, and the rebuild of a lost node's copies."""
+"""Guarantees 33, 34 and 37: the loss of a failure domain, of a node's copies, and of a voter."""
 
 import itertools
 
-from tests.faults.checks.evidence import Evidence, Verdict
+from tests.faults.checks.evidence import VOTER_LOSS_KIND, Evidence, Verdict, subtract_intervals
 from tests.faults.checks.outcomes import require_single_outcome
+from tests.faults.history import Event
 
-DOMAIN_LOSS_KIND = "lose_domain"
+DOMAIN_LOSS_KIND, FLAPPING_KIND = "lose_domain", "flap_link"
+MAX_SERVICE_GAP_SECONDS = 3.0
 # The default of repair.rebuild_after_seconds, and time to copy the history of one scenario.
 REBUILD_DEADLINE_SECONDS = 30.0 + 15.0
 
@@ -25,15 +27,43 @@ def check_domain_losses(evidence: Evidence) -> Verdict:
                     acknowledgement,
                 )
         if len(set(run.failure_domains)) >= 3:
-            times = [item.end for _, item in acknowledgements if fault.start < item.end < fault.end]
-            for start, end in itertools.pairwise([fault.start, *times, fault.end]):
-                verdict.require(
-                    end - start <= run.resolution_deadline_seconds,
-                    "no upload was acknowledged between these times, although two domains remained",
-                    start,
-                    end,
-                )
+            _require_service(evidence, verdict, fault)
     return verdict
+
+
+def check_voter_losses(evidence: Evidence) -> Verdict:
+    """37. Service goes on while voters are lost, replaced and readmitted."""
+    verdict = Verdict()
+    for fault in evidence.get_events(VOTER_LOSS_KIND, FLAPPING_KIND):
+        _require_service(evidence, verdict, fault)
+    return verdict
+
+
+def _require_service(evidence: Evidence, verdict: Verdict, fault: Event) -> None:
+    """Each node without a fault of its own keeps acknowledging new updates.
+
+    That holds from the fault's start to the end of the load, and so also through the return.
+    """
+    for index in range(evidence.run.node_count):
+        times = [
+            item.end for item in evidence.acknowledgements.values() if item.node_index == index
+        ]
+        own_faults = [
+            (item.start, evidence.get_recovery_time(item, index))
+            for item in evidence.faults
+            if index in item.node_indexes
+        ]
+        interval = fault.start, evidence.run.load_end
+        for first, last in subtract_intervals(interval, sorted(own_faults)):
+            window = [first, *(time for time in times if first < time < last), last]
+            start, end = max(itertools.pairwise(window), key=lambda pair: pair[1] - pair[0])
+            verdict.require(
+                end - start <= MAX_SERVICE_GAP_SECONDS,
+                "a node without a fault acknowledged no upload between these times",
+                index,
+                start,
+                end,
+            )
 
 
 def check_rebuilt_copies(evidence: Evidence) -> Verdict:

@@ -67,6 +67,16 @@ class Cluster:
             time.sleep(0.1)
         return next((node for node in self.nodes if node.directory.name == name), self.nodes[0])
 
+    def find_etcd_leader(self) -> tuple[Node, int]:
+        """Return the leader and its Raft term."""
+        deadline = time.monotonic() + _PUBLISHER_TIMEOUT_SECONDS
+        while time.monotonic() < deadline:
+            terms = {node: node.read_leader_term() or 0 for node in self.nodes if node.process}
+            if term := terms[leader := max(terms, key=terms.__getitem__)]:
+                return leader, term
+            time.sleep(0.1)
+        raise TimeoutError(f"etcd had no leader for {_PUBLISHER_TIMEOUT_SECONDS} s")
+
     def shuffle_voters(self) -> list[Node]:
         return self.generator.sample(self.voters, len(self.voters))
 
@@ -99,8 +109,12 @@ class Cluster:
         )
 
     def cut_off_node(self, node: Node) -> contextlib.AbstractContextManager[None]:
-        others = [other for other in self.nodes if other is not node]
-        return self.cut_links([link for other in others for link in ((node, other), (other, node))])
+        return self.cut_off_nodes([node])
+
+    def cut_off_nodes(self, nodes: list[Node]) -> contextlib.AbstractContextManager[None]:
+        """They still reach each other."""
+        links = [(node, other) for node in nodes for other in self.nodes if other not in nodes]
+        return self.cut_links(links + [(other, node) for node, other in links])
 
     def wait_for_failpoint(
         self, name: str, trigger: Callable[[], object] = lambda: None, timeout_seconds: float = 20.0

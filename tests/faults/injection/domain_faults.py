@@ -33,10 +33,26 @@ def lose_domain(cluster: Cluster, domain: str) -> None:
             _destroy_nodes(nodes)
         if len(set(domains)) == 2:
             run_fedpace("domain", "declare-lost", cluster.operator.directory, domain, "--yes")
-        _read_disks_after_rebuild(cluster)
+        read_disks_after_rebuild(cluster)
         for node in nodes:
             node.start()
     run_fedpace("node", "wait", cluster.operator.directory)
+
+
+def lose_site(cluster: Cluster, *, is_publisher: bool) -> None:
+    """The publisher's or etcd leader's domain goes silent at once, and returns with empty disks."""
+    domains = cluster.run.failure_domains
+    index = (cluster.get_publisher() if is_publisher else cluster.find_etcd_leader()[0]).index
+    nodes = [node for node in cluster.nodes if domains[node.index] == domains[index]]
+    with cluster.record_fault(DOMAIN_LOSS_KIND, *nodes):
+        with cluster.cut_off_nodes(nodes):
+            _destroy_nodes(nodes)
+            read_disks_after_rebuild(cluster)
+        for node in nodes:
+            node.start()
+    cluster.wait_until_restored()
+    # By then, a vote that has moved to another domain moves back.
+    cluster.supervise_nodes(REBUILD_DEADLINE_SECONDS, REBUILD_DEADLINE_SECONDS)
 
 
 def lose_nodes_in_turn(cluster: Cluster) -> None:
@@ -44,7 +60,7 @@ def lose_nodes_in_turn(cluster: Cluster) -> None:
     with contextlib.ExitStack() as stack:
         for node in cluster.nodes[-3:]:
             stack.enter_context(_keep_node_lost(cluster, node))
-            _read_disks_after_rebuild(cluster)
+            read_disks_after_rebuild(cluster)
 
 
 @contextlib.contextmanager
@@ -63,7 +79,7 @@ def _destroy_nodes(nodes: list[Node]) -> None:
         node.erase_disk()
 
 
-def _read_disks_after_rebuild(cluster: Cluster) -> None:
+def read_disks_after_rebuild(cluster: Cluster) -> None:
     cluster.supervise_nodes(REBUILD_DEADLINE_SECONDS, REBUILD_DEADLINE_SECONDS)
     cluster.disk_readings.append(
         {

@@ -7,14 +7,17 @@ the host, and the kernel removes all of it when the scenario ends.
 import contextlib
 import fcntl
 import functools
+import itertools
 import os
 import shutil
 import struct
 import subprocess
+import sys
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 from fedpace.runtime.durability import sync_path
+from tests.faults.injection import link_delay
 
 # The shell is the namespace's init process, and reaps the etcd processes of killed nodes.
 UNSHARE_COMMAND = [
@@ -64,6 +67,26 @@ class Network:
                 f"route add default via {gateway}",
             ):
                 run_command(*prefix, "ip", *command.split())
+
+    def delay_links(self, domains: Sequence[str], round_trip_seconds: float) -> None:
+        """Delay the packets between nodes of different domains, until the scenario ends."""
+        device = link_delay.DEVICE_NAME
+        for command in (
+            f"tuntap add {device} mode tun",
+            f"link set {device} txqueuelen 20000 up",
+            f"route add default dev {device} table 7",
+        ):
+            run_command("ip", *command.split())
+        for name in ("all", device):  # The packets return from another device than their route's.
+            Path(f"/proc/sys/net/ipv4/conf/{name}/rp_filter").write_text("0")
+        for (index, domain), (other, other_domain) in itertools.permutations(enumerate(domains), 2):
+            if domain != other_domain:  # Later rules, which drop packets, take precedence.
+                run_command(
+                    "ip", *f"rule add iif link{index} to {self.hosts[other]} table 7".split()
+                )
+        self._relay = subprocess.Popen(
+            [sys.executable, "-I", link_delay.__file__, str(round_trip_seconds / 2)]
+        )
 
     def get_prefix(self, node_index: int) -> list[str]:
         return ["nsenter", f"--net={self._namespace_paths[node_index]}"]

@@ -1,9 +1,11 @@
 """One node's processes: the server, its etcd member, its workers, the sums and the hook."""
 
 import contextlib
+import http.client
 import os
 import shutil
 import signal
+import ssl
 import struct
 import subprocess
 import sys
@@ -13,10 +15,15 @@ from typing import Literal
 
 import psutil
 
+from fedpace.deployment.node_files import load_node_config
+from fedpace.errors import UnavailableError
 from fedpace.log.etcd.directory import MemberDirectory
+from fedpace.log.etcd.gateway import decode_response
+from fedpace.log.etcd.membership import MemberStatus
 from fedpace.log.etcd.process import has_terminated
 from fedpace.log.etcd.wal import read_wal_state
 from fedpace.server.directory import NodeDirectory
+from fedpace.transport.tls import TlsFiles
 from tests.faults.injection.isolation import Disk
 from tests.faults.injection.operator import prepend_python_path
 
@@ -137,6 +144,19 @@ class Node:
                 shutil.rmtree(path)
             else:
                 path.unlink()
+
+    def read_leader_term(self) -> int | None:
+        """Return the Raft term if this node's etcd member is the leader."""
+        directory = NodeDirectory(self.directory)
+        member = load_node_config(directory).get_own_member()
+        port = member.etcd_client_port or member.peer_port + 1  # The latter after a promotion.
+        context = TlsFiles(directory.credentials_directory).create_context(ssl.Purpose.SERVER_AUTH)
+        connection = http.client.HTTPSConnection(member.host, port, timeout=2, context=context)
+        with contextlib.closing(connection), contextlib.suppress(OSError, UnavailableError):
+            connection.request("POST", "/v3/maintenance/status", b"{}")
+            status = decode_response(connection.getresponse().read(), MemberStatus)
+            return status.raft_term if status.leader == status.header.member_id else None
+        return None
 
     def read_raft_index(self) -> int:
         """Return the index of the last entry in etcd's log, or 0."""

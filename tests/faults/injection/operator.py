@@ -86,11 +86,18 @@ class Operator:
         )
         opener = connection.create_url_opener()
         with contextlib.suppress(OSError):
-            # The shipped clients leave a node whose probe takes longer.
-            opener.open(f"{url}/ready", timeout=2).close()
-            with opener.open(request, timeout=self._status_timeout_seconds) as response:
-                return dict(json.load(response))
+            if self.is_ready(node_index):
+                with opener.open(request, timeout=self._status_timeout_seconds) as response:
+                    return dict(json.load(response))
         return None
+
+    def is_ready(self, node_index: int) -> bool:
+        url = f"{self._connection.urls[node_index]}/ready"
+        with contextlib.suppress(OSError):
+            # The shipped clients leave a node whose probe takes longer.
+            self._connection.create_url_opener().open(url, timeout=2).close()
+            return True
+        return False
 
     def get_any_status(self) -> dict[str, Any]:
         statuses = map(self.get_status, range(self._run.node_count))

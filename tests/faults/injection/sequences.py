@@ -154,12 +154,12 @@ def fill_disk_at_cold_start(cluster: Cluster) -> None:
 
 
 def require_publication(cluster: Cluster) -> None:
-    """The checks excuse the time until a full disk's node recovers, and would accept a stall."""
+    """The checks excuse the time until a faulty voter recovers, and would accept a stall."""
     version = cluster.operator.get_any_status()["version"]
     seconds = cluster.run.resolution_deadline_seconds
     cluster.supervise_nodes(seconds, seconds)
     if cluster.operator.get_any_status()["version"] == version:
-        raise RuntimeError(f"no version after {version} in {seconds} s, with one full disk")
+        raise RuntimeError(f"no version after {version} in {seconds} s, with one faulty voter")
 
 
 def wait_for_raft_lag(cluster: Cluster, lagging: Node, current: Node) -> None:
