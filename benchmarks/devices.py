@@ -20,11 +20,11 @@ def measure_devices(
     device_count: options.DeviceCount = 10_000_000,
     known_count: Annotated[
         int,
-        Option("--known", min=0, help="Devices in the first snapshot. Half of the load is theirs."),
+        Option("--known", min=0, help="Labelled devices at the start. Half of the load is theirs."),
     ] = 0,
-    has_labels: Annotated[
-        bool, Option("--labels", help="Label every device twice through the API, before the load.")
-    ] = False,
+    relabelled_count: Annotated[
+        int, Option("--relabel", min=0, help="Devices that get another label before the load.")
+    ] = 0,
     node_count: options.NodeCount = 1,
     process_count: options.ProcessCount = 3,
     audit_stride: options.AuditStride = 100,
@@ -38,11 +38,7 @@ def measure_devices(
         parent_directory, split_cpus(0)[0], arguments, prepare
     ) as cluster:
         with create_memory_sampler(lambda: installation.get_process_ids(cluster)) as memory:
-            labelled_count = max(device_count, device_count // 2 + known_count) * has_labels
-            label_seconds = [
-                label_devices(cluster.directory, labelled_count, name)
-                for name in ("region", "firmware")
-            ]
+            label_seconds = label_devices(cluster.directory, relabelled_count, "firmware")
             plan = LoadPlan(
                 cluster.directory,
                 Enrollment(device_count),
@@ -65,7 +61,7 @@ def measure_devices(
     report = summarize_counts(result) | verification
     report |= {
         "device_count": status["device_count"],
-        "label_seconds": [round(seconds, 1) for seconds in label_seconds],
+        "label_seconds": round(label_seconds, 1),
         "seal_count": seal_count,
         "uploads_per_second": round(device_count / len(result.latencies["acknowledgement"])),
         "acknowledgement_p99_seconds": latencies.compute_percentile(99),

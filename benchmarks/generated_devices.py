@@ -1,11 +1,13 @@
-"""Gives a new installation millions of known devices in a minute, without their uploads."""
+"""Gives a new installation millions of labelled devices in a minute, without their uploads."""
 
 import asyncio
 import math
 import time
+from collections.abc import Iterator
 from functools import partial
 from pathlib import Path
 
+import msgspec
 import numpy as np
 
 from fedpace.client.rollout import change_device_labels
@@ -16,6 +18,8 @@ from fedpace.history.sealing import Root
 from fedpace.ledger.devices import DEVICE_DTYPE, DeviceTable, compute_device_key
 from fedpace.ledger.records import decode_value
 from fedpace.log.ledger_log import Manifest
+from fedpace.protocol.labels import LabelSet
+from fedpace.rollout.labels import apply_label_record, build_label_records
 from fedpace.server.bootstrap import open_offline_store, write_bootstrap
 from fedpace.server.directory import NodeDirectory
 
@@ -39,6 +43,12 @@ def generate_devices(directory: Path, *, first_index: int, device_count: int) ->
             state = await read_sealed_state(store.read, decode_value(manifest.data, Root).seal)
             # The new seal replaces the initial one.
             state.metadata.seals, state.devices = [], DeviceTable(rows)
+            for changes in _generate_labels(
+                range(first_index, first_index + device_count), "region"
+            ):
+                for record in build_label_records(changes, state.metadata.labels):
+                    revision = state.metadata.labels.revision
+                    apply_label_record(state, msgspec.structs.replace(record, revision=revision))
             await write_bootstrap(directories, store, state, [])
 
     asyncio.run(write_seal())
@@ -47,9 +57,13 @@ def generate_devices(directory: Path, *, first_index: int, device_count: int) ->
 def label_devices(directory: Path, device_count: int, name: str) -> float:
     """Give the load's devices the label `name` on running nodes. Return the seconds taken."""
     start_seconds = time.monotonic()
-    labels = [(f"{name}={index}",) for index in range(_LABEL_VALUE_COUNT)]
-    for start in range(0, device_count, _LABEL_BATCH_SIZE):
-        indexes = range(start, min(start + _LABEL_BATCH_SIZE, device_count))
-        changes = {f"meter-{index}": labels[index % len(labels)] for index in indexes}
+    for changes in _generate_labels(range(device_count), name):
         call_admin_api(directory, partial(change_device_labels, changes=changes))
     return time.monotonic() - start_seconds
+
+
+def _generate_labels(indexes: range, name: str) -> Iterator[dict[str, LabelSet]]:
+    labels = [(f"{name}={index}",) for index in range(_LABEL_VALUE_COUNT)]
+    for start in range(0, len(indexes), _LABEL_BATCH_SIZE):
+        batch = indexes[start : start + _LABEL_BATCH_SIZE]
+        yield {f"meter-{index}": labels[index % len(labels)] for index in batch}

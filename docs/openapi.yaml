@@ -40,6 +40,7 @@ paths:
       operationId: checkIn
       summary: The current versions, and whether to train.
       parameters:
+        - {name: Fedpace-Failure, in: header, schema: {type: string, pattern: "^[a-z0-9_]{1,32}$"}}
         - {name: Fedpace-Features, in: header, schema: {type: string}, example: "validation, compact"}
         - {name: Fedpace-Cohort, in: header, schema: {type: string, pattern: "^[A-Za-z0-9._-]{1,32}$"}}
         - &schema_digest
@@ -296,6 +297,7 @@ components:
         candidate_compact_digest: {$ref: "#/components/schemas/Digest"}
         candidate_compact_length: {type: integer, minimum: 2}
         position: {type: string, maxLength: 63}
+        configuration: {type: object, maxProperties: 8, additionalProperties: {type: number}}
     ValidationReceipt:
       type: object
       required: [status]

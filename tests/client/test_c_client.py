@@ -482,6 +482,28 @@ def test_check_in_sends_the_highest_version(run_call, installed_version, expecte
     assert re.findall(rb"fedpace-highest-version: (\S+)", result["requests"]) == expected_values
 
 
+@pytest.mark.parametrize(
+    ("fields", "expected"),
+    [
+        ({"configuration": {"steps": 2**24, "other": 3, "rate": 1e-30}}, [1e-30, 2**24, 1]),
+        ({"configuration": {"version": -2, "rate": {"steps": 9}, "steps": None}}, [0.5, 4, -2]),
+        ({"other": {"rate": 9}}, [0.5, 4, 1]),
+    ],
+)
+def test_configuration_has_defaults_and_a_failure_is_sent_until_answered(
+    run_call, fields, expected
+):
+    answer = format_vector("train", **fields)
+    result = run_call(
+        "configured", format_response(503, "{}") + DISCONNECT + answer + DISCONNECT + answer
+    )
+    values = list(map(float, result["configuration"].split()))
+    assert (values[1:], values[0]) == (expected[1:], pytest.approx(expected[0], rel=1e-5, abs=0))
+    requests = result["requests"].split(b"GET ")[1:]
+    assert [b"fedpace-failure: inference" in request for request in requests] == [True, True, False]
+    assert all(b"fedpace-features: configuration\r" in request for request in requests)
+
+
 def test_older_version_is_neither_offered_nor_downloaded(run_call):
     script = format_vector("train") + DISCONNECT + format_vector("train", version=8)
     assert run_call("check-in", script, installed_version=8, attempt_count=2)["version"] == 8

@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 
 from fedpace.client import runner
-from fedpace.client.device import DeviceClient
+from fedpace.client.device import DeviceClient, JobFailedError
 from fedpace.client.job import Job, TrainingResult
 from fedpace.client.retry import RetryPolicy
 from fedpace.client.runner import DeviceSummary, run_device, run_device_async
@@ -66,6 +66,39 @@ def keep_weights(job):
 
 
 DOWNLOAD, ZERO_RECEIPT = format_response(200, PAYLOAD), format_receipt(bytes(28))
+
+
+async def test_job_gets_its_configuration_and_each_failure_is_reported_once(nodes, create_client):
+    jobs, outcomes = [], [JobFailedError("out_of_memory"), None]
+
+    def train(job):
+        jobs.append(job)
+        if isinstance(outcome := outcomes.pop(0) if outcomes else keep_weights(job), Exception):
+            raise outcome
+        return outcome
+
+    def install(tensors, version):
+        if version == 6:
+            raise JobFailedError("inference")
+
+    job = format_check_in(configuration={"rate": 0.5, "steps": 3}), DOWNLOAD
+    client = create_client(
+        *(job[0], DOWNLOAD, DOWNLOAD, *job, *job, format_refusal(422, "non_finite")),
+        format_check_in(inference_version=6, inference_digest=compute_digest(CANDIDATE).hex()),
+        *(format_response(200, CANDIDATE), DOWNLOAD, ZERO_RECEIPT),
+        *[format_check_in(inference_version=6)] * 2,
+        schema=SCHEMA,
+    )
+    summary = await run_device_async(client, train, install=install, update_count=1)
+    for _ in range(2):
+        await client.check_in()
+    assert (summary.failure_count, summary.update_count) == (2, 1)
+    assert [job.configuration for job in jobs] == [{"rate": 0.5, "steps": 3}] * 3 + [{}]
+    assert [
+        item.headers.get("fedpace-failure") for item in nodes.requests if "check-in" in item.head
+    ] == [None, "out_of_memory", "no_data", "diverged", "inference", None]
+    with pytest.raises(InputError, match="code must be one of"):
+        client.report_failure("a\r\nb")
 
 
 async def test_check_in_announces_only_what_the_caller_names(nodes, create_client):
@@ -236,7 +269,7 @@ async def test_runner_validates_installs_and_trains(nodes, create_client):
         "validations/4/meter",
     ]
     check_in, _, _, report, _, first, _, _, second = (item.headers for item in nodes.requests)
-    assert check_in["fedpace-features"] == "compact,deadline,validation"
+    assert check_in["fedpace-features"] == "compact,configuration,deadline,validation"
     assert (report["fedpace-served-loss"], report["fedpace-candidate-loss"]) == ("1.5", "nan")
     assert (report["fedpace-sample-count"], report["content-length"]) == ("16", "0")
     assert (first["fedpace-sample-count"], first["fedpace-work-fraction"]) == ("4", "0.5")
@@ -259,7 +292,7 @@ async def test_runner_keeps_the_interval_between_inference_downloads(nodes, crea
         client, keep_weights, install=lambda _, version: versions.append(version), update_count=1
     )
     assert versions == [5]
-    assert nodes.get_headers("fedpace-features")[0] == "compact,deadline"
+    assert nodes.get_headers("fedpace-features")[0] == "compact,configuration,deadline"
 
 
 async def test_runner_replaces_a_withdrawn_model_within_the_interval(create_client):

@@ -7,7 +7,7 @@ import pytest
 
 from tests.support.browser import assert_fits_window, open_page
 from tests.support.installations import run_fedpace
-from tests.support.traffic import FAST_SETTINGS, upload_and_resolve, upload_constant
+from tests.support.traffic import FAST_SETTINGS, open_device, upload_and_resolve, upload_constant
 from tests.support.waiting import wait_until
 
 pytestmark = pytest.mark.external
@@ -64,6 +64,33 @@ def test_page_shows_losses_events_and_lookups_at_any_width(start_cluster):
             page.fill("[name=version]", text)
             page.click("button")
             assert expected in page.inner_text("#lookup")
+
+
+def test_page_shows_a_release_and_labels_as_text(start_cluster):
+    cluster = start_cluster(settings=FAST_SETTINGS)
+    connection, directory = cluster.connection, cluster.directory
+    label = "region=<img src>&amp;\"'" + "x" * 48
+    with open_dashboard(connection) as page:
+        assert not page.is_visible("#rollout")
+        run_fedpace("label", "set", directory, "meter", label)
+        run_fedpace("rollout", "plan", directory, label, "--promotion", "manual")
+        upload_and_resolve(connection, "meter")
+        run_fedpace("rollout", "promote", directory)
+        run_fedpace("jobs", "exclude", directory, label)
+        with open_device(connection, "meter") as device:
+            device.report_failure("storage")
+            device.check_in()
+        page.wait_for_selector("#rollout td.failures:text('storage 1')", timeout=60_000)
+        assert f"Canary: version 1 on {label}" in page.inner_text("#rollout")
+        assert page.locator("#rollout td.label").all_inner_texts() == ["all devices", label]
+        page.fill("[name=device]", "meter")
+        page.click("button")
+        assert f"canary; excluded from training. Labels: {label}" in page.inner_text("#device")
+        assert page.locator("img").count() == 0
+        for width in (1280, 920, 390):
+            assert_fits_window(page, width)
+        run_fedpace("rollout", "abort", directory)
+        page.wait_for_selector("#rollout p:has-text('version 2 has the weights of version 0')")
 
 
 def test_refresh_keeps_the_position_and_a_frozen_node_shows_the_age(start_cluster):

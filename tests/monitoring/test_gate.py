@@ -196,7 +196,7 @@ def test_candidate_that_a_pin_withholds_is_not_shown_as_served():
     assert fleet.apply_record(msgspec.structs.replace(rollback, is_pinned=True))
     fleet.run_ticks(1000)
     state = fleet.state
-    assert (state.inference_version, state.pin.accepted_version > 1) == (1, True)
+    assert (state.inference_version, state.metadata.channels.accepted.version > 1) == (1, True)
     losses = [item.validation_loss.mean for item in state.timeline.periods if item.validation_loss]
     quality, problems = assess_quality(state)
     assert (losses, problems) == (pytest.approx([quality.served.loss] * len(losses), rel=0.2), {})

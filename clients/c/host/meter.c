@@ -15,9 +15,10 @@
 #define USUAL_SAMPLE_COUNT 64
 #define VALIDATION_SAMPLE_COUNT 16   /* These samples follow the training samples. */
 #define MILLISECONDS_PER_SAMPLE 5000 /* The speed of the meter's processor. */
-#define LEARNING_RATE 0.0125f
 #define INITIAL_PAUSE_MILLISECONDS 1000
 #define MAX_PAUSE_MILLISECONDS 3600000
+
+static const fedpace_job_option JOB_OPTIONS[] = {{"learning_rate", 0.0125f}};
 
 typedef enum { PHASE_CHECK_IN, PHASE_DOWNLOAD, PHASE_UPLOAD } meter_phase;
 
@@ -26,6 +27,7 @@ static struct {
     meter_phase phase;
     uint32_t download_offset;
     uint32_t acknowledged_count;
+    float learning_rate;
     fedpace_update update;
 } state;
 
@@ -94,7 +96,7 @@ static float train_weight(void *context, uint32_t index) {
     const float base = read_weight(&update->base, &weights_file, index);
     float weight = base;
     for (uint32_t sample = 0; sample < update->sample_count; sample++) {
-        weight += LEARNING_RATE * (get_reading(index, sample) - weight);
+        weight += state.learning_rate * (get_reading(index, sample) - weight);
     }
     return weight - base;
 }
@@ -148,6 +150,7 @@ static fedpace_status run_check_in(fedpace_encoding encoding) {
             .work_fraction = (float)sample_count / USUAL_SAMPLE_COUNT,
             .encoding = client.config->features ? offer.upload_encoding : encoding,
         };
+        state.learning_rate = offer.configuration[0];
         state.download_offset = 0;
         state.phase = PHASE_DOWNLOAD;
     } else {
@@ -193,6 +196,7 @@ static bool is_obsolete(const fedpace_refusal *refusal) {
 /* The pause doubles until an update is acknowledged, because each job downloads a model. */
 static void discard_job(void) {
     printf("refused reason=%s\n", client.refusal.reason);
+    if (!client.refusal.should_check_in) client.failure = FEDPACE_FAILURE_DIVERGED;
     state.phase = PHASE_CHECK_IN;
     save_state();
     client.platform->sleep(client.platform->context, pause_milliseconds);
@@ -237,6 +241,8 @@ int main(int argument_count, char **arguments) {
                                     FEDPACE_FEATURE_VALIDATION,
         .cohort = getenv("FEDPACE_COHORT"),
         .layout = count_text ? &layout : NULL,
+        .job_options = JOB_OPTIONS,
+        .job_option_count = sizeof JOB_OPTIONS / sizeof *JOB_OPTIONS,
     };
     require_success(fedpace_initialize(&client, &config, &platform) == FEDPACE_OK,
                     "initialization");

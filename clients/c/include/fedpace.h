@@ -22,6 +22,7 @@ extern "C" {
 #define FEDPACE_REASON_BYTES 24
 #define FEDPACE_UNKNOWN_INTERVAL UINT32_MAX
 #define FEDPACE_POSITION_BYTES 64
+#define FEDPACE_MAX_CONFIGURATION_COUNT 8
 
 typedef enum {
     FEDPACE_OK,
@@ -49,6 +50,24 @@ typedef enum {
     FEDPACE_MIXED_INT16
 } fedpace_encoding;
 typedef enum { FEDPACE_PENDING, FEDPACE_APPLIED, FEDPACE_REJECTED } fedpace_outcome;
+
+typedef enum {
+    FEDPACE_NO_FAILURE,
+    FEDPACE_FAILURE_OUT_OF_MEMORY,
+    FEDPACE_FAILURE_NO_DATA,
+    FEDPACE_FAILURE_DIVERGED,
+    FEDPACE_FAILURE_STORAGE,
+    FEDPACE_FAILURE_INTERRUPTED,   /* By a reset or a loss of power. */
+    FEDPACE_FAILURE_CONFIGURATION, /* The job's configuration is unusable. */
+    FEDPACE_FAILURE_INFERENCE,     /* The served model could not be installed or run. */
+    FEDPACE_FAILURE_OTHER
+} fedpace_failure;
+
+/* A number that the coordinator can set for each job, such as {"learning_rate", 0.01f}. */
+typedef struct {
+    const char *name; /* Lower case. */
+    float default_value;
+} fedpace_job_option;
 
 /* Bits of fedpace_config.features. */
 #define FEDPACE_FEATURE_COMPACT 1u /* The firmware reads weights with fedpace_read_weights(). */
@@ -112,6 +131,9 @@ typedef struct {
     /* The layout with which the firmware reads weights and writes updates. If it is not the
      * model's, check-ins and uploads are refused as "schema_mismatch". NULL: it is not checked. */
     const fedpace_layout *layout;
+    /* Up to FEDPACE_MAX_CONFIGURATION_COUNT. The coordinator's other names are ignored. */
+    const fedpace_job_option *job_options;
+    uint32_t job_option_count;
 } fedpace_config;
 
 typedef struct {
@@ -140,9 +162,12 @@ typedef struct {
     uint32_t deadline_milliseconds;
     uint32_t minimum_sample_count;
     fedpace_encoding upload_encoding; /* The recommendation. */
-    /* The least time between inference downloads. It is 0 while a rollback has withdrawn
-     * client.installed_versions[FEDPACE_INFERENCE]. */
+    /* The least time between inference downloads. It is 0 while a rollback or an abort has
+     * withdrawn client.installed_versions[FEDPACE_INFERENCE]. */
     uint32_t inference_interval_milliseconds;
+    /* In the order of fedpace_config.job_options: the coordinator's value, or else the default.
+     * Integers are exact. */
+    float configuration[FEDPACE_MAX_CONFIGURATION_COUNT];
 } fedpace_offer;
 
 /* Describes a stored payload: the trained minus the base weights. Persist it with the payload. */
@@ -197,6 +222,8 @@ typedef struct {
     /* Check-ins and uploads set it. It proves to a node that was restored from an old copy what
      * that node has lost. Restoring any earlier value after a reboot is optional. */
     char position[FEDPACE_POSITION_BYTES];
+    /* Set it after a failure. The next check-in reports it, and resets it once it is answered. */
+    fedpace_failure failure;
 
     /* Private. */
     const fedpace_config *config;

@@ -14,10 +14,12 @@ static void write_highest_version(fedpace_client *client) {
 }
 
 static void write_features(fedpace_client *client) {
-    static const char *const names[] = {"compact", "deadline", "validation"};
+    static const char *const names[] = {"compact", "deadline", "validation", "configuration"};
+    const uint32_t features =
+        (client->config->features & 7) | (client->config->job_option_count ? 8 : 0);
     const char *separator = "\r\nfedpace-features: ";
     for (unsigned index = 0; index < sizeof names / sizeof *names; index++) {
-        if (!(client->config->features >> index & 1)) continue;
+        if (!(features >> index & 1)) continue;
         fedpace_write_text(client, separator);
         fedpace_write_text(client, names[index]);
         separator = ",";
@@ -25,6 +27,24 @@ static void write_features(fedpace_client *client) {
     if (client->config->cohort) {
         fedpace_write_text(client, "\r\nfedpace-cohort: ");
         fedpace_write_text(client, client->config->cohort);
+    }
+}
+
+static void write_failure(fedpace_client *client) {
+    static const char *const names[] = {"out_of_memory", "no_data",       "diverged",  "storage",
+                                        "interrupted",   "configuration", "inference", "other"};
+    if (client->failure == FEDPACE_NO_FAILURE) return;
+    fedpace_write_text(client, "\r\nfedpace-failure: ");
+    fedpace_write_text(client, names[get_minimum(client->failure, FEDPACE_FAILURE_OTHER) - 1]);
+}
+
+static void convert_configuration(const fedpace_config *config, const fedpace_message *message,
+                                  float values[FEDPACE_MAX_CONFIGURATION_COUNT]) {
+    for (uint32_t index = 0; index < FEDPACE_MAX_CONFIGURATION_COUNT; index++) {
+        values[index] = message->configuration_mask >> index & 1 ? message->configuration[index]
+                        : index < config->job_option_count
+                            ? config->job_options[index].default_value
+                            : 0;
     }
 }
 
@@ -81,6 +101,7 @@ static fedpace_status attempt_check_in(fedpace_client *client, fedpace_offer *of
     fedpace_write_position(client);
     write_highest_version(client);
     write_features(client);
+    write_failure(client);
     fedpace_write_schema_digest(client);
     fedpace_finish_headers(client);
     const fedpace_status status = fedpace_read_json_response(client, &message);
@@ -100,6 +121,8 @@ static fedpace_status attempt_check_in(fedpace_client *client, fedpace_offer *of
         }
     }
     convert_offer(&message, offer);
+    convert_configuration(client->config, &message, offer->configuration);
+    client->failure = FEDPACE_NO_FAILURE;
     client->retry_interval_milliseconds = get_minimum(
         GET_MILLISECONDS(&message, RETRY_INTERVAL_SECONDS), FEDPACE_UNKNOWN_INTERVAL - 1);
     if (client->rollback_download_count || client->installed_versions[FEDPACE_INFERENCE] <

@@ -13,6 +13,7 @@
 #define MAX_UNKNOWN_CAP_DOUBLING_COUNT 19
 #define MAX_DEVICE_ID_BYTES 128
 #define MAX_COHORT_BYTES 32
+#define MAX_OPTION_NAME_BYTES 24
 
 /* Whether `text` has 1 to `maximum_length` bytes, none of which could end a header. */
 static bool is_valid_text(const char *text, size_t maximum_length) {
@@ -41,11 +42,17 @@ fedpace_status fedpace_initialize(fedpace_client *client, const fedpace_config *
     if (!config->hosts || !config->host_count || !config->maximum_attempt_count ||
         !is_valid_text(config->model_name, SIZE_MAX) || !is_valid_text(config->token, SIZE_MAX) ||
         !is_valid_text(config->device_id, MAX_DEVICE_ID_BYTES) ||
+        config->job_option_count > (config->job_options ? FEDPACE_MAX_CONFIGURATION_COUNT : 0) ||
         (config->cohort && !is_valid_text(config->cohort, MAX_COHORT_BYTES))) {
         return FEDPACE_INVALID_ARGUMENT;
     }
     for (uint32_t index = 0; index < config->host_count; index++) {
         if (!is_valid_text(config->hosts[index], SIZE_MAX)) return FEDPACE_INVALID_ARGUMENT;
+    }
+    for (uint32_t index = 0; index < config->job_option_count; index++) {
+        if (!is_valid_text(config->job_options[index].name, MAX_OPTION_NAME_BYTES)) {
+            return FEDPACE_INVALID_ARGUMENT;
+        }
     }
     /* Not a compound literal, for which a compiler may put a second client on the stack. */
     for (size_t index = 0; index < sizeof *client; index++) ((uint8_t *)client)[index] = 0;

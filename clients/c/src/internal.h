@@ -95,6 +95,7 @@ typedef enum {
     FIELD_NEXT_ACTION,
     FIELD_REASON,
     FIELD_POSITION, /* At most 32 fields precede it. It has no bit in field_mask. */
+    FIELD_CONFIGURATION, /* An object, which has no bit either. */
     FIELD_COUNT
 } fedpace_field;
 
@@ -113,6 +114,8 @@ typedef struct {
     uint32_t milliseconds[FIELD_WEIGHT - FIELD_RETRY_AFTER_SECONDS];
     uint32_t field_mask; /* The fields that are present and valid. */
     float weight;
+    float configuration[FEDPACE_MAX_CONFIGURATION_COUNT];
+    uint8_t configuration_mask;
     uint8_t status;
     bool should_train;
     bool should_check_in;

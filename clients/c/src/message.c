@@ -1,4 +1,4 @@
-/* Reads the protocol's flat JSON objects one byte at a time. */
+/* Reads the protocol's JSON objects one byte at a time. */
 #include "internal.h"
 
 /* One more character than a digest has, so that a truncated token is never a valid one. */
@@ -39,6 +39,7 @@ static const char *const FIELD_NAMES[FIELD_COUNT] = {
     [FIELD_NEXT_ACTION] = "next_action",
     [FIELD_REASON] = "reason",
     [FIELD_POSITION] = "position",
+    [FIELD_CONFIGURATION] = "configuration",
 };
 static const char *const STATUS_NAMES[STATUS_COUNT] = {"pending", "applied", "rejected", "recorded",
                                                        "ignored"};
@@ -101,12 +102,21 @@ static bool parse_field(fedpace_message *message, fedpace_field field, const cha
     }
 }
 
+/* Returns the index of the firmware's option, or FEDPACE_MAX_CONFIGURATION_COUNT. */
+static uint8_t find_job_option(const fedpace_config *config, const char *name) {
+    for (uint8_t index = 0; index < config->job_option_count; index++) {
+        if (fedpace_equal_text(name, config->job_options[index].name)) return index;
+    }
+    return FEDPACE_MAX_CONFIGURATION_COUNT;
+}
+
 bool fedpace_read_message(fedpace_client *client, fedpace_response *response,
                           fedpace_message *message) {
     char token[TOKEN_BYTES];
     size_t length = 0;
     uint32_t depth = 0;
-    bool is_in_string = false, is_escaped = false;
+    bool is_in_string = false, is_escaped = false, is_in_configuration = false;
+    uint8_t option_index = FEDPACE_MAX_CONFIGURATION_COUNT;
     fedpace_field field = FIELD_COUNT;
     const uint8_t *data;
     *message = (fedpace_message){.field_mask = 0};
@@ -119,14 +129,23 @@ bool fedpace_read_message(fedpace_client *client, fedpace_response *response,
         if (character == '"' && !is_escaped) {
             is_in_string = !is_in_string;
         } else if (!is_in_string && (character == '{' || character == '[')) {
-            depth++;
+            if (++depth == 2) is_in_configuration = field == FIELD_CONFIGURATION;
+            option_index = FEDPACE_MAX_CONFIGURATION_COUNT;
             field = FIELD_COUNT;
         } else if (!is_in_string && character == ':') {
             field = depth == 1 ? (fedpace_field)find_name(token, FIELD_NAMES, FIELD_COUNT)
                                : FIELD_COUNT;
+            if (depth == 2 && is_in_configuration) {
+                option_index = find_job_option(client->config, token);
+            }
             length = 0;
         } else if (!is_in_string && (character == ',' || character == '}' || character == ']')) {
             if (parse_field(message, field, token)) message->field_mask |= UINT32_C(1) << field;
+            if (option_index < FEDPACE_MAX_CONFIGURATION_COUNT &&
+                fedpace_parse_float(token, &message->configuration[option_index])) {
+                message->configuration_mask |= (uint8_t)(1u << option_index);
+            }
+            option_index = FEDPACE_MAX_CONFIGURATION_COUNT;
             field = FIELD_COUNT;
             length = 0;
             if (character != ',' && --depth == 0) return true;

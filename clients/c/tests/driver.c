@@ -10,7 +10,8 @@
  * the flash. The result is JSON. The call "cycle" announces every feature, and then downloads,
  * validates and uploads as the offer says. The call "inference" downloads OFFSET times. The call
  * "outage" checks in, and then repeats an upload until it is answered, at most 100 times. The
- * call "restarted" repeats a check-in likewise, and "corrupt" a download.
+ * call "restarted" repeats a check-in likewise, and "corrupt" a download. The call "configured"
+ * declares job options and reports a failure.
  */
 #include <inttypes.h>
 #include <math.h>
@@ -144,6 +145,13 @@ static fedpace_status run_cycle(fedpace_client *client, const fedpace_storage *s
     return fedpace_upload(client, &update, storage, false, receipt);
 }
 
+/* Calls three times, of which the script should answer only the last two. */
+static fedpace_status report_failure(fedpace_client *client, fedpace_offer *offer) {
+    client->failure = FEDPACE_FAILURE_INFERENCE;
+    for (int index = 0; index < 2; index++) fedpace_check_in(client, offer);
+    return fedpace_check_in(client, offer);
+}
+
 /* Checks in, downloads the inference weights `count` times, and checks in again. */
 static fedpace_status download_between_check_ins(fedpace_client *client,
                                                  const fedpace_storage *storage,
@@ -200,6 +208,8 @@ int main(int argument_count, char **arguments) {
     if (argument_count == 4) return recode_payload(atoi(arguments[2]), atoi(arguments[3]));
     if (argument_count != 10) return EXIT_FAILURE;
     const bool is_cycle = !strcmp(arguments[1], "cycle");
+    const bool is_configured = !strcmp(arguments[1], "configured");
+    static const fedpace_job_option options[] = {{"rate", 0.5f}, {"steps", 4}, {"version", 1}};
     const fedpace_config config = {hosts,
                                    2,
                                    "model",
@@ -210,7 +220,9 @@ int main(int argument_count, char **arguments) {
                                    30000,
                                    is_cycle ? 7 : 0,
                                    is_cycle ? "rural" : NULL,
-                                   is_cycle ? &LAYOUT : NULL};
+                                   is_cycle ? &LAYOUT : NULL,
+                                   options,
+                                   is_configured ? 3 : 0};
     fedpace_platform platform = create_host_platform();
     platform.connect = connect_script;
     platform.send = record_request;
@@ -239,6 +251,7 @@ int main(int argument_count, char **arguments) {
     if (status == FEDPACE_OK) {
         const char *call = arguments[1];
         status = is_cycle                    ? run_cycle(&client, &storage, &offer, &receipt)
+                 : is_configured             ? report_failure(&client, &offer)
                  : !strcmp(call, "check-in") ? fedpace_check_in(&client, &offer)
                  : !strcmp(call, "outage")   ? repeat_upload(&client, &update, &storage, &receipt)
                  : !strcmp(call, "restarted") ? repeat_check_in(&client, &offer)
@@ -253,6 +266,8 @@ int main(int argument_count, char **arguments) {
     }
     printf("null],\"result\":\"%s\",\"offset\":%" PRIu32, statuses[status], offset);
     printf(",\"inference_interval\":%" PRIu32, offer.inference_interval_milliseconds);
+    printf(",\"configuration\":\"%.9g %.9g %.9g\"", (double)offer.configuration[0],
+           (double)offer.configuration[1], (double)offer.configuration[2]);
     const bool is_offer = !strcmp(arguments[1], "check-in");
     const char *reason = status == FEDPACE_OK ? receipt.reason : client.refusal.reason;
     print_hexadecimal("reason", reason, strlen(reason));

@@ -49,12 +49,11 @@ async def replay_publication(
 
 
 def select_logged_updates(state: LedgerState, record: PublicationRecord) -> Selection:
-    """`state` precedes `record`, which says only what was unavailable or not yet decided."""
+    """`state` precedes `record`, which says only what was unavailable, excluded or undecided."""
     numbers, resolutions = decode_resolutions(record)
     selection = select_updates(state, record.entry.time_seconds, numbers, len(record.decisions))
-    selection.outcomes[resolutions["outcome"] == Outcome.PAYLOAD_UNAVAILABLE] = (
-        Outcome.PAYLOAD_UNAVAILABLE
-    )
+    for outcome in (Outcome.PAYLOAD_UNAVAILABLE, Outcome.FORBIDDEN):
+        selection.outcomes[resolutions["outcome"] == outcome] = outcome
     # Later check-ins may have changed the panel since the publisher chose these.
     return replace(selection, sketched_numbers=decode_sketches(record)[0])
 

@@ -18,6 +18,7 @@ from fedpace.ledger.state import LedgerState
 from fedpace.ledger.updates import Outcome, UpdateNumbers
 from fedpace.model.schema import ModelSchema
 from fedpace.policy.interface import TrialResult
+from fedpace.rollout.exclusion import find_excluded_updates
 from fedpace.serving.history import list_decisions, list_trial_results
 from fedpace.serving.step_inputs import ProbeTrial
 
@@ -77,10 +78,14 @@ def select_updates(
     first_decision, stop_decision = gate.logged_decision_count, gate.decision_count
     if decision_count is not None:
         stop_decision = first_decision + decision_count
+    is_replay = numbers is not None
     if numbers is None:
         numbers = state.updates.get_pending_numbers()[:MAX_UPDATES_PER_VERSION]
     rows = state.updates.copy_rows(numbers)
     is_stale = metadata.version - rows["base_version"] > metadata.settings.max_staleness
+    outcomes = np.where(is_stale, Outcome.TOO_STALE, Outcome.APPLIED).astype(np.uint8)
+    if not is_replay:  # Labels can change during a step, so replay takes these from the record.
+        outcomes[find_excluded_updates(state, rows) & ~is_stale] = Outcome.FORBIDDEN
     inputs, versions = get_rules(metadata).get_step_inputs(state), metadata.versions
     # Which older entries are in memory depends on when this node applied the last seal. After
     # `max_staleness` was raised, their pending updates are applied, and may come from probes.
@@ -99,7 +104,7 @@ def select_updates(
         time_seconds=time_seconds,
         numbers=numbers,
         rows=rows,
-        outcomes=np.where(is_stale, Outcome.TOO_STALE, Outcome.APPLIED).astype(np.uint8),
+        outcomes=outcomes,
         segments=dict(metadata.segments),
         format_version=metadata.format_version,
         rounding_limit=get_rules(metadata).select_rounding_limit(metadata),

@@ -34,7 +34,7 @@ def pause_uploads(directory: InstallationArgument, is_confirmed: YesOption = Fal
     confirm_action("Refuse every upload until `fedpace resume`?", is_confirmed)
     call_admin_api(directory, lambda client: client.set_paused(True))
     status = call_admin_api(directory, lambda client: client.wait_until_drained())
-    _record_version(directory, status.version)
+    record_version(directory, status.version)
     if status.pending_count:
         raise UnavailableError(
             f"uploads are paused, but {status.pending_count} updates are still pending at version "
@@ -70,7 +70,7 @@ def roll_back_model(
     new_version = call_admin_api(
         directory, lambda client: client.roll_back(version, is_pinned=is_pinned)
     )
-    _record_version(directory, new_version)
+    record_version(directory, new_version)
     typer.echo(f"Version {new_version} has the weights of version {version}.")
     if not is_pinned:
         return
@@ -99,7 +99,7 @@ def pin_model(
 
     if version is not None:
         confirm_action(f"Serve version {version}, whatever the gate decides?", is_confirmed)
-        _record_serving_change(directory)
+        record_serving_change(directory)
     _show_pin(directory, call_admin_api(directory, lambda client: client.pin_model(version)))
 
 
@@ -107,7 +107,7 @@ def unpin_model(directory: InstallationArgument) -> None:
     """End a pin or a rollback's hold, so that the gate decides again what is served."""
     from fedpace.deployment.sources import call_admin_api
 
-    _record_serving_change(directory)
+    record_serving_change(directory)
     call_admin_api(directory, lambda client: client.unpin_model())
     typer.echo("Nothing is pinned. Devices get the next version that the gate accepts.")
 
@@ -146,13 +146,16 @@ def set_settings(
     current, changed = metadata.settings, apply_change(metadata.settings)
     for consequence in current.list_irreversible_effects(changed, metadata.format_version):
         confirm_action(f"{consequence} Continue?", is_confirmed)
-    if (changed.evaluation, changed.validation) != (current.evaluation, current.validation):
-        _record_serving_change(directory)
+    if any(
+        getattr(changed, name) != getattr(current, name)
+        for name in ("evaluation", "validation", "rollout")
+    ):
+        record_serving_change(directory)
     call_admin_api(directory, lambda client: client.change_settings(apply_change))
     typer.echo(f"In force: {' '.join(assignments)}")
 
 
-def _record_serving_change(directory: Path) -> None:
+def record_serving_change(directory: Path) -> None:
     """Call this before the change, since that may take effect although the command fails."""
     from fedpace.deployment.connection import load_connection
     from fedpace.deployment.sources import call_admin_api
@@ -162,7 +165,7 @@ def _record_serving_change(directory: Path) -> None:
     record_serving_change(load_connection(directory).admin_directory, metadata)
 
 
-def _record_version(directory: Path, version: int) -> None:
+def record_version(directory: Path, version: int) -> None:
     """An import with `--credentials-from` then refuses to reuse `version`."""
     from fedpace.deployment.connection import load_connection
     from fedpace.server.stale_data.admin_state import raise_highest_version

@@ -9,6 +9,7 @@ import typer
 from fedpace.cli.options import InstallationArgument, JsonOption
 from fedpace.cli.output import print_json, print_table
 from fedpace.monitoring import tables
+from fedpace.monitoring.rollout_tables import describe_rollout
 
 if TYPE_CHECKING:
     from fedpace.history.lineage import LineageStep
@@ -93,8 +94,10 @@ def show_receipts(
     if as_json:
         print_json(report)
         return
-    if report.labels:
-        typer.echo(f"Labels: {', '.join(report.labels)}")
+    if report.labels or report.channel != "stable":
+        excluded = "; excluded from training" if report.is_excluded else ""
+        labels = ", ".join(report.labels) or "none"
+        typer.echo(f"Channel: {report.channel}{excluded}. Labels: {labels}")
     last_upload = ""
     if report.last_upload_seconds is not None:
         last_upload = f", the last at {tables.format_time(report.last_upload_seconds)} UTC"
@@ -244,6 +247,7 @@ def _print_status(status: "ClusterStatus") -> None:
             if status.pin
             else {}
         ),
+        **describe_rollout(status),
         **(_describe_quality(status.quality) if status.quality else {}),
         "buffer": f"{status.pending_count:,} pending, size {status.buffer_size:,}",
         "staleness": f"{staleness}; bound {status.max_staleness}",

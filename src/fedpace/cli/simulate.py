@@ -204,6 +204,11 @@ def _format_result(result: "SimulationResult") -> str:
     for index, loss in enumerate(quality.class_losses):
         recall = f"{quality.class_recalls[index]:.1%}" if quality.class_recalls else "-"
         lines.append(f"{result.classes[index].name:20}{loss:11.4g}{recall:>11}")
+    if result.channel_events:
+        lines += [
+            "",
+            *(f"{seconds / 3600:6.2f} h  {text}" for seconds, text in result.channel_events),
+        ]
     lines += [
         "",
         f"Uploaded {sample.uploaded_bytes / 1e9:.3g} GB. {result.failed_step_count} steps failed. "

@@ -33,7 +33,7 @@ from fedpace.model.encoding import (
 )
 from fedpace.model.schema import ModelSchema, Vector
 from fedpace.protocol import messages, validation
-from fedpace.protocol.messages import CheckIn, EncodingName, Feature, Receipt
+from fedpace.protocol.messages import CheckIn, EncodingName, FailureCode, Feature, Receipt
 from fedpace.protocol.reasons import Reason, RefusedError
 
 
@@ -138,6 +138,7 @@ class AsyncDeviceClient:
         self._cohort = options.get("cohort")
         if self._cohort is not None:
             validation.validate_cohort(self._cohort)
+        self._failure_code: FailureCode | None = None  # For the next check-in.
         self._downloaded_bytes = 0  # Since the last acknowledged upload.
 
     async def __aenter__(self) -> Self:
@@ -163,16 +164,26 @@ class AsyncDeviceClient:
     async def check_in(self, features: Iterable[Feature | str] = ()) -> CheckIn:
         """Return the current version. A response that a newer one has overtaken is discarded.
 
-        `features` names what the caller supports: "compact", "deadline" and "validation".
+        `features` names what the caller supports: "compact", "configuration", "deadline" and
+        "validation".
         """
         headers = dict(self._layout_headers)
         if feature_names := sorted(parse_features(features)):
             headers[messages.FEATURES_HEADER] = ",".join(feature_names)
         if self._cohort is not None:
             headers[validation.COHORT_HEADER] = self._cohort
-        return await self._transport.run_with_retries(
+        if (failure_code := self._failure_code) is not None:
+            headers[messages.FAILURE_HEADER] = failure_code.value
+        check_in = await self._transport.run_with_retries(
             partial(self._attempt_check_in, headers), is_check_in=True
         )
+        if self._failure_code is failure_code:
+            self._failure_code = None
+        return check_in
+
+    def report_failure(self, code: FailureCode | str) -> None:
+        """Tell the coordinator with the next check-in. Only the latest code is kept."""
+        self._failure_code = parse_failure_code(code)
 
     async def _attempt_check_in(self, headers: dict[str, str], url: str) -> CheckIn:
         headers[messages.POSITION_HEADER] = self.position
@@ -399,6 +410,21 @@ class AsyncDeviceClient:
         return f"{self._model_path}/updates/{base_version}/{self._quoted_id}"
 
 
+def parse_failure_code(code: FailureCode | str) -> FailureCode:
+    try:
+        return FailureCode(code)
+    except ValueError:
+        raise InputError(f"code must be one of {', '.join(FailureCode)}, got {code!r}") from None
+
+
+class JobFailedError(Exception):
+    """Raise it in a function of `run_device`, which reports `code` and continues."""
+
+    def __init__(self, code: FailureCode | str = FailureCode.OTHER) -> None:
+        self.code = parse_failure_code(code)
+        super().__init__(self.code.value)
+
+
 def parse_features(features: Iterable[Feature | str]) -> frozenset[Feature]:
     try:
         return frozenset(map(Feature, [features] if isinstance(features, str) else features))
@@ -424,6 +450,10 @@ class DeviceClient:
     @property
     def position(self) -> str:
         return self._client.position
+
+    def report_failure(self, code: FailureCode | str) -> None:
+        """Tell the coordinator with the next check-in. Only the latest code is kept."""
+        self._client.report_failure(code)
 
     def __enter__(self) -> Self:
         return self

@@ -63,7 +63,7 @@ def run_flower_client(
         get_adapter()
     # Flower's own `evaluate` is a placeholder that scores no rows.
     has_evaluate = not flower_client.evaluate.__module__.startswith("flwr.")
-    options.setdefault("features", [Feature.COMPACT])  # `fit` knows no deadline.
+    options.setdefault("features", [Feature.COMPACT, Feature.CONFIGURATION])  # `fit` knows no deadline.
     return run_device(
         client,
         lambda job: get_adapter().train(job),
@@ -111,7 +111,7 @@ class _Adapter:
 
     def train(self, job: Job) -> TrainingResult:
         arrays, sample_count, metrics = self._client.fit(
-            self._list_arrays(job.tensors), dict(self._config)
+            self._list_arrays(job.tensors), {**self._config, **job.configuration}
         )
         self._check_shapes("fit", arrays)
         if self._loss_metric is not None and self._loss_metric not in metrics:

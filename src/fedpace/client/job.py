@@ -25,6 +25,8 @@ class Job:
     minimum_sample_count: int = 1
     # How often the device's usual job calls `iterate_batches`, as of its earlier jobs.
     usual_call_count: int = 1
+    # The numbers of `fedpace jobs configure`. Give each a default, as in `.get("epoch_count", 1)`.
+    configuration: dict[str, int | float] = field(default_factory=dict)
     # `iterate_batches` maintains these two. They are the defaults of a TrainingResult.
     sample_count: int = field(default=0, init=False)
     work_fraction: float = field(default=1.0, init=False)

@@ -10,12 +10,18 @@ from functools import partial
 from typing import Any, TypedDict, Unpack
 
 from fedpace.client.blocking import CallingThread, call_in_thread_pool
-from fedpace.client.device import AsyncDeviceClient, DeviceClient, Model, parse_features
+from fedpace.client.device import (
+    AsyncDeviceClient,
+    DeviceClient,
+    JobFailedError,
+    Model,
+    parse_features,
+)
 from fedpace.client.job import Job, TrainingResult
 from fedpace.client.payloads import WeightsOffer, select_offer
 from fedpace.errors import FedpaceError, InputError, UnavailableError
 from fedpace.model.schema import Vector
-from fedpace.protocol.messages import CheckIn, Feature
+from fedpace.protocol.messages import CheckIn, FailureCode, Feature
 from fedpace.protocol.reasons import Reason, RefusedError
 
 Tensors = dict[str, Vector]
@@ -47,7 +53,7 @@ _logger = logging.getLogger(__name__)
 class RunOptions(TypedDict, total=False):
     # Receives the tensors and the version of each served model that the device should predict with.
     install: Callable[[Tensors, int], object]
-    # Default: "compact" and "deadline". "validation" is announced exactly if `validate` is given.
+    # Default: all others, and "validation" exactly if `validate` is given.
     features: Iterable[Feature | str]
     # The least time between two check-ins. Default: 0, so that only the coordinator paces.
     interval_seconds: float
@@ -61,6 +67,7 @@ class DeviceSummary:
     update_count: int = 0  # Acknowledged updates.
     validation_count: int = 0  # Recorded reports.
     refusal_count: int = 0
+    failure_count: int = 0  # Of JobFailedError.
 
 
 def run_device(
@@ -101,7 +108,7 @@ class _Runner:
             raise TypeError(f"unexpected keyword arguments: {sorted(unknown_names)}")
         self._client, self._train, self._validate = client, train, validate
         self._options, self._call_function = options, call_function
-        features = parse_features(options.get("features", (Feature.COMPACT, Feature.DEADLINE)))
+        features = parse_features(options.get("features", Feature))
         self._features = features - {Feature.VALIDATION}
         if validate is not None:
             self._features |= {Feature.VALIDATION}
@@ -136,11 +143,20 @@ class _Runner:
             if error.reason not in _OBSOLETE_REASONS | _DIVERGED_REASONS:
                 raise
             self._summary.refusal_count += 1
+            if error.reason in _DIVERGED_REASONS:
+                self._client.report_failure(FailureCode.DIVERGED)
             level = logging.WARNING if error.reason in _DIVERGED_REASONS else logging.INFO
             _logger.log(level, "device %s was refused: %s", self._client.device_id, error)
+        except JobFailedError as error:
+            self._report_failure(error)
         except FedpaceError as error:
             return self._handle_outage(error)
         return self._take_pause()
+
+    def _report_failure(self, error: JobFailedError) -> None:
+        _logger.warning("device %s failed: %s", self._client.device_id, error)
+        self._summary.failure_count += 1
+        self._client.report_failure(error.code)
 
     def _handle_outage(self, error: FedpaceError) -> float:
         """Return the delay before the next request, or raise `error` if it is no outage."""
@@ -219,7 +235,10 @@ class _Runner:
         if is_withdrawn or time.monotonic() >= due_seconds or self._find_served_model(check_in):
             model = await self._get_served_model(check_in)
             tensors = await self._copy_tensors(model)
-            await self._call_function(partial(install, tensors, model.version))
+            try:
+                await self._call_function(partial(install, tensors, model.version))
+            except JobFailedError as error:  # The device still trains, and tries the next model.
+                self._report_failure(error)
             self._installed_digest, self._install_seconds = model.digest, time.monotonic()
             self._installed_version = model.version
 
@@ -236,17 +255,20 @@ class _Runner:
                 math.inf if check_in.deadline_seconds is None else check_in.deadline_seconds,
                 check_in.minimum_sample_count or 1,
                 self._usual_call_count,
+                configuration=dict(check_in.configuration or {}),
             )
             return job, self._train(job)
 
         job, result = await self._call_function(run_training)
         if result is None:
+            self._client.report_failure(FailureCode.NO_DATA)
             return False
         if not isinstance(result, TrainingResult):
             raise InputError(f"train must return a TrainingResult, got {type(result).__name__}")
         if result.sample_count is None and not job.sample_count:
             raise InputError("train must return sample_count, or use job.iterate_batches")
         if result.sample_count == 0:
+            self._client.report_failure(FailureCode.NO_DATA)
             return False
         self._usual_call_count = job.compute_usual_call_count()
         upload_update = partial(

@@ -292,6 +292,12 @@ def _check_next_version(state: LedgerState, next_version: int | None, keep_versi
             "devices may hold later versions; set --next-version above any that was ever published"
             + _suggest_next_version(state)
         )
+    if keep_version and (release := state.metadata.channels.release) is not None:
+        raise InputError(
+            f"the export was taken during the release of version={release.offer.version}, which "
+            "more devices may hold by now; promote it to stable or abort it and export again, or "
+            f"set --next-version above {version}" + _suggest_next_version(state)
+        )
     if keep_version and _is_evaluation_pending(state.metadata):
         raise InputError(
             f"the export was taken before the hook had scored version={version}, so devices may "
@@ -321,9 +327,9 @@ def _check_serving_change(state: LedgerState, admin_directory: Path) -> None:
     is_withheld = state.version > state.inference_version
     if is_withheld and has_later_serving_change(admin_directory, state.metadata):
         raise InputError(
-            f"{admin_directory / SERVING_CHANGE_NAME} records a change of the pin, or of the "
-            "evaluation or validation settings, after the export, so devices may hold later "
-            "inference weights; "
+            f"{admin_directory / SERVING_CHANGE_NAME} records a change of the pin, of a channel, "
+            "or of the evaluation or validation settings, after the export, so devices may hold "
+            "later inference weights; "
             "run `fedpace pause` and `fedpace export` again, or set --next-version above "
             f"{state.version}"
         )
@@ -343,11 +349,12 @@ async def _check_running_source(state: LedgerState, old: Connection) -> None:
         return
     exported = state.metadata
     if current.installation_id == exported.installation_id and (
-        current.version > exported.version or current.inference_version > exported.inference_version
+        current.version > exported.version
+        or current.get_highest_served_version() > exported.inference_version
     ):
         raise InputError(
             f"the old installation has version={current.version} and inference_version="
-            f"{current.inference_version}, but the export has {exported.version} and "
+            f"{current.get_highest_served_version()}, but the export has {exported.version} and "
             f"{exported.inference_version}; run `fedpace pause` and `fedpace export` again, or set "
             f"--next-version above {current.version}"
         )

@@ -86,6 +86,8 @@ async def trace_lineage(
         if state.metadata.version == previous_version:
             yield LineageStep(sequence, record, None, [])
             continue
+        if isinstance(record, records.ChannelRecord):  # An abort publishes two versions.
+            yield LineageStep(sequence, None, _summarize_version(state, state.version - 1), [])
         updates = _summarize_updates(state, numbers, device_ids)
         yield LineageStep(sequence, record, _summarize_version(state), updates)
         device_ids = {key: device_ids[key] for key in state.metadata.segments}
@@ -107,8 +109,8 @@ async def find_lineage(source: HistorySource, version: int) -> LineageStep:
     )
 
 
-def _summarize_version(state: LedgerState) -> VersionSummary:
-    entry: VersionEntry = state.get_current_entry()
+def _summarize_version(state: LedgerState, version: int | None = None) -> VersionSummary:
+    entry: VersionEntry = state.versions[state.version if version is None else version]
     return VersionSummary(
         version=entry.version,
         digest=entry.training.digest.hex(),

@@ -28,7 +28,7 @@ from fedpace.history.reader import (
     replay_record,
     require_content,
 )
-from fedpace.ledger.records import Extent, PublicationRecord, Seal, VersionEntry
+from fedpace.ledger.records import ChannelRecord, Extent, PublicationRecord, Seal, VersionEntry
 from fedpace.ledger.snapshot import are_states_equal
 from fedpace.ledger.state import LedgerState
 from fedpace.model.encoding import ByteBuffer, compute_digest
@@ -67,7 +67,9 @@ class _Version(NamedTuple):
     """`group_count` reads of segments follow it in the queue, and then the stored weights."""
 
     entry: VersionEntry
-    publication: tuple[Selection, PublicationRecord] | None  # None for a rollback or restore.
+    publication: (
+        tuple[Selection, PublicationRecord] | None
+    )  # None for a rollback, restore or abort.
     group_count: int
 
 
@@ -114,16 +116,21 @@ class _ReadAhead:
                     check_policy_is_allowed(state.settings.policy, self._allowed_policies)
                     publication = select_logged_updates(state, record), record
                 replay_record(state, sequence, record)
+                if isinstance(record, ChannelRecord) and record.action == "abort":
+                    await self._start_reads(state, state.versions[version + 1], None)
                 if state.metadata.version != version:
-                    await self._start_reads(state, publication)
+                    await self._start_reads(state, state.get_current_entry(), publication)
         except Exception as error:
             await self._queue.put(error)
         await self._queue.put(None)
 
     async def _start_reads(
-        self, state: LedgerState, publication: tuple[Selection, PublicationRecord] | None
+        self,
+        state: LedgerState,
+        entry: VersionEntry,
+        publication: tuple[Selection, PublicationRecord] | None,
     ) -> None:
-        entry, schema = state.get_current_entry(), state.metadata.schema
+        schema = state.metadata.schema
         headers: _PayloadHeaders = {}
         segments: dict[int, Extent] = {}
         if publication is not None:

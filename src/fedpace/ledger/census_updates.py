@@ -7,6 +7,7 @@ from fedpace.ledger.records import PublicationRecord
 from fedpace.ledger.rows import Rows
 from fedpace.ledger.state import LedgerState
 from fedpace.ledger.updates import UpdateNumbers
+from fedpace.rollout.exclusion import find_excluded_updates
 from fedpace.serving.census import panel
 from fedpace.serving.census.machine import MAX_SKETCH_COUNT, record_version
 from fedpace.serving.census.sketch import SKETCH_SIZE
@@ -32,6 +33,8 @@ def decode_sketches(record: PublicationRecord) -> tuple[UpdateNumbers, Rows]:
 
 def record_updates(state: LedgerState, record: PublicationRecord, rows: Rows) -> None:
     """`rows` are the updates that `record` resolves. A rejected one also shows its device."""
+    if not len(rows := rows[~find_excluded_updates(state, rows)]):
+        return
     arrivals = panel.Arrivals(
         _get_keys(state, rows),
         rows["arrival_time_seconds"],

@@ -18,12 +18,14 @@ from fedpace.policy.admission import JobAdmission
 from fedpace.protocol.messages import CheckIn, Feature
 from fedpace.released.clock_jumps import get_pending_jump
 from fedpace.released.gate.state import Trial
+from fedpace.rollout.state import Abort, Offer, StageComparison
 from fedpace.serving.state import Comparison
 
 _PENDING_JUMP_WAIT_SECONDS = 600.0
 # A probe then has `minimum_sample_count` samples. It returns soon, and its update is a gradient.
 _PROBE_DEADLINE_SECONDS = 0.001
 _MAX_CAP_WAIT_SECONDS = 86400.0
+_MAX_EXCLUDED_WAIT_SECONDS = 900.0
 # A paused upload waits this multiple of the pause, and at least this share of a check-in's wait.
 _PAUSE_WAIT_RATIO, _FIRST_PAUSE_WAIT_SHARE = 3.0, 0.05
 
@@ -79,10 +81,11 @@ def has_missed_rollback(metadata: Metadata, highest_version: int) -> bool:
     return rollback is not None and highest_version < rollback.version
 
 
-def _find_last_rollback(metadata: Metadata) -> Event | None:
-    timeline = metadata.timeline
-    if timeline is None or not timeline.restart_version:
-        return None
+def _find_last_rollback(metadata: Metadata) -> Event | Abort | None:
+    """An abort also withdraws weights that devices predict with."""
+    timeline, abort = metadata.timeline, metadata.channels.last_abort
+    if timeline is None or timeline.restart_version <= (abort.version if abort else 0):
+        return abort
     events = reversed(timeline.events)
     return next((event for event in events if event.restored_version is not None), None)
 
@@ -125,6 +128,7 @@ def get_validation_bytes(metadata: Metadata, features: Set[Feature]) -> int:
     """Return the most that a device with `features` downloads for one validation."""
     weights = [
         metadata.inference,
+        *(item.weights for item in metadata.channels.list_offers()),
         *(item.weights for item in metadata.gate.list_candidates()),
     ]
     encodings = (get_offered_encoding(metadata, item, features) for item in weights)
@@ -156,9 +160,13 @@ def compute_wait_seconds(
     device: Device | None,
     features: Set[Feature],
     now_seconds: float,
+    *,
+    is_excluded: bool = False,
 ) -> float:
     """Return the seconds that a device should wait before it asks again; 0 means train now."""
     metadata, wait_seconds = state.metadata, state.compute_check_in_wait(device, now_seconds)
+    if is_excluded:  # It must still notice new inference weights, and the end of its exclusion.
+        wait_seconds = min(metadata.settings.maximum_interval_seconds, _MAX_EXCLUDED_WAIT_SECONDS)
     cap_bytes = metadata.settings.scheduling.monthly_data_cap_bytes
     if cap_bytes and not wait_seconds:
         wait_seconds = _compute_job_wait(state, device, features, now_seconds)
@@ -179,16 +187,18 @@ def build_check_in(
     state: LedgerState,
     features: Set[Feature],
     wait_seconds: float,
-    trial: Comparison | Trial | None = None,
+    trial: Comparison | Trial | StageComparison | None = None,
     *,
     is_rollback_new: bool = False,
+    canary: Offer | None = None,
 ) -> CheckIn:
     """Return the reply to a device with `features`, given `compute_wait_seconds`.
 
     `trial` is the one on which the device is asked to report. `is_rollback_new` is the result of
-    `has_missed_rollback`.
+    `has_missed_rollback`. `canary` is the offer of the device's channel, unless that is stable.
     """
     metadata, training = state.metadata, state.get_current_entry().training
+    inference = canary.weights if canary else metadata.inference
     fields: dict[str, Any] = {}
     if cap_bytes := metadata.settings.scheduling.monthly_data_cap_bytes:
         interval_seconds = data_usage.compute_minimum_wait(cap_bytes)
@@ -199,7 +209,7 @@ def build_check_in(
         )
         if (rollback := _find_last_rollback(metadata)) is not None:
             fields["minimum_inference_version"] = rollback.version
-        fields |= _describe_compact_form(metadata, metadata.inference, features, "inference_")
+        fields |= _describe_compact_form(metadata, inference, features, "inference_")
     if trial is not None:
         candidate = trial.candidate
         fields |= {"validation_trial": trial.number, "candidate_version": candidate.version}
@@ -210,6 +220,8 @@ def build_check_in(
         if terms.deadline_seconds:
             fields["deadline_seconds"] = _round_duration(terms.deadline_seconds)
             fields["minimum_sample_count"] = metadata.settings.scheduling.minimum_sample_count
+        if Feature.CONFIGURATION in features and metadata.settings.jobs.configuration:
+            fields["configuration"] = metadata.settings.jobs.configuration
         if _is_compact(metadata, features):
             fields["upload_encoding"] = Encoding(terms.upload_encoding).name.lower()
             fields |= _describe_compact_form(metadata, training, features, "")
@@ -219,8 +231,8 @@ def build_check_in(
         version=metadata.version,
         digest=training.digest.hex(),
         length=training.extent.length,
-        inference_version=metadata.inference_version,
-        inference_digest=metadata.inference.digest.hex(),
+        inference_version=canary.version if canary else metadata.inference_version,
+        inference_digest=inference.digest.hex(),
         **fields,
     )
 

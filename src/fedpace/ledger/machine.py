@@ -8,7 +8,7 @@ import msgspec
 import numpy as np
 
 from fedpace.errors import InvariantError
-from fedpace.ledger import absences, pin, records
+from fedpace.ledger import absences, records
 from fedpace.ledger.arrivals import add_updates
 from fedpace.ledger.records import Record, Seal, VersionEntry
 from fedpace.ledger.rows import Rows
@@ -19,7 +19,10 @@ from fedpace.ledger.state import LedgerState, Metadata
 from fedpace.ledger.timeline import machine as timeline
 from fedpace.ledger.updates import RESOLUTION_DTYPE, Outcome, UpdateNumbers
 from fedpace.released.rules import RELEASED_RULES
+from fedpace.rollout import channels, exclusion, stage_trials
+from fedpace.rollout.failures import apply_failure_record
 from fedpace.rollout.labels import apply_label_record
+from fedpace.rollout.state import Offer
 from fedpace.serving.census.machine import record_presence
 
 _MAX_ARCHIVE_GAP_COUNT = 1024
@@ -68,7 +71,7 @@ def _apply_other_record(state: LedgerState, record: Record) -> bool:
             return _apply_publication(state, record)
         case (
             records.RollbackRecord()
-            | records.PinRecord()
+            | records.ChannelRecord()
             | records.SettingsRecord()
             | records.PauseRecord()
             | records.MemberRecord()
@@ -79,6 +82,12 @@ def _apply_other_record(state: LedgerState, record: Record) -> bool:
             record_presence(state.metadata.census, record.keys, record.time_seconds)
         case records.LabelRecord():
             return apply_label_record(state, record)
+        case records.FailureRecord():
+            return apply_failure_record(state.metadata, record)
+        case records.StageRequestRecord():
+            return stage_trials.apply_request(state, record)
+        case records.ValidationReportRecord() if record.trial >= stage_trials.FIRST_TRIAL_NUMBER:
+            return stage_trials.apply_report(state.metadata, record)
         case records.SkipVersionsRecord():
             return _apply_skip(state, record)
         case records.SealRecord():
@@ -206,7 +215,7 @@ def _apply_publication(state: LedgerState, record: records.PublicationRecord) ->
 def _apply_control_record(
     state: LedgerState,
     record: records.RollbackRecord
-    | records.PinRecord
+    | records.ChannelRecord
     | records.SettingsRecord
     | records.PauseRecord
     | records.MemberRecord
@@ -218,10 +227,11 @@ def _apply_control_record(
         and not is_restorable(metadata, record.restored_version)
     ):
         return False
-    if isinstance(record, records.PinRecord) and record.target is not None:
-        version = record.target[0]
-        if version < metadata.inference_version or not is_restorable(metadata, version):
-            return False
+    if isinstance(record, records.ChannelRecord) and not (
+        channels.is_valid_record(metadata, record)
+        and (record.version is None or is_restorable(metadata, record.version))
+    ):
+        return False
     metadata.control_epoch += 1
     match record:
         case records.RollbackRecord():
@@ -235,10 +245,12 @@ def _apply_control_record(
             )
             keeps_state = get_rules(metadata).keeps_policy_state_at_rollback
             _restart_from_version(state, entry, keeps_policy_state=keeps_state)
-            pin.set_pin(metadata, record.time_seconds, is_pinned=record.is_pinned)
-        case records.PinRecord():
-            get_rules(metadata).observe_restart(metadata)
-            pin.apply_pin(metadata, record)
+            channels.set_pin(metadata, record.time_seconds, is_pinned=record.is_pinned)
+        case records.ChannelRecord():
+            if not record.stage:  # The gate compares with the stable weights, and no others.
+                get_rules(metadata).observe_restart(metadata)
+            channels.apply_record(state, record)
+            _raise_minimum_base_version(metadata)
         case records.SettingsRecord():
             if record.initial_pace and record.settings.policy != metadata.settings.policy:
                 metadata.versions[metadata.version] = msgspec.structs.replace(
@@ -257,7 +269,9 @@ def _apply_control_record(
                     timeline.start_timeline(metadata)
             _raise_minimum_base_version(metadata)
             _release_erased_upload(metadata)
+            exclusion.update_census(state)
             get_rules(metadata).observe_settings(state, previous_settings)
+            channels.observe_settings(state)
         case records.PauseRecord():
             metadata.is_paused = record.is_paused
         case records.MemberRecord(member=member) if member is not None:
@@ -415,10 +429,7 @@ def _restart_from_version(
     _publish_version(state, entry, numbers, resolutions)
     metadata.minimum_base_version = entry.version
     get_rules(metadata).observe_restart(metadata)
-    metadata.inference_version, metadata.inference = entry.version, entry.inference
-    metadata.inference_scores = {}
-    if metadata.pin is not None:  # It outlasts an import, but its candidate does not.
-        metadata.pin.accepted_version = None
+    channels.set_stable_version(metadata, Offer(entry.version, entry.inference))
 
 
 def _publish_version(

@@ -17,6 +17,7 @@ from fedpace.errors import CorruptionError, InputError
 from fedpace.ledger.settings import Settings
 from fedpace.policy.admission import CheckInCount
 from fedpace.policy.interface import Pace
+from fedpace.protocol.rollout_status import ChannelAction
 from fedpace.released.formats import RELEASED_FORMATS
 from fedpace.released.formats.conversion import NotRepresentableError
 
@@ -342,25 +343,46 @@ class RollbackRecord(WriterRecord, frozen=True, tag="rollback"):
     training: StoredWeights
     inference: StoredWeights
     control_epoch: int
-    is_pinned: bool = False  # From format 4 on; see `fedpace.ledger.pin`.
+    is_pinned: bool = False  # From format 4 on; see `fedpace.rollout.channels`.
     attribution: Attribution | None = None
 
     def get_extents(self) -> list[Extent]:
         return list(dict.fromkeys([self.training.extent, self.inference.extent]))
 
 
-class PinRecord(WriterRecord, frozen=True, tag="pin"):
-    """Holds or releases the served model, from format 4 on; see `fedpace.ledger.pin`."""
+class ChannelRecord(WriterRecord, frozen=True, tag="channel"):
+    """Pins, promotes or aborts, from format 4 on; see `fedpace.rollout.channels`."""
 
     time_seconds: float
     control_epoch: int
-    is_pinned: bool
-    # The version to serve first, and a copy of its inference weights. None keeps the served one.
-    target: tuple[int, StoredWeights] | None = None
+    action: ChannelAction
+    is_pinned: bool  # Afterwards.
+    version: int | None = None  # The one to serve, or to abort. None keeps the served ones.
+    weights: StoredWeights | None = None  # A copy of its inference weights, unless they are live.
+    stage: str = ""  # The selector of the devices that get `version`. Empty: the stable channel.
+    cause: str = ""  # The evidence, if no operator decided.
     attribution: Attribution | None = None
 
     def get_extents(self) -> list[Extent]:
-        return [self.target[1].extent] if self.target else []
+        return [self.weights.extent] if self.weights else []
+
+
+class StageRequestRecord(_Record, frozen=True, tag="stage_request"):
+    """A device is asked to compare a release with the stable version. From format 4 on."""
+
+    time_seconds: float
+    trial: int
+    device_id: str
+
+
+class FailureRecord(WriterRecord, frozen=True, tag="failure"):
+    """The failures that devices reported to a node since its last record. From format 4 on."""
+
+    time_seconds: float
+    number: int  # It increases within an incarnation.
+    counts: list[tuple[str, str, int]]  # By label and code; see `fedpace.rollout.failures`.
+    release_version: int
+    failed_keys: list[int]  # Of canary devices that could not run `release_version`.
 
 
 class SkipVersionsRecord(_Record, frozen=True, tag="skip_versions"):
@@ -670,7 +692,9 @@ Record = (
     | ClaimRecord
     | PublicationRecord
     | RollbackRecord
-    | PinRecord
+    | ChannelRecord
+    | StageRequestRecord
+    | FailureRecord
     | SkipVersionsRecord
     | SettingsRecord
     | UpgradeRecord

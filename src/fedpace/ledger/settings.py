@@ -10,6 +10,7 @@ from fedpace.ledger.scheduling_settings import SchedulingSettings
 from fedpace.policy.interface import Pace, PolicySpec
 from fedpace.policy.registry import LATEST_FORMAT_VERSION, resolve_options
 from fedpace.policy.resumption import is_resumable_change
+from fedpace.rollout.settings import JobSettings, RolloutSettings
 
 _Positive = Annotated[float, msgspec.Meta(gt=0, le=sys.float_info.max)]
 _NonNegative = Annotated[float, msgspec.Meta(ge=0, le=sys.float_info.max)]
@@ -95,6 +96,8 @@ class Settings(_Section, frozen=True):
     scheduling: SchedulingSettings = SchedulingSettings()
     validation: ValidationSettings = ValidationSettings()
     repair: RepairSettings = RepairSettings()
+    rollout: RolloutSettings = RolloutSettings()
+    jobs: JobSettings = JobSettings()
 
     def __post_init__(self) -> None:
         if self.minimum_interval_seconds > self.maximum_interval_seconds:

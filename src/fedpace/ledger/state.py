@@ -46,18 +46,11 @@ from fedpace.released.clock_jumps import ClockJump, ClockLag
 from fedpace.released.erasure_clock import ErasureClock
 from fedpace.released.gate.state import Gate
 from fedpace.rollout.label_table import LabelTable
-from fedpace.rollout.state import LabelCatalog
+from fedpace.rollout.state import Channels, JobFailures, LabelCatalog, Pin
 from fedpace.serving.census.state import Census
 from fedpace.serving.state import ServingGate
 
 _Value = TypeVar("_Value")
-
-
-class Pin(msgspec.Struct, forbid_unknown_fields=True):
-    """An operator holds the served model since `time_seconds`; see `fedpace.ledger.pin`."""
-
-    time_seconds: float
-    accepted_version: int | None = None  # The latest that would have been served without the pin.
 
 
 class Metadata(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
@@ -115,6 +108,8 @@ class Metadata(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     # From format 3 on: when an import created the root secret, or 0. It identifies that secret.
     root_key_time_seconds: float = 0.0
     pin: Pin | None = None  # From format 4 on.
+    channels: Channels = msgspec.field(default_factory=Channels)  # From format 4 on.
+    failures: JobFailures = msgspec.field(default_factory=JobFailures)  # From format 4 on.
     labels: LabelCatalog = msgspec.field(default_factory=LabelCatalog)  # From format 4 on.
     census: Census = msgspec.field(default_factory=Census)  # From format 4 on.
     clock: ClockHistory = msgspec.field(default_factory=ClockHistory)  # From format 4 on.
@@ -161,10 +156,15 @@ class Metadata(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
         return self.archive_erasures.get(url) or ArchiveErasureRecord(url, 0, [])
 
     def list_live_inference(self) -> dict[int, StoredWeights]:
-        """Return the served weights and the gate's candidates by version. Pruning keeps them."""
+        """Return the channels' weights and the gate's candidates by version. Pruning keeps them."""
         items = (*self.gate.list_candidates(), self.gate.hook_candidate)
         candidates = {item.version: item.weights for item in items if item is not None}
-        return {self.inference_version: self.inference} | candidates
+        offers = {item.version: item.weights for item in self.channels.list_offers()}
+        return {self.inference_version: self.inference} | candidates | offers
+
+    def get_highest_served_version(self) -> int:
+        release = self.channels.release
+        return release.offer.version if release else self.inference_version
 
 
 class _MetadataField(Generic[_Value]):

@@ -25,6 +25,8 @@ class Outcome(enum.IntEnum):
     PAYLOAD_UNAVAILABLE = 3
     STEP_FAILED = 4
     ROLLED_BACK = 5
+    # By `jobs.excluded`, from format 4 on. Released clients cannot decode a new reason code.
+    FORBIDDEN = 6
 
     def get_status(self) -> Literal["pending", "applied", "rejected"]:
         if self is Outcome.PENDING:

@@ -18,6 +18,7 @@ from fedpace.ledger.timeline.state import Period
 from fedpace.monitoring import tables
 from fedpace.monitoring.chart import build_chart
 from fedpace.monitoring.history import get_timeline
+from fedpace.monitoring.rollout_tables import build_label_rows, describe_rollout
 from fedpace.monitoring.wall_times import convert_to_wall_times
 from fedpace.protocol.admin_messages import (
     DELAY_BUCKETS,
@@ -71,6 +72,8 @@ def render_dashboard(
         range_names=list(RANGE_SECONDS),
         chart=build_chart(periods, timeline.events),
         events=timeline.events[::-1],
+        rollout_lines=describe_rollout(status),
+        label_rows=build_label_rows(status.rollout),
         total=total,
         staleness_counts=_label_staleness(total.staleness_counts if total else {}),
         speed_rows=_build_speed_rows(total) if total else [],

@@ -7,6 +7,7 @@ from fedpace.ledger.data_usage import get_month
 from fedpace.ledger.records import FORMAT_VERSION
 from fedpace.ledger.state import LedgerState
 from fedpace.monitoring.policy_hold import find_policy_hold_problems
+from fedpace.monitoring.rollout import find_rollout_problems
 from fedpace.monitoring.tables import describe_pin
 from fedpace.protocol.admin_messages import PinStatus, Problem
 from fedpace.protocol.storage_status import StorageStatus
@@ -24,8 +25,10 @@ _PIN_REMINDER_SECONDS = 86400.0
 def get_pin_status(state: LedgerState) -> PinStatus | None:
     if (pin := state.pin) is None:
         return None
+    accepted = state.metadata.channels.accepted
     return PinStatus(
-        state.metadata.clock.convert_to_wall_time(pin.time_seconds), pin.accepted_version
+        state.metadata.clock.convert_to_wall_time(pin.time_seconds),
+        accepted.version if accepted else None,
     )
 
 
@@ -52,6 +55,7 @@ def find_ledger_problems(state: LedgerState, now_seconds: float) -> Iterator[Pro
             "lower the devices' learning rate",
         )
     yield from find_policy_hold_problems(state)
+    yield from find_rollout_problems(state, now_seconds)
     if _is_inference_held_back(state):
         evaluation = state.evaluations[-1]
         cause = f"scored {evaluation.scores}" if evaluation.scores else "could not be evaluated"

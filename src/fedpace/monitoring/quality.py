@@ -82,6 +82,8 @@ class QualityAssessment:
         """After a rollback, and until new reports arrive, it is that of the restored version."""
         state, summaries, estimate = self._state, self._summaries, None
         versions = [state.inference_version]
+        if (abort := state.metadata.channels.last_abort) and abort.version == versions[0]:
+            versions.append(abort.source_version)
         for event in reversed(self._timeline.events):
             if event.version == versions[-1] and event.restored_version is not None:
                 versions.append(event.restored_version)

@@ -7,6 +7,7 @@ import msgspec
 from fedpace.protocol.messages import Receipt
 from fedpace.protocol.quality_status import DecisionReport, LossEstimate, QualityStatus
 from fedpace.protocol.reasons import Reason
+from fedpace.protocol.rollout_status import RolloutStatus
 from fedpace.protocol.scheduling_status import SchedulingStatus
 from fedpace.protocol.storage_status import RedundancyStatus, StorageStatus
 
@@ -90,6 +91,7 @@ class ClusterStatus(msgspec.Struct, kw_only=True):
     scheduling: SchedulingStatus | None = None  # None: the node runs release 0.1.0.
     quality: QualityStatus | None = None  # Likewise.
     pin: PinStatus | None = None
+    rollout: RolloutStatus | None = None  # None: the node runs a release before 0.4.0.
     redundancy: RedundancyStatus | None = None  # None: the node runs a release before 0.4.0.
 
 
@@ -119,6 +121,8 @@ class DeviceReport(msgspec.Struct, frozen=True):
     has_more_receipts: bool = False
     has_more_refusals: bool = False
     labels: tuple[str, ...] = ()
+    channel: Literal["stable", "canary"] = "stable"
+    is_excluded: bool = False
 
 
 class VersionReport(msgspec.Struct, frozen=True):
@@ -148,11 +152,3 @@ class RollbackRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True, o
 
 class RollbackResult(msgspec.Struct, frozen=True):
     version: int | None  # The new version. None: another control change came first.
-
-
-class PinRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """It takes effect only at `control_epoch`, so a delayed request cannot undo a later one."""
-
-    control_epoch: int
-    is_pinned: bool
-    version: int | None = None  # The version to serve. None keeps the served one.

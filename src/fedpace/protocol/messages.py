@@ -1,4 +1,4 @@
-"""Headers and JSON bodies of the device API. Bodies are flat, so that firmware can stream them.
+"""Headers and JSON bodies of the device API. Firmware can stream the bodies.
 
 All paths start with /v1/models/{model_name}, and device_id is percent-encoded:
 
@@ -17,6 +17,7 @@ Every response with a status of 400 or above is a Refusal.
 
 import enum
 import functools
+import re
 from typing import Literal
 
 import msgspec
@@ -29,6 +30,8 @@ DEFAULT_PORT = 8700
 FEATURES_HEADER = "fedpace-features"
 # Check-in header. Optional: the highest version that the device knows.
 HIGHEST_VERSION_HEADER = "fedpace-highest-version"
+# Check-in header. Optional: a FailureCode, for what has failed since the last answered check-in.
+FAILURE_HEADER = "fedpace-failure"
 # Check-in and upload header. Optional: the last `position` that the device received, or
 # NO_POSITION. Only a request with this header gets one.
 POSITION_HEADER = "fedpace-position"
@@ -53,6 +56,8 @@ MAX_DEVICE_ID_BYTES = 128
 MAX_HEADER_BYTES = 8192
 MAX_SAMPLE_COUNT = 2**32 - 1
 
+_FAILURE_CODE_PATTERN = re.compile(r"[a-z0-9_]{1,32}")
+
 NextAction = Literal["check_in", "retry", "fix_request"]
 EncodingName = Literal[
     "float32", "float16", "int8", "mixed_float16", "mixed_int8", "int16", "mixed_int16"
@@ -65,6 +70,18 @@ class Feature(enum.StrEnum):
     VALIDATION = "validation"
     DEADLINE = "deadline"
     COMPACT = "compact"
+    CONFIGURATION = "configuration"
+
+
+class FailureCode(enum.StrEnum):
+    OUT_OF_MEMORY = "out_of_memory"
+    NO_DATA = "no_data"
+    DIVERGED = "diverged"
+    STORAGE = "storage"
+    INTERRUPTED = "interrupted"  # By a reset or a loss of power.
+    CONFIGURATION = "configuration"  # The job's configuration is unusable.
+    INFERENCE = "inference"  # The served model could not be installed or run.
+    OTHER = "other"
 
 
 class CheckIn(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -98,7 +115,7 @@ class CheckIn(msgspec.Struct, frozen=True, omit_defaults=True):
     inference_compact_digest: str | None = None
     inference_compact_length: int | None = None
     inference_interval_seconds: float | None = None
-    # Feature.COMPACT: the last rollback. The interval does not apply to a device below it.
+    # Feature.COMPACT: the last rollback or abort. The interval does not apply to a device below it.
     minimum_inference_version: int | None = None
     # Feature.VALIDATION, with either action; see `fedpace.protocol.validation`.
     validation_trial: int | None = None
@@ -109,6 +126,8 @@ class CheckIn(msgspec.Struct, frozen=True, omit_defaults=True):
     candidate_compact_digest: str | None = None
     candidate_compact_length: int | None = None
     position: str | None = None  # See POSITION_HEADER.
+    # Feature.CONFIGURATION, with "train": numbers for the training function, by name.
+    configuration: dict[str, int | float] | None = None
 
 
 class Receipt(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -153,6 +172,17 @@ def parse_features(header: str | None) -> frozenset[Feature]:
     """Return the features in a FEATURES_HEADER. Those of later releases are ignored."""
     names = {name.strip() for name in (header or "").lower().split(",")}
     return frozenset(feature for feature in Feature if feature in names)
+
+
+def parse_failure_code(header: str) -> FailureCode:
+    """A well-formed code of a later release counts as OTHER."""
+    if not _FAILURE_CODE_PATTERN.fullmatch(header):
+        raise RefusedError(
+            Reason.INVALID_REQUEST,
+            f"{FAILURE_HEADER} must have 1 to 32 lower-case letters, digits and underscores, "
+            f"got {header[:64]!r}",
+        )
+    return next((code for code in FailureCode if code == header), FailureCode.OTHER)
 
 
 def validate_device_id(device_id: str) -> None:

@@ -13,9 +13,9 @@ from bisect import bisect_left
 from collections.abc import Iterator
 
 import numpy as np
+from numpy.typing import NDArray
 
 from fedpace.ledger.key_index import DeviceKey
-from fedpace.ledger.rows import Rows
 
 SHARD_COUNT = 256
 # `release_tag` keeps a device in the canary channel after a change of its labels.
@@ -24,6 +24,7 @@ _COLUMN_NAMES = ("key", "set_index", "release_tag")
 _HEADER_FORMAT = struct.Struct("<II")  # In a block: a shard's index and its length in bytes.
 
 Block = list[bytes]
+Columns = dict[str, NDArray[np.integer]]
 
 
 class LabelTable:
@@ -43,7 +44,7 @@ class LabelTable:
             return set_indexes[position], release_tags[position]
         return 0, 0
 
-    def get_columns(self, shard_index: int) -> dict[str, Rows]:
+    def get_columns(self, shard_index: int) -> Columns:
         """Return read-only views of one shard's columns."""
         columns = zip(_COLUMN_NAMES, self._columns[shard_index], strict=True)
         return {name: np.frombuffer(column, LABEL_DTYPE[name]) for name, column in columns}
@@ -70,7 +71,7 @@ class LabelTable:
             self.replace_shard(index, bytes(data[offset - length : offset]))
 
 
-def encode_shard(columns: dict[str, Rows]) -> bytes:
+def encode_shard(columns: Columns) -> bytes:
     return b"".join(columns[name].data for name in _COLUMN_NAMES)
 
 

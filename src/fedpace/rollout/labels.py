@@ -20,7 +20,11 @@ from fedpace.protocol.labels import (
     parse_label,
     validate_label_sets,
 )
+from fedpace.rollout.exclusion import update_census
+from fedpace.rollout.failures import discard_unused_labels
 from fedpace.rollout.label_table import LABEL_DTYPE, SHARD_COUNT, encode_shard
+from fedpace.rollout.membership import compute_release_tags
+from fedpace.rollout.stage_trials import update_trial
 from fedpace.rollout.state import LabelCatalog
 
 # The rows of a LabelRecord, in increasing order of `shard` and `key`.
@@ -96,10 +100,14 @@ def apply_label_record(state: LedgerState, record: LabelRecord) -> bool:
     start = 0
     for change in plan.shard_changes:
         rows = change.previous.copy()
+        rows["release_tag"] = compute_release_tags(state.metadata, rows)
         rows["set_index"] = plan.set_indexes[start : start + len(rows)]
         _store_rows(state, change, rows)
         start += len(rows)
     state.metadata.labels = plan.catalog
+    update_census(state, [change.shard_index for change in plan.shard_changes])
+    update_trial(state)
+    discard_unused_labels(state.metadata)
     return True
 
 
@@ -168,7 +176,7 @@ def _find_previous_rows(state: LedgerState, rows: Rows) -> _ShardChange:
 
 
 def _store_rows(state: LedgerState, change: _ShardChange, rows: Rows) -> None:
-    """Replace the shard with a copy that has `rows`, and no row of a device without labels."""
+    """Replace the shard with a copy that has `rows`, without the rows that say nothing."""
     is_new = ~change.is_known
     # Each inserted row moves the later ones by one position.
     positions = change.positions + np.cumsum(is_new) - is_new
@@ -176,6 +184,9 @@ def _store_rows(state: LedgerState, change: _ShardChange, rows: Rows) -> None:
     for name, column in columns.items():
         columns[name] = np.insert(column, change.positions[is_new], 0)
         columns[name][positions] = rows[name]
-    if not (is_kept := columns["set_index"] != 0).all():
+    is_kept = columns["set_index"] != 0
+    if (release := state.metadata.channels.release) is not None:
+        is_kept |= columns["release_tag"] == release.tag
+    if not is_kept.all():
         columns = {name: column[is_kept] for name, column in columns.items()}
     state.labels.replace_shard(change.shard_index, encode_shard(columns))

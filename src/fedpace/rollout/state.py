@@ -1,7 +1,10 @@
 """The stored state of labels, channels and job control. All of it exists from format 4 on."""
 
+from typing import NamedTuple
+
 import msgspec
 
+from fedpace.ledger.records import StoredWeights
 from fedpace.protocol.labels import LabelSet
 
 
@@ -23,3 +26,86 @@ class LabelCatalog(msgspec.Struct, forbid_unknown_fields=True):
             for label in label_set:
                 counts[label] = counts.get(label, 0) + count
         return dict(sorted(counts.items()))
+
+
+class Pin(msgspec.Struct, forbid_unknown_fields=True):
+    """Since `time_seconds`, only an operator changes what a channel serves."""
+
+    time_seconds: float
+
+
+class Offer(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """Inference weights that a channel serves or can serve. `scores` are the evaluation hook's."""
+
+    version: int
+    weights: StoredWeights
+    scores: dict[str, float] = {}
+
+
+class StageTrial(msgspec.Struct, forbid_unknown_fields=True):
+    """The devices that `stage` would add compare the release with the stable version."""
+
+    number: int
+    stage: str  # Empty: all other devices.
+    max_report_count: int = 0
+    required_count: int = 0  # The number of reports at which it is reviewed next.
+    request_times: dict[str, float] = {}  # By device_id, for the unanswered requests.
+    changes: dict[str, float] = {}  # By device_id: the relative change of its loss.
+    is_worse: bool | None = None  # None: undecided.
+
+
+class StageComparison(NamedTuple):
+    """What a device is asked to validate in a StageTrial."""
+
+    number: int
+    candidate: Offer
+    served_version: int
+
+
+class Release(msgspec.Struct, forbid_unknown_fields=True):
+    """The canary channel. Its version is above the stable one, and it never loses a device."""
+
+    offer: Offer
+    tag: int  # Of the devices that stay in it although their labels have changed.
+    stages: list[str]  # The selectors that it has reached, in normal form.
+    stage_time_seconds: float
+    trial: StageTrial
+    device_count: int = 0  # An estimate.
+    failed_keys: list[int] = []  # Of its devices that could not run the model.
+
+
+class Abort(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """`version` has the weights of the stable `source_version`, and replaced `aborted_version`."""
+
+    time_seconds: float
+    version: int
+    source_version: int
+    aborted_version: int
+    cause: str
+
+
+class Channels(msgspec.Struct, forbid_unknown_fields=True):
+    """`Metadata.inference_version` is the stable channel."""
+
+    accepted: Offer | None = None  # The latest that the gate has accepted and no channel serves.
+    release: Release | None = None
+    last_abort: Abort | None = None
+    release_count: int = 0
+    trial_count: int = 0
+
+    def list_offers(self) -> list[Offer]:
+        offers = self.accepted, self.release.offer if self.release else None
+        return [offer for offer in offers if offer is not None]
+
+
+class FailureCount(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
+    count: int
+    time_seconds: float  # Of the latest.
+
+
+class JobFailures(msgspec.Struct, forbid_unknown_fields=True):
+    """What devices have reported since format 4."""
+
+    counts: dict[str, dict[str, FailureCount]] = {}  # By label, or "" for all, and then by code.
+    # By node: the `incarnation` and `number` of its last FailureRecord.
+    last_records: dict[str, tuple[int, int]] = {}

@@ -13,6 +13,7 @@ from fedpace.ledger.updates import Outcome
 from fedpace.policy.admission import JobAdmission
 from fedpace.protocol.admin_messages import DELAY_BUCKETS, RecentRefusal
 from fedpace.protocol.reasons import HTTP_STATUS, RETRYABLE_STATUSES, Reason
+from fedpace.rollout.failures import FailureTally
 
 # Holds a whole reconnect burst of 15,000 refusals.
 _RECENT_REFUSAL_COUNT = 20_000
@@ -29,6 +30,7 @@ class Activity:
         self.recent_refusals: deque[RecentRefusal] = deque(maxlen=_RECENT_REFUSAL_COUNT)
         self.admission = JobAdmission()
         self.presence_keys: set[int] = set()  # For the next PresenceRecord.
+        self.failures = FailureTally()
         self.commit_seconds = Histogram(
             "fedpace_segment_commit_seconds",
             "Time to store a batch of uploads and apply its record.",

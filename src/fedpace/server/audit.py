@@ -9,6 +9,7 @@ from fedpace.ledger.records import Record
 from fedpace.ledger.state import Metadata
 from fedpace.ledger.timeline.events import describe_record
 from fedpace.protocol.tokens import REVOCATION_PREFIX
+from fedpace.rollout import channels
 from fedpace.server.replica.replica import Replica
 
 # A dashboard reloads its lookup, and an export reads its payloads in many requests.
@@ -80,13 +81,8 @@ def _describe_change(metadata: Metadata, record: Record) -> tuple[str, str]:
     match record:
         case records.RollbackRecord(restored_version=version):
             return "rollback", f"Version {version} was restored"
-        case records.PinRecord(is_pinned=True, target=target):
-            return (
-                "pin",
-                f"Version {target[0] if target else metadata.inference_version} was pinned",
-            )
-        case records.PinRecord():
-            return "unpin", f"Version {metadata.inference_version} was unpinned"
+        case records.ChannelRecord():
+            return record.action, channels.describe_record(metadata, record)
     assert isinstance(record, records.TimedRecord)
     kind, description = describe_record(record, metadata.settings, metadata.format_version)
     if isinstance(record, records.CredentialsRecord):

@@ -190,6 +190,7 @@ async def _serve_node(
         final_jobs.push_async_callback(log_clean_stop, replica)
         await commit_local_links(directory, replica)
         final_jobs.push_async_callback(services.refusal_log.commit_counts)
+        final_jobs.push_async_callback(services.refusal_log.commit_failures)
         device_api = DeviceApi(services)
         apis = device_api, StatusApi(services), AdminApi(services), OperationsApi(services)
         front_end.open_routes(

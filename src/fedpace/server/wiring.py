@@ -29,6 +29,7 @@ from fedpace.server.publication.evaluation import Evaluator
 from fedpace.server.publication.hook_process import HookProcess
 from fedpace.server.publication.leadership import Leadership
 from fedpace.server.publication.missing_segments import MissingSegments
+from fedpace.server.publication.promoter import Promoter
 from fedpace.server.publication.publisher import Publisher
 from fedpace.server.publication.sealer import Sealer
 from fedpace.server.publication.sum_process import SumProcesses
@@ -203,6 +204,7 @@ def start_services(
             evaluator.evaluate_if_due,
             missing.search_segments,
             upgrader.upgrade_if_due,
+            Promoter(replica).promote_if_due,
         ):
             group.create_task(leadership.repeat_job(job, retry_seconds=_JOB_RETRY_SECONDS))
     return Services(

@@ -6,6 +6,7 @@ from fedpace.ledger.machine import get_rules
 from fedpace.ledger.records import JobRecord
 from fedpace.ledger.state import LedgerState
 from fedpace.protocol.messages import Feature
+from fedpace.rollout.membership import can_validate_for_gate
 from fedpace.serving.usage import is_within_cap
 
 
@@ -15,6 +16,8 @@ def should_ask_device(
     """Return whether to log a ValidationRequestRecord before answering a validating device."""
     metadata = state.metadata
     if not get_rules(metadata).should_log_validator(state, device_id, cohort, now_seconds):
+        return False
+    if not can_validate_for_gate(state, device_id):
         return False
     # Without a candidate, the request only announces the device, and costs it nothing.
     is_announcement = not metadata.gate.list_candidates()

@@ -7,10 +7,10 @@ changes. A trial of probes starts and ends only in records that invalidate a run
 import math
 from functools import partial
 
-from fedpace.ledger import pin
 from fedpace.ledger.records import Decision, DecisionReason, Evidence
 from fedpace.ledger.settings import ValidationSettings
 from fedpace.ledger.state import LedgerState, Metadata
+from fedpace.rollout import channels
 from fedpace.serving import budget, groups, requests
 from fedpace.serving.fleet import FleetView, describe_fleet
 from fedpace.serving.history import MAX_DECISION_COUNT, MAX_SUMMARY_COUNT, REASONS_WITHOUT_RESULT
@@ -36,7 +36,7 @@ _STRONG_SCORE, _OVERWHELMING_SCORE = -4.0, -6.0  # In standard errors.
 
 
 def serve_candidate(metadata: Metadata, candidate: Candidate) -> None:
-    if pin.serve_candidate(metadata, candidate.version, candidate.weights, candidate.scores):
+    if channels.serve_candidate(metadata, candidate.version, candidate.weights, candidate.scores):
         metadata.serving.served_time_seconds = metadata.time_seconds
 
 

@@ -17,6 +17,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedpace.errors import InputError
+from fedpace.protocol.labels import LabelSet
 from fedpace.protocol.messages import Feature
 from fedpace.protocol.validation import is_valid_cohort
 from fedpace.simulation.scenario import Cohort, Interruption, Scenario, compute_quantile
@@ -226,6 +227,16 @@ class DeviceFactory:
         mixes = [np.cumsum(_compute_class_shares(item, task.classes)) for item in scenario.cohorts]
         self._scenario, self._mixes = scenario, [mix / mix[-1] for mix in mixes]
         self._job_sizes = 4 * task.schema.size, get_job_sample_count(task)
+
+    def get_labels(self) -> dict[str, LabelSet]:
+        """Return the labels of the devices that have any, by device_id."""
+        stops = self._boundaries.astype(int).tolist()
+        return {
+            format_device_id(index): labels
+            for cohort, start, stop in zip(self._scenario.cohorts, [0, *stops], stops, strict=False)
+            if (labels := cohort.list_labels())
+            for index in range(start, stop)
+        }
 
     def create_device(self, device_index: int) -> DeviceModel:
         cohort_index = int(self._boundaries.searchsorted(device_index, side="right"))

@@ -16,6 +16,7 @@ from fedpace.errors import InputError
 from fedpace.files.number_bounds import check_number_bounds
 from fedpace.files.toml_files import apply_assignments, read_toml
 from fedpace.ledger.settings import Settings
+from fedpace.protocol.labels import LabelSet, format_label
 from fedpace.protocol.messages import Feature
 
 SCENARIO_DIRECTORY = Path(__file__).with_name("scenarios")
@@ -73,6 +74,13 @@ class Cohort(_Table, frozen=True):
     features: tuple[Feature, ...] = tuple(Feature)  # What the firmware announces.
     # Relative shares by class or group name. Empty: the task's own shares.
     data_mix: dict[str, _NonNegative] = {}
+    labels: dict[str, str] = {}  # As an operator would give them, by name.
+
+    def __post_init__(self) -> None:
+        self.list_labels()
+
+    def list_labels(self) -> LabelSet:
+        return tuple(sorted(format_label(name, value) for name, value in self.labels.items()))
 
 
 class Interruption(_Table, frozen=True):

@@ -25,6 +25,7 @@ from fedpace.ledger.timeline.state import (
 )
 from fedpace.ledger.updates import Outcome
 from fedpace.protocol.reasons import Reason
+from fedpace.rollout import channels
 from fedpace.serving.estimates import limit_loss
 from fedpace.serving.history import list_decisions
 
@@ -110,9 +111,8 @@ def observe_record(
             append_event(timeline.events, Event(time_seconds, entry.version, kind, description))
         case records.RollbackRecord():
             _add_restart(timeline, entry, EventKind.ROLLBACK, is_pinned=record.is_pinned)
-        case records.PinRecord(time_seconds=time_seconds, is_pinned=is_pinned):
-            kind, verb = (EventKind.PIN, "pinned") if is_pinned else (EventKind.UNPIN, "unpinned")
-            description = f"Version {metadata.inference_version} was {verb}"
+        case records.ChannelRecord(time_seconds=time_seconds):
+            kind, description = EventKind(record.action), channels.describe_record(metadata, record)
             time_seconds = max(metadata.time_seconds, time_seconds)
             append_event(timeline.events, Event(time_seconds, entry.version, kind, description))
         case records.SkipVersionsRecord():
@@ -202,7 +202,7 @@ def _add_decision(metadata: Metadata, timeline: Timeline, decision: records.Deci
     )
     withheld = candidate if decision.reason in HARMFUL_REASONS else None
     _add_period(metadata, timeline, validation_loss=served, withheld_loss=withheld)
-    if decision.reason == DecisionReason.ACCEPTED and metadata.pin is None:
+    if decision.reason == DecisionReason.ACCEPTED and not channels.is_staged(metadata):
         scale = max(abs(decision.served_loss), abs(decision.candidate_loss))
         gain = (decision.served_loss - decision.candidate_loss) / scale if scale else 0.0
         _add_period(metadata, timeline, validation_loss=candidate, validation_gain=gain)

@@ -105,6 +105,8 @@ class EventKind(enum.StrEnum):
     POLICY_RESET = "policy_reset"
     PIN = "pin"
     UNPIN = "unpin"
+    PROMOTE = "promote"
+    ABORT = "abort"
     LABELS = "labels"
 
 

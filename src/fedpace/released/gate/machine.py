@@ -4,7 +4,6 @@ Invariants: the open trial compares a later version with the one being served, s
 `inference_version` only increases; a device has one report per trial; a decision never changes.
 """
 
-from fedpace.ledger.pin import serve_candidate
 from fedpace.ledger.records import (
     Decision,
     DecisionReason,
@@ -34,6 +33,7 @@ from fedpace.released.gate.state import (
     get_request_key,
 )
 from fedpace.released.gate.statistics import compute_relative_change, estimate_trial
+from fedpace.rollout.channels import serve_candidate
 from fedpace.serving import usage
 from fedpace.serving.estimates import limit_loss
 from fedpace.serving.history import MAX_DECISION_COUNT, MAX_SUMMARY_COUNT

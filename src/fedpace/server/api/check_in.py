@@ -11,15 +11,21 @@ import msgspec
 from fedpace.errors import FedpaceError
 from fedpace.ledger.census_updates import find_presence_key
 from fedpace.ledger.check_in import build_check_in, compute_wait_seconds, has_missed_rollback
+from fedpace.ledger.devices import compute_device_key
 from fedpace.protocol.messages import (
+    FAILURE_HEADER,
     FEATURES_HEADER,
     HIGHEST_VERSION_HEADER,
     POSITION_HEADER,
     CheckIn,
+    FailureCode,
     Feature,
+    parse_failure_code,
     parse_features,
 )
 from fedpace.protocol.reasons import RefusedError
+from fedpace.rollout import membership
+from fedpace.rollout.state import Offer
 from fedpace.server.api.validation import ValidationService, parse_cohort
 from fedpace.server.services import Services
 from fedpace.server.workers.calls import CheckInRequest
@@ -39,9 +45,14 @@ class CheckInService:
         await self._replica.run_read_barrier()
         self._services.stale_data_guard.check_check_in(subject, device_id, headers)
         features, trial = parse_features(headers.get(FEATURES_HEADER)), None
+        failure_code = _parse_failure_code(headers)
         if Feature.VALIDATION in features:
             cohort = parse_cohort(headers)
             trial = await self._validation.request_validation(device_id, cohort, features)
+        if failure_code:
+            self._services.activity.failures.add_failure(
+                self._replica.state, device_id, failure_code
+            )
         wait_seconds = self._compute_wait_seconds(device_id, features)
         reply = build_check_in(
             self._replica.state,
@@ -49,6 +60,7 @@ class CheckInService:
             wait_seconds,
             trial,
             is_rollback_new=self._is_rollback_new(headers),
+            canary=self._find_canary_offer(device_id),
         )
         if not wait_seconds and (
             job := self._validation.build_job_record(device_id, headers, features)
@@ -63,9 +75,9 @@ class CheckInService:
         """
         await self._replica.run_read_barrier()
         state, bodies = self._replica.state, list[bytes | None]()
-        jobs = []
+        jobs, has_canary = [], state.metadata.channels.release is not None
         # Nothing awaits in the loop, so equal arguments give equal replies.
-        encoded_replies: dict[tuple[frozenset[Feature], float, bool, bool], bytes] = {}
+        encoded_replies: dict[tuple[frozenset[Feature], float, bool, bool, bool], bytes] = {}
         for request in requests:
             features = parse_features(request.headers.get(FEATURES_HEADER))
             if not self._can_answer_at_once(request, features):
@@ -73,10 +85,17 @@ class CheckInService:
                 continue
             wait_seconds = self._compute_wait_seconds(request.device_id, features)
             is_rollback_new = self._is_rollback_new(request.headers)
-            key = features, wait_seconds, is_rollback_new, POSITION_HEADER in request.headers
+            canary = self._find_canary_offer(request.device_id) if has_canary else None
+            key = (
+                features,
+                wait_seconds,
+                is_rollback_new,
+                POSITION_HEADER in request.headers,
+                not canary,
+            )
             if key not in encoded_replies:
                 reply = build_check_in(
-                    state, features, wait_seconds, is_rollback_new=is_rollback_new
+                    state, features, wait_seconds, is_rollback_new=is_rollback_new, canary=canary
                 )
                 encoded_replies[key] = _JSON_ENCODER.encode(
                     self._add_position(reply, request.headers)
@@ -98,11 +117,20 @@ class CheckInService:
                 device_id, parse_cohort(headers), features
             ):
                 return False
+            failure_code = _parse_failure_code(headers) if FAILURE_HEADER in headers else None
             self._services.rate_limiter.count_request(device_id)
             self._services.stale_data_guard.check_check_in(request.subject, device_id, headers)
         except FedpaceError:
             return False
+        if failure_code:
+            self._services.activity.failures.add_failure(
+                self._replica.state, device_id, failure_code
+            )
         return True
+
+    def _find_canary_offer(self, device_id: str) -> Offer | None:
+        release = membership.find_release(self._replica.state, compute_device_key(device_id))
+        return release.offer if release else None
 
     def _add_position(self, reply: CheckIn, headers: Mapping[str, str]) -> CheckIn:
         if POSITION_HEADER not in headers:
@@ -120,7 +148,16 @@ class CheckInService:
     def _compute_wait_seconds(self, device_id: str, features: Set[Feature]) -> float:
         state, activity = self._replica.state, self._services.activity
         device, now_seconds = state.find_device(device_id), self._replica.clock.get_time()
-        seconds = compute_wait_seconds(state, activity.admission, device, features, now_seconds)
+        is_excluded = bool(state.metadata.settings.jobs.excluded) and membership.is_excluded(
+            state, compute_device_key(device_id)
+        )
+        seconds = compute_wait_seconds(
+            state, activity.admission, device, features, now_seconds, is_excluded=is_excluded
+        )
         if seconds and device and (key := find_presence_key(state, device_id, now_seconds)):
             activity.presence_keys.add(key)
         return seconds
+
+
+def _parse_failure_code(headers: Mapping[str, str]) -> FailureCode | None:
+    return parse_failure_code(text) if (text := headers.get(FAILURE_HEADER)) is not None else None

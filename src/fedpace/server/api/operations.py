@@ -1,17 +1,19 @@
-"""The administration endpoints for a rollback, a pin, and for the detection of an old copy."""
+"""The administration endpoints for a rollback, the channels, and the detection of an old copy."""
 
 import time
 
-from fedpace.errors import InputError, UnavailableError
+import msgspec
+
+from fedpace.errors import UnavailableError
 from fedpace.ledger.machine import is_restorable
-from fedpace.ledger.pin import PIN_FORMAT_MESSAGE, supports_pin
-from fedpace.ledger.records import PinRecord, RollbackRecord, StoredWeights, VersionEntry
+from fedpace.ledger.records import RollbackRecord, StoredWeights, VersionEntry
 from fedpace.protocol.admin_messages import (
-    PinRequest,
     RollbackRequest,
     RollbackResult,
 )
 from fedpace.protocol.reasons import Reason, RefusedError
+from fedpace.protocol.rollout_status import ChannelRequest
+from fedpace.rollout import channels
 from fedpace.server.api.admin import authorize_administrator
 from fedpace.server.http.routing import Route, get_model_prefix
 from fedpace.server.services import Services
@@ -30,7 +32,7 @@ class OperationsApi:
         prefix = get_model_prefix(self._replica.state.model_name) + "/admin"
         return [
             Route("rollback", f"{prefix}/rollback", {"POST": self._roll_back}),
-            Route("pin", f"{prefix}/pin", {"POST": self._set_pin}),
+            Route("channels", f"{prefix}/channels", {"POST": self._change_channels}),
             Route("position", f"{prefix}/position", {"POST": self._check_position}),
         ]
 
@@ -62,33 +64,30 @@ class OperationsApi:
                 training=weights,
                 inference=weights,
                 control_epoch=rollback.control_epoch,
-                is_pinned=rollback.is_pinned and supports_pin(replica.state.metadata),
+                is_pinned=rollback.is_pinned and channels.supports_channels(replica.state.metadata),
             ),
         )
         return build_json_response(self._find_result(rollback))
 
-    async def _set_pin(self, request: Request) -> Response:
+    async def _change_channels(self, request: Request) -> Response:
         actor = await authorize_administrator(self._services, request)
-        pin, replica = await request.read_json(PinRequest), self._replica
-        deadline, incarnation = time.monotonic() + _MAX_READ_SECONDS, replica.incarnation
-        if not supports_pin(replica.state.metadata):
-            raise InputError(PIN_FORMAT_MESSAGE)
-        target = None
-        if pin.version is not None:
-            if not pin.is_pinned:
-                raise InputError(f"version={pin.version} needs is_pinned=true")
-            entry = await self._services.versions.get_entry(pin.version)
-            if entry.version < (served_version := replica.state.inference_version):
-                raise InputError(
-                    f"version={entry.version} precedes the served version={served_version}, and "
-                    "devices never get a lower one; `fedpace rollback` republishes its weights "
-                    "under a new number, and pins that"
-                )
-            target = entry.version, await self._copy_weights(entry, deadline)
-        now_seconds = replica.clock.get_time()
-        record = PinRecord(
-            replica.node_name, incarnation, now_seconds, pin.control_epoch, pin.is_pinned, target
+        change, replica = await request.read_json(ChannelRequest), self._replica
+        deadline, metadata = time.monotonic() + _MAX_READ_SECONDS, replica.state.metadata
+        if (
+            change.control_epoch != metadata.control_epoch
+        ):  # It may repeat a request that succeeded.
+            return build_json_response({"is_valid": False})
+        record = channels.build_record(
+            metadata, change, replica.node_name, replica.incarnation, replica.clock.get_time()
         )
+        release = metadata.channels.release
+        if record.version not in (None, release.offer.version if release else None):
+            assert record.version is not None
+            # Even an accepted version can stop being live before the record is applied.
+            entry = await self._services.versions.get_entry(record.version)
+            record = msgspec.structs.replace(
+                record, weights=await self._copy_weights(entry, deadline)
+            )
         is_valid = await self._services.audit_log.commit_change(actor, record)
         return build_json_response({"is_valid": is_valid})
 
@@ -108,7 +107,12 @@ class OperationsApi:
     def _find_result(self, rollback: RollbackRequest) -> RollbackResult:
         """The valid record may be that of an earlier attempt whose answer was lost."""
         state = self._replica.state
-        sources = {version: entry.restored_version for version, entry in state.versions.items()}
+        # An abort's version also restores weights, but is never a base version of its own.
+        sources = {
+            version: entry.restored_version
+            for version, entry in state.versions.items()
+            if version <= state.minimum_base_version
+        }
         if (timeline := state.metadata.timeline) is not None:  # It outlasts `max_staleness`.
             events = (event for event in timeline.events if event.restored_version is not None)
             sources |= {event.version: event.restored_version for event in events}

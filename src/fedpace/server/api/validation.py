@@ -7,14 +7,21 @@ from contextlib import suppress
 import msgspec
 
 from fedpace.errors import FedpaceError
-from fedpace.ledger.records import JobRecord, ValidationReportRecord, ValidationRequestRecord
+from fedpace.ledger.records import (
+    JobRecord,
+    StageRequestRecord,
+    ValidationReportRecord,
+    ValidationRequestRecord,
+)
 from fedpace.protocol import messages, validation
 from fedpace.protocol.reasons import Reason, RefusedError
-from fedpace.released.gate.state import Request, Trial
+from fedpace.released.gate.state import Trial
+from fedpace.rollout import membership, stage_trials
+from fedpace.rollout.state import StageComparison
 from fedpace.server.replica.replica import Replica
 from fedpace.serving import check_ins
 from fedpace.serving.estimates import limit_loss
-from fedpace.serving.state import Comparison, Invitation
+from fedpace.serving.state import Comparison
 from fedpace.transport.http.messages import parse_integer, shorten_text
 
 # Until a request is applied, every other check-in of a burst would append one too.
@@ -69,13 +76,14 @@ class ValidationService:
         self, device_id: str, cohort: str, features: Set[messages.Feature]
     ) -> bool:
         state, now_seconds = self._replica.state, self._replica.clock.get_time()
-        return self._request_count < _MAX_CONCURRENT_REQUESTS and check_ins.should_ask_device(
-            state, device_id, cohort, features, now_seconds
+        return self._request_count < _MAX_CONCURRENT_REQUESTS and (
+            check_ins.should_ask_device(state, device_id, cohort, features, now_seconds)
+            or stage_trials.build_request(state, device_id, features, now_seconds) is not None
         )
 
     async def request_validation(
         self, device_id: str, cohort: str, features: Set[messages.Feature]
-    ) -> Comparison | Trial | None:
+    ) -> Comparison | Trial | StageComparison | None:
         """Return the trial that the device should report on. Call it after the read barrier.
 
         The trial compares with the served weights only until the caller awaits again.
@@ -83,7 +91,14 @@ class ValidationService:
         replica, now_seconds = self._replica, self._replica.clock.get_time()
         if not self.should_ask_device(device_id, cohort, features):
             return None
+        if request := stage_trials.build_request(replica.state, device_id, features, now_seconds):
+            await self._commit_requests([request])
+            if membership.can_validate_for_gate(replica.state, device_id):
+                return stage_trials.find_comparison(replica.state.metadata, request)
+            return None
         await self._commit_requests([ValidationRequestRecord(now_seconds, device_id, cohort)])
+        if not membership.can_validate_for_gate(replica.state, device_id):  # It has just moved.
+            return None
         return replica.state.gate.find_requested_trial(device_id, now_seconds)
 
     def build_job_record(
@@ -102,11 +117,13 @@ class ValidationService:
             await self._commit_requests(records)
 
     async def _commit_requests(
-        self, records: Sequence[JobRecord | ValidationRequestRecord]
+        self, records: Sequence[JobRecord | ValidationRequestRecord | StageRequestRecord]
     ) -> None:
         """A check-in is valid without its record. A request that is logged late expires."""
 
-        async def commit_record(record: JobRecord | ValidationRequestRecord) -> None:
+        async def commit_record(
+            record: JobRecord | ValidationRequestRecord | StageRequestRecord,
+        ) -> None:
             with suppress(FedpaceError):
                 await self._replica.commit_record(record)
 
@@ -118,17 +135,20 @@ class ValidationService:
 
     async def accept_report(self, report: ValidationReport) -> validation.ValidationReceipt:
         replica = self._replica
-        if self._find_request(report) is None:
+        if self._has_report(report) is None:
             await replica.run_read_barrier()  # Another node may have asked the device.
-        if (request := self._find_request(report)) is not None and not request.has_report:
+        if self._has_report(report) is False:
             fields = msgspec.structs.asdict(report)
             if await replica.commit_record(
                 ValidationReportRecord(time_seconds=replica.clock.get_time(), **fields)
             ):
                 return validation.ValidationReceipt("recorded")
-            request = self._find_request(report)
-        is_recorded = request is not None and request.has_report
-        return validation.ValidationReceipt("recorded" if is_recorded else "ignored")
+        return validation.ValidationReceipt("recorded" if self._has_report(report) else "ignored")
 
-    def _find_request(self, report: ValidationReport) -> Invitation | Request | None:
-        return self._replica.state.gate.find_request(report.trial, report.device_id)
+    def _has_report(self, report: ValidationReport) -> bool | None:
+        """Return None if the device was not asked, or the trial has expired."""
+        metadata = self._replica.state.metadata
+        if report.trial >= stage_trials.FIRST_TRIAL_NUMBER:
+            return stage_trials.has_report(metadata, report.trial, report.device_id)
+        request = metadata.gate.find_request(report.trial, report.device_id)
+        return None if request is None else request.has_report

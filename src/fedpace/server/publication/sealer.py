@@ -40,6 +40,8 @@ _MAX_RECORD_COUNT = 20_000
 # An unsealed update takes 250 bytes of memory, and twice that during its seal. Only a fleet of
 # over ten million devices reaches this count before its threshold in bytes.
 _MAX_UPDATE_COUNT = 1_000_000
+# About that many updates. It bounds the memory of other records, such as a whole fleet's labels.
+_MAX_FLEET_SEAL_BYTES = 128 << 20
 # An unsealed version takes about 2 KB of memory, which only matters where versions are tiny.
 _MAX_VERSION_COUNT = 1000
 # With a holder missing, this many seals stay in the log before two domains are enough for a trim.
@@ -65,7 +67,7 @@ def compute_seal_threshold(state: LedgerState) -> int:
     )
     return max(
         min(target_bytes, state.settings.seal_bytes),
-        _MINIMUM_SEAL_BYTES_PER_DEVICE * device_count,
+        min(_MINIMUM_SEAL_BYTES_PER_DEVICE * device_count, _MAX_FLEET_SEAL_BYTES),
     )
 
 

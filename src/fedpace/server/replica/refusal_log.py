@@ -1,13 +1,14 @@
-"""Logs this node's counts of refusals and check-ins, for the other nodes and its own restarts."""
+"""Logs this node's counts of refusals, check-ins and failed jobs, so that they outlast it."""
 
 import asyncio
 from contextlib import suppress
 from typing import NoReturn
 
 from fedpace.errors import FedpaceError
-from fedpace.ledger.records import PresenceRecord, RefusalRecord
+from fedpace.ledger.records import FailureRecord, PresenceRecord, RefusalRecord
 from fedpace.ledger.timeline.machine import count_unlogged_refusals
 from fedpace.policy.admission import CheckInCount
+from fedpace.rollout.channels import supports_channels
 from fedpace.server.activity import Activity
 from fedpace.server.replica.replica import Replica
 
@@ -19,6 +20,7 @@ class RefusalLog:
     def __init__(self, replica: Replica, activity: Activity) -> None:
         self._replica, self._activity = replica, activity
         self.first_incarnation = replica.incarnation
+        self._failure_record: FailureRecord | None = None
         if (saved := self._get_check_in_counts().get(replica.node_name)) is not None:
             activity.admission.restore_count(saved)
         self.read_check_in_counts()
@@ -29,6 +31,7 @@ class RefusalLog:
             self.read_check_in_counts()
             await self.commit_counts()
             await self.commit_presence()
+            await self.commit_failures()
 
     def read_check_in_counts(self) -> None:
         """Tell admission how the check-ins are spread over the nodes."""
@@ -71,6 +74,19 @@ class RefusalLog:
             record = PresenceRecord(self._replica.clock.get_time(), keys)
             with suppress(FedpaceError, OSError):
                 await self._replica.commit_record(record)
+
+    async def commit_failures(self) -> None:
+        """A record that may not have committed is sent again; the ledger ignores a repetition."""
+        replica = self._replica
+        if not supports_channels(replica.state.metadata):
+            return
+        self._failure_record = self._failure_record or self._activity.failures.take_record(
+            replica.node_name, replica.incarnation, replica.clock.get_time()
+        )
+        if self._failure_record is not None:
+            with suppress(FedpaceError, OSError):
+                await replica.commit_record(self._failure_record)
+                self._failure_record = None
 
     def _get_check_in_counts(self) -> dict[str, CheckInCount]:
         timeline = self._replica.state.timeline

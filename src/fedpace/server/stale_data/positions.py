@@ -39,7 +39,7 @@ class PositionSigner:
 
     def sign_position(self, metadata: Metadata) -> str:
         run_id = metadata.runs.find_run_id(metadata.sequence) or 0
-        withheld_count = metadata.version - metadata.inference_version
+        withheld_count = metadata.version - metadata.get_highest_served_version()
         return self._encode_position(
             SignedPosition(metadata.sequence, run_id, metadata.version, withheld_count)
         )

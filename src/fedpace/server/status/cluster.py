@@ -17,6 +17,7 @@ from fedpace.monitoring.problems import (
     find_storage_problems,
     get_pin_status,
 )
+from fedpace.monitoring.rollout import summarize_rollout
 from fedpace.monitoring.wall_times import convert_to_wall_times
 from fedpace.protocol.admin_messages import ClusterStatus, NodeStatus, Problem, StalenessSummary
 from fedpace.protocol.reasons import Reason
@@ -174,6 +175,9 @@ class StatusCollector:
             scheduling=summarize_scheduling(self._services),
             quality=convert_to_wall_times(state.metadata.clock, quality),
             pin=get_pin_status(state),
+            rollout=convert_to_wall_times(
+                state.metadata.clock, summarize_rollout(state, self._replica.clock.get_time())
+            ),
         )
 
     def _count_refusals(self, nodes: Mapping[str, NodeStatus | None]) -> dict[Reason, int]:

@@ -4,6 +4,7 @@ import asyncio
 
 import msgspec
 
+from fedpace.ledger.devices import compute_device_key
 from fedpace.ledger.timeline.events import find_undoing_version
 from fedpace.monitoring.gate import build_decision_report
 from fedpace.monitoring.history import get_timeline
@@ -16,6 +17,7 @@ from fedpace.protocol.admin_messages import (
     VersionReport,
 )
 from fedpace.protocol.messages import Receipt, validate_device_id
+from fedpace.rollout.membership import find_release, is_excluded
 from fedpace.server.replica.receipts import build_receipt, find_update
 from fedpace.server.services import Services
 from fedpace.serving.history import list_trial_summaries
@@ -51,7 +53,8 @@ class ReportCollector:
                     is_accepted=evaluation.is_accepted if evaluation else None,
                     loss=estimate_version_loss(state, summaries, entry.version),
                     decision=build_decision_report(trial) if trial else None,
-                    is_served=entry.version == state.inference_version,
+                    is_served=entry.version
+                    in (state.inference_version, state.metadata.get_highest_served_version()),
                     rolled_back_by=find_undoing_version(get_timeline(state).events, entry.version),
                 )
             )
@@ -75,6 +78,7 @@ class ReportCollector:
             receipts.append(await self._describe_receipt(build_receipt(row, state.version)))
         answers = (await self._query_refusals(device_id)).values()
         refusals = [refusal for answer in answers for refusal in answer or []]
+        key = compute_device_key(device_id)
         report = DeviceReport(
             device_id,
             receipts,
@@ -83,6 +87,8 @@ class ReportCollector:
             has_more_receipts=base_version >= 0,
             has_more_refusals=len(refusals) > count,
             labels=state.find_labels(device_id),
+            channel="canary" if find_release(state, key) else "stable",
+            is_excluded=is_excluded(state, key),
         )
         return convert_to_wall_times(state.metadata.clock, report)
 

@@ -14,7 +14,7 @@ from fedpace.client.device import AsyncDeviceClient
 from fedpace.client.payloads import parse_encoding, select_offer
 from fedpace.errors import UnavailableError
 from fedpace.model.encoding import Encoding, get_payload_length
-from fedpace.protocol.messages import CheckIn, Feature, Receipt
+from fedpace.protocol.messages import CheckIn, FailureCode, Feature, Receipt
 from fedpace.protocol.reasons import Reason, RefusedError
 from fedpace.simulation.devices import DeviceModel, JobOrder, JobPlan
 from fedpace.simulation.fleet.model_cache import ModelCache
@@ -120,6 +120,8 @@ class SimulatedDevice:
                 await self._train_and_upload(check_in, plan, start_seconds)
             host.activity.uploaded_bytes += order.upload_bytes
             host.activity.shortened_job_count += plan.work_fraction < 1
+        elif plan.is_lost:
+            self._client.report_failure(FailureCode.INTERRUPTED)
         return plan.end_seconds
 
     async def _validate(self, clock: FleetClock, check_in: CheckIn, start_seconds: float) -> float:
@@ -165,7 +167,7 @@ class SimulatedDevice:
         job = TrainingJob(
             weights, model.device_index, model.class_index, plan.seed, drift, plan.work_fraction
         )
-        [update] = host.task.train([job])
+        [update] = host.task.train([job._replace(configuration=check_in.configuration or {})])
         receipt = await self._client.upload_update(
             check_in,
             update.delta,

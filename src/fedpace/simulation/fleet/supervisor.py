@@ -11,9 +11,12 @@ from pathlib import Path
 from typing import Protocol
 
 from fedpace.client.device import AsyncDeviceClient
+from fedpace.client.rollout import change_device_labels
 from fedpace.deployment.connection import Connection
-from fedpace.deployment.sources import create_gateway_client
+from fedpace.deployment.sources import create_admin_client, create_gateway_client
 from fedpace.errors import InputError, UnavailableError
+from fedpace.protocol.labels import LabelSet
+from fedpace.simulation.devices import DeviceFactory
 from fedpace.simulation.fleet.capacity import check_capacity
 from fedpace.simulation.fleet.device import FleetClock
 from fedpace.simulation.fleet.pool import FleetProcesses
@@ -54,6 +57,8 @@ def run_fleet(
     task = create_task(scenario.task, scenario.seed)
     check_capacity(process_count, scenario.device_count, 4 * task.schema.size)
     _check_schema(connection, scenario, task)
+    if labels := DeviceFactory(scenario, task).get_labels():
+        asyncio.run(_store_labels(connection, labels))
     observer.show_message(
         f"Starting {scenario.device_count:,} devices in {process_count:,} "
         f"process{'es' * (process_count > 1)}: {scenario.duration_seconds / 3600:.3g} h of fleet "
@@ -76,6 +81,11 @@ def run_fleet(
         ]
         pool.start_workers(configs)
         return asyncio.run(_Monitor(connection, scenario, task, observer, on_time).run_pool(pool))
+
+
+async def _store_labels(connection: Connection, labels: dict[str, LabelSet]) -> None:
+    async with create_admin_client(connection) as client:
+        await change_device_labels(client, labels)
 
 
 def _check_schema(connection: Connection, scenario: Scenario, task: Task) -> None:

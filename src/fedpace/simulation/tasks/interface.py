@@ -4,7 +4,7 @@ Every result must be a pure function of the arguments and of the task's options 
 each process builds its own copy of the task and jobs are grouped arbitrarily.
 """
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import NamedTuple, Protocol, cast
 
 import msgspec
@@ -30,6 +30,7 @@ class TrainingJob(NamedTuple):
     drift: float = 0.0
     work_fraction: float = 1.0  # Of the usual job. It is below 1 only for a DeadlineTask.
     upload_encoding: int = 0  # For the simulator, which rounds the update. A task ignores it.
+    configuration: Mapping[str, int | float] = {}  # The setting `jobs.configuration`.
 
 
 class LocalUpdate(NamedTuple):

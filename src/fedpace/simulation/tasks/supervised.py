@@ -21,6 +21,7 @@ _STACK_VALUE_COUNT = 200_000
 
 Size = Annotated[int, msgspec.Meta(ge=1, le=10_000)]
 Scale = Annotated[float, msgspec.Meta(ge=1e-12, le=1e12)]
+_MAX_STEPS = 1000
 
 
 class RandomStream(enum.IntEnum):
@@ -37,7 +38,7 @@ def create_generator(seed: int, stream: RandomStream, *indexes: int) -> np.rando
 
 
 class TaskOptions(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    local_steps: Annotated[int, msgspec.Meta(ge=1, le=1000)] = 4
+    local_steps: Annotated[int, msgspec.Meta(ge=1, le=_MAX_STEPS)] = 4
     batch_size: Annotated[int, msgspec.Meta(ge=1, le=1024)] = 16
     learning_rate: Scale = 0.3
     # These three test a policy's robustness. `weight_scale` changes the unit of stored weights
@@ -113,17 +114,20 @@ class SupervisedTask:
         return self._validation_rows[1]
 
     def train(self, jobs: Sequence[TrainingJob]) -> list[LocalUpdate]:
-        indexes_by_row_count = defaultdict(list)
+        """A job's configuration can replace the options `learning_rate` and `local_steps`."""
+        options, indexes_by_terms = self.options, defaultdict(list)
         for index, job in enumerate(jobs):
-            row_count = max(1, round(job.work_fraction * self.job_sample_count))
-            indexes_by_row_count[row_count].append(index)
+            step_count = min(job.configuration.get("local_steps", options.local_steps), _MAX_STEPS)
+            row_count = max(1, round(job.work_fraction * (step_count * options.batch_size)))
+            rate = job.configuration.get("learning_rate", options.learning_rate)
+            indexes_by_terms[row_count, rate].append(index)
         updates: dict[int, LocalUpdate] = {}
         # A diverged job gives a non-finite update, which the coordinator refuses.
         with np.errstate(all="ignore"):
-            for row_count, indexes in indexes_by_row_count.items():
+            for terms, indexes in indexes_by_terms.items():
                 for start in range(0, len(indexes), self._stack_size):
                     stack = indexes[start : start + self._stack_size]
-                    results = self._train_stack([jobs[index] for index in stack], row_count)
+                    results = self._train_stack([jobs[index] for index in stack], *terms)
                     updates.update(zip(stack, results, strict=True))
         return [updates[index] for index in range(len(jobs))]
 
@@ -149,7 +153,9 @@ class SupervisedTask:
         loss = float(np.dot(losses, [data_class.share for data_class in self.classes]))
         return Evaluation(loss, losses.tolist(), recalls.tolist())
 
-    def _train_stack(self, jobs: Sequence[TrainingJob], row_count: int) -> list[LocalUpdate]:
+    def _train_stack(
+        self, jobs: Sequence[TrainingJob], row_count: int, learning_rate: float
+    ) -> list[LocalUpdate]:
         options = self.options
         inputs, targets, sample_counts = self._draw_examples(jobs, row_count)
         weights = np.array([job.weights for job in jobs])
@@ -159,7 +165,7 @@ class SupervisedTask:
         for start in range(0, row_count, options.batch_size):
             batch = slice(start, start + options.batch_size)
             # A row of an incomplete minibatch counts as much as any other row.
-            rate = options.learning_rate * min(1, (row_count - start) / options.batch_size)
+            rate = learning_rate * min(1, (row_count - start) / options.batch_size)
             losses.append(
                 self.network.compute_gradients(
                     weights, inputs[:, batch], targets[:, batch], -rate, step

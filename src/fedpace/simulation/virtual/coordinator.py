@@ -5,7 +5,7 @@ count, norm and loss are filled in then. An update above `max_update_norm` is th
 that version, where a real node refuses it on arrival.
 """
 
-from collections.abc import Iterable, Set
+from collections.abc import Iterable, Mapping, Set
 from dataclasses import replace
 
 import msgspec
@@ -19,6 +19,7 @@ from fedpace.errors import InvariantError
 from fedpace.ledger import records
 from fedpace.ledger.census_updates import find_presence_key
 from fedpace.ledger.check_in import compute_wait_seconds
+from fedpace.ledger.devices import compute_device_key
 from fedpace.ledger.machine import apply_record, discard_history
 from fedpace.ledger.settings import EvaluationSettings, Settings
 from fedpace.ledger.state import create_state
@@ -28,7 +29,13 @@ from fedpace.model.encoding import Encoding
 from fedpace.model.schema import ModelSchema, Vector
 from fedpace.policy.admission import JobAdmission
 from fedpace.policy.registry import create_policy
+from fedpace.protocol.labels import LabelSet
 from fedpace.protocol.messages import Feature
+from fedpace.rollout import membership, stage_trials
+from fedpace.rollout.channels import describe_record
+from fedpace.rollout.labels import build_label_records
+from fedpace.rollout.promotion import build_due_record
+from fedpace.rollout.state import StageComparison
 from fedpace.serving.census.sketch import compute_sketch
 from fedpace.serving.check_ins import build_job_record, should_ask_device
 from fedpace.serving.state import Comparison
@@ -70,15 +77,29 @@ class VirtualCoordinator:
         self._live_weights = {0: (weights, weights)}
         self._admission = JobAdmission()
         self.failed_step_count = 0
+        self.channel_events: list[tuple[float, str]] = []
         self.first_step_error: str | None = None
         self._trainer = trainer
         self._append_record(records.StartRecord(_NODE))
         self._incarnation = self.state.metadata.incarnations[_NODE]
 
+    def store_labels(self, changes: Mapping[str, LabelSet]) -> None:
+        for record in build_label_records(changes, self.state.metadata.labels):
+            revision = self.state.metadata.labels.revision
+            self._append_record(msgspec.structs.replace(record, revision=revision))
+
+    def find_served_version(self, device_id: str) -> int:
+        """Return the version of the device's channel."""
+        release = membership.find_release(self.state, compute_device_key(device_id))
+        return release.offer.version if release else self.state.inference_version
+
     def check_in(self, device_id: str, features: Set[Feature], now_seconds: float) -> float:
         """Return the seconds that the device should wait; 0 means train now."""
         device = self.state.find_device(device_id)
-        seconds = compute_wait_seconds(self.state, self._admission, device, features, now_seconds)
+        is_excluded = membership.is_excluded(self.state, compute_device_key(device_id))
+        seconds = compute_wait_seconds(
+            self.state, self._admission, device, features, now_seconds, is_excluded=is_excluded
+        )
         if seconds and device and (key := find_presence_key(self.state, device_id, now_seconds)):
             self._append_record(records.PresenceRecord(now_seconds, [key]))
         return seconds
@@ -100,8 +121,11 @@ class VirtualCoordinator:
 
     def request_validation(
         self, device_id: str, cohort: str, features: Set[Feature], now_seconds: float
-    ) -> Comparison | None:
+    ) -> Comparison | StageComparison | None:
         """Return the trial on which a device that checks in should report."""
+        if request := stage_trials.build_request(self.state, device_id, features, now_seconds):
+            self._append_record(request)
+            return stage_trials.find_comparison(self.state.metadata, request)
         if not should_ask_device(self.state, device_id, cohort, features, now_seconds):
             return None
         self._append_record(records.ValidationRequestRecord(now_seconds, device_id, cohort))
@@ -176,6 +200,11 @@ class VirtualCoordinator:
         )
         self.checkpoint = checkpoint
         weights = self._live_weights | {version: (checkpoint.inference, rounded_inference)}
+        if record := build_due_record(metadata, _NODE, self._incarnation, now_seconds):
+            stable_weights = weights[metadata.inference_version]
+            self._append_record(record)
+            self.channel_events.append((now_seconds, describe_record(metadata, record)))
+            weights.setdefault(metadata.inference_version, stable_weights)  # After an abort.
         self._live_weights = {number: weights[number] for number in metadata.list_live_inference()}
         updates = self.state.updates
         if updates.first_pending_number - updates.first_number > _DISCARD_UPDATE_COUNT:

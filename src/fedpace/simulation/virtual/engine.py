@@ -79,6 +79,7 @@ def run_simulation(
         digest,
         coordinator.first_step_error,
         list_trial_summaries(coordinator.state.gate),
+        [(seconds * scenario.time_scale, text) for seconds, text in coordinator.channel_events],
     )
 
 

@@ -13,6 +13,7 @@ import numpy as np
 from fedpace.ledger.check_in import get_inference_interval, get_job_terms, get_offered_encoding
 from fedpace.ledger.updates import Outcome
 from fedpace.model.encoding import get_payload_length
+from fedpace.protocol.messages import Feature
 from fedpace.simulation.devices import DeviceFactory, JobOrder, format_device_id
 from fedpace.simulation.scenario import Scenario
 from fedpace.simulation.tasks.interface import Task, TrainingJob
@@ -40,7 +41,9 @@ class VirtualFleet:
     ) -> None:
         self.coordinator, self._metadata = coordinator, coordinator.state.metadata
         self._scenario, self._policy = scenario, policy
-        self._get_device = functools.cache(DeviceFactory(scenario, task).create_device)
+        factory = DeviceFactory(scenario, task)
+        self._get_device = functools.cache(factory.create_device)
+        coordinator.store_labels(factory.get_labels())
         self._features = [frozenset(cohort.features) for cohort in scenario.cohorts]
         self.traffic = TrafficMeter(scenario.device_count)
         self.validators = Validators(scenario, task, coordinator, self.traffic, self._get_device)
@@ -167,6 +170,9 @@ class VirtualFleet:
                 scenario.get_drift(now_seconds),
                 plan.work_fraction,
                 terms.upload_encoding,
+                self._metadata.settings.jobs.configuration
+                if Feature.CONFIGURATION in features
+                else {},
             )
         self._jobs[index] = (version, job)
         self._running_count += 1
@@ -178,11 +184,16 @@ class VirtualFleet:
         self, index: int, cohort_index: int, now_seconds: float
     ) -> None:
         metadata, features = self._metadata, self._features[cohort_index]
-        if self._inference_versions[index] != metadata.inference_version:
-            encoding = get_offered_encoding(metadata, metadata.inference, features)
+        version = metadata.inference_version
+        if metadata.channels.release is not None:
+            version = self.coordinator.find_served_version(format_device_id(index))
+        if self._inference_versions[index] != version:
+            encoding = get_offered_encoding(
+                metadata, metadata.list_live_inference()[version], features
+            )
             self.traffic.add_inference_download(index, self._get_length(encoding))
             interval_seconds = get_inference_interval(metadata, features)
-            self._inference_versions[index] = metadata.inference_version
+            self._inference_versions[index] = version
             self._inference_seconds[index] = (
                 now_seconds + interval_seconds * self._scenario.time_scale
             )

@@ -71,6 +71,7 @@ class SimulationResult(msgspec.Struct, frozen=True):
     inference_digest: str  # The SHA-256 of the last served weights.
     first_step_error: str | None = None
     trials: list[TrialSummary] = []  # The validation gate's latest decisions.
+    channel_events: list[tuple[float, str]] = []  # Promotions and aborts, in fleet seconds.
 
     def get_times(self) -> Float64Array:
         return np.array([sample.time_seconds for sample in self.samples])

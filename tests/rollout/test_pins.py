@@ -12,10 +12,11 @@ from tests.support.validation import GateDriver, create_validators
 
 def prepare_pin(coordinator, *, is_pinned=True, version=None):
     state = coordinator.state
-    target = None if version is None else (version, state.versions[version].inference)
+    weights = None if version is None else state.versions[version].inference
     incarnation, time_seconds = state.incarnations["first"], coordinator.get_time()
-    return records.PinRecord(
-        "first", incarnation, time_seconds, state.control_epoch, is_pinned, target
+    action = "pin" if is_pinned else "unpin"
+    return records.ChannelRecord(
+        "first", incarnation, time_seconds, state.control_epoch, action, is_pinned, version, weights
     )
 
 
@@ -30,7 +31,11 @@ def test_later_version_can_be_pinned_and_an_earlier_one_cannot():
     state = coordinator.state
     assert coordinator.apply_record(prepare_pin(coordinator))
     publish_versions(coordinator, 3)
-    assert (state.version, state.inference_version, state.pin.accepted_version) == (3, 0, 3)
+    assert (state.version, state.inference_version, state.metadata.channels.accepted.version) == (
+        3,
+        0,
+        3,
+    )
 
     assert coordinator.apply_record(prepare_pin(coordinator, version=2))
     assert not coordinator.apply_record(prepare_pin(coordinator, version=1))
@@ -52,7 +57,7 @@ def test_pin_holds_against_the_validators_and_its_release_resumes_serving():
     driver = GateDriver(create_validators(50), lambda _, version: 0.8**version)
     assert driver.apply_record(prepare_pin(driver.coordinator))
     assert driver.run_trial().reason == "accepted"
-    assert (driver.served_versions, driver.metadata.pin.accepted_version) == ([0], 1)
+    assert (driver.served_versions, driver.metadata.channels.accepted.version) == ([0], 1)
 
     assert driver.apply_record(prepare_pin(driver.coordinator, is_pinned=False))
     driver.run_trial()

@@ -1,0 +1,90 @@
+"""Channels, labels and job control as status reports them."""
+
+from collections import Counter
+from collections.abc import Iterator
+
+import msgspec
+
+from fedpace.ledger.state import LedgerState
+from fedpace.protocol.admin_messages import Problem
+from fedpace.protocol.labels import parse_selector
+from fedpace.protocol.rollout_status import AbortStatus, LabelStatus, ReleaseStatus, RolloutStatus
+from fedpace.rollout.channels import is_promotion_manual
+from fedpace.rollout.failures import ALL_DEVICES
+from fedpace.rollout.membership import EVERY_DEVICE, count_devices, get_share
+from fedpace.rollout.promotion import review_release
+from fedpace.rollout.state import Release
+
+# A stage that has had no verdict for this long after its least duration is a problem.
+_STALLED_SECONDS = 86400.0
+
+
+def summarize_rollout(state: LedgerState, now_seconds: float) -> RolloutStatus:
+    """Its times are ledger times."""
+    metadata, channels, jobs = state.metadata, state.metadata.channels, state.settings.jobs
+    abort = channels.last_abort
+    return RolloutStatus(
+        stages=_count_selected_devices(state, state.settings.rollout.stages),
+        is_manual=is_promotion_manual(metadata),
+        accepted_version=channels.accepted.version if channels.accepted else None,
+        release=_describe_release(state, channels.release, now_seconds)
+        if channels.release
+        else None,
+        last_abort=AbortStatus(*msgspec.structs.astuple(abort)) if abort else None,
+        configuration=jobs.configuration,
+        excluded=_count_selected_devices(state, jobs.excluded),
+        labels=list(_describe_labels(state)),
+    )
+
+
+def find_rollout_problems(state: LedgerState, now_seconds: float) -> Iterator[Problem]:
+    metadata = state.metadata
+    if (release := metadata.channels.release) is None:
+        return
+    review, version = review_release(metadata, release, now_seconds), release.offer.version
+    end_seconds = release.stage_time_seconds + metadata.settings.rollout.stage_seconds
+    is_manual = is_promotion_manual(metadata)
+    if review.action == "abort" and (is_manual or metadata.is_paused):
+        yield Problem(
+            "release_harmful",
+            f"version {version} is in the canary channel, and {review.explanation}",
+        )
+    elif not (review.action or is_manual) and now_seconds > end_seconds + _STALLED_SECONDS:
+        yield Problem("release_stalled", f"version {version} awaits evidence: {review.explanation}")
+
+
+def _count_selected_devices(state: LedgerState, selectors: tuple[str, ...]) -> dict[str, int]:
+    return {str(parse_selector(text)): count_devices(state, [text]) for text in selectors}
+
+
+def _describe_release(state: LedgerState, release: Release, now_seconds: float) -> ReleaseStatus:
+    review = review_release(state.metadata, release, now_seconds)
+    return ReleaseStatus(
+        version=release.offer.version,
+        stages=list(release.stages),
+        device_count=release.device_count,
+        stage_time_seconds=release.stage_time_seconds,
+        next_stage=release.trial.stage,
+        report_count=len(release.trial.changes),
+        failed_count=len(release.failed_keys),
+        verdict=review.action,
+        explanation=review.explanation,
+    )
+
+
+def _describe_labels(state: LedgerState) -> Iterator[LabelStatus]:
+    catalog, excluded_counts = state.metadata.labels, Counter[str]()
+    if selectors := state.settings.jobs.excluded:
+        for labels, count in zip(catalog.label_sets, catalog.device_counts, strict=True):
+            if get_share(selectors, labels):
+                excluded_counts.update(dict.fromkeys((ALL_DEVICES, *labels), count))
+    counts = {ALL_DEVICES: count_devices(state, [EVERY_DEVICE]), **catalog.count_devices()}
+    for label, count in counts.items():
+        failures = state.metadata.failures.counts.get(label, {})
+        yield LabelStatus(
+            label,
+            count,
+            excluded_counts[label],
+            {code: failures[code].count for code in sorted(failures)},
+            max((item.time_seconds for item in failures.values()), default=None),
+        )

@@ -1,0 +1,71 @@
+"""Counts the failures that devices report at check-in, by label.
+
+A node sums them in memory and logs the sums every few seconds, so a fleet that fails all at once
+adds no load to the ledger. A crash loses one interval, and a repeated check-in counts again.
+"""
+
+from collections import Counter
+
+from fedpace.ledger.devices import compute_device_key
+from fedpace.ledger.records import FailureRecord
+from fedpace.ledger.state import LedgerState, Metadata
+from fedpace.protocol.messages import FailureCode
+from fedpace.rollout.membership import find_release
+from fedpace.rollout.promotion import MAX_FAILED_COUNT
+from fedpace.rollout.state import FailureCount
+
+ALL_DEVICES = ""  # In place of a label.
+
+
+class FailureTally:
+    """One node's reports that no record holds yet."""
+
+    def __init__(self) -> None:
+        self._counts: Counter[tuple[str, str]] = Counter()
+        self._release_version, self._failed_keys = 0, set[int]()
+        self._record_count = 0
+
+    def add_failure(self, state: LedgerState, device_id: str, code: FailureCode) -> None:
+        for label in (ALL_DEVICES, *state.find_labels(device_id)):
+            self._counts[label, code.value] += 1
+        key = compute_device_key(device_id)
+        if code is FailureCode.INFERENCE and (release := find_release(state, key)):
+            if release.offer.version != self._release_version:
+                self._release_version, self._failed_keys = release.offer.version, set()
+            if len(self._failed_keys) < MAX_FAILED_COUNT:
+                self._failed_keys.add(key[0])
+
+    def take_record(self, node: str, incarnation: int, now_seconds: float) -> FailureRecord | None:
+        if not self._counts:
+            return None
+        self._record_count += 1
+        counts = [(*key, count) for key, count in self._counts.items()]
+        canary = self._release_version, sorted(self._failed_keys)
+        self._counts, self._failed_keys = Counter(), set()
+        return FailureRecord(node, incarnation, now_seconds, self._record_count, counts, *canary)
+
+
+def apply_failure_record(metadata: Metadata, record: FailureRecord) -> bool:
+    failures, position = metadata.failures, (record.incarnation, record.number)
+    if position <= failures.last_records.get(record.node, (0, 0)):  # A repeated append.
+        return False
+    positions = failures.last_records | {record.node: position}
+    failures.last_records = {
+        name: positions[name] for name in positions if name in metadata.members
+    }
+    for label, code, count in record.counts:
+        counts = failures.counts.setdefault(label, {})
+        earlier_count = counts[code].count if code in counts else 0
+        counts[code] = FailureCount(earlier_count + count, record.time_seconds)
+    discard_unused_labels(metadata)
+    release = metadata.channels.release
+    if release is not None and release.offer.version == record.release_version:
+        release.failed_keys = sorted({*release.failed_keys, *record.failed_keys})[:MAX_FAILED_COUNT]
+    return True
+
+
+def discard_unused_labels(metadata: Metadata) -> None:
+    """The limit on labels then bounds the counts, and a removed label leaves no trace in them."""
+    if counts := metadata.failures.counts:
+        labels = {ALL_DEVICES}.union(*metadata.labels.label_sets)
+        metadata.failures.counts = {label: counts[label] for label in counts if label in labels}

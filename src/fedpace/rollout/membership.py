@@ -1,0 +1,84 @@
+"""Which devices are in the canary channel, and which are excluded from training."""
+
+import functools
+from collections.abc import Sequence
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedpace.ledger.devices import compute_device_key
+from fedpace.ledger.key_index import DeviceKey, IntegerColumn
+from fedpace.ledger.rows import Rows
+from fedpace.ledger.state import LedgerState, Metadata
+from fedpace.protocol.labels import MAX_LABEL_SET_COUNT, LabelSet, parse_selector
+from fedpace.rollout.state import Release
+
+EVERY_DEVICE = "100%"
+
+
+def compute_position(key_high: int | IntegerColumn) -> float | NDArray[np.float64]:
+    """Return a number in [0, 1). A share selects the devices below it.
+
+    The census samples by the key's lowest bits, so the two choices are independent.
+    """
+    return ((key_high >> 32) + 2**31) / 2**32
+
+
+@functools.lru_cache(maxsize=4 * MAX_LABEL_SET_COUNT)  # Each check-in asks during a release.
+def get_share(selectors: tuple[str, ...], labels: LabelSet) -> float:
+    """Return the share of the devices with `labels` that any of `selectors` matches."""
+    return max((parse_selector(text).get_share(labels) for text in selectors), default=0.0)
+
+
+def is_selected(state: LedgerState, selectors: Sequence[str], key: DeviceKey) -> bool:
+    labels = state.metadata.labels.label_sets[state.labels.find_row(key)[0]]
+    return bool(compute_position(key[0]) < get_share(tuple(selectors), labels))
+
+
+def find_release(state: LedgerState, key: DeviceKey) -> Release | None:
+    """Return the release if the device is in the canary channel."""
+    if (release := state.metadata.channels.release) is None:
+        return None
+    set_index, tag = state.labels.find_row(key)
+    share = get_share(tuple(release.stages), state.metadata.labels.label_sets[set_index])
+    return release if tag == release.tag or compute_position(key[0]) < share else None
+
+
+def compute_release_tags(metadata: Metadata, rows: Rows) -> NDArray[np.uint16]:
+    """Return the tags with which these label rows keep their channel under any other labels."""
+    if (release := metadata.channels.release) is None:
+        return np.zeros(len(rows), np.uint16)
+    indexes, inverse = np.unique(rows["set_index"], return_inverse=True)
+    stages, label_sets = tuple(release.stages), metadata.labels.label_sets
+    shares = np.array([get_share(stages, label_sets[index]) for index in indexes.tolist()])
+    is_member = compute_position(rows["key"]) < shares[inverse]
+    is_member |= rows["release_tag"] == release.tag
+    return np.where(is_member, release.tag, 0).astype(np.uint16)
+
+
+def is_excluded(state: LedgerState, key: DeviceKey) -> bool:
+    selectors = state.metadata.settings.jobs.excluded
+    return bool(selectors) and is_selected(state, selectors, key)
+
+
+def can_validate_for_gate(state: LedgerState, device_id: str) -> bool:
+    """A device compares a candidate with its own version, and the gate needs the stable one."""
+    if state.metadata.channels.release is None and not state.metadata.settings.jobs.excluded:
+        return True
+    key = compute_device_key(device_id)
+    return find_release(state, key) is None and not is_excluded(state, key)
+
+
+def count_devices(
+    state: LedgerState, selectors: Sequence[str], other_selectors: Sequence[str] = ()
+) -> int:
+    """Estimate how many devices match `selectors` and none of `other_selectors`.
+
+    A device without labels is known only once it has uploaded.
+    """
+    catalog, total = state.metadata.labels, 0.0
+    counts = [max(len(state.devices) - sum(catalog.device_counts), 0), *catalog.device_counts[1:]]
+    for labels, count in zip(catalog.label_sets, counts, strict=True):
+        share = get_share(tuple(selectors), labels) - get_share(tuple(other_selectors), labels)
+        total += count * max(share, 0.0)
+    return round(total)

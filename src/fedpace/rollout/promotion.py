@@ -1,0 +1,85 @@
+"""Decides when a release starts, advances or is aborted without an operator.
+
+The publisher and the simulator log the decision as the record that an operator's command would
+write. It changes what a step reads, so it must be a record that voids a running step.
+"""
+
+import math
+from typing import Literal, NamedTuple
+
+from fedpace.ledger.records import ChannelRecord
+from fedpace.ledger.state import Metadata
+from fedpace.rollout import stage_trials
+from fedpace.rollout.channels import is_promotion_manual
+from fedpace.rollout.state import Release
+
+# A few devices fail with any model. The upper bound limits the state.
+_MIN_FAILED_COUNT, MAX_FAILED_COUNT = 3, 1000
+
+
+class Review(NamedTuple):
+    """What the evidence calls for, whether or not promotion is manual, and why."""
+
+    action: Literal["promote", "abort"] | None
+    explanation: str
+
+
+def review_release(metadata: Metadata, release: Release, now_seconds: float) -> Review:
+    settings, trial = metadata.settings.rollout, release.trial
+    failed_limit = math.floor(settings.max_failure_share * release.device_count) + 1
+    if len(release.failed_keys) >= min(max(failed_limit, _MIN_FAILED_COUNT), MAX_FAILED_COUNT):
+        return Review("abort", f"{len(release.failed_keys):,} of its devices could not run it")
+    devices, count = (
+        f"devices of {trial.stage}" if trial.stage else "other devices",
+        len(trial.changes),
+    )
+    explanation = "no report is required"
+    if trial.is_worse is None:
+        return Review(None, f"{count} of {trial.required_count} {devices} have reported")
+    if count:
+        mean, standard_error = stage_trials.summarize_changes(trial.changes.values())
+        explanation = f"the loss changed by {mean:+.1%} ± {standard_error:.1%} on {count} {devices}"
+    if trial.is_worse:
+        return Review("abort", explanation)
+    if (seconds := release.stage_time_seconds + settings.stage_seconds - now_seconds) > 0:
+        return Review(None, f"{explanation}; the stage lasts another {seconds:,.0f} s")
+    return Review("promote", explanation)
+
+
+def build_due_record(
+    metadata: Metadata, node: str, incarnation: int, now_seconds: float
+) -> ChannelRecord | None:
+    """A pause stops it too, so that a paused installation's export stays current."""
+    channels, stage = metadata.channels, stage_trials.get_next_stage(metadata)
+    if is_promotion_manual(metadata) or metadata.is_paused:
+        return None
+    if channels.release is not None:
+        offer, review = (
+            channels.release.offer,
+            review_release(metadata, channels.release, now_seconds),
+        )
+    elif channels.accepted is not None and _can_start_release(metadata, now_seconds):
+        offer, review = channels.accepted, Review("promote", "the gate accepted it")
+    else:
+        return None
+    if review.action is None:
+        return None
+    return ChannelRecord(
+        node,
+        incarnation,
+        now_seconds,
+        metadata.control_epoch,
+        review.action,
+        is_pinned=False,
+        version=offer.version,
+        stage=stage if review.action == "promote" else "",
+        cause=review.explanation,
+    )
+
+
+def _can_start_release(metadata: Metadata, now_seconds: float) -> bool:
+    """The next version resembles an aborted one, and each abort changes every device's version."""
+    accepted, abort = metadata.channels.accepted, metadata.channels.last_abort
+    return (accepted is not None and accepted.weights.digest != metadata.inference.digest) and (
+        abort is None or now_seconds >= abort.time_seconds + metadata.settings.rollout.stage_seconds
+    )

@@ -1,0 +1,131 @@
+"""Exclusions, the jobs' configuration and failures, in the state machine and the simulator."""
+
+import msgspec
+import numpy as np
+import pytest
+
+from fedpace.errors import InputError
+from fedpace.monitoring.rollout import summarize_rollout
+from fedpace.protocol.messages import FailureCode, Feature
+from fedpace.rollout.failures import FailureTally
+from fedpace.rollout.settings import RolloutSettings
+from fedpace.serving.census import panel
+from fedpace.simulation.scenario import TaskSpec
+from fedpace.simulation.tasks.interface import TrainingJob
+from fedpace.simulation.tasks.registry import create_task
+from fedpace.simulation.virtual.engine import run_simulation
+from tests.support.core import MemoryCoordinator
+from tests.support.rollout import change_settings, check_in, store_labels
+from tests.support.simulations import MeanTask, load_small_scenario
+
+
+def test_excluded_devices_leave_the_versions_and_the_census_until_they_are_included():
+    coordinator = MemoryCoordinator()
+    state = coordinator.state
+    store_labels(coordinator, {"a": ("firmware=1",), "b": ("firmware=2",), "c": ("firmware=2",)})
+
+    def train_devices(change_fleet):
+        """The change comes after the updates were acknowledged."""
+        version = state.version
+        coordinator.upload_updates(*((name, version, 1.0) for name in "abc"))
+        change_fleet()
+        coordinator.publish_version()
+        reasons = [coordinator.get_outcome(name, version).get_reason() for name in "abc"]
+        return reasons, len(panel.get_rows(state.metadata.census))
+
+    assert train_devices(lambda: None) == ([None] * 3, 3)
+    assert train_devices(lambda: change_settings(coordinator, "jobs.excluded=['Firmware=1']")) == (
+        ["forbidden", None, None],
+        2,
+    )
+    changes = {"a": ("firmware=2",), "b": ("firmware=1",), "c": ("firmware=1",)}
+    assert train_devices(lambda: store_labels(coordinator, changes)) == (
+        [None, "forbidden", "forbidden"],
+        1,
+    )
+    assert train_devices(lambda: store_labels(coordinator, {"a": ("firmware=1",)})) == (
+        ["forbidden"] * 3,
+        0,
+    )
+    assert train_devices(lambda: change_settings(coordinator, "jobs.excluded=[]")) == (
+        [None] * 3,
+        3,
+    )
+
+
+def test_largest_configuration_fits_a_small_buffer_and_needs_its_feature():
+    coordinator = MemoryCoordinator()
+    reply = check_in(coordinator.state, "meter")
+    change_settings(
+        coordinator,
+        *(f"jobs.configuration.{name * 24}=-1.2345678901234567e-30" for name in "abcdefgh"),
+    )
+    assert check_in(coordinator.state, "meter") == reply
+    configured = check_in(coordinator.state, "meter", {Feature.CONFIGURATION})
+    assert len(configured.configuration) == 8
+    assert len(msgspec.json.encode(configured)) - len(msgspec.json.encode(reply)) < 450
+
+
+@pytest.mark.parametrize(
+    ("assignment", "expected"),
+    [
+        ("jobs.configuration.Rate=1", "lower-case letters"),
+        ("jobs.configuration.rate=nan", "must be 0, or have a magnitude"),
+        ("jobs.configuration.steps=16777217", "must be 0, or have a magnitude"),
+        ("jobs.configuration.rate=fast", "Expected `int | float`"),
+        ("jobs.configuration={a=1,b=1,c=1,d=1,e=1,f=1,g=1,h=1,i=1}", "8 values, got 9"),
+        ("jobs.excluded=['100%']", "by labels and without a share"),
+        ("rollout.stages=['north']", "a selector must be"),
+        (f"rollout.stages={['1%'] * 17}", "16 selectors, got 17"),
+    ],
+)
+def test_invalid_setting_names_its_limit(assignment, expected):
+    with pytest.raises(InputError, match=expected):
+        change_settings(MemoryCoordinator(), assignment)
+
+
+def test_failures_count_once_per_label_although_their_record_is_repeated():
+    coordinator, tally = MemoryCoordinator(), FailureTally()
+    state = coordinator.state
+    store_labels(coordinator, {"a": ("firmware=1", "region=x"), "b": ("region=x",)})
+    for expected_count in (1, 2):
+        for name in "abc":
+            tally.add_failure(state, name, FailureCode.STORAGE)
+        record = tally.take_record("first", state.incarnations["first"], 5.0)
+        assert [coordinator.apply_record(record) for _ in range(2)] == [True, False]
+        counts = {
+            item.label: item.failure_counts["storage"] / expected_count
+            for item in summarize_rollout(state, 5.0).labels
+        }
+        assert counts == {"": 3, "firmware=1": 1, "region=x": 2}
+    store_labels(coordinator, {"a": ("firmware=",)})
+    assert list(state.metadata.failures.counts) == ["", "region=x"]
+
+
+def test_built_in_task_trains_with_the_configuration_as_with_its_options():
+    options = {"learning_rate": 0.02, "local_steps": 7}
+    plain, configured = (
+        create_task(TaskSpec("forecaster")),
+        create_task(TaskSpec("forecaster", options)),
+    )
+    job = TrainingJob(plain.create_weights(), 0, 0, 0)
+    usual, changed = plain.train([job, job._replace(configuration=options)])
+    assert np.array_equal(changed.delta, configured.train([job])[0].delta)
+    assert not np.array_equal(changed.delta, usual.delta)
+
+
+def test_simulated_fleet_follows_its_plan_configuration_and_exclusion():
+    cohorts = "[{name='old', labels={firmware='1'}}, {name='new'}, {name='plain', features=[]}]"
+    settings = "coordinator.jobs={excluded=['firmware=1'], configuration={steps=3}}"
+    scenario = load_small_scenario("independent", f"cohorts={cohorts}", settings)
+    rollout = RolloutSettings(("50%",), stage_seconds=3600.0, report_count=0)
+    coordinator = msgspec.structs.replace(scenario.coordinator, rollout=rollout)
+    result = run_simulation(
+        msgspec.structs.replace(scenario, coordinator=coordinator), task=(task := MeanTask())
+    )
+    jobs = {(job.device_index // 20, job.configuration.get("steps")) for job in task.trained_jobs}
+    assert jobs == {(1, 3), (2, None)}
+    (first_seconds, first), (second_seconds, second) = result.channel_events[:2]
+    assert first.startswith("Version 1 was released to 50%")
+    assert second.startswith("Version 1 was released to every device")
+    assert second_seconds - first_seconds >= 3600
