@@ -63,7 +63,8 @@ def run_flower_client(
         get_adapter()
     # Flower's own `evaluate` is a placeholder that scores no rows.
     has_evaluate = not flower_client.evaluate.__module__.startswith("flwr.")
-    options.setdefault("features", [Feature.COMPACT, Feature.CONFIGURATION])  # `fit` knows no deadline.
+    # `fit` knows no deadline.
+    options.setdefault("features", [Feature.COMPACT, Feature.CONFIGURATION])
     return run_device(
         client,
         lambda job: get_adapter().train(job),

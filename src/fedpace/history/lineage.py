@@ -34,6 +34,7 @@ class VersionSummary(msgspec.Struct, frozen=True):
     policy: PolicySpec
     applied_count: int
     rejected_count: int
+    is_abort: bool = False  # It restores only the served weights, and training continues.
 
 
 class UpdateSummary(msgspec.Struct, frozen=True):
@@ -87,7 +88,8 @@ async def trace_lineage(
             yield LineageStep(sequence, record, None, [])
             continue
         if isinstance(record, records.ChannelRecord):  # An abort publishes two versions.
-            yield LineageStep(sequence, None, _summarize_version(state, state.version - 1), [])
+            summary = _summarize_version(state, state.version - 1)
+            yield LineageStep(sequence, None, msgspec.structs.replace(summary, is_abort=True), [])
         updates = _summarize_updates(state, numbers, device_ids)
         yield LineageStep(sequence, record, _summarize_version(state), updates)
         device_ids = {key: device_ids[key] for key in state.metadata.segments}
