@@ -13,7 +13,7 @@ groups:
         for: 5m
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.instance }} is down; a second voter's failure stops the service"
+          summary: "{{ $labels.instance }} is down; without a spare node, a second voter's failure stops the service"
       - alert: FedpaceNeedsAttention
         expr: fedpace_problem{code!~"no_quorum|publication_stalled|disk_full|data_lost|certificate_expired"} == 1
         for: 15m

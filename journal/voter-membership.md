@@ -1,12 +1,9 @@
 # Voter membership
 
-**Status: designed and model-checked. Only [the isolated start](#the-isolated-start) is built.** The live
-protocol still has three fixed voters.
-
 ## Problem
 
-Seven nodes stop for good after two voters are lost one after the other, and one clean restart beside a
-dead voter stops three. The cause is [the start gate](etcd-start-gate.md): a restarted member needs both
+Up to 0.3.0, seven nodes stopped for good after two voters were lost one after the other, and one clean
+restart beside a dead voter stopped three. The cause is [the start gate](etcd-start-gate.md): a restarted member needs both
 others, and a cold start needs all three. The voters must become a role. The hard part is that a cold
 start has no ledger, so it must learn who the voters are from disks of which one may be old.
 
@@ -33,11 +30,11 @@ cut off. Up to 0.3.0, only the manual's advice to keep that machine off prevente
 ## The protocol
 
 The *roster* is the set of nodes that a cold start needs. It has two or three names, always includes
-etcd's voters, and has an *epoch* that counts its changes. The ledger holds the roster and at most one
+etcd's voters, and has an *epoch* that counts its changes. etcd holds the roster and at most one
 unfinished *change*: the removal or the promotion of one etcd member ID. Each node keeps a copy of the
 roster in a file beside etcd's data. So **the roster grows before etcd's membership, and shrinks after it.**
 
-| Step | Ledger | etcd |
+| Step | Recorded | etcd's membership |
 |---|---|---|
 | 1 | Record "remove ID c" | |
 | 2 | | Remove c. Any node may repeat this |
@@ -46,7 +43,8 @@ roster in a file beside etcd's data. So **the roster grows before etcd's members
 | 4b | Roster {A, B, D}, "promote ID d" | D starts empty as the learner d, and catches up |
 | 5 | A, B and D fsync that roster | Promote d |
 
-A rejoin is the same with D = C, and keeps the epoch. A cold start takes the newest roster among the
+A rejoin is the same with D = C. It keeps the epoch, and skips the fsyncs if a promotion has already
+ended under that roster. A cold start takes the newest roster among the
 nodes that answer, and runs today's procedure on its nodes.
 
 | Rule | Without it |
@@ -157,49 +155,67 @@ Limits:
 - An empty second member takes the same path, but no test lets an old machine reach it.
 - A machine that was moved by copying its credentials, without `node replace`, shares its certificate.
 
-## Implementation plan
+## What was built
 
-Land the steps in this order.
-
-| File | Change |
+| File | Job |
 |---|---|
-| `ledger/records.py`, new `ledger/voters.py` | `VoterRecord(voter_revision, roster, change, member_id, node)`, valid only if `voter_revision` is the current one, so that records are a compare-and-set. The state has the revision, epoch, roster, change, and each node's removal count and time. A missing roster means the members with etcd ports, at epoch 0. `MemberRecord` cannot remove a node of the roster |
-| `Member`, `deployment/layout.py`, `server/config.py` | Every node gets etcd ports, in new optional fields, since 0.3.0 takes `etcd_peer_port` to mean a voter. An upgraded node proposes its own, after checking that they are free and that it has etcd. Replace each use of `is_voter` by the roster |
-| New `log/etcd/roster.py` | The file `etcd/roster`: cluster ID, epoch, the roster's `Member`s, and every node's address. Write it atomically, with a checksum; a damaged file counts as missing. `init` and `import` write epoch 0, and so does a start that finds a WAL but no file under format 3. A member is not `running` until its node has stored the current roster |
-| New `log/etcd/voter_changes.py` | Steps 2, 3 and 5, driven by the ledger's change. The log layer takes the ledger as a protocol. It removes an unrecorded learner only through a record |
-| `log/etcd/replacement.py`, `catch_up.py` | Delete the unrecorded remove and promote, once format 3 is replay-only. Data is moved aside only after step 3 |
-| `log/etcd/supervisor.py`, `gate_client.py`, `server/wiring.py` | Every node runs a supervisor, with the new phase `spare`. Status carries the roster. `others` has one or two entries, also in `health.py` and `verification.py`, which unpack two |
-| `log/etcd/cold_start.py`, `recovery_plan.py` | The coordinator is the first name of the newest roster. `StopReport` carries the epoch, and a higher one ends the attempt. Never call `add_voter` for a node outside the roster. With two names, one intact log is enough. A removed member's log goes through the existing `copy_newer_entries`; if its WAL is too short, refuse |
-| `log/etcd/log.py`, `failover.py`, `pinned_gateway.py`, `transport/peer_identity.py` | Discovery: try the roster file, then `node.toml`, then ask every known node for its roster. Such a hint only selects whom to call, and is never stored. Identify an installation by its cluster ID where known, because two nodes may no longer share a voter's address |
-| New `server/redundancy/voter_planner.py` | A pure function from the state to the next `VoterRecord`, which the publisher commits |
-| `deployment/membership.py`, `readiness.py`, `server/api/admin.py`, status | `node remove` and `node replace` go through a change. Report two voters as degraded. Add the declaration for `EMPTY_DISK_NEEDS_ALL` |
+| `log/etcd/roster.py` | The roster, the `VoterState` beside the manifest, and the file `etcd/roster` |
+| `log/etcd/voter_changes.py` | Steps 1 to 5, each a compare-and-set. The rules' names are in its comments |
+| `log/etcd/roster_tracker.py` | Finding the newest roster, and the three rules of a cold start that concern it |
+| `log/etcd/supervisor.py` | Runs on every node. A spare's member is `waiting`, and joins on an invitation |
+| `server/redundancy/voter_planner.py`, `voter_manager.py` | Whom to remove and to invite, and the observations for that |
+| `ledger/voters.py` | `VoterRecord`, which tells placement, the publisher and the failure domains who votes |
 
-**Absence.** `AbsenceTracker` logs nothing in a cluster of three, and waits 30 s, or 900 s after a clean
-stop. Both suit copies but not votes. Reuse its durations, and remove a voter after about 5 s (or
-`rebuild_after_seconds`, if less), provided that both others commit. A node that drains must first finish
-that removal, or it cannot restart. The removal is cheap, since a restarted member rejoins empty anyway. It
-does cost one case: a voter that was only cut off can no longer stand in when a second one fails. Add a
-spare once the node's `AbsenceRecord` says `unreachable` or `leaving`, or after 60 s.
+### Where it differs from the plan
 
-**Flapping.** A candidate must have answered both voters without a gap for 10 s, doubled for each of its
-removals in the last day. A node with k removals has then waited 10 × (2^k − 1) s, so it has at most 13 a
-day. A rejoin after a restart neither waits nor counts. Without a spare, the wait leaves two voters for
-longer, so cap it there at ten minutes. Never replace a
-working voter, except once for a better spread, with a candidate that has answered for ten minutes.
+- **The state is in the manifest's value, not in ledger records.** A record can be read only by a replica that
+  has loaded a snapshot from other nodes, so a rejoin would have waited for that, and the tests of
+  `tests/log/etcd`, which have no replica, would have tested another path. A key of its own is impossible:
+  every revision must write the head or the manifest, or the check of the numbering fails. The manifest already
+  has a compare-and-set, which the anchors understand.
+- **The ledger lists three voters at all times,** the last three that held a vote. It changes only before a
+  promotion. With two sites, the removed voter of the smaller one thus stays the one that receipts wait for,
+  so its removal needs no special rule, and the other two can restart. The plan forbade that removal.
+- **`Member` has no new fields.** A spare takes the two ports after its peer port, which every release's layout
+  has left free, and etcd ports in the ledger still mean a voter.
+- **Every change of an address or of the node list raises the epoch.** One number then orders all rosters. The
+  first epoch is the time, so that the rosters of a recovered cluster are newer than those on old disks.
+- **A rejoin does not ask the other two to store an unchanged roster.** The first version did, and four tests
+  failed in which a voter's supervisor is paused while its member works. The model got `is_roster_stored` first.
+- **The upgrade does not wait for the voters.** Once the format is 4 and all three run, one of them creates the
+  state. Nobody removes another voter until all three have stored it, which ends their unrecorded rejoins. A disk
+  without a roster file counts as empty, which is stricter than an old disk at epoch 0.
+- **`add_voter` can name a node that etcd's roster has dropped,** if no file has that roster yet. The cold start
+  cannot know. A reader that finds such a voter stores nothing, and first adds it to the roster again. This is
+  outside the model. It needs an unusable voter, which is already the one fault.
+- **A voter reads the roster from its own member.** Reading through any member crashed etcd in two tests whose
+  leader has a damaged database, and adds probes to an outage.
 
-**Three sites.** Prefer a candidate in a domain without a voter. After a site's loss, promote a node in
-a remaining site, and move the vote back when the site returns. Meanwhile one domain has a majority, so
-`FailureDomains.minority_voters` must follow the roster, and count a voter from its recorded promotion.
+### Timeouts
 
-**Two sites.** Never remove the only voter of a domain automatically, unless that domain has a spare or
-`DomainLossRecord` has declared it lost: acknowledgements need a second domain. While that voter is
-replaced within its domain, uploads wait. Losing the site with two voters still needs a recovery.
+| Evidence | Removal after | Why |
+|---|---|---|
+| The host refuses connections | 5 s | A restarted member rejoins empty anyway, so the removal costs nothing |
+| Neither voter gets an answer | 15 s | A voter that was only cut off can no longer stand in when a second one fails. The plan's 5 s would pay that for every short partition |
+| A voter shuts down beside an absent one | 2 s | It could not restart otherwise. A shutdown of all nodes at once removes nobody |
+| It answers, but does not vote | 45 s, for a successor only | It does not block a cold start |
 
-**Rolling upgrade from 0.3.0.** Until the format is 4, the roster stays at epoch 0 and rejoins work as today.
-The format rises only when every node runs the new release, so no node of 0.3.0 sees a change. Today's rejoin
-makes unrecorded calls, which would break `ONE_CHANGE`, so raise the format only while all three voters are
-`running`, and let a rejoin check the format after its barrier. A disk from before the upgrade is an old disk
-at epoch 0. If format 4 is released without this work, the same holds for the next format.
+The vote stays reserved for `rebuild_after_seconds`, as the node's copies do, because models and seals are
+placed on the voters, and a restart should move neither.
+
+**Flapping.** A node must answer without a gap for 0.5 s, times four for each of its removals in the last day.
+A removal after a refused connection does not count. A link that fails every five minutes gets its vote back four
+times a day where no spare exists, and twice where its domain has no other node. A vacant vote waits at most ten
+minutes. A working voter is replaced only to reach one more domain, and its own removals then count too, so a
+successor that can never join is tried ever more rarely.
+
+### Limits
+
+- `EMPTY_DISK_NEEDS_ALL` asks the nodes of the roster in use. A restored disk, an emptied one and a node that
+  died before any of today's voters was added can still start as their old cluster, if all three are started.
+- A node that dies between entering the roster and its removal blocks a restart of the other two for those
+  seconds, as any voter does.
+- Changes are writes, so none is possible during a `NOSPACE` alarm.
 
 ## Related findings
 

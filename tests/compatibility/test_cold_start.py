@@ -16,7 +16,7 @@ from tests.support.etcd_cluster import NAMES, EtcdCluster
 async def test_cold_start_with_one_old_voter(old_release, tmp_path, old_name, lagging_name):
     """The two members that do not lag have equal logs, and start in the order of their names."""
     new_names = [name for name in NAMES if name != old_name]
-    async with contextlib.aclosing(EtcdCluster(tmp_path)) as cluster:
+    async with contextlib.aclosing(EtcdCluster(tmp_path, has_fixed_voters=True)) as cluster:
         await cluster.initialize_log()
         cluster.kill_nodes(lagging_name)
         await cluster.append_records(10)

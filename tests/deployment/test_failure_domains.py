@@ -171,9 +171,6 @@ def test_second_domain_is_added_and_thinned_without_a_refusal_or_a_loss(start_cl
     assert run_json("verify", directory)["verified_version_count"] > 1
 
 
-@pytest.mark.xfail(
-    strict=True, raises=TimeoutError, reason="no other node of its site takes over the vote"
-)
 def test_uploads_continue_without_the_only_voter_of_a_running_site(start_cluster):
     cluster = start_cluster(node_count=4, failure_domains=list("aabb"), settings=SETTINGS)
     cluster.kill_node("node3")

@@ -1,12 +1,10 @@
 """What `fedpace node wait` concludes from the statuses of a cluster."""
 
-import itertools
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
 from pathlib import Path
 from types import SimpleNamespace
 
-import msgspec
 import pytest
 
 from fedpace.deployment import readiness
@@ -65,13 +63,6 @@ async def test_wait_lasts_until_the_position_at_its_start_is_verified(node: Node
     await readiness.wait_for_redundancy(_CONNECTION, 60, continue_under_load)
 
 
-async def test_first_status_of_an_older_release_is_no_evidence(node: NodeStatus):
-    node.storage.verified_sequence = node.is_voting = None
-    with pytest.raises(UnavailableError, match="node3 is restoring its copies"):
-        await readiness.wait_for_redundancy(_CONNECTION, 0)
-    await readiness.wait_for_redundancy(_CONNECTION, 60)
-
-
 async def test_voter_whose_etcd_does_not_commit_is_not_ready(node: NodeStatus):
     node.is_voting = False
     with pytest.raises(UnavailableError, match="node3 does not vote"):
@@ -108,61 +99,6 @@ async def test_brief_outage_does_not_repeat_the_full_scan(node: NodeStatus, scan
     node.storage.is_repairing = True
     await readiness.wait_for_redundancy(_CONNECTION, 60, toggle_quorum)
     assert scan_scopes == ["all", "unverified"]
-
-
-async def test_request_for_a_scan_reaches_an_upgraded_node(node, scan_scopes, monkeypatch):
-    old_node = msgspec.structs.replace(node, storage=StorageStatus(is_repairing=False))
-
-    @asynccontextmanager
-    async def create_client(connection):
-        async def get_status(*, scan_scope):
-            is_old = connection.urls[0] == "old"
-            if scan_scope and not is_old:
-                scan_scopes.append(scan_scope)
-            return SimpleNamespace(
-                redundancy=None, nodes={"node1": old_node, "node3": old_node if is_old else node}
-            )
-
-        yield SimpleNamespace(get_status=get_status)
-
-    monkeypatch.setattr(readiness, "create_admin_client", create_client)
-    await readiness.wait_for_redundancy(_CONNECTION, 60)
-    assert scan_scopes == ["all"]
-
-    node.storage.is_repairing = True
-    monkeypatch.setattr(readiness, "_OLD_NODE_DELAY_SECONDS", 0)
-    check = readiness._RedundancyCheck(_CONNECTION, None, allows_lost_data=False, scan_scope="all")
-    assert await check.list_problems() == ["node3 is restoring its copies"]
-    node.is_voting = False  # The old node does not relay this.
-    assert "node3 does not vote" in "".join(await check.list_problems())
-
-
-async def test_only_an_upgraded_node_counts_behind_a_balancing_proxy(
-    node, scan_scopes, monkeypatch
-):
-    old_node = msgspec.structs.replace(node, storage=StorageStatus(is_repairing=False))
-    relayed_statuses = itertools.cycle([old_node, old_node, node])
-
-    @asynccontextmanager
-    async def create_client(_):
-        async def get_status(*, scan_scope):
-            if (status := next(relayed_statuses)) is node and scan_scope:
-                scan_scopes.append(scan_scope)
-            return SimpleNamespace(redundancy=None, nodes={"node1": old_node, "node3": status})
-
-        yield SimpleNamespace(get_status=get_status)
-
-    monkeypatch.setattr(readiness, "create_admin_client", create_client)
-    monkeypatch.setattr(readiness, "_OLD_NODE_DELAY_SECONDS", 0)
-    connection = Connection(Path("admin"), "model", {"proxy": "any"})
-    check = readiness._RedundancyCheck(connection, None, allows_lost_data=False, scan_scope="all")
-    node.storage.verified_sequence = 9
-    for _ in range(3):
-        assert await check.list_problems() == ["node3 is restoring its copies"]
-    node.storage.verified_sequence = 10
-    assert (await check.list_problems(), scan_scopes) == ([], ["all"])
-    relayed_statuses = itertools.repeat(old_node)
-    assert await check.list_problems() == ["only nodes before release 0.3.0 answer"]
 
 
 @pytest.mark.parametrize("damage", ["deleted", "changed"])

@@ -1,30 +1,34 @@
 """Service after the permanent loss of a voter, without an operator."""
 
 import contextlib
-import time
+import shutil
 
 import pytest
 
+from fedpace.deployment.connection import load_connection
 from fedpace.deployment.launcher import LocalCluster
-from tests.support.installations import create_test_installation, send_request
-from tests.support.traffic import FAST_SETTINGS
+from tests.support.installations import create_test_installation, run_fedpace, send_request
+from tests.support.raw_device import RawDevice, create_payload
+from tests.support.traffic import FAST_SETTINGS, get_status, run_json
 from tests.support.waiting import wait_until
 
-pytestmark = [
-    pytest.mark.timeout(240),
-    pytest.mark.xfail(strict=True, raises=AssertionError, reason="the voters are fixed"),
-]
+pytestmark = pytest.mark.timeout(240)
+
+SETTINGS = [*FAST_SETTINGS, "repair.rebuild_after_seconds=1"]
+
+
+@pytest.fixture(autouse=True)
+def use_no_worker(monkeypatch):
+    monkeypatch.setenv("FEDPACE_WORKER_COUNT", "0")
 
 
 @contextlib.contextmanager
 def start_cluster_and_lose_voter(directory, node_count):
-    settings = [*FAST_SETTINGS, "repair.rebuild_after_seconds=1"]
-    create_test_installation(directory, node_count=node_count, settings=settings)
+    create_test_installation(directory, node_count=node_count, settings=SETTINGS)
     with LocalCluster(directory) as cluster:
         try:
             cluster.kill_node("node3")
-            time.sleep(8)  # The absence takes 1 s, and a rejoin up to about 4 s.
-            wait_for_check_in(cluster, timeout_seconds=60)  # Its TimeoutError is not expected.
+            wait_for_voters(cluster, ["node1", "node2", "node4"][: node_count - 1])
             yield cluster
         finally:
             for name in list(cluster.processes):  # Without a quorum, a drain is slow.
@@ -42,21 +46,71 @@ def wait_for_check_in(cluster, timeout_seconds):
     wait_until(is_answered, timeout_seconds)
 
 
-def assert_check_in_succeeds(cluster):
-    try:
-        wait_for_check_in(cluster, timeout_seconds=8)
-    except TimeoutError as error:
-        raise AssertionError("node1 answers no check-in") from error
+def wait_for_voters(cluster, expected_names):
+    def are_voting():
+        status = get_status(cluster.connection)
+        names = [name for name, node in status.nodes.items() if node and node.is_voting]
+        return status.redundancy.voters == sorted(names) == expected_names
 
-
-def test_spare_nodes_keep_the_quorum_through_two_successive_losses(tmp_path):
-    with start_cluster_and_lose_voter(tmp_path / "site", node_count=4) as cluster:
-        cluster.kill_node("node2")
-        assert_check_in_succeeds(cluster)
+    wait_until(are_voting, timeout_seconds=90)  # The limit that the manual states.
 
 
 def test_voter_restarts_beside_a_dead_one(tmp_path):
     with start_cluster_and_lose_voter(tmp_path / "site", node_count=3) as cluster:
         cluster.stop_nodes(["node2"])
         cluster.start_node("node2")
-        assert_check_in_succeeds(cluster)
+        wait_for_check_in(cluster, timeout_seconds=8)
+
+
+def test_spare_nodes_keep_the_quorum_through_two_successive_losses(tmp_path):
+    with start_cluster_and_lose_voter(tmp_path / "site", node_count=4) as cluster:
+        cluster.kill_node("node2")
+        wait_for_check_in(cluster, timeout_seconds=8)
+
+
+def test_nodes_find_the_cluster_after_every_first_voter_is_lost(start_cluster):
+    """node7 has an old roster and node8 has none, and their `node.toml` lists only lost voters."""
+    cluster = start_cluster(node_count=8, settings=SETTINGS)
+    connection, directory = cluster.connection, cluster.directory
+    device = RawDevice(connection, node_name="node6")
+    base = device.submit_update(create_payload())
+    cluster.stop_nodes(["node7", "node8"])
+    shutil.rmtree(directory / "node8" / "data")
+    for number in (1, 2, 3):
+        cluster.kill_node(f"node{number}")
+        wait_for_voters(cluster, [f"node{number + offset}" for offset in (1, 2, 3)])
+        wait_until(lambda: is_repaired(cluster))
+    for name in list(cluster.processes):
+        cluster.kill_node(name)
+    for number in range(4, 9):
+        cluster.start_node(f"node{number}")
+    for name in ("node7", "node8"):
+        wait_until(lambda name=name: connection.is_node_ready(name))
+        RawDevice(connection, node_name=name).publish_update(create_payload())
+    assert device.wait_for_outcome(base)["status"] == "applied"
+    metrics = send_request(
+        connection, "/metrics", token=connection.monitor_token, node_name="node4"
+    )
+    assert b"fedpace_voters 3" in metrics.body
+
+
+def is_repaired(cluster):
+    status = get_status(cluster.connection)
+    down_names = {name for name, node in status.nodes.items() if node is None}
+    return down_names - {"node7", "node8"} <= set(status.redundancy.absent_nodes) and not any(
+        node.storage.is_repairing for node in status.nodes.values() if node
+    )
+
+
+def test_removed_voter_hands_its_vote_to_a_spare_node(start_cluster):
+    cluster = start_cluster(node_count=4, settings=FAST_SETTINGS)
+    directory = cluster.directory
+    RawDevice(cluster.connection).publish_update(create_payload())
+    run_fedpace("node", "remove", directory, "node1", "--yes")
+    cluster.kill_node("node1")
+    run_fedpace("node", "wait", directory)
+    assert "node2, node3, node4" in run_fedpace("status", directory).stdout
+    cluster.kill_node("node2")
+    RawDevice(load_connection(directory), node_name="node4").publish_update(create_payload())
+    report = run_json("verify", directory)
+    assert report["verified_version_count"] == report["version_count"] > 2

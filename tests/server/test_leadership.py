@@ -44,6 +44,7 @@ def create_replica(name):
     )
     return SimpleNamespace(
         node_name=name,
+        is_voter=lambda: True,
         state=state,
         last_step_seconds=0.0,
         clock=SimpleNamespace(get_time=lambda: 1.0),

@@ -164,6 +164,7 @@ def create_standby_replica(coordinator, last_step_seconds):
     coordinator.apply_record(ClaimRecord(PEER_NAME, None))
     return SimpleNamespace(
         node_name=LOCAL_NAME,
+        is_voter=lambda: True,
         state=coordinator.state,
         clock=SimpleNamespace(get_time=lambda: 100.0),
         commit_record=commit_record,

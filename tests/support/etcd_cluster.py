@@ -7,14 +7,15 @@ import multiprocessing
 import os
 import shutil
 import signal
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from multiprocessing.process import BaseProcess
 from pathlib import Path
+from unittest.mock import AsyncMock
 
 import psutil
 
 from fedpace.deployment.certificates import create_authority
-from fedpace.deployment.ports import find_free_ports
+from fedpace.deployment.ports import find_consecutive_ports
 from fedpace.ledger.records import Member
 from fedpace.log.etcd import membership
 from fedpace.log.etcd.directory import MemberDirectory
@@ -23,7 +24,10 @@ from fedpace.log.etcd.gate_messages import SupervisorStatus
 from fedpace.log.etcd.gateway import Gateway
 from fedpace.log.etcd.log import EtcdLog
 from fedpace.log.etcd.process import has_terminated
+from fedpace.log.etcd.roster import create_roster, write_roster_file
+from fedpace.log.etcd.roster_tracker import RosterTracker
 from fedpace.log.etcd.supervisor import prepare_bootstrap
+from fedpace.log.etcd.voter_changes import VoterChanges
 from fedpace.log.ledger_log import LedgerLog, Manifest
 from fedpace.transport.peers import PeerClient
 from tests.support.etcd_voter import run_voter
@@ -55,16 +59,23 @@ def replace_bytes(path: Path, original: bytes, damaged: bytes) -> None:
 
 
 def create_voter(name: str) -> Member:
-    return Member(name, "127.0.0.1", *find_free_ports(4))
+    return Member(name, "127.0.0.1", *find_consecutive_ports(4))
 
 
 class EtcdCluster:
     """Remembers every acknowledged append, so that a test can check that none is lost."""
 
-    def __init__(self, directory: Path) -> None:
+    def __init__(
+        self, directory: Path, *, spare_count: int = 0, has_fixed_voters: bool = False
+    ) -> None:
+        """With `has_fixed_voters` it has no roster, as in format 3."""
         self.directory = directory
-        self.directories = {name: directory / name for name in NAMES}
         self.voters = {name: create_voter(name) for name in NAMES}
+        spare_names = [f"node{len(NAMES) + 1 + index}" for index in range(spare_count)]
+        self.spares = {name: create_voter(name).remove_etcd_ports() for name in spare_names}
+        self.directories = {name: directory / name for name in self.nodes}
+        self._roster = None if has_fixed_voters else create_roster(self.nodes.values())
+        self._changes: list[VoterChanges] = []
         self._authority = create_authority()
         self.tls = self._authority.issue_node_files(directory / "credentials", "node", [])
         self.processes: dict[str, BaseProcess] = {}
@@ -74,17 +85,52 @@ class EtcdCluster:
         self._peer_client = PeerClient(self.tls)
         self.create_nodes(directory / "credentials")
 
+    @property
+    def nodes(self) -> dict[str, Member]:
+        return self.voters | self.spares
+
+    def create_changes(self) -> VoterChanges:
+        """Return the membership steps as a node runs them, here in the test's process."""
+        voters = [node.add_etcd_ports() for node in self.nodes.values()]
+        client = GateClient("client", voters, self._peer_client, {})
+        directory = MemberDirectory(self.directory / f"client{len(self._changes)}")
+        rosters = RosterTracker(
+            directory, Member("client", "", 0, 0), voters, self._peer_client, lambda: None
+        )
+        self._changes.append(VoterChanges(self.gateway, client, rosters, AsyncMock()))
+        return self._changes[-1]
+
+    async def remove_voter(self, name: str) -> None:
+        changes = self.create_changes()
+
+        async def remove_voter() -> bool:
+            await changes.remove_voter(name, {})
+            return True
+
+        await poll_until(remove_voter)
+
+    async def invite_node(self, name: str) -> None:
+        async def invite_node() -> bool:
+            client = GateClient("client", [], self._peer_client, {})
+            await client.invite_node(self.nodes[name], is_dry_run=False)
+            return True
+
+        await poll_until(invite_node)
+
     def create_nodes(self, credentials_directory: Path) -> None:
         """Issue certificates and permit a new cluster, as `init` and `import` do."""
         self._node_tls = {
             name: self._authority.issue_node_files(credentials_directory / name, name, [])
-            for name in NAMES
+            for name in self.nodes
         }
         for name in NAMES:
             prepare_bootstrap(self.directory / name)
+            if self._roster is not None:
+                write_roster_file(MemberDirectory(self.directory / name).roster_path, self._roster)
 
     def create_log(self, node_name: str) -> EtcdLog:
-        return EtcdLog(list(self.voters.values()), node_name, self.tls)
+        voters = [node.add_etcd_ports() for node in self.nodes.values()]
+        return EtcdLog(voters, node_name, self.tls, first_roster=self._roster)
 
     def get_directory(self, name: str) -> MemberDirectory:
         return MemberDirectory(self.directories[name])
@@ -92,7 +138,7 @@ class EtcdCluster:
     def start_nodes(self, *names: str, **environment: str) -> None:
         voters = list(self.voters.values())
         for name in names:
-            arguments = (self.directories[name], self.voters[name], voters, self._node_tls[name])
+            arguments = (self.directories[name], self.nodes[name], voters, self._node_tls[name])
             self.processes[name] = _CONTEXT.Process(
                 target=run_voter, args=(*arguments, os.environ | environment), daemon=True
             )
@@ -153,7 +199,7 @@ class EtcdCluster:
             shutil.rmtree(self.directories[name])
 
     async def read_status(self, name: str) -> SupervisorStatus:
-        client = GateClient("client", list(self.voters.values()), self._peer_client, {})
+        client = GateClient("client", list(self.nodes.values()), self._peer_client, {})
         return await client.read_status(name)
 
     async def wait_for_status(self, name: str, accepts: Callable[[SupervisorStatus], bool]) -> None:
@@ -162,19 +208,21 @@ class EtcdCluster:
 
         await poll_until(is_accepted)
 
-    async def wait_until_running(self) -> None:
+    async def wait_until_running(self, names: Sequence[str] = NAMES) -> None:
         async def are_all_running() -> bool:
-            return all([(await self.read_status(name)).is_running for name in NAMES])
+            return all([(await self.read_status(name)).is_running for name in names])
 
         await poll_until(are_all_running)
 
     async def is_leader(self, name: str) -> bool:
-        status = await membership.read_member_status(self.gateway, self.voters[name])
+        status = await membership.read_member_status(
+            self.gateway, self.nodes[name].add_etcd_ports()
+        )
         return status.leader == status.header.member_id
 
-    async def find_leader(self) -> str:
+    async def find_leader(self, names: Sequence[str] = ()) -> str:
         async def read_leader() -> str | None:
-            for name in self.processes:
+            for name in names or self.processes:
                 if await self.is_leader(name):
                     return name
             return None
@@ -199,18 +247,21 @@ class EtcdCluster:
             index for index, data in self.acknowledged.items() if stored.get(index) != data
         ] == []
 
-    async def verify_recovery(self) -> None:
-        """Check that all three vote again, and that no acknowledged record is lost or moved."""
-        await self.wait_until_running()
+    async def verify_recovery(self, names: Sequence[str] = NAMES) -> None:
+        """Check that exactly `names` vote, and that no acknowledged record is lost or moved."""
+        await self.wait_until_running(names)
         await self.append_records(1)
         self.verify_records(await read_records(self.log, 0, max(self.acknowledged)))
-        members = await membership.list_members(self.gateway, self.voters[await self.find_leader()])
+        leader = self.nodes[await self.find_leader(names)].add_etcd_ports()
+        members = await membership.list_members(self.gateway, leader)
         assert sorted((member.name, member.is_learner) for member in members) == [
-            (name, False) for name in NAMES
+            (name, False) for name in names
         ]
 
     async def aclose(self) -> None:
         self.kill_nodes(*self.processes)
+        for changes in self._changes:
+            changes.failover.close()
         await self.log.close()
         await self.gateway.close()
         await self._peer_client.close()

@@ -138,7 +138,7 @@ async def run_supervisor(
     server, client = PeerServer(voter.host, voter.peer_port, tls), PeerClient(tls)
     etcd_supervisor = supervisor.EtcdSupervisor(
         directory,
-        node_name=voter.name,
+        own_member=voter,
         voters=voters,
         bind_host=voter.host,
         tls=tls,

@@ -260,6 +260,8 @@ def _print_status(status: "ClusterStatus") -> None:
         lines |= _describe_scheduling(status.scheduling)
     if status.redundancy is not None:
         lines["layout"] = " ".join(status.redundancy.description)
+        if voters := status.redundancy.voters:
+            lines["voters"] = ", ".join(voters)
         if absent_nodes := status.redundancy.absent_nodes:
             lines["absent"] = f"{', '.join(absent_nodes)}; the copies belong on other nodes"
     for label, text in lines.items():

@@ -46,7 +46,7 @@ def add_member(
     tls: TlsOption = "auto",
     node_assignments: NodeAssignmentsOption = None,
 ) -> None:
-    """Add a node that ingests and stores updates. The number of voters stays three."""
+    """Add a node that ingests and stores updates, and that can take over a vote."""
     from fedpace.deployment.layout import Layout
     from fedpace.deployment.membership import add_node
     from fedpace.deployment.sources import load_and_probe_connection
@@ -75,7 +75,7 @@ def remove_member(
     timeout: _TimeoutOption = 3600,
     is_confirmed: YesOption = False,
 ) -> None:
-    """Remove a node that is not a voter, once the others have taken over its copies."""
+    """Remove a node, once the others have taken over its copies and its vote."""
     from fedpace.deployment.membership import remove_node
     from fedpace.deployment.sources import load_and_probe_connection
     from fedpace.files.number_bounds import check_number_bounds

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 
 import msgspec
 
-from fedpace.deployment.ports import find_free_ports
+from fedpace.deployment.ports import find_consecutive_ports
 from fedpace.errors import InputError
 from fedpace.files.number_bounds import check_number_bounds
 from fedpace.files.toml_files import apply_assignments
@@ -17,7 +17,7 @@ from fedpace.server.redundancy.status import describe_layout
 
 DEFAULT_HOST = "127.0.0.1"
 MAX_NODE_COUNT = 256
-# A node uses four ports: its API, its peer API, and on a voter etcd's client and peer ports.
+# A node uses four ports: its API, its peer API, and as a voter etcd's client and peer ports.
 _PORT_COUNT = 4
 _PORT_STRIDE = 10
 
@@ -104,13 +104,13 @@ def plan_member(
     host = normalize_host(host)
     validate_failure_domain(failure_domain, others)
     if base_port == 0:
-        ports = find_free_ports(_PORT_COUNT)
+        ports = find_consecutive_ports(_PORT_COUNT)
     else:
         used_ports = {
             port
             for other in others
             if is_same_host(other.host, host)
-            for port in get_member_ports(other)
+            for port in get_member_ports(other.add_etcd_ports())
         }
         ports = list(range(base_port, base_port + _PORT_COUNT))
         while used_ports.intersection(ports):

@@ -1,11 +1,13 @@
 """Adds, removes and replaces the nodes of a running cluster.
 
-The three voters never change their names; further nodes only store and ingest. Each operation
+The cluster itself chooses its voters (`fedpace.server.redundancy.voter_planner`). Each operation
 can be repeated after a failure at any step.
 """
 
+import asyncio
 import dataclasses
 import datetime
+import time
 from contextlib import suppress
 from pathlib import Path
 
@@ -25,8 +27,15 @@ from fedpace.deployment.sources import create_admin_client
 from fedpace.errors import InputError, UnavailableError
 from fedpace.ledger.absences import can_log_absences
 from fedpace.ledger.failure_domains import get_failure_domain
-from fedpace.ledger.records import AbsenceRecord, DomainLossRecord, Member, MemberRecord
+from fedpace.ledger.records import (
+    VOTER_COUNT,
+    AbsenceRecord,
+    DomainLossRecord,
+    Member,
+    MemberRecord,
+)
 from fedpace.ledger.state import Metadata
+from fedpace.ledger.voters import can_change_voters
 from fedpace.server.config import NodeConfig, is_loopback
 from fedpace.server.directory import NodeDirectory, lock_directory
 from fedpace.server.links import list_linked_directories
@@ -38,6 +47,7 @@ from fedpace.server.member_addresses import (
 )
 
 RETIRED_DIRECTORY_NAME = "retired"
+_POLL_INTERVAL_SECONDS = 0.2
 _RESERVED_NAMES = ("admin", "logs", RETIRED_DIRECTORY_NAME)
 
 
@@ -80,16 +90,52 @@ async def add_node(
 async def remove_node(
     connection: Connection, name: str, *, force: bool = False, timeout_seconds: float = 3600.0
 ) -> None:
-    """Move a node's copies to the others, and fence it. With `force`, they are restored later."""
+    """Move a node's copies and its vote to the others, and fence it.
+
+    With `force`, the copies are restored later.
+    """
     members = await _get_members(connection)
     if name not in connection.node_urls or name in members:
         if _get_member(members, name).is_voter:
-            raise InputError(f"{name} is a voter, and can only be replaced: `fedpace node replace`")
+            await _check_voter_can_leave(connection, name)
         if not force:
             await _move_copies(connection, members, name, timeout_seconds)
+        await _move_vote(connection, name, timeout_seconds)
         await _commit_member(connection, name, None)
     node_urls = {other: url for other, url in connection.node_urls.items() if other != name}
     dataclasses.replace(connection, node_urls=node_urls).save_file()
+
+
+async def _check_voter_can_leave(connection: Connection, name: str) -> None:
+    async with create_admin_client(connection) as client:
+        metadata = await client.get_metadata()
+    if not can_change_voters(metadata):
+        raise InputError(
+            f"{name} is a voter, and the voters are fixed until every node runs this release"
+        )
+    if len(metadata.members) <= VOTER_COUNT:
+        raise InputError(
+            f"{name} is a voter, and a cluster needs {VOTER_COUNT} nodes: run `fedpace node add` "
+            "first, or `fedpace node replace` instead"
+        )
+
+
+async def _move_vote(connection: Connection, name: str, timeout_seconds: float) -> None:
+    """Return once `name` is no voter. The cluster replaces one that is leaving."""
+    deadline = time.monotonic() + timeout_seconds
+    async with create_admin_client(connection) as client:
+        while (member := (metadata := await client.get_metadata()).members.get(name)) is not None:
+            if not member.is_voter:
+                return
+            if time.monotonic() > deadline:
+                raise UnavailableError(
+                    f"after {timeout_seconds:g} s, no node has taken over the vote of {name}; a "
+                    "spare node must run, have etcd, and be reachable on etcd's ports"
+                )
+            if metadata.absences.get(name) != "leaving":
+                incarnation = metadata.incarnations.get(name, 0)
+                await client.commit_record(AbsenceRecord(name, incarnation, "leaving"))
+            await asyncio.sleep(_POLL_INTERVAL_SECONDS)
 
 
 async def _move_copies(
@@ -171,7 +217,10 @@ async def replace_node(
     changed_directories = []
     for other in list_node_directories(connection.installation_directory):
         other_config = load_node_config(other)
-        updated = [member if item.name == name else item for item in other_config.members]
+        updated = [
+            member.copy_etcd_ports(item) if item.name == name else item
+            for item in other_config.members
+        ]
         if updated != other_config.members:
             save_node_config(other, msgspec.structs.replace(other_config, members=updated))
             changed_directories.append(other)
@@ -223,7 +272,10 @@ def _retire_data(directory: NodeDirectory, retired_directory: Path) -> None:
 
 async def _commit_member(connection: Connection, name: str, member: Member | None) -> None:
     def build_record(metadata: Metadata) -> MemberRecord | DomainLossRecord | None:
-        if metadata.members.get(name) == member:
+        # The node may have gained or lost its vote since the caller read `member`.
+        current = metadata.members.get(name)
+        updated = member.copy_etcd_ports(current) if member and current else member
+        if current == updated:
             return None
         domains = set(map(get_failure_domain, metadata.members.values()))
         # Every write would need a second domain at once, although its node has not started.
@@ -234,7 +286,7 @@ async def _commit_member(connection: Connection, name: str, member: Member | Non
             and (record := _build_domain_loss(metadata, get_failure_domain(member)))
         ):
             return record
-        return MemberRecord(metadata.control_epoch, name, member)
+        return MemberRecord(metadata.control_epoch, name, updated)
 
     async with create_admin_client(connection) as client:
         await client.change_metadata(build_record)

@@ -13,6 +13,7 @@ _PORT_RANGE = range(10_000, 32_000)
 # On Linux, a socket in the abstract namespace reserves a port among concurrent callers, even while
 # no node listens on it. The oldest reservations are closed to bound the file descriptors.
 _MAX_RESERVATION_COUNT = 256
+_MAX_ATTEMPT_COUNT = 50
 _PROBE_TIMEOUT_SECONDS = 3.0  # Longer than the round trip of a satellite link.
 _reservations: collections.deque[socket.socket] = collections.deque()
 
@@ -26,6 +27,16 @@ def find_free_ports(port_count: int) -> list[int]:
     if len(ports) < port_count:
         raise UnavailableError(f"found {len(ports)} free ports, expected port_count={port_count}")
     return ports
+
+
+def find_consecutive_ports(port_count: int) -> list[int]:
+    """As `find_free_ports`. A spare node derives its etcd ports from its peer port."""
+    for _ in range(_MAX_ATTEMPT_COUNT):
+        [first_port] = find_free_ports(1)
+        ports = list(range(first_port, first_port + port_count))
+        if all(_is_port_free(port) and _reserve_port(port) for port in ports[1:]):
+            return ports
+    raise UnavailableError(f"found no port_count={port_count} consecutive free ports")
 
 
 def is_port_listening(host: str, port: int) -> bool:

@@ -18,6 +18,7 @@ from fedpace.ledger.seal_pages import replace_with_page
 from fedpace.ledger.state import LedgerState, Metadata
 from fedpace.ledger.timeline import machine as timeline
 from fedpace.ledger.updates import RESOLUTION_DTYPE, Outcome, UpdateNumbers
+from fedpace.ledger.voters import apply_voters
 from fedpace.released.rules import RELEASED_RULES
 from fedpace.rollout import channels, exclusion, stage_trials
 from fedpace.rollout.failures import apply_failure_record
@@ -307,7 +308,7 @@ def _apply_restore(state: LedgerState, record: records.RestoreRecord) -> None:
     metadata = state.metadata
     metadata.members = {member.name: member for member in record.members}
     metadata.incarnations, metadata.publisher = {}, None
-    metadata.absences, metadata.lost_domains = {}, []
+    metadata.absences, metadata.lost_domains, metadata.roster_epoch = {}, [], 0
     if (reading := metadata.clock.reading) is not None:  # From format 4 on, an import logs one.
         end = ExportEnd(metadata.get_import_time(), metadata.version, metadata.inference_version)
         metadata.runs = RunHistory([], reading.wall_seconds, None if record.version else end)
@@ -349,6 +350,8 @@ def _apply_metadata_record(metadata: Metadata, record: Record) -> bool:
             pass
         case records.AbsenceRecord():
             return absences.apply_absence(metadata, record)
+        case records.VoterRecord():
+            return apply_voters(metadata, record)
         case records.CloseRecord():
             closed = metadata.closed_file_numbers
             closed[record.node] = max(closed.get(record.node, 0), record.file_number)

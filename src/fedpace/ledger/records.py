@@ -50,7 +50,7 @@ class Extent(msgspec.Struct, frozen=True, array_like=True, gc=False, forbid_unkn
 
 
 class Member(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """A node. The three with etcd ports are the voters; an embedded node has none."""
+    """A node. The three with etcd ports are the voters (VoterRecord); an embedded node has none."""
 
     name: str
     host: str
@@ -63,6 +63,23 @@ class Member(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     @property
     def is_voter(self) -> bool:
         return self.etcd_peer_port is not None
+
+    @property
+    def peer_address(self) -> tuple[str, int]:
+        return self.host, self.peer_port
+
+    def add_etcd_ports(self) -> "Member":
+        """Return this node as a voter. A spare node has the two ports after its `peer_port`."""
+        ports = {"etcd_client_port": self.peer_port + 1, "etcd_peer_port": self.peer_port + 2}
+        return self if self.is_voter else msgspec.structs.replace(self, **ports)
+
+    def copy_etcd_ports(self, source: "Member") -> "Member":
+        return msgspec.structs.replace(
+            self, etcd_client_port=source.etcd_client_port, etcd_peer_port=source.etcd_peer_port
+        )
+
+    def remove_etcd_ports(self) -> "Member":
+        return msgspec.structs.replace(self, etcd_client_port=None, etcd_peer_port=None)
 
 
 class UpdateHeader(
@@ -430,6 +447,16 @@ class MemberRecord(TimedRecord, frozen=True, tag="member"):
     member: Member | None
 
 
+class VoterRecord(_Record, frozen=True, tag="voter"):
+    """Names the three voters before the newest of them votes. From format 4 on.
+
+    It repeats the roster of `fedpace.log.etcd.roster`, and is ignored after a later one.
+    """
+
+    roster_epoch: int
+    voters: list[Member]
+
+
 # "stopped": the node shut down cleanly. The other two move its copies to other nodes.
 AbsenceReason = Literal["stopped", "unreachable", "leaving"]
 
@@ -700,6 +727,7 @@ Record = (
     | UpgradeRecord
     | PauseRecord
     | MemberRecord
+    | VoterRecord
     | AbsenceRecord
     | DomainLossRecord
     | CredentialsRecord

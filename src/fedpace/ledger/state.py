@@ -117,6 +117,7 @@ class Metadata(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     # From format 4 on: see AbsenceRecord and DomainLossRecord.
     absences: dict[str, AbsenceReason] = {}
     lost_domains: list[str] = []
+    roster_epoch: int = 0  # From format 4 on: of the last VoterRecord.
     runs: RunHistory = msgspec.field(default_factory=RunHistory)  # From format 4 on.
     serving: ServingGate = msgspec.field(default_factory=ServingGate)  # From format 4 on.
 

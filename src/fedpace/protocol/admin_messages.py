@@ -49,6 +49,7 @@ class NodeStatus(msgspec.Struct, kw_only=True):
     first_incarnation: int = 0  # Of the process that the counts belong to.
     # Whether its etcd member committed for this status. None: no voter, or before 0.3.0.
     is_voting: bool | None = None
+    roster: tuple[int, list[str]] | None = None  # The epoch and the voters that the node knows.
     unreachable_voters: list[str] = []  # Those that did not answer this voter for this status.
 
 

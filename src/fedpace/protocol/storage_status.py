@@ -22,6 +22,8 @@ class RedundancyStatus(msgspec.Struct, frozen=True, kw_only=True):
     lost_domains: list[str]
     absent_nodes: list[str]  # Their copies belong on other nodes.
     copy_counts: CopyCounts | None  # None: every node has its copies, or no count has finished.
+    # The nodes that a cold start needs: three, or two until an absent voter is replaced.
+    voters: list[str] = []
 
 
 class StorageStatus(msgspec.Struct, kw_only=True):

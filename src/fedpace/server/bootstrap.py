@@ -23,7 +23,9 @@ from fedpace.ledger.records import (
 )
 from fedpace.ledger.settings import Settings
 from fedpace.ledger.state import LedgerState, create_state
+from fedpace.ledger.voters import can_change_voters
 from fedpace.log.etcd.directory import MemberDirectory
+from fedpace.log.etcd.roster import create_roster, write_roster_file
 from fedpace.log.ledger_log import LedgerLog, Manifest
 from fedpace.model.encoding import compute_digest
 from fedpace.model.schema import ModelSchema, Vector
@@ -104,7 +106,10 @@ async def write_bootstrap(
     extent = contents.current_entry.policy_state
     policy_state = None if extent is None else store.read_local(extent)
     add_seal(state, await write_seal(contents, policy_state, store))
+    roster = create_roster(state.members.values())
     for directory in directories:
+        if roster.voters and can_change_voters(state.metadata):
+            write_roster_file(MemberDirectory(directory.etcd_directory).roster_path, roster)
         if directory != directories[0]:
             copy_private_tree(directories[0].files_directory, directory.files_directory)
         LocalFiles(directory.files_directory).sync_all_files()

@@ -208,7 +208,9 @@ async def _serve_node(
         while True:
             await asyncio.sleep(_MEMBERSHIP_CHECK_SECONDS)
             _check_not_replaced(directory, config, replica)
-            storage.set_members(replica.state.members.values())
+            if storage.supervisor is not None:
+                members, epoch = replica.state.members.values(), replica.state.metadata.roster_epoch
+                storage.supervisor.observe_ledger(members, epoch, has_quorum=replica.has_quorum)
             # A delayed copy of a StartRecord fences this node, and so does its removal.
             if replica.is_fenced() or needs_fence(storage.store, replica):
                 await replica.start_incarnation()

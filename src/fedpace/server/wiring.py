@@ -1,13 +1,11 @@
 """Constructs the parts of a node, and starts their background tasks."""
 
 import asyncio
-from collections.abc import Iterable
 from contextlib import AsyncExitStack
 from dataclasses import dataclass
 
 from fedpace.extents.store import ExtentStore
 from fedpace.history.seal_reader import SealReader
-from fedpace.ledger.records import Member
 from fedpace.log.etcd.log import EtcdLog
 from fedpace.log.etcd.supervisor import EtcdSupervisor
 from fedpace.log.ledger_log import LedgerLog
@@ -37,6 +35,8 @@ from fedpace.server.publication.summation import Summation
 from fedpace.server.publication.upgrader import Upgrader
 from fedpace.server.redundancy.absence_tracker import AbsenceTracker
 from fedpace.server.redundancy.copy_counter import run_copy_counter
+from fedpace.server.redundancy.voter_manager import VoterManager
+from fedpace.server.redundancy.voter_role import create_supervisor, open_etcd_log, run_as_voter
 from fedpace.server.replica.broadcast import Broadcast
 from fedpace.server.replica.heartbeats import HeartbeatMonitor
 from fedpace.server.replica.refusal_log import RefusalLog
@@ -65,16 +65,6 @@ class Storage:
     peer_client: PeerClient | None
     supervisor: EtcdSupervisor | None
 
-    def set_members(self, members: Iterable[Member]) -> None:
-        """Follow a voter that was replaced at another address."""
-        voters = [member for member in members if member.is_voter]
-        if self.peer_client is not None:
-            self.peer_client.identity.set_members(voters)
-        if isinstance(self.log, EtcdLog):
-            self.log.set_voters(voters)
-        if self.supervisor is not None:
-            self.supervisor.set_voters(voters)
-
 
 async def open_storage(
     directory: NodeDirectory, config: NodeConfig, stack: AsyncExitStack, group: asyncio.TaskGroup
@@ -98,24 +88,15 @@ async def open_storage(
         peer_client=peer_client,
     )
     stack.push_async_callback(store.close)
-    log = EtcdLog(voters, config.name, tls) if voters else SqliteLog(directory.sqlite_path)
+    log = open_etcd_log(directory, config) if voters else SqliteLog(directory.sqlite_path)
     stack.push_async_callback(log.close)
     if isinstance(log, EtcdLog):  # Its supervisor would otherwise act on the new cluster's members.
         group.create_task(log.raise_when_superseded())
-    if peer_server is not None and peer_client is not None:
+    if isinstance(log, EtcdLog) and peer_server is not None and peer_client is not None:
         serve_wall_clock(peer_server)
+        supervisor = create_supervisor(directory, config, log, peer_server, peer_client)
         await peer_server.start()
-        if member.is_voter:
-            supervisor = EtcdSupervisor(
-                directory.etcd_directory,
-                node_name=config.name,
-                voters=voters,
-                bind_host=host,
-                tls=tls,
-                peer_server=peer_server,
-                peer_client=peer_client,
-            )
-            group.create_task(supervisor.run())
+        group.create_task(supervisor.run())
     return Storage(log, store, peer_server, peer_client, supervisor)
 
 
@@ -189,12 +170,14 @@ def start_services(
     refusal_log = RefusalLog(replica, activity)
     group.create_task(refusal_log.run())
     group.create_task(run_maintenance(store, replica))
-    if replica.is_embedded or config.get_own_member().is_voter:
+
+    def start_voter_jobs() -> None:
         sealer, hook_process = Sealer(replica, store, monitor), HookProcess()
         evaluator = Evaluator(replica, versions, hook_process)
         stack.callback(hook_process.stop_worker)
         group.create_task(monitor.run())
-        if not replica.is_embedded:
+        if storage.supervisor is not None:
+            group.create_task(VoterManager(replica, storage.supervisor, monitor).run())
             group.create_task(AbsenceTracker(replica, store, monitor).run())
             group.create_task(run_copy_counter(replica, store, monitor))
         group.create_task(leadership.run(sealer.wait_for_overdue_seal))
@@ -207,6 +190,8 @@ def start_services(
             Promoter(replica).promote_if_due,
         ):
             group.create_task(leadership.repeat_job(job, retry_seconds=_JOB_RETRY_SECONDS))
+
+    run_as_voter(replica, group, start_voter_jobs)
     return Services(
         config=config,
         authenticator=authenticator,

@@ -4,12 +4,13 @@ import asyncio
 import os
 import signal
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import psutil
 import pytest
 
 from fedpace.errors import UnavailableError
-from fedpace.log.etcd import keyspace, wal
+from fedpace.log.etcd import keyspace, membership, wal
 from fedpace.log.etcd.cold_start import ColdStartCoordinator
 from fedpace.log.etcd.gate_messages import SupervisorStatus
 from fedpace.log.etcd.process import has_terminated
@@ -57,14 +58,17 @@ async def test_snapshot_during_defragmentation_replaces_the_member(new_cluster: 
     cluster.start_nodes(name, TEST_PAUSE_IN_DEFRAGMENTATION="1", TEST_START_TIMEOUT_SECONDS="300")
     supervisor = psutil.Process(cluster.processes[name].pid)
     await wait_until_async(lambda: supervisor.status() == psutil.STATUS_STOPPED)
+    # The leader has sent this member a snapshot, and so compacts no entries for 30 s. The member
+    # would catch up from its log.
+    await membership.swap_leader(cluster.gateway, [cluster.voters[item] for item in NAMES[:-1]])
     # A member that has just started can be sent all early entries in a few large messages.
     await etcd_damage.pause_until_snapshot_is_needed(cluster, name)
     await etcd_damage.commit_retained_entry_count(cluster, next(iter(set(NAMES) - {name})))
     member_id = wal.read_wal_state(cluster.get_directory(name).wal_directory).member_id
     cluster.signal_nodes(signal.SIGCONT, name)
     await cluster.verify_recovery()
-    if wal.read_wal_state(cluster.get_directory(name).wal_directory).member_id == member_id:
-        pytest.xfail("the detection is intermittent; see docs/known-issues.md")
+    assert wal.read_wal_state(cluster.get_directory(name).wal_directory).member_id != member_id
+    assert "snapshot during a defragmentation" in (cluster.directory / f"{name}.log").read_text()
 
 
 async def test_snapshot_without_last_record_is_never_served(new_cluster: EtcdCluster):
@@ -218,7 +222,7 @@ async def test_two_members_that_cannot_commit_are_restarted_if_third_answers(
         stop_member=stop_member,
         request_barrier=request_barrier,
     )
-    task = asyncio.create_task(ColdStartCoordinator(client, new_cluster.gateway).run())
+    task = asyncio.create_task(ColdStartCoordinator(client, new_cluster.gateway, AsyncMock()).run())
     await wait_until_async(lambda: events.count("read") > 7)
     task.cancel()
     assert events[:7] == ["read"] * 6 + ["stop" if status_count == 3 else "read"]

@@ -14,7 +14,9 @@ from tests.support.etcd_cluster import NAMES, EtcdCluster, create_voter, replace
 from tests.support.waiting import TIMEOUT_SECONDS, wait_until
 
 REJOIN_FAILPOINTS = [
+    "gate.after_removal_record",
     "gate.after_remove",
+    "gate.before_promotion_record",
     "gate.after_add",
     "gate.after_move_aside",
     "gate.after_learner_start",

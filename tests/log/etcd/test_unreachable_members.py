@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import signal
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import msgspec
 import psutil
@@ -80,7 +81,7 @@ async def test_unreachable_client_ports_cause_no_cold_start(cluster: EtcdCluster
     ]
     peer_client = PeerClient(cluster.tls)
     client = WaitingCoordinator(voters, peer_client, has_barrier_call)
-    task = asyncio.create_task(ColdStartCoordinator(client, cluster.gateway).run())
+    task = asyncio.create_task(ColdStartCoordinator(client, cluster.gateway, AsyncMock()).run())
     try:
         await wait_until_async(lambda: client.stopped_names or client.poll_count > 8)
     finally:

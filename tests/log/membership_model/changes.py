@@ -52,9 +52,9 @@ def record_removal(state, index, member_id):
 
 def record_roster(state, indexes):
     roster = frozenset(indexes)
-    return (
-        state if roster == state.rosters[-1] else state._replace(rosters=(*state.rosters, roster))
-    )
+    if roster == state.rosters[-1]:
+        return state
+    return state._replace(rosters=(*state.rosters, roster), is_roster_stored=False)
 
 
 def list_removals(state, bounds):
@@ -99,7 +99,8 @@ def list_promotion_steps(state, bounds):
     learner = state.nodes[index]
     stored_count = sum(state.nodes[voter].epoch == state.epoch for voter in state.voter_indexes)
     required_count = 2 if bounds.has_rule(Rule.STORE_BEFORE_PROMOTION) else 1
-    if learner.is_running and learner.is_complete and stored_count >= required_count:
+    is_stored = state.is_roster_stored or stored_count >= required_count
+    if learner.is_running and learner.is_complete and is_stored:
         yield ("request_promotion", index), state._replace(requests=state.requests | {state.change})
     if bounds.has_rule(Rule.ABORT_BY_REMOVAL):
         yield ("abort_promotion", index), record_removal(state, index, member_id)

@@ -68,7 +68,10 @@ def execute_request(state, request, quorum):
     configuration = list(state.configurations[-1])
     configuration[request.node_index] = request.member_id if request.is_promotion else NONE
     if tuple(configuration) != state.configurations[-1]:
-        state = state._replace(configurations=(*state.configurations, tuple(configuration)))
+        state = state._replace(
+            configurations=(*state.configurations, tuple(configuration)),
+            is_roster_stored=state.is_roster_stored or request.is_promotion,
+        )
     elif (learner := state.nodes[request.node_index]).member_id == request.member_id:
         # A removed learner is in no configuration, and both voters have all of its entries.
         state = state.replace_node(request.node_index, create_node_without_log(learner.epoch))

@@ -18,7 +18,7 @@ class Rule(enum.Enum):
     ONE_CHANGE = "A recorded change is never cancelled, and the next one waits for it."
     ABORT_BY_REMOVAL = "A promotion is abandoned only by removing that member ID."
     SETTLED_PAIR = "A name leaves the roster only when both other voters hold every commit."
-    STORE_BEFORE_PROMOTION = "Both voters store the new roster before the promotion."
+    STORE_BEFORE_PROMOTION = "Both voters store a new roster before its first promotion."
     STORE_AFTER_BARRIER = "A node stores only a roster that it has read after a barrier."
     NEWEST_ROSTER = "A cold start uses the newest roster of the nodes that answer."
     WHOLE_ROSTER = "A cold start needs every node of that roster."
@@ -77,6 +77,8 @@ class State(NamedTuple):
     # The node whose old or empty disk has not been repaired. No other disk fails meanwhile.
     faulty_index: int = NONE
     is_faulty_disk_old: bool = False
+    # Whether a promotion has been committed since the roster last changed.
+    is_roster_stored: bool = True
 
     @property
     def voter_indexes(self):

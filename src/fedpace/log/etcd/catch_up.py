@@ -8,12 +8,13 @@ import structlog
 
 from fedpace.errors import CorruptionError, UnavailableError
 from fedpace.ledger.records import Member
-from fedpace.log.etcd import keyspace, membership, replacement, wal
-from fedpace.log.etcd.gateway import Gateway
+from fedpace.log.etcd import keyspace, membership, wal
+from fedpace.log.etcd.gateway import Gateway, get_peer_url
 from fedpace.log.etcd.member import LocalMember
 from fedpace.log.etcd.process import InitialCluster, read_etcd_release
 from fedpace.log.etcd.threads import run_to_completion
 from fedpace.log.etcd.verification import verify_records
+from fedpace.log.etcd.voter_changes import Membership, VoterChanges
 from fedpace.runtime.failpoints import reach_failpoint
 
 _logger = structlog.get_logger()
@@ -24,26 +25,32 @@ _ANNOUNCEMENT_SECONDS = 0.5
 
 class CatchUp:
     def __init__(
-        self, member: LocalMember, gateway: Gateway, restart_timeout: Callable[[], None]
+        self,
+        member: LocalMember,
+        gateway: Gateway,
+        changes: VoterChanges,
+        restart_timeout: Callable[[], None],
     ) -> None:
         """`restart_timeout` is called after each stage of a rejoin."""
         self._restart_timeout = restart_timeout
         self._member = member
         self._gateway = gateway
+        self._changes = changes
         # The last rejoin did not get a usable database, so the next one asks the other member.
         self._is_leader_suspect = False
         # While joining: the member belongs to the quorum, and has not failed a comparison.
         self.is_voting = False
 
-    async def rejoin_cluster(self, others: list[Member]) -> None:
+    async def rejoin_cluster(self, current: Membership, others: list[Member]) -> None:
         """Replace the member by an empty learner, and promote that once it has caught up.
 
-        The caller has seen `others` commit a barrier while this member was stopped, so both of
-        them hold every committed entry. A crash at any step leaves them as the quorum.
+        A spare node joins in the same way. The caller has read `current` while this member was
+        stopped. A crash at any step leaves the two `others` as the quorum.
         """
         self.is_voting = False
+        _logger.info("etcd is joining", voters=[other.name for other in others])
         try:
-            await self._rejoin_as_learner(others)
+            await self._rejoin_as_learner(current, others)
         except (CorruptionError, asyncio.CancelledError):  # The caller's timeout cancels it.
             self._is_leader_suspect = True
             raise
@@ -81,9 +88,9 @@ class CatchUp:
         await self._member.mark_database_verified()
         await self._member.wait_for_quorum()
 
-    async def _rejoin_as_learner(self, others: list[Member]) -> None:
+    async def _rejoin_as_learner(self, current: Membership, others: list[Member]) -> None:
         member = self._member
-        member_id, initial_cluster = await self._replace_membership(others)
+        member_id, initial_cluster = await self._replace_membership(current, others)
         self._restart_timeout()
         status = await membership.read_member_status(self._gateway, others[0])
         member.make_private()
@@ -97,9 +104,7 @@ class CatchUp:
         member.is_unchecked_learner = False
         await run_to_completion(member.directory.synchronize_entries)
         reach_failpoint("gate.before_promote")
-        await member.retry_until_exit(
-            lambda: replacement.promote_learner(self._gateway, member_id, others)
-        )
+        await member.retry_until_exit(partial(self._changes.promote_learner, member_id, others))
         _logger.info("etcd was promoted")
         self._restart_timeout()
         reach_failpoint("gate.after_promote")
@@ -109,20 +114,40 @@ class CatchUp:
         await member.defragment_after_catching_up()
         await self._open_client_port(others)
 
-    async def _replace_membership(self, others: list[Member]) -> tuple[int, InitialCluster]:
+    async def _replace_membership(
+        self, current: Membership, others: list[Member]
+    ) -> tuple[int, InitialCluster]:
+        """Return the new learner's ID and the member list that includes it."""
         gateway, voter = self._gateway, self._member.voter
         await run_to_completion(self._member.directory.require_free_space)
         await self._validate_release(others)
-        own_members = await replacement.list_own_members(gateway, voter, others)
+        await self._check_other_machines(current, others)
         if self._is_leader_suspect:
             self._is_leader_suspect = False
-            await replacement.swap_leader(gateway, others)
+            await membership.swap_leader(gateway, others)
         # The learner will get the leader's database. If that is damaged, this member's is needed.
         # The follower's hash is no evidence: it may have received the same database.
-        leader = await replacement.find_leader(gateway, others)
+        leader = await membership.find_leader(gateway, others)
         await keyspace.commit_barrier(gateway, leader)
         await verify_records(gateway, leader)
-        return await replacement.replace_members(gateway, voter, others, own_members)
+        settled = await self._changes.isolate_pair(current, others)
+        member_id = await self._changes.add_learner(settled, voter, others)
+        reach_failpoint("gate.after_add")
+        # etcd compares its `--initial-cluster` with the list of either peer.
+        await asyncio.gather(*(keyspace.commit_barrier(gateway, other) for other in others))
+        members = (await self._changes.read_membership()).members
+        if all(item.id != member_id for item in members):
+            raise UnavailableError(f"the learner of node={voter.name} was removed again")
+        return member_id, InitialCluster(membership.map_peer_urls(members, [voter, *others]))
+
+    async def _check_other_machines(self, current: Membership, others: list[Member]) -> None:
+        """Raise if a member that this node would replace still runs at another address."""
+        voter = self._member.voter
+        for member in current.members:
+            for url in set(member.peer_urls) - {str(get_peer_url(voter))}:
+                is_replaced = not any(map(member.belongs_to, others))
+                if is_replaced and await membership.is_peer_url_responsive(self._gateway, url):
+                    raise UnavailableError(f"another node={member.name} is running at {url}")
 
     async def _validate_release(self, others: list[Member]) -> None:
         """A cluster takes its members' lowest release, and then refuses any earlier one."""

@@ -1,14 +1,15 @@
-"""Restarts etcd when two or three members have stopped. The first voter by name coordinates.
+"""Restarts etcd when it has no quorum. It needs the whole roster, whose first name coordinates.
 
 1. Every member stops, also one that is still running: it could win an election with an old log.
-2. Each reports its log, and a second round confirms that none has started since.
+2. Each reports its log, and a second round confirms that none has started since, and that no
+   node has a later roster.
 3. In every other attempt, each member with free space verifies a copy of its data. A verified
    member is preferred below, and only its database may be copied to another.
 4. One member gets the entries of any newer log, starts alone, and tells which members are voters.
 5. One other starts, and accepts only the first as a peer: with an old or empty disk, it could elect
    a removed member that still runs. The first has applied every removal, so it needs no isolation.
    No client can reach either until they have compared their data. If it differs, both stop.
-6. Both restart with their client ports. The third rejoins by itself once these two have a quorum.
+6. Both restart with their client ports. A third rejoins by itself once these two have a quorum.
 
 A command carries the nonce of the member's report, so a restart or a newer attempt invalidates it.
 The coordinator keeps no state on disk, and an interrupted attempt is repeated from step 1.
@@ -30,6 +31,7 @@ from fedpace.log.etcd.gate_messages import Command, StartCommand, StopReport, Su
 from fedpace.log.etcd.gateway import Gateway, get_peer_url
 from fedpace.log.etcd.membership import EtcdMember, list_members, map_peer_urls, read_member_status
 from fedpace.log.etcd.process import InitialCluster
+from fedpace.log.etcd.roster_tracker import RosterTracker
 from fedpace.runtime.failpoints import reach_failpoint
 
 _logger = structlog.get_logger()
@@ -44,8 +46,11 @@ _VERIFICATION_MARGIN_SECONDS = 3.0
 
 
 class ColdStartCoordinator:
-    def __init__(self, client: GateClient, gateway: Gateway) -> None:
+    """Cancel `run` when the roster changes."""
+
+    def __init__(self, client: GateClient, gateway: Gateway, rosters: RosterTracker) -> None:
         self._client = client
+        self._rosters = rosters
         self._gateway = gateway
         # Why the last attempt failed, until etcd runs again.
         self.failure = ""
@@ -66,6 +71,8 @@ class ColdStartCoordinator:
             else:
                 self._diverged_pairs |= recovery_plan.find_diverged_pairs(statuses)
                 try:
+                    # Under an outdated roster, the stop would interrupt a working member.
+                    await self._rosters.confirm_roster(statuses)
                     await self._start_cluster(attempt_count)
                 except UnavailableError as error:
                     self.failure = str(error)
@@ -134,6 +141,7 @@ class ColdStartCoordinator:
             initial_cluster,
             attempt_id=attempt_id,
             partner_certificate=reports[first_name].certificate,
+            roster=self._rosters.newest,
         )
         await self._client.start_member(second_name, command)
         reach_failpoint("gate.after_second_start")
@@ -147,6 +155,7 @@ class ColdStartCoordinator:
         for name, report in reports.items():
             if name not in statuses or statuses[name].nonce != report.nonce:
                 raise UnavailableError(f"node={name} did not stay stopped")
+        await self._rosters.confirm_roster(statuses)
         return reports
 
     async def _bootstrap_cluster(self, reports: Mapping[str, StopReport]) -> None:
@@ -216,7 +225,8 @@ class ColdStartCoordinator:
         self, name: str, report: StopReport, attempt_id: str
     ) -> list[EtcdMember]:
         """Return the member list after the whole log."""
-        command = StartCommand(report.nonce, is_first=True, attempt_id=attempt_id)
+        roster = self._rosters.newest
+        command = StartCommand(report.nonce, is_first=True, attempt_id=attempt_id, roster=roster)
         await self._client.start_member(name, command)
         while not (await self._read_started_status(name)).has_replayed_log:
             await asyncio.sleep(POLL_SECONDS / 2)

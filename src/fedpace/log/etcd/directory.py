@@ -1,4 +1,4 @@
-"""A voter's etcd directory: the current data, two replaced ones, the markers and the reserve."""
+"""A node's etcd directory: the current data, two replaced ones, the roster and the markers."""
 
 import contextlib
 import os
@@ -36,6 +36,9 @@ class MemberDirectory:
         self.copy_root = self.root / "copy"
         # The certificates that an isolated member accepts. Each isolated start rewrites the file.
         self.trusted_peers_path = self.root / "trusted-peers.pem"
+        self.roster_path = self.root / "roster"
+        # An operator's list of the nodes that the next cold start need not hear from.
+        self.lost_nodes_path = self.root / "lost-nodes"
 
     def create_marker(self, path: Path) -> None:
         self.root.mkdir(mode=0o700, parents=True, exist_ok=True)
@@ -46,7 +49,14 @@ class MemberDirectory:
         self.root.mkdir(mode=0o700, parents=True, exist_ok=True)
         self.trusted_peers_path.write_bytes(b"\n".join(certificates))
 
+    def read_lost_names(self) -> list[str]:
+        with contextlib.suppress(OSError):
+            text = self.lost_nodes_path.read_text("utf-8-sig", "replace")
+            return text.replace(",", " ").split()
+        return []
+
     def delete_markers(self) -> None:
+        self.lost_nodes_path.unlink(missing_ok=True)
         self.bootstrap_path.unlink(missing_ok=True)
         self.unchecked_path.unlink(missing_ok=True)
         self.synchronize_entries()

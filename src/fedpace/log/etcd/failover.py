@@ -52,15 +52,18 @@ class Failover:
     def __init__(self, gateway: Gateway, voters: Sequence[Member], node_name: str) -> None:
         self._gateway, self._node_name = gateway, node_name
         self.voters = list(voters)
-        # A voter starts with its own member. Other nodes spread over the three.
-        default = self.voters[zlib.crc32(node_name.encode()) % len(self.voters)]
-        self.preferred = next((voter for voter in voters if voter.name == node_name), default)
+        self.preferred = self._choose_first_voter()
         self._probe: asyncio.Future[None] | None = None
         self._barriers: set[asyncio.Future[None]] = set()
         # All nodes probe the same three members, so each of many nodes probes less often.
         self.interval_factor = 1.0
         self._latency_seconds, self._latency_time = 0.0, -math.inf
         self._failure_time: float | None = None  # The start of the probes that have all failed.
+
+    def set_voters(self, voters: Sequence[Member]) -> None:
+        self.voters = list(voters)
+        if self.preferred not in voters:
+            self.preferred = self._choose_first_voter()
 
     async def run_request(self, request: Callable[[Member], Awaitable[_Result]]) -> _Result:
         """Return the first result of `request`, which may run more than once."""
@@ -102,6 +105,11 @@ class Failover:
             self._probe.cancel()
         for barrier in self._barriers:
             barrier.cancel()
+
+    def _choose_first_voter(self) -> Member:
+        """A voter starts with its own member. Other nodes spread over the voters."""
+        default = self.voters[zlib.crc32(self._node_name.encode()) % len(self.voters)]
+        return next((voter for voter in self.voters if voter.name == self._node_name), default)
 
     async def _wait_for_answer(self, task: asyncio.Future[Any], grace_seconds: float) -> bool:
         is_recent = (

@@ -10,15 +10,18 @@ import msgspec
 
 from fedpace.errors import UnavailableError
 from fedpace.ledger.records import Member
+from fedpace.log.etcd.failover import start_task
 from fedpace.log.etcd.gate_messages import (
     BARRIER_CALL,
     EXTEND_LOG_CALL,
+    INVITE_CALL,
     MEMBERS_CALL,
     REACHABLE_CALL,
     READ_LOG_CALL,
     START_CALL,
     STATUS_CALL,
     STOP_CALL,
+    STORE_ROSTER_CALL,
     VERIFY_CALL,
     Command,
     ExtendLogCommand,
@@ -77,7 +80,7 @@ class GateClient:
 
     def describe_status_failures(self, names: Sequence[str]) -> str:
         """Return why `read_statuses` omitted `names`."""
-        causes = "; ".join(self._status_failures[name] for name in names)
+        causes = "; ".join(self._status_failures.get(name, "a new voter") for name in names)
         if re.search("certificate (is not yet valid|has expired|expired)|bad certificate", causes):
             causes += (
                 "; check the nodes' clocks and certificates: this node's date is "
@@ -98,6 +101,16 @@ class GateClient:
         return await self._call_voter(
             name, REACHABLE_CALL, None, list[str], _BARRIER_TIMEOUT_SECONDS
         )
+
+    async def request_roster_store(self, name: str) -> int:
+        """Return the epoch in the voter's roster file, after it has read the current roster."""
+        return await self._call_voter(name, STORE_ROSTER_CALL, None, int, _BARRIER_TIMEOUT_SECONDS)
+
+    async def invite_node(self, node: Member, *, is_dry_run: bool) -> None:
+        """Let a spare node try once to become the third voter. Raise if it cannot run etcd."""
+        body = msgspec.msgpack.encode(is_dry_run)
+        timeout_seconds = _BARRIER_TIMEOUT_SECONDS
+        await self._peer_client.call(node, INVITE_CALL, body, timeout_seconds=timeout_seconds)
 
     async def stop_member(self, name: str) -> StopReport:
         return await self._call_voter(name, STOP_CALL, None, StopReport)
@@ -124,8 +137,10 @@ class GateClient:
     ) -> _Message:
         body = msgspec.msgpack.encode(request)
         if name == self.node_name:
-            data = await self._own_handlers[call](body)
+            # As on another node, the handler runs to its end even if the caller is cancelled.
+            data = await asyncio.shield(start_task(self._own_handlers[call](body)))
+        elif (voter := self.voters.get(name)) is None:
+            raise UnavailableError(f"node={name} is not among the voters {sorted(self.voters)}")
         else:
-            voter = self.voters[name]
             data = await self._peer_client.call(voter, call, body, timeout_seconds=timeout_seconds)
         return msgspec.msgpack.decode(data, type=response_type)

@@ -1,16 +1,19 @@
-"""The messages between the three supervisors."""
+"""The messages between the nodes' supervisors."""
 
 from typing import Literal
 
 import msgspec
 
+from fedpace.ledger.records import Member
 from fedpace.log.etcd.process import InitialCluster
 from fedpace.log.etcd.raft_log import LogTail
+from fedpace.log.etcd.roster import FIXED_EPOCH, Roster
 from fedpace.log.etcd.verification import Fingerprint
 from fedpace.log.etcd.wal import WalState
 
-# waiting: etcd is stopped. joining: it catches up without clients. starting: a cold start has
-# started it or verifies it, and it has not yet seen a quorum. running: it has passed the gate.
+# waiting: etcd is stopped, as it always is on a spare node. joining: it catches up without clients.
+# starting: a cold start has started it or verifies it, and it has not yet seen a quorum.
+# running: it has passed the gate.
 Phase = Literal["waiting", "joining", "starting", "running"]
 
 STATUS_CALL = "gate.status"
@@ -22,6 +25,9 @@ START_CALL = "gate.start"
 VERIFY_CALL = "gate.verify"
 READ_LOG_CALL = "gate.read_log"
 EXTEND_LOG_CALL = "gate.extend_log"
+ROSTER_CALL = "gate.roster"
+STORE_ROSTER_CALL = "gate.store_roster"
+INVITE_CALL = "gate.invite"
 
 
 class SupervisorStatus(msgspec.Struct):
@@ -47,10 +53,24 @@ class SupervisorStatus(msgspec.Struct):
     database_bytes: int = 0
     # Whether the stopped member has passed a verification since its last report.
     is_verified: bool = False
+    # Whether the running member failed its latest health check.
+    has_failed_check: bool = False
+    # Of the node's roster file, or FIXED_EPOCH without one.
+    roster_epoch: int = FIXED_EPOCH
+    # The nodes that an operator has declared lost for the next cold start.
+    lost_names: list[str] = []
 
     @property
     def is_running(self) -> bool:
         return self.phase == "running"
+
+
+class RosterMessage(msgspec.Struct):
+    """A node, the roster in its file, and the token of the newest roster that it has heard of."""
+
+    member: Member
+    roster: Roster | None = None
+    cluster_token: str = ""
 
 
 class StopReport(msgspec.Struct):
@@ -94,3 +114,5 @@ class StartCommand(Command):
     attempt_id: str = ""
     # If given, the only other member that this one accepts until they have compared their data.
     partner_certificate: bytes = b""
+    # The roster of this cold start, by which the member finds its partner.
+    roster: Roster | None = None

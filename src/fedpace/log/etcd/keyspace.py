@@ -2,7 +2,8 @@
 
 The log is the history of `HEAD_KEY`: an append overwrites it, and etcd's `version` of each value
 numbers that record. Compaction is therefore trimming, and nothing else may compact this etcd.
-Initialization writes version 1, which stands for the first manifest's sequence number.
+Initialization writes version 1, which stands for the first manifest's sequence number. From
+format 4 on, the value of `MANIFEST_KEY` also holds the state of the voters.
 """
 
 import asyncio
@@ -23,6 +24,7 @@ from fedpace.log.etcd.gateway import (
     ResponseSizeError,
     TransactionResponse,
 )
+from fedpace.log.etcd.roster import VoterState, join_manifest_data, split_manifest_data
 from fedpace.log.ledger_log import Manifest
 from fedpace.log.log_encoding import (
     add_checksum,
@@ -73,6 +75,7 @@ class LogRoot(NamedTuple):
     sequence_offset: int
     manifest: Manifest
     manifest_version: int
+    voter_state: VoterState | None = None
 
     @property
     def trimmed_version(self) -> int:
@@ -108,21 +111,23 @@ async def select_committing_voters(gateway: Gateway, voters: Sequence[Member]) -
     return list(itertools.compress(voters, await asyncio.gather(*map(try_barrier, voters))))
 
 
-async def create_root(gateway: Gateway, voter: Member, manifest: Manifest) -> None:
+async def create_root(
+    gateway: Gateway, voter: Member, manifest: Manifest, voter_state: VoterState | None = None
+) -> None:
     values = {
         HEAD_KEY: b"",
         BASE_KEY: encode_manifest(Manifest(manifest.sequence, b"")),
-        MANIFEST_KEY: encode_manifest(manifest),
+        MANIFEST_KEY: _encode_manifest_value(manifest, voter_state),
     }
     await _write_values(gateway, voter, values, manifest_version=0)
 
 
 async def replace_manifest(
     gateway: Gateway, voter: Member, root: LogRoot, manifest: Manifest
-) -> None:
-    """Store `manifest`, unless the manifest has changed since `root` was read."""
-    values = {MANIFEST_KEY: encode_manifest(manifest)}
-    await _write_values(gateway, voter, values, manifest_version=root.manifest_version)
+) -> bool:
+    """Store `manifest` and the root's `voter_state`. False: they changed since `root` was read."""
+    values = {MANIFEST_KEY: _encode_manifest_value(manifest, root.voter_state)}
+    return await _write_values(gateway, voter, values, manifest_version=root.manifest_version)
 
 
 async def append_value(gateway: Gateway, voter: Member, record: bytes) -> Position:
@@ -239,6 +244,10 @@ async def compact_records(gateway: Gateway, voter: Member, root: LogRoot) -> Non
         return  # This or a newer manifest was compacted already.
 
 
+def _encode_manifest_value(manifest: Manifest, voter_state: VoterState | None) -> bytes:
+    return encode_manifest(manifest._replace(data=join_manifest_data(manifest.data, voter_state)))
+
+
 def _create_read(revision: int) -> Request:
     return {"key": HEAD_KEY, "revision": revision, "serializable": True}
 
@@ -279,13 +288,13 @@ def _verify_numbering(
 
 async def _write_values(
     gateway: Gateway, voter: Member, values: dict[bytes, bytes], *, manifest_version: int
-) -> None:
+) -> bool:
     """The condition is a version, since `_verify_numbering` covers only the last revision."""
     request = {
         "compare": [{"key": MANIFEST_KEY, "target": "VERSION", "version": manifest_version}],
         "success": [{"request_put": {"key": key, "value": data}} for key, data in values.items()],
     }
-    await gateway.call(voter, "kv/txn", request, TransactionResponse)
+    return (await gateway.call(voter, "kv/txn", request, TransactionResponse)).succeeded
 
 
 def _parse_root(
@@ -297,9 +306,12 @@ def _parse_root(
         raise CorruptionError(f"etcd on node={voter.name} has {len(values)} of 3 ledger keys")
     base, head, manifest = values
     _verify_numbering(gateway, voter, header, [head, manifest])
+    sequence, stored_data = decode_manifest(manifest.value)
+    data, voter_state = split_manifest_data(stored_data)
     return LogRoot(
         get_position(head),
         decode_manifest(base.value).sequence - 1,
-        decode_manifest(manifest.value),
+        Manifest(sequence, data),
         manifest.version,
+        voter_state,
     )

@@ -13,6 +13,7 @@ from fedpace.log.etcd.follower import RETRY_SECONDS, Follower
 from fedpace.log.etcd.gateway import CompactedError
 from fedpace.log.etcd.keyspace import LogRoot, Position
 from fedpace.log.etcd.pinned_gateway import PinnedGateway
+from fedpace.log.etcd.roster import Roster, VoterState
 from fedpace.log.ledger_log import LedgerLog, Manifest, TrimmedError
 from fedpace.log.log_encoding import validate_record_size
 from fedpace.transport.tls import TlsFiles
@@ -28,22 +29,24 @@ class EtcdLog(LedgerLog):
         tls: TlsFiles,
         *,
         verifies_numbering: bool = True,
+        first_roster: Roster | None = None,
     ) -> None:
+        """Without `first_roster`, `initialize_log` creates a log whose voters are fixed."""
+        self._first_voter_state = VoterState(first_roster) if first_roster else None
         self._gateway = PinnedGateway(tls, verifies_numbering=verifies_numbering)
         self._failover = Failover(self._gateway, voters, node_name)
         self._followers: set[Follower] = set()
         self._sequence_offset: int | None = None
 
     def set_voters(self, voters: Sequence[Member]) -> None:
-        """Use new addresses for the voters."""
-        self._failover.voters = list(voters)
+        self._failover.set_voters(voters)
 
     def set_interval_factor(self, factor: float) -> None:
         """Probe the members `factor` times less often."""
         self._failover.interval_factor = factor
 
     async def initialize_log(self, manifest: Manifest) -> None:
-        await self._run_operation(keyspace.create_root, manifest)
+        await self._run_operation(keyspace.create_root, manifest, self._first_voter_state)
 
     async def append_record(self, record: bytes) -> int:
         validate_record_size(record)

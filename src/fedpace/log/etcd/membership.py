@@ -45,6 +45,14 @@ class _EmptyResponse(msgspec.Struct):
     pass
 
 
+class _AddedMember(msgspec.Struct):
+    id: int = msgspec.field(name="ID")
+
+
+class _AddResponse(msgspec.Struct):
+    member: _AddedMember
+
+
 class _VersionResponse(msgspec.Struct):
     etcdserver: str
 
@@ -90,9 +98,10 @@ async def read_server_release(gateway: Gateway, voter: Member) -> str:
     return ".".join(decode_response(data, _VersionResponse).etcdserver.split(".")[:2])
 
 
-async def add_learner(gateway: Gateway, voter: Member, new_voter: Member) -> None:
+async def add_learner(gateway: Gateway, voter: Member, new_voter: Member) -> int:
+    """Return the learner's member ID."""
     request = {"peerURLs": [str(get_peer_url(new_voter))], "isLearner": True}
-    await gateway.call(voter, "cluster/member/add", request, _EmptyResponse)
+    return (await gateway.call(voter, "cluster/member/add", request, _AddResponse)).member.id
 
 
 async def remove_member(gateway: Gateway, voter: Member, member_id: int) -> None:
@@ -110,6 +119,19 @@ async def read_member_status(gateway: Gateway, voter: Member) -> MemberStatus:
 async def transfer_leadership(gateway: Gateway, voter: Member, target_id: int) -> None:
     request = {"targetID": str(target_id)}
     await gateway.call(voter, "maintenance/transfer-leadership", request, _EmptyResponse)
+
+
+async def find_leader(gateway: Gateway, pair: Sequence[Member]) -> Member:
+    status = await read_member_status(gateway, pair[0])
+    return pair[0] if status.leader == status.header.member_id else pair[1]
+
+
+async def swap_leader(gateway: Gateway, pair: Sequence[Member]) -> None:
+    """Make the follower of `pair` the leader."""
+    leader = await find_leader(gateway, pair)
+    follower = next(other for other in pair if other != leader)
+    status = await read_member_status(gateway, follower)
+    await transfer_leadership(gateway, leader, status.header.member_id)
 
 
 async def list_alarms(gateway: Gateway, voter: Member) -> list[Alarm]:

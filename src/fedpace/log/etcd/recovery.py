@@ -17,6 +17,7 @@ from fedpace.log.etcd.directory import MemberDirectory
 from fedpace.log.etcd.log import EtcdLog
 from fedpace.log.etcd.private_copy import start_private_copy
 from fedpace.log.etcd.process import EtcdProcess
+from fedpace.log.etcd.roster import read_roster_file
 from fedpace.log.ledger_log import LedgerLog
 from fedpace.transport.tls import TlsFiles
 
@@ -31,6 +32,13 @@ async def open_offline_log(
 ) -> AsyncIterator[LedgerLog]:
     """Open the newest readable log. While a voter rejoins, that is the one it has moved aside."""
     current = MemberDirectory(etcd_directory)
+    roster = read_roster_file(current.roster_path)
+    if roster is not None and member.name not in roster.voter_names:
+        _logger.warning(
+            "warning: %s was no voter at its last stop, so %s have a later log",
+            member.name,
+            " and ".join(roster.voter_names),
+        )
     positions = {
         source: state.position
         for source in (current, *current.list_replaced_data())

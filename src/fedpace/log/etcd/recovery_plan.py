@@ -1,4 +1,4 @@
-"""Chooses the two members of a cold start from the three disks. No I/O.
+"""Chooses the two members of a cold start from the roster's disks. No I/O.
 
 Every acknowledged entry is on two disks and at most one disk is old, empty or corrupt, so the
 newest log has them all. While only that member and one other run, no older log can be elected.

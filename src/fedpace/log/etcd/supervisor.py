@@ -1,11 +1,11 @@
-"""Runs a voter's etcd member, and gates every start of it.
+"""Runs a node's etcd member while it is a voter, and gates every start of that member.
 
 A node cannot tell whether its own disk is current, and etcd with an old disk silently loses
 acknowledged writes. So the member never simply restarts:
 
-- If the other two have a quorum, it is replaced by an empty learner, which catches up and is then
-  promoted (`catch_up.py`).
-- Otherwise it waits for a cold start, which needs all three nodes (`cold_start.py`).
+- If two other voters have a quorum, it is replaced by an empty learner, which catches up and is
+  then promoted (`catch_up.py`). A spare node becomes the third voter in the same way.
+- Otherwise it waits for a cold start, which needs every node of the roster (`cold_start.py`).
 
 A running member that needs a snapshot also gets it without serving clients (`snapshot_guard.py`).
 At most one activity owns the member at a time. It ends with etcd stopped and the phase "waiting".
@@ -14,7 +14,8 @@ At most one activity owns the member at a time. It ends with etcd stopped and th
 import asyncio
 import contextlib
 import secrets
-from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
+import time
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Sequence
 from functools import partial
 from pathlib import Path
 
@@ -22,7 +23,7 @@ import msgspec
 import structlog
 from yarl import URL
 
-from fedpace.errors import FedpaceError, InputError, UnavailableError
+from fedpace.errors import FedpaceError, UnavailableError
 from fedpace.ledger.records import VOTER_COUNT, Member
 from fedpace.log.etcd import keyspace, membership, wal
 from fedpace.log.etcd.catch_up import CatchUp
@@ -33,12 +34,15 @@ from fedpace.log.etcd.gate_client import GateClient
 from fedpace.log.etcd.gate_messages import (
     BARRIER_CALL,
     EXTEND_LOG_CALL,
+    INVITE_CALL,
     MEMBERS_CALL,
     REACHABLE_CALL,
     READ_LOG_CALL,
+    ROSTER_CALL,
     START_CALL,
     STATUS_CALL,
     STOP_CALL,
+    STORE_ROSTER_CALL,
     VERIFY_CALL,
     Command,
     ExtendLogCommand,
@@ -57,7 +61,10 @@ from fedpace.log.etcd.process import (
     resolve_listen_address,
 )
 from fedpace.log.etcd.raft_log import LogTail
+from fedpace.log.etcd.roster import Roster, VoterState
+from fedpace.log.etcd.roster_tracker import RosterTracker
 from fedpace.log.etcd.threads import run_to_completion
+from fedpace.log.etcd.voter_changes import Membership, VoterChanges
 from fedpace.transport.peers import PeerClient, PeerHandler, PeerServer
 from fedpace.transport.tls import TlsFiles
 
@@ -71,6 +78,11 @@ _START_TIMEOUT_SECONDS = 30.0
 _MAX_RETRY_SECONDS = 5.0
 _TRANSFER_TIMEOUT_SECONDS = 0.5
 _MAX_TAIL_BYTES = 8 << 20
+# How often a node reads the roster unasked. Spare nodes are many, and the ledger tells them too.
+_VOTER_READ_INTERVAL_SECONDS, _SPARE_READ_INTERVAL_SECONDS = 2.0, 60.0
+_SEARCH_INTERVAL_SECONDS, _SPARE_POLL_SECONDS = 1.0, 0.5
+_INVITATION_SECONDS = 10.0
+_BEFORE_STOP_TIMEOUT_SECONDS = 8.0
 
 
 def prepare_bootstrap(etcd_directory: Path) -> None:
@@ -79,23 +91,38 @@ def prepare_bootstrap(etcd_directory: Path) -> None:
     directory.create_marker(directory.bootstrap_path)
 
 
+async def _do_nothing(*_: object) -> None:
+    pass
+
+
+async def _wait_for_event(event: asyncio.Event, timeout_seconds: float) -> None:
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(timeout_seconds):
+            await event.wait()
+    event.clear()
+
+
 class EtcdSupervisor:
     def __init__(
         self,
         directory: Path,
         *,
-        node_name: str,
+        own_member: Member,
         voters: Sequence[Member],
         bind_host: str,
         tls: TlsFiles,
         peer_server: PeerServer,
         peer_client: PeerClient,
+        on_voters_change: Callable[[list[Member]], None] = lambda _: None,
+        announce_roster: Callable[[Roster], Awaitable[object]] = _do_nothing,
     ) -> None:
-        names = sorted({voter.name for voter in voters})
-        if len(names) != VOTER_COUNT or node_name not in names:
-            raise InputError(
-                f"voters must be {VOTER_COUNT} nodes that include node={node_name}, got {names}"
-            )
+        """`voters` are those of `node.toml`. They count only until the node knows a roster."""
+        own_member, member_directory = own_member.add_etcd_ports(), MemberDirectory(directory)
+        self._node_name, self._on_voters_change = own_member.name, on_voters_change
+        self._roster_client = PeerClient(tls)
+        self.rosters = RosterTracker(
+            member_directory, own_member, voters, self._roster_client, self._follow_voters
+        )
         self._handlers: dict[str, PeerHandler] = {
             STATUS_CALL: self._handle_status,
             BARRIER_CALL: self._handle_barrier,
@@ -106,19 +133,26 @@ class EtcdSupervisor:
             VERIFY_CALL: self._handle_verify,
             READ_LOG_CALL: self._handle_read_log,
             EXTEND_LOG_CALL: self._handle_extend_log,
+            ROSTER_CALL: self.rosters.answer_call,
+            STORE_ROSTER_CALL: self._handle_store_roster,
+            INVITE_CALL: self._handle_invite,
         }
         self._bind_host = bind_host
         self._gateway = Gateway(tls)
-        self._client = GateClient(node_name, voters, peer_client, self._handlers)
-        self._member = LocalMember(
-            MemberDirectory(directory), self._client.voters[node_name], tls, self._gateway
-        )
-        self._catch_up = CatchUp(self._member, self._gateway, self._restart_timeout)
-        self._cold_member = ColdMember(self._member, self._gateway, self._client)
-        self._health = HealthMonitor(self._member, self._gateway, self._client)
-        self._coordinator = ColdStartCoordinator(self._client, self._gateway)
-        self._coordinator_name = names[0]
-        self._is_coordinator = node_name == self._coordinator_name
+        self.client = GateClient(self._node_name, [], peer_client, self._handlers)
+        self._member = LocalMember(member_directory, own_member, tls, self._gateway)
+        self.changes = VoterChanges(self._gateway, self.client, self.rosters, announce_roster)
+        self._catch_up = CatchUp(self._member, self._gateway, self.changes, self._restart_timeout)
+        self._cold_member = ColdMember(self._member, self._gateway, self.client)
+        self._health = HealthMonitor(self._member, self._gateway, self.client)
+        self._coordinator = ColdStartCoordinator(self.client, self._gateway, self.rosters)
+        self._coordinator_task: asyncio.Task[None] | None = None
+        # Runs at a shutdown, while the member still votes.
+        self.before_stop: Callable[[], Awaitable[None]] = _do_nothing
+        self._read_request, self._invitation = asyncio.Event(), asyncio.Event()
+        self._invitation_end_time = 0.0
+        # A voter that was removed while its node was down returns without an invitation, once.
+        self._may_return = True
         self._reported_failure = ""
         self._phase: Phase = "waiting"
         self._reason = "the node is starting"
@@ -132,15 +166,25 @@ class EtcdSupervisor:
         self._task_group: asyncio.TaskGroup | None = None
         for name, handler in self._handlers.items():
             peer_server.add_handler(name, handler)
+        self._follow_voters()
 
-    def set_voters(self, voters: Sequence[Member]) -> None:
-        """Use new addresses for the other voters. Their names never change."""
-        other_names = {voter.name for voter in self._client.get_other_voters()}
-        self._client.voters.update({item.name: item for item in voters if item.name in other_names})
+    @property
+    def is_in_roster(self) -> bool:
+        return self._node_name in self.client.voters
+
+    def observe_ledger(
+        self, members: Iterable[Member], roster_epoch: int, *, has_quorum: bool
+    ) -> None:
+        """Take the ledger's addresses, and read the roster if it may have changed."""
+        self.rosters.set_ledger_members(members)
+        if roster_epoch > self.rosters.newest.epoch or not has_quorum:
+            self._read_request.set()
 
     def get_status(self) -> SupervisorStatus:
         process = self._member.process
-        failure = self._coordinator.failure if self._is_coordinator else self._reported_failure
+        failure = self._coordinator.failure if self._coordinator_task else self._reported_failure
+        if self._phase == "waiting" and not self.is_in_roster:
+            failure = f"this node waits to be invited by {' and '.join(self.client.voters)}"
         return SupervisorStatus(
             phase=self._phase,
             reason="" if self._phase == "running" else failure or self._reason,
@@ -156,6 +200,9 @@ class EtcdSupervisor:
             process_id=process.pid if process else None,
             database_bytes=self._health.database_bytes,
             is_verified=bool(self._member.is_verified),
+            has_failed_check=self._health.has_failed_check,
+            roster_epoch=self.rosters.stored_epoch,
+            lost_names=[] if process else self._member.directory.read_lost_names(),
         )
 
     async def check_member_commits(self) -> bool:
@@ -170,26 +217,77 @@ class EtcdSupervisor:
         return await self._health.list_unreachable_voters(timeout_seconds)
 
     async def run(self) -> None:
-        """Supervise etcd until cancelled. InputError means that it is missing or has no port."""
-        find_etcd()
-        await asyncio.to_thread(kill_orphans, self._member.directory)
-        await asyncio.to_thread(self._member.directory.delete_copy)
-        self._member.listen_address = await asyncio.to_thread(
-            resolve_listen_address, self._bind_host, self._member.voter
-        )
+        """Supervise etcd until cancelled. InputError means that a voter lacks it or its ports."""
+        if self.is_in_roster or self._member.directory.data_directory.exists():
+            await asyncio.to_thread(kill_orphans, self._member.directory)
+            await asyncio.to_thread(self._member.directory.delete_copy)
+        if self.is_in_roster:
+            await self._prepare_member()
         try:
             async with asyncio.TaskGroup() as task_group:
                 self._task_group = task_group
-                if self._is_coordinator:
-                    task_group.create_task(self._coordinator.run())
+                self._follow_voters()
+                task_group.create_task(self._read_roster_repeatedly())
                 try:
-                    await self._rejoin_when_possible()
+                    await self._join_when_possible()
                 finally:
+                    with contextlib.suppress(FedpaceError, TimeoutError):
+                        async with asyncio.timeout(_BEFORE_STOP_TIMEOUT_SECONDS):
+                            await self.before_stop()
                     self._task_group = None
                     await self._resign_leadership()
         finally:
             await self._member.stop()
+            self.changes.failover.close()
             await self._gateway.close()
+            await self._roster_client.close()
+
+    async def _prepare_member(self) -> None:
+        """Raise InputError unless this node has the etcd program, and its ports are free."""
+        if not self._member.listen_address:
+            await asyncio.to_thread(find_etcd)
+            self._member.listen_address = await asyncio.to_thread(
+                resolve_listen_address, self._bind_host, self._member.voter
+            )
+
+    def _follow_voters(self) -> None:
+        voters = self.rosters.list_voters()
+        self.client.voters = {voter.name: voter for voter in voters}
+        self.changes.failover.set_voters(voters)
+        spare_count = 0 if self.is_in_roster else len(self.rosters.newest.spares)
+        self.changes.failover.interval_factor = max(spare_count, 1)
+        self._on_voters_change(voters)
+        self._read_request.set()
+        if self._coordinator_task is not None:
+            self._coordinator_task.cancel()
+            self._coordinator_task = None
+        if self._task_group is not None and self._node_name == min(self.client.voters):
+            self._coordinator_task = self._task_group.create_task(self._coordinator.run())
+
+    async def _read_roster_repeatedly(self) -> None:
+        """Keep the roster file current, finish others' changes, and stop a removed member."""
+        while True:
+            self._read_request.clear()
+            try:
+                await self._read_roster()
+            except FedpaceError:
+                await self.rosters.search_roster()
+                await asyncio.sleep(_SEARCH_INTERVAL_SECONDS)
+                continue
+            await _wait_for_event(
+                self._read_request,
+                _VOTER_READ_INTERVAL_SECONDS if self.is_in_roster else _SPARE_READ_INTERVAL_SECONDS,
+            )
+
+    async def _read_roster(self) -> None:
+        """`_join_when_possible` reads it for a voter whose member does not run."""
+        if not self.is_in_roster:
+            async with self._lock:
+                if self.get_status().is_voting and not self.is_in_roster:
+                    await self._stop_member("the other voters have removed this one")
+            await self.changes.read_membership()
+        elif self._phase == "running":
+            await self.changes.finish_change(self._member.voter)
 
     def get_running_url(self) -> URL | None:
         return get_peer_url(self._member.voter) if self._phase == "running" else None
@@ -200,43 +298,64 @@ class EtcdSupervisor:
 
     async def _resign_leadership(self) -> None:
         """Spare the others an election timeout."""
-        names = [other.name for other in self._client.get_other_voters()]
+        names = [other.name for other in self.client.get_other_voters()]
         with contextlib.suppress(UnavailableError, TimeoutError):
             async with asyncio.timeout(_TRANSFER_TIMEOUT_SECONDS):
                 await self.transfer_leadership(names)
 
-    async def _rejoin_when_possible(self) -> None:
+    async def _join_when_possible(self) -> None:
         while True:
             nonce = self._nonce
-            if self._phase == "waiting" and await self._check_quorum_of_others():
+            if self._phase == "waiting" and (current := await self._read_quorum_of_others()):
                 async with self._lock:
                     if nonce == self._nonce:
-                        others = self._client.get_other_voters()
-                        rejoin = partial(self._catch_up.rejoin_cluster, others)
+                        self._may_return, self._invitation_end_time = False, 0.0
+                        others = self.client.get_other_voters()
+                        rejoin = partial(self._catch_up.rejoin_cluster, current, others)
                         self._start_activity("joining", partial(self._run_member, rejoin))
             if self._activity is not None:
                 await asyncio.wait([self._activity])
-            await asyncio.sleep(
-                min(_MAX_RETRY_SECONDS, POLL_SECONDS * (1 + self._failure_count**2))
-            )
+            if self._may_vote(self.changes.state):
+                await asyncio.sleep(
+                    min(_MAX_RETRY_SECONDS, POLL_SECONDS * (1 + self._failure_count**2))
+                )
+            else:
+                await _wait_for_event(self._invitation, _SPARE_POLL_SECONDS)
 
-    async def _check_quorum_of_others(self) -> bool:
-        statuses = await self._client.read_statuses()
-        coordinator_status = statuses.get(self._coordinator_name)
+    def _may_vote(self, state: VoterState | None) -> bool:
+        if self.is_in_roster or state is None or len(self.client.voters) == VOTER_COUNT:
+            return self.is_in_roster
+        is_former_voter = state.former_voter and state.former_voter.name == self._node_name
+        is_invited = time.monotonic() < self._invitation_end_time
+        return is_invited or bool(is_former_voter and self._may_return)
+
+    async def _read_quorum_of_others(self) -> Membership | None:
+        """Return the membership if this node may vote, and two others commit without it."""
+        if not self._may_vote(self.changes.state):
+            return None
+        statuses = await self.client.read_statuses()
+        coordinator_status = statuses.get(min(self.client.voters))
         self._reported_failure = coordinator_status.cold_start_failure if coordinator_status else ""
-        others = self._client.get_other_voters()
+        others = self.client.get_other_voters()
         # A supervisor that does not answer may be paused while its member works.
-        if all(statuses[other.name].is_running for other in others if other.name in statuses):
+        if len(others) == VOTER_COUNT - 1 and all(
+            statuses[other.name].is_running for other in others if other.name in statuses
+        ):
             with contextlib.suppress(UnavailableError):
                 await keyspace.commit_barrier(self._gateway, others[0])
-                return True
+                current = await self.changes.finish_change()
+                is_unchanged = others == self.client.get_other_voters()
+                return current if is_unchanged and self._may_vote(current.state) else None
         if absent_names := sorted(other.name for other in others if other.name not in statuses):
             reason = f"etcd has no quorum, and a cold start needs {' and '.join(absent_names)}"
-            reason += f" ({self._client.describe_status_failures(absent_names)})"
+            reason += f" ({self.client.describe_status_failures(absent_names)})"
             if reason != self._reason:
                 self._reason = reason
                 _logger.info("etcd is waiting", reason=reason)
-        return False
+        epoch = self.rosters.newest.epoch
+        if absent_names or any(status.roster_epoch > epoch for status in statuses.values()):
+            await self.rosters.search_roster()
+        return None
 
     def _start_activity(self, phase: Phase, activity: Callable[[], Awaitable[None]]) -> None:
         task_group = self._get_task_group()
@@ -245,6 +364,7 @@ class EtcdSupervisor:
 
     async def _run_activity(self, activity: Callable[[], Awaitable[None]]) -> None:
         try:
+            await self._prepare_member()
             await activity()
         except (FedpaceError, OSError) as error:
             self._failure_count += 1
@@ -254,6 +374,12 @@ class EtcdSupervisor:
 
     async def _run_member(self, pass_gate: Callable[[], Awaitable[None]]) -> None:
         await self._run_with_timeout(pass_gate, "etcd did not reach a quorum in time")
+        # An old or empty disk is repaired only once it has the current roster.
+        read_roster = partial(self.changes.read_membership, self._member.voter)
+        store_roster = partial(self._member.retry_until_exit, read_roster)
+        await self._run_with_timeout(store_roster, "etcd's roster was not readable in time")
+        self._may_return = False
+        self._read_request.set()
         while True:
             self._phase, self._failure_count = "running", 0
             self._start_timeout_seconds = _START_TIMEOUT_SECONDS
@@ -271,7 +397,7 @@ class EtcdSupervisor:
         self._catch_up.is_voting = True
         while True:
             _logger.info("etcd needs a snapshot")
-            others = self._client.get_other_voters()
+            others = self.client.get_other_voters()
             receive = partial(self._catch_up.receive_snapshot, others)
             try:
                 return await self._run_with_timeout(receive, "etcd got no snapshot in time")
@@ -300,12 +426,20 @@ class EtcdSupervisor:
             now = asyncio.get_running_loop().time()
             self._timeout.reschedule(now + self._start_timeout_seconds)
 
+    async def _stop_member(self, reason: str) -> None:
+        """The caller holds the lock."""
+        if self._activity is not None:
+            self._activity.cancel()
+            await asyncio.wait([self._activity])
+        await self._member.stop()
+        self._set_phase("waiting", reason)
+
     def _set_phase(self, phase: Phase, reason: str) -> None:
         self._phase, self._reason, self._nonce = phase, reason, secrets.token_hex(16)
 
     def _get_task_group(self) -> asyncio.TaskGroup:
         if self._task_group is None:
-            raise UnavailableError(f"the supervisor of node={self._client.node_name} is not active")
+            raise UnavailableError(f"the supervisor of node={self.client.node_name} is not active")
         return self._task_group
 
     async def _handle_status(self, _: bytes) -> bytes:
@@ -322,14 +456,24 @@ class EtcdSupervisor:
     async def _handle_reachable(self, _: bytes) -> bytes:
         return msgspec.msgpack.encode(await self._health.list_reachable_names())
 
+    async def _handle_store_roster(self, _: bytes) -> bytes:
+        await self.changes.read_membership(self._member.voter)
+        return msgspec.msgpack.encode(self.rosters.stored_epoch)
+
+    async def _handle_invite(self, body: bytes) -> bytes:
+        await self._prepare_member()
+        if not await asyncio.to_thread(self._member.directory.has_free_space):
+            raise UnavailableError(f"{self._member.directory.root} has no free space for etcd")
+        await self.changes.read_membership()
+        if not msgspec.msgpack.decode(body, type=bool):
+            self._invitation_end_time = time.monotonic() + _INVITATION_SECONDS
+            self._invitation.set()
+        return b""
+
     async def _handle_stop(self, _: bytes) -> bytes:
         async with self._lock:
             self._get_task_group()
-            if self._activity is not None:
-                self._activity.cancel()
-                await asyncio.wait([self._activity])
-            await self._member.stop()
-            self._set_phase("waiting", "etcd was stopped for a cold start")
+            await self._stop_member("etcd was stopped for a cold start")
             self._failure_count, self._cold_member.fingerprint = 0, None
             report = await self._run_log_operation(self._read_report)
             self._member.is_verified = None
@@ -338,6 +482,7 @@ class EtcdSupervisor:
     async def _handle_start(self, body: bytes) -> bytes:
         command = msgspec.msgpack.decode(body, type=StartCommand)
         async with self._lock_stopped_member(command):
+            self.rosters.adopt_roster(command.roster)
             start = partial(self._cold_member.start, command)
             self._start_activity("starting", partial(self._run_member, start))
         return msgspec.msgpack.encode(self.get_status())
@@ -372,7 +517,7 @@ class EtcdSupervisor:
     async def _lock_stopped_member(self, command: Command) -> AsyncIterator[None]:
         async with self._lock:
             if command.nonce != self._nonce or self._phase != "waiting":
-                raise UnavailableError(f"node={self._client.node_name} did not stay stopped")
+                raise UnavailableError(f"node={self.client.node_name} did not stay stopped")
             yield
 
     async def _run_log_operation(self, operation: Callable[[], object]) -> bytes:

@@ -119,6 +119,8 @@ async def verify_running_member(gateway: Gateway, voter: Member, others: Sequenc
     if set(filter(None, hashes)) == {own}:
         return
     await verify_records(gateway, voter)
+    if len(hashes) < 2:  # One other member is no majority.
+        return
     first, second = hashes
     if own and first and first == second and first[0] == own[0]:
         raise MinorityError(

@@ -49,7 +49,7 @@ class Leadership:
 
     def can_publish(self) -> bool:
         has_failed = time.monotonic() - self._failure_time < _FAILURE_MEMORY_SECONDS
-        return not has_failed and not self.slowness.is_slow
+        return self._replica.is_voter() and not has_failed and not self.slowness.is_slow
 
     def get_failure(self) -> str | None:
         """Return why this node last failed to publish the version that is still outstanding."""
@@ -62,7 +62,9 @@ class Leadership:
         while True:
             wait_seconds = self._get_seconds_until_due()
             try:
-                if replica.state.publisher is None:
+                if not replica.is_voter():
+                    await asyncio.sleep(1.0)
+                elif replica.state.publisher is None:
                     await replica.commit_record(ClaimRecord(replica.node_name, None))
                 elif not self.is_publisher():
                     self._publisher.release_obsolete_results()

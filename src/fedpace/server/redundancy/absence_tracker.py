@@ -115,6 +115,11 @@ class AbsenceTracker:
             for item in members
         ):
             return False
+        voter_domains = {
+            get_failure_domain(item) for item in state.members.values() if item.is_voter
+        }
+        if len(voter_domains) == 1 and domain not in voter_domains:
+            return False  # The ledger would be in one domain, until a vote has moved to this one.
         has_sequence = self._replica.ledger_copies.has_sequence
         voters = [item for item in members if item.is_voter]
         return all(await asyncio.gather(*(has_sequence(item, state.sequence) for item in voters)))

@@ -45,12 +45,13 @@ def describe_layout(members: Mapping[str, Member], lost_domains: list[str]) -> l
     if len(domains.minority_voters) == 1:
         sentences.append(
             f"Uploads are also refused while {domains.minority_voters[0].name} is down, "
-            "since the other voters share a domain."
+            "until another node of its domain has its vote, since the other voters share a domain."
         )
     return sentences
 
 
 def summarize_redundancy(metadata: Metadata, nodes: _Nodes) -> RedundancyStatus:
+    rosters = (node.roster for node in nodes.values() if node and node.roster)
     domains = FailureDomains(metadata.members, metadata.lost_domains)
     return RedundancyStatus(
         node_domains=domains.by_node,
@@ -59,6 +60,7 @@ def summarize_redundancy(metadata: Metadata, nodes: _Nodes) -> RedundancyStatus:
         lost_domains=metadata.lost_domains,
         absent_nodes=list_absent_nodes(metadata),
         copy_counts=_select_copy_counts(metadata, nodes),
+        voters=max(rosters, default=(0, []))[1],
     )
 
 

@@ -154,6 +154,11 @@ class Replica:
         self._store.start_writing(incarnation)
         self.on_configuration_change()
 
+    def is_voter(self) -> bool:
+        """Return whether this node may publish. An embedded node may."""
+        member = self.state.members.get(self.node_name)
+        return self.is_embedded or (member is not None and member.is_voter)
+
     def is_fenced(self) -> bool:
         return self.state.incarnations.get(self.node_name) != self.incarnation
 
@@ -359,6 +364,7 @@ class Replica:
                 self.unsealed_bytes = sum(len(item[1]) for item in self._unsealed_records[:-1])
             case (
                 records.MemberRecord()
+                | records.VoterRecord()
                 | records.AbsenceRecord()
                 | records.DomainLossRecord()
                 | records.SettingsRecord()

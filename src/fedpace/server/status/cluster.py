@@ -10,6 +10,7 @@ import numpy as np
 from fedpace.errors import UnavailableError
 from fedpace.ledger.records import RefusalRecord
 from fedpace.ledger.timeline.machine import count_unlogged_refusals
+from fedpace.log.etcd.supervisor import EtcdSupervisor
 from fedpace.monitoring.history import get_timeline
 from fedpace.monitoring.problems import (
     find_clock_problems,
@@ -71,8 +72,11 @@ class StatusCollector:
             return True
         return False
 
+    def _get_voter_supervisor(self) -> EtcdSupervisor | None:
+        return self._services.supervisor if self._replica.is_voter() else None
+
     async def _check_voting(self) -> bool | None:
-        if (supervisor := self._services.supervisor) is None:
+        if (supervisor := self._get_voter_supervisor()) is None:
             return None
         with suppress(TimeoutError):
             async with asyncio.timeout(_QUORUM_TIMEOUT_SECONDS):
@@ -82,7 +86,7 @@ class StatusCollector:
         return False
 
     async def _list_unreachable_voters(self) -> list[str]:
-        supervisor = self._services.supervisor
+        supervisor = self._get_voter_supervisor()
         return await supervisor.list_unreachable_voters(_LINK_TIMEOUT_SECONDS) if supervisor else []
 
     def _build_node_status(self, *, has_quorum: bool) -> NodeStatus:
@@ -91,12 +95,17 @@ class StatusCollector:
         problems = list(
             find_storage_problems(storage, has_free_space=services.store.has_free_space())
         )
-        etcd = services.supervisor.get_status() if services.supervisor else None
+        supervisor = self._get_voter_supervisor()
+        etcd = supervisor.get_status() if supervisor else None
+        roster = supervisor.rosters.newest if supervisor else None
         if not has_quorum:
             problems.append(Problem("no_quorum", "the ledger does not answer"))
         if etcd is not None and not etcd.is_running:
             problems.append(Problem("etcd_waiting", f"{etcd.phase}: {etcd.reason}"))
-        if any(state.members.get(voter.name) != voter for voter in services.config.get_voters()):
+        if any(
+            state.members.get(voter.name, voter).peer_address != voter.peer_address
+            for voter in services.config.get_voters()
+        ):
             message = "node.toml lists an old address of a voter; update it before the next start"
             problems.append(Problem("config_outdated", message))
         problems += find_clock_problems(self._replica.state, self._replica.clock.get_time())
@@ -118,6 +127,7 @@ class StatusCollector:
             delay_refusal_counts=list(services.activity.delay_refusal_counts),
             spool_bytes=services.spool.used_bytes,
             etcd_database_bytes=etcd.database_bytes if etcd else None,
+            roster=(roster.epoch, roster.voter_names) if roster else None,
             storage=storage,
             first_incarnation=services.refusal_log.first_incarnation,
         )
@@ -135,14 +145,12 @@ class StatusCollector:
         return [*_find_down_nodes(nodes), *find_redundancy_problems(metadata, nodes)]
 
     async def collect_cluster_status(self, *, scan_scope: ScanScope | None = None) -> ClusterStatus:
-        """A node that missed the request for a scan counts as down, unless it predates 0.3.0."""
+        """A node that missed the request for a scan counts as down."""
         scans = await self._request_scans(scan_scope == "all") if scan_scope else {}
         nodes, (quality, quality_problems) = await asyncio.gather(
             self._query_nodes(None), self.quality.collect_quality()
         )
-        for name, node in nodes.items():
-            if node and node.storage.verified_sequence is not None and not scans.get(name, True):
-                nodes[name] = None
+        nodes = {name: node if scans.get(name, True) else None for name, node in nodes.items()}
         state, own_status = self._replica.state, nodes.get(self._replica.node_name)
         problems = [*self._find_ledger_problems(), *quality_problems, *_find_down_nodes(nodes)]
         problems += find_redundancy_problems(state.metadata, nodes)

@@ -94,6 +94,11 @@ def _build_gauges(services: Services, node: NodeStatus) -> Iterator[Metric]:
         ("lost_extents", "Extents with no intact copy.", storage.lost_count),
         ("unarchived_seals", "Seals not yet in the archive.", storage.unarchived_seal_count),
         ("spool_bytes", "Partial uploads on disk.", node.spool_bytes),
+        (
+            "voters",
+            "On a voter: 3, or 2 until one is replaced.",
+            node.roster and len(node.roster[1]),
+        ),
         ("etcd_database_bytes", "Size of this voter's etcd database.", node.etcd_database_bytes),
         ("resident_memory_bytes", "Of the ledger process.", psutil.Process().memory_info().rss),
     ]

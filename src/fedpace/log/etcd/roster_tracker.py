@@ -1,0 +1,174 @@
+"""What this node knows about the roster: its own file, and newer ones that it has heard of.
+
+A roster from another node only selects whom to call. It is never stored: an empty disk that copied
+a former voter's roster would act as a second old disk.
+"""
+
+import asyncio
+import contextlib
+import random
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from functools import partial
+
+import msgspec
+import structlog
+
+from fedpace.errors import UnavailableError
+from fedpace.ledger.records import Member
+from fedpace.log.etcd.directory import MemberDirectory
+from fedpace.log.etcd.gate_messages import ROSTER_CALL, RosterMessage, SupervisorStatus
+from fedpace.log.etcd.roster import FIXED_EPOCH, Roster, read_roster_file, write_roster_file
+from fedpace.log.etcd.threads import run_to_completion
+from fedpace.transport.peers import PeerClient
+
+_logger = structlog.get_logger()
+
+_CALL_TIMEOUT_SECONDS = 2.0
+# The spare nodes that one search asks. All of them would cost N squared calls in an outage.
+_ASKED_SPARE_COUNT = 4
+
+
+class RosterTracker:
+    """`peer_client` must check no identity: every voter that this node knows may be gone."""
+
+    def __init__(
+        self,
+        directory: MemberDirectory,
+        own_member: Member,
+        configured_voters: Sequence[Member],
+        peer_client: PeerClient,
+        on_change: Callable[[], None],
+    ) -> None:
+        self._directory, self._own_member = directory, own_member
+        self._peer_client, self._on_change = peer_client, on_change
+        self.stored = read_roster_file(directory.roster_path)
+        self.newest = self.stored or Roster(tuple(configured_voters))
+        # From `node.toml` or the ledger, which have a moved node's address before the roster does.
+        self._other_addresses = {voter.name: voter for voter in configured_voters}
+        self._moved_voters: dict[str, Member] = {}
+
+    @property
+    def stored_epoch(self) -> int:
+        return self.stored.epoch if self.stored else FIXED_EPOCH
+
+    def list_voters(self) -> list[Member]:
+        """Return the voters of the newest roster, each at the address where it answers."""
+        addresses = self._moved_voters | {self._own_member.name: self._own_member}
+        return [addresses.get(voter.name, voter) for voter in self.newest.voters]
+
+    def set_ledger_members(self, members: Iterable[Member]) -> None:
+        self._other_addresses = {member.name: member for member in members if member.is_voter}
+        if self.newest.epoch == FIXED_EPOCH:
+            self._set_newest(Roster(tuple(self._other_addresses.values())))
+
+    def adopt_roster(self, roster: Roster | None) -> None:
+        if roster is not None and roster.epoch > self.newest.epoch:
+            self._set_newest(roster)
+
+    async def store_roster(self, roster: Roster) -> None:
+        """`roster` must have been read after a barrier, and after the one stored before it."""
+        if roster.epoch > self.newest.epoch or roster.cluster_token != self.newest.cluster_token:
+            self._set_newest(roster)
+        if roster != self.stored:
+            try:
+                await run_to_completion(
+                    partial(write_roster_file, self._directory.roster_path, roster)
+                )
+            except OSError as error:  # `stored_epoch` stays behind, which prevents a promotion.
+                _logger.warning("cannot store the roster", cause=str(error))
+            else:
+                self.stored = roster
+
+    async def search_roster(self) -> None:
+        """Ask the known voters, and some other nodes if one of them does not answer."""
+        roster = self.newest
+        voters = [voter for voter in roster.voters if voter.name != self._own_member.name]
+        replies = await self._ask_nodes(voters)
+        moved_voters = {}
+        if len(replies) < len(voters):
+            spares = random.sample(roster.spares, min(len(roster.spares), _ASKED_SPARE_COUNT))
+            nodes = {node.name: node for node in spares} | self._other_addresses
+            others = [node for node in nodes.values() if node not in voters]
+            moved_voters = {
+                name: reply.member
+                for name, reply in (await self._ask_nodes(others)).items()
+                if name not in replies
+            }
+        if self.newest == roster:
+            previous_voters, self._moved_voters = self.list_voters(), moved_voters
+            if self.list_voters() != previous_voters:
+                self._on_change()
+
+    async def confirm_roster(self, statuses: Mapping[str, SupervisorStatus]) -> None:
+        """Raise unless a cold start may use the newest roster, whose nodes reported `statuses`.
+
+        No node outside a roster votes until two nodes of it have stored a later one. Only one of
+        those disks can be old. If one is empty, the later roster may be on any node.
+        """
+        roster = self.newest
+        epochs = [status.roster_epoch for status in statuses.values()]
+        if max(epochs) > roster.epoch:
+            await self.search_roster()
+            raise UnavailableError(f"a node has a later roster than epoch={roster.epoch}")
+        if FIXED_EPOCH in epochs:
+            lost_names = {name for status in statuses.values() for name in status.lost_names}
+            replies = await self._ask_nodes(roster.spares)
+            if self.newest != roster:
+                raise UnavailableError(f"a node has a later roster than epoch={roster.epoch}")
+            absent_names = {spare.name for spare in roster.spares} - replies.keys() - lost_names
+            if absent_names:
+                raise UnavailableError(
+                    "a voter has an empty disk, so a cold start also needs "
+                    f"{' and '.join(sorted(absent_names))}. If they are lost for good, list them "
+                    f"in the file {self._directory.lost_nodes_path} of a voter"
+                )
+
+    async def answer_call(self, body: bytes) -> bytes:
+        """Exchange rosters with a node of the same installation."""
+        request = msgspec.msgpack.decode(body, type=RosterMessage)
+        if not _is_same_installation(request, self._build_message()):
+            return msgspec.msgpack.encode(RosterMessage(self._own_member))
+        self.adopt_roster(request.roster)
+        return msgspec.msgpack.encode(self._build_message())
+
+    async def send_roster(self, node: Member) -> None:
+        """Tell `node` who the voters are. With an empty disk, it may know none that remains."""
+        await self._ask_nodes([node])
+
+    async def _ask_nodes(self, nodes: Iterable[Member]) -> dict[str, RosterMessage]:
+        body = msgspec.msgpack.encode(self._build_message())
+        replies: dict[str, RosterMessage] = {}
+
+        async def ask_node(node: Member) -> None:
+            with contextlib.suppress(UnavailableError):
+                data = await self._peer_client.call(
+                    node, ROSTER_CALL, body, timeout_seconds=_CALL_TIMEOUT_SECONDS
+                )
+                replies[node.name] = msgspec.msgpack.decode(data, type=RosterMessage)
+                self.adopt_roster(replies[node.name].roster)
+
+        own_name = self._own_member.name
+        await asyncio.gather(*(ask_node(node) for node in nodes if node.name != own_name))
+        return replies
+
+    def _build_message(self) -> RosterMessage:
+        return RosterMessage(self._own_member, self.stored, self.newest.cluster_token)
+
+    def _set_newest(self, roster: Roster) -> None:
+        if roster != self.newest:
+            self.newest, self._moved_voters = roster, {}
+            self._on_change()
+
+
+def _is_same_installation(first: RosterMessage, second: RosterMessage) -> bool:
+    """Linked installations share a certificate authority and node names, but no address."""
+
+    def is_listed(member: Member, roster: Roster | None) -> bool:
+        listed = roster.nodes.get(member.name) if roster else None
+        return listed is not None and listed.peer_address == member.peer_address
+
+    if first.cluster_token and first.cluster_token == second.cluster_token:
+        return True
+    # A node with an empty disk has no token, and a recovery creates a new one.
+    flags = is_listed(first.member, second.roster), is_listed(second.member, first.roster)
+    return all(flags) if first.roster and second.roster else any(flags)

@@ -1,0 +1,169 @@
+"""Decides which voter to remove and which node to promote. No I/O.
+
+Any choice is safe: `fedpace.log.etcd.voter_changes` enforces the protocol. These rules decide how
+soon the cluster tolerates another loss, and keep a flapping link from causing endless changes.
+"""
+
+from collections import Counter
+from collections.abc import Collection, Mapping
+from dataclasses import dataclass
+from typing import NamedTuple
+
+from fedpace.ledger.failure_domains import FailureDomains
+from fedpace.ledger.records import VOTER_COUNT, Member
+from fedpace.log.etcd.roster import VoterState
+
+# A node whose process has ended rejoins with an empty member anyway, so its removal costs nothing.
+_STOPPED_TIMEOUT_SECONDS = 5.0
+# A node that is only cut off loses its data with its vote, and cannot stand in for a second voter.
+_UNREACHABLE_TIMEOUT_SECONDS = 15.0
+# A voter that shuts down removes an absent one first, or it could not restart without that one.
+_SHUTDOWN_TIMEOUT_SECONDS = 2.0
+# For a node that answers, but whose member does not vote. It is longer than a rejoin.
+_NOT_VOTING_TIMEOUT_SECONDS = 45.0
+# An absent node's vote is kept for it during `rebuild_after_seconds`, as its copies are, at most:
+_MAX_RESERVATION_SECONDS = 60.0
+# Each removal of the last day multiplies the time for which a node must answer without a gap.
+_FIRST_DELAY_SECONDS, _DELAY_FACTOR, _REMOVAL_MEMORY_SECONDS = 0.5, 4.0, 86_400.0
+_MAX_VACANCY_DELAY_SECONDS = 600.0  # While only two nodes vote.
+
+
+class Observation(NamedTuple):
+    """How long a node has been in each condition without a gap, as one voter sees it."""
+
+    answering_seconds: float = 0.0
+    absent_seconds: float = 0.0
+    not_voting_seconds: float = 0.0
+    is_stopped: bool = False  # Its host refuses connections.
+    invitation_count: int = 0  # Since the cluster last had three voters.
+
+
+class Removal(NamedTuple):
+    name: str
+    reason: str
+    # A voter that answers is removed only if one of these can take over. None: it is absent.
+    successors: list[str] | None = None
+    delays_return: bool = True
+
+
+@dataclass(frozen=True)
+class VoterPlanner:
+    state: VoterState
+    members: Mapping[str, Member]  # Of the ledger.
+    lost_domains: Collection[str]
+    leaving_names: Collection[str]
+    observations: Mapping[str, Observation]
+    rebuild_after_seconds: float
+    now_seconds: float
+
+    def plan_removal(self, *, is_shutting_down: bool = False) -> Removal | None:
+        names = self.state.roster.voter_names
+        if len(names) < VOTER_COUNT:
+            return None
+        for name in names:
+            node = self._get_observation(name)
+            timeout_seconds = min(
+                _STOPPED_TIMEOUT_SECONDS if node.is_stopped else _UNREACHABLE_TIMEOUT_SECONDS,
+                _SHUTDOWN_TIMEOUT_SECONDS if is_shutting_down else self.rebuild_after_seconds,
+            )
+            if node.absent_seconds >= timeout_seconds:
+                return Removal(name, "it is absent", delays_return=not node.is_stopped)
+        if is_shutting_down:
+            return None
+        idle_names = [name for name in names if self._get_observation(name).not_voting_seconds]
+        # The last name goes first in a tie, since the first voter by name makes these changes.
+        for name in reversed(idle_names or names):
+            removal = self._plan_replacement(name, [other for other in names if other != name])
+            if removal is not None and removal.successors:
+                return removal
+        return None
+
+    def plan_invitations(self) -> list[str]:
+        """Return the nodes that may become the third voter now, the best first."""
+        pair, former = self.state.roster.voter_names, self.state.former_voter
+        if len(pair) == VOTER_COUNT or (former is not None and self._is_reserved_for(former.name)):
+            return []
+        return self._rank_candidates(pair, _MAX_VACANCY_DELAY_SECONDS)
+
+    def build_removal_times(self, removal: Removal) -> dict[str, list[float]]:
+        times = {name: self._list_removal_times(name) for name in self.members}
+        if removal.delays_return and removal.name in times:
+            times[removal.name].append(self.now_seconds)
+        return {name: items for name, items in times.items() if items}
+
+    def _plan_replacement(self, name: str, pair: list[str]) -> Removal | None:
+        if name in self.leaving_names or name not in self.members:
+            return Removal(name, "it is leaving", self._rank_candidates(pair), delays_return=False)
+        if seconds := self._get_observation(name).not_voting_seconds:
+            is_due = seconds >= _NOT_VOTING_TIMEOUT_SECONDS
+            return (
+                Removal(name, "it does not vote", self._rank_candidates(pair)) if is_due else None
+            )
+        # A working voter is replaced only to reach one more domain, by a node that has proved
+        # stable. The voter's own removals count too, in case that node fails to join each time.
+        domains = FailureDomains(self.members)
+        successors = [
+            candidate
+            for candidate in self._rank_candidates(pair)
+            if domains.count_domains([*pair, candidate]) > domains.count_domains([*pair, name])
+            and self._get_stable_seconds(candidate)
+            >= self.rebuild_after_seconds * self._compute_delay_factor(candidate, name)
+        ]
+        return Removal(name, "another failure domain can have a voter", successors)
+
+    def _is_reserved_for(self, name: str) -> bool:
+        """Return whether the absent node may soon return, and uploads do not wait for it."""
+        minority_voters = FailureDomains(self.members, self.lost_domains).minority_voters
+        limit_seconds = min(self.rebuild_after_seconds, _MAX_RESERVATION_SECONDS)
+        return (
+            0 < self._get_observation(name).absent_seconds < limit_seconds
+            and name not in self.leaving_names
+            and all(voter.name != name for voter in minority_voters)
+        )
+
+    def _rank_candidates(
+        self, pair: list[str], max_delay_seconds: float = float("inf")
+    ) -> list[str]:
+        domains = FailureDomains(self.members)
+        pair_domains = Counter(domains.by_node.get(name) for name in pair)
+        # Acknowledgements wait for a voter in a second domain. Without one, they would not.
+        listed_names = [name for name, member in self.members.items() if member.is_voter]
+        staying = {key: item for key, item in self.members.items() if key not in self.leaving_names}
+        domain_count = min(
+            FailureDomains(staying, self.lost_domains).required_domain_count,
+            domains.count_domains(listed_names),
+        )
+        former_name = self.state.former_voter.name if self.state.former_voter else None
+
+        def is_eligible(name: str) -> bool:
+            delay_seconds = _FIRST_DELAY_SECONDS * self._compute_delay_factor(name)
+            return (
+                name not in (*self.state.roster.voter_names, *self.leaving_names)
+                and self._get_stable_seconds(name) >= min(delay_seconds, max_delay_seconds)
+                and domains.count_domains([*pair, name]) >= domain_count
+            )
+
+        return sorted(
+            filter(is_eligible, self.members),
+            key=lambda name: (
+                self._get_observation(name).invitation_count,
+                pair_domains[domains.by_node[name]],
+                len(self._list_removal_times(name)),
+                name != former_name,
+                name,
+            ),
+        )
+
+    def _get_stable_seconds(self, name: str) -> float:
+        ages = (self.now_seconds - item for item in self._list_removal_times(name))
+        return min([self._get_observation(name).answering_seconds, *ages])
+
+    def _compute_delay_factor(self, *names: str) -> float:
+        return _DELAY_FACTOR ** sum(len(self._list_removal_times(name)) for name in names)
+
+    def _list_removal_times(self, name: str) -> list[float]:
+        start_seconds = self.now_seconds - _REMOVAL_MEMORY_SECONDS
+        return [item for item in self.state.removal_times.get(name, ()) if item > start_seconds]
+
+    def _get_observation(self, name: str) -> Observation:
+        return self.observations.get(name, Observation())

@@ -1,0 +1,129 @@
+"""Which voter is removed, and which node takes over its vote."""
+
+import dataclasses
+
+import pytest
+
+from fedpace.ledger.records import Member
+from fedpace.log.etcd.roster import VoterState, create_roster
+from fedpace.server.redundancy.voter_planner import Observation, VoterPlanner
+
+STABLE = Observation(answering_seconds=1e6)
+ABSENT = Observation(absent_seconds=100, not_voting_seconds=100)
+DAY_SECONDS = 86_400
+
+
+def create_planner(
+    layout, *, removed=None, lost="", leaving=(), removal_times=None, **observations
+):
+    """Each letter of `layout` is the domain of a node n0, n1, ..., in upper case on a voter."""
+    members = {}
+    for index, letter in enumerate(layout):
+        member = Member(f"n{index}", "", 0, 0, failure_domain=letter.lower())
+        members[member.name] = member.add_etcd_ports() if letter.isupper() else member
+    roster = create_roster(members.values())
+    roster = roster.replace_nodes(members.values(), set(roster.voter_names) - {removed})
+    state = VoterState(roster, former_voter=members.get(removed), removal_times=removal_times or {})
+    observations = dict.fromkeys(members, STABLE) | observations
+    return VoterPlanner(state, members, list(lost), leaving, observations, 30.0, DAY_SECONDS)
+
+
+@pytest.mark.parametrize(
+    ("is_stopped", "is_shutting_down", "timeout_seconds"),
+    [(True, False, 5), (False, False, 15), (False, True, 2)],
+)
+def test_absent_voter_is_removed_at_its_timeout(is_stopped, is_shutting_down, timeout_seconds):
+    def plan_removal(seconds):
+        node = Observation(0, seconds, seconds, is_stopped)
+        return create_planner("ABC", n1=node).plan_removal(is_shutting_down=is_shutting_down)
+
+    assert plan_removal(timeout_seconds - 0.1) is None
+    removal = plan_removal(timeout_seconds)
+    assert (removal.name, removal.successors, removal.delays_return) == ("n1", None, not is_stopped)
+
+
+def test_neither_of_two_voters_is_removed():
+    assert create_planner("ABCd", removed="n2", n1=ABSENT).plan_removal() is None
+
+
+def test_answering_voter_is_removed_only_for_a_successor():
+    idle = STABLE._replace(not_voting_seconds=45)
+    assert create_planner("ABCd").plan_removal() is None
+    assert create_planner("ABC", n1=idle).plan_removal() is None
+    assert create_planner("ABCd", n1=idle._replace(not_voting_seconds=44)).plan_removal() is None
+    assert create_planner("ABCd", n1=idle).plan_removal().name == "n1"
+    assert create_planner("ABCd", leaving=["n0"]).plan_removal().name == "n0"
+    assert create_planner("ABCd", leaving=["n0"], n3=ABSENT).plan_removal() is None
+    assert (
+        create_planner(
+            "ABCd", leaving=["n0"], n1=idle._replace(not_voting_seconds=1)
+        ).plan_removal()
+        is None
+    )
+
+
+@pytest.mark.parametrize(
+    ("layout", "lost", "expected"),
+    [
+        ("ABCabc", "", ["n5", "n3", "n4"]),
+        ("ABCab", "", ["n3", "n4"]),
+        ("AABab", "", ["n4"]),
+        ("AABa", "", []),  # Uploads would be acknowledged with the ledger in one domain.
+        ("AABa", "b", ["n3"]),
+        ("AAAa", "", ["n3"]),
+    ],
+)
+def test_successor_is_in_the_least_used_domain(layout, lost, expected):
+    planner = create_planner(layout, removed="n2", lost=lost, n2=ABSENT)
+    assert planner.plan_invitations() == expected
+
+
+def test_vote_is_reserved_for_a_restarting_node_unless_uploads_wait_for_it():
+    restarting = Observation(absent_seconds=10)
+    assert create_planner("ABCc", removed="n2", n2=restarting).plan_invitations() == []
+    assert create_planner("AABb", removed="n2", n2=restarting).plan_invitations() == ["n3"]
+    assert create_planner("ABcC", removed="n3").plan_invitations() == ["n3", "n2"]
+
+
+def test_node_that_ignores_its_invitation_does_not_block_the_others():
+    planner = create_planner(
+        "ABCca", removed="n2", n2=ABSENT, n3=STABLE._replace(invitation_count=1)
+    )
+    assert planner.plan_invitations() == ["n4", "n3"]
+
+
+def test_vote_moves_to_a_domain_without_one_once_its_node_is_stable():
+    assert create_planner("ABAc", n3=Observation(answering_seconds=29)).plan_removal() is None
+    removal = create_planner("ABAc", n3=Observation(answering_seconds=30)).plan_removal()
+    assert (removal.name, removal.successors) == ("n2", ["n3"])
+    assert create_planner("ABAb").plan_removal() is None
+
+
+@pytest.mark.parametrize(("layout", "max_count"), [("ABC", 4), ("ABCa", 2)])
+def test_flapping_node_regains_its_vote_only_a_few_times_a_day(layout, max_count):
+    """n2 answers for 5 minutes and is then cut off for 20 s. Alone, it takes a vacant vote."""
+    removal_times, promotion_count, has_vote = {}, 0, True
+    for now_seconds in range(320, DAY_SECONDS, 320):
+        if has_vote:
+            planner = create_planner(layout, removal_times=removal_times, n2=ABSENT)
+            planner = dataclasses.replace(planner, now_seconds=now_seconds - 300)
+            removal_times = planner.build_removal_times(planner.plan_removal())
+        options = {"removal_times": removal_times, "n2": Observation(answering_seconds=300)}
+        if len(layout) == 3:
+            planner = create_planner(layout, removed="n2", **options)
+            has_vote = bool(
+                dataclasses.replace(planner, now_seconds=now_seconds).plan_invitations()
+            )
+        else:
+            planner = create_planner("ABcA", **options)
+            has_vote = bool(dataclasses.replace(planner, now_seconds=now_seconds).plan_removal())
+        promotion_count += has_vote
+    assert 0 < promotion_count <= max_count
+
+
+def test_removals_are_forgotten_after_a_day():
+    options = {"removed": "n2", "n2": Observation(answering_seconds=1)}
+    assert create_planner("ABC", removal_times={"n2": [1.0]}, **options).plan_invitations() == []
+    assert create_planner("ABC", removal_times={"n2": [0.0]}, **options).plan_invitations() == [
+        "n2"
+    ]
