@@ -41,6 +41,7 @@ Each file records one design decision: the problem, every option with its number
 - [Proxies, forks, clocks and key exchange](client-networks.md)
 - [Publication on nodes that are short of CPU](publisher-takeover.md)
 - [Publication on overloaded nodes](overload.md)
+- [Release 0.4.0 on separate machines](separate-machines-0.4.0.md)
 - [Replicated extents](extents.md)
 - [Results of the fault runs](fault-results.md)
 - [Retention by age](erasure.md)
