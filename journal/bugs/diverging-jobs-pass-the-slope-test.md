@@ -12,7 +12,7 @@
 
 **Cost.** 128 values of state. A small fleet with long-tailed norms and no losses needs falling norms for an acceptance, as a large one does.
 
-**Tests.** In `tests/policy/test_default.py`: `test_jobs_that_diverge_on_any_device_do_not_damage_the_served_model` and `test_diverging_jobs_damage_the_served_model_only_without_the_guard`.
+**Tests.** In `tests/released/policies/test_fedpace_3.py`: `test_jobs_that_diverge_on_any_device_do_not_damage_the_served_model` and `test_diverging_jobs_damage_the_served_model_only_without_the_guard`.
 
 ## The margin of error, and rare divergence
 

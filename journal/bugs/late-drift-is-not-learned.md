@@ -12,7 +12,7 @@
 
 **Regression.** Another tester (a model) made the bound oscillate with partial jobs that remove 90% of their error, whose weights add up to over 2. Its rate is now divided by that total, and is 1 instead of 1.5. The figures above are from the higher rate.
 
-**Second regression.** A third tester (a model) showed that the lower rate left partial jobs with a small effect at a loss of 4.8, 7.0 and 30 after 12 hours, where FedBuff had 0.01. The bound now grows up to fourfold while the trend keeps its direction: 0.025, 0.015 and 0.039. It also falls with a `learning_rate` below the default, which it had overridden. `tests/policy/test_step_bounds.py` has both.
+**Second regression.** A third tester (a model) showed that the lower rate left partial jobs with a small effect at a loss of 4.8, 7.0 and 30 after 12 hours, where FedBuff had 0.01. The bound now grows up to fourfold while the trend keeps its direction: 0.025, 0.015 and 0.039. It also falls with a `learning_rate` below the default, which it had overridden. `tests/released/policies/test_fedpace_3_step_bounds.py` has both.
 
 | Failed attempt | Result |
 |---|---|

@@ -28,4 +28,4 @@ The first four now match `fedpace-2`.
 
 **Cost.** A gateway's first batches, about two, count little.
 
-**Tests.** That one, and `test_burst_with_an_admitted_delay_does_not_undo_progress`, in `tests/policy/test_default.py`. The open case is an expected failure.
+**Tests.** That one, and `test_burst_with_an_admitted_delay_does_not_undo_progress`, in `tests/released/policies/test_fedpace_3.py`. The open case is an expected failure.

@@ -10,4 +10,4 @@
 
 **Cost.** A fleet-wide change of the loss's unit can look like a drift. Tripling the reported losses of two development cases restarted one, which then ended 25% higher; its served loss never rose. Without losses, and for a smaller jump, only the updates show a drift. The rule never applied in the 35 development cases or the 54 pretrained starts.
 
-**Tests.** `tests/policy/test_drift_restart.py`.
+**Tests.** `tests/released/policies/test_fedpace_3_drift.py`.

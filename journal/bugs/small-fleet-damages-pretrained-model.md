@@ -22,4 +22,4 @@ Two designs were then built and measured on seed 2, where the check keeps the st
 
 **Regression.** The [least step](late-drift-is-not-learned.md) took the agreement of two devices, while the other three were mostly offline, for a drift. It undid the annealing in 47 versions, and the stress test ended at 1.505 times its start. The agreement must now exceed two standard errors of the sample of devices that sent it. The bound then never applies in that run, which ends at 1.47. The rest is this bug: the training weights reach 1.54 anyway, and the time of the last acceptance sets the figure. The cost is that two or three active devices of a larger fleet get no least step.
 
-**Tests.** `test_least_step_ignores_the_agreement_of_a_part_of_a_small_fleet` in `tests/policy/test_step_bounds.py`. `test_five_devices_keep_the_loss_on_other_households` in `tests/policy/properties/test_known_issues.py` is expected to fail.
+**Tests.** `test_least_step_ignores_the_agreement_of_a_part_of_a_small_fleet` in `tests/released/policies/test_fedpace_3_step_bounds.py`. `test_five_devices_keep_the_loss_on_other_households` in `tests/policy/properties/test_known_issues.py` is expected to fail.

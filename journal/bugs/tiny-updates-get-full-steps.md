@@ -18,4 +18,4 @@
 
 **Cost.** A block with small updates and a distant optimum starts more slowly. Each step takes the norm of every tensor's update while any tensor is frozen.
 
-**Tests.** `tests/policy/test_step_bounds.py`, where the open cases are expected failures.
+**Tests.** `tests/released/policies/test_fedpace_3_step_bounds.py`, where the open cases are expected failures.

@@ -36,7 +36,7 @@ def train_parameters(seed, policy, role=None, unit=1.0):
 
 
 @pytest.mark.parametrize(
-    "policy", [PolicySpec("fedbuff"), PolicySpec("fedpace-3", {"untrained_start": True})]
+    "policy", [PolicySpec("fedbuff"), PolicySpec("fedpace-4", {"divergence_guard": False})]
 )
 @pytest.mark.parametrize("seed", range(4))
 def test_buffer_does_not_change_how_the_parameters_learn(seed, policy):

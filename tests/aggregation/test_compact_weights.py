@@ -52,7 +52,7 @@ class CompactCoordinator(MemoryCoordinator):
 
 
 @pytest.mark.parametrize(
-    "policy", [PolicySpec("fedbuff"), PolicySpec("fedpace-3", {"divergence_guard": False})]
+    "policy", [PolicySpec("fedbuff"), PolicySpec("fedpace-4", {"divergence_guard": False})]
 )
 @pytest.mark.parametrize("seed", range(12))
 @pytest.mark.parametrize("has_small_updates", [False, True])

@@ -16,7 +16,9 @@ class FastFleet(MemoryCoordinator):
     """One device, whose update and version take two seconds together."""
 
     def __init__(self):
-        policy = PolicySpec("fedpace-3", {"admitted_delay_seconds": ADMITTED_SECONDS})
+        # Half of this fleet's versions would be probes, which are no training time.
+        options = {"admitted_delay_seconds": ADMITTED_SECONDS, "divergence_guard": False}
+        policy = PolicySpec("fedpace-4", options)
         schema = ModelSchema((TensorSpec("weights", (4,)),))
         super().__init__(Settings(policy, MAX_STALENESS), schema, np.ones(4, np.float32))
         self.publish_versions(2 * MAX_STALENESS)

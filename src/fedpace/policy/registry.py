@@ -10,6 +10,7 @@ from fedpace.errors import InputError
 from fedpace.policy.fedasync import FedAsync
 from fedpace.policy.fedbuff import FedBuff
 from fedpace.policy.interface import Policy, PolicySpec
+from fedpace.policy.two_loop.policy import TwoLoopPolicy
 from fedpace.released.policies.fedpace_1.policy import LegacyPolicy
 from fedpace.released.policies.fedpace_2 import DefaultPolicy2
 from fedpace.released.policies.fedpace_3.policy import DefaultPolicy
@@ -22,7 +23,7 @@ BUILT_IN_POLICIES: dict[str, type[Policy]] = {
     DEFAULT_NAMES[1]: LegacyPolicy,
     DEFAULT_NAMES[2]: DefaultPolicy2,
     DEFAULT_NAMES[3]: DefaultPolicy,
-    DEFAULT_NAMES[4]: DefaultPolicy,
+    DEFAULT_NAMES[4]: TwoLoopPolicy,
     "fedbuff": FedBuff,
     "fedasync": FedAsync,
 }

@@ -149,8 +149,10 @@ def test_class_of_slow_devices_ends_as_at_equal_speeds():
     assert slow_loss <= 1.05 * compute_minority_loss()
 
 
-@expect_failure("a minority's large updates are clipped, or count as abnormal")
-@pytest.mark.parametrize("seed", [1, 3])
+_CLIPS_MINORITY = expect_failure("a minority's large updates are clipped, or count as abnormal")
+
+
+@pytest.mark.parametrize("seed", [pytest.param(1, marks=_CLIPS_MINORITY), 3])
 def test_rare_group_far_from_a_pretrained_model_is_learned_as_under_fedbuff(seed):
     task = RareGroupTask(seed, "loss", percent=8, shift=[0.2, 1.0], noise=0.05)
     assert compute_final_ratio(task, seed, 8) <= 1.02
@@ -176,7 +178,6 @@ def test_zero_model_learns_from_a_minority_with_large_updates(reporting):
     assert compute_final_ratio(task, 0, 8) <= 1.02
 
 
-@expect_failure("a trial has too few probes of the group to make its gain significant")
 def test_gain_of_a_rare_group_is_served_at_a_cost_to_the_others():
     task = RareGroupTask(0, "loss", percent=6, shift=[0.6, 1.0], scale=1.0, noise=0.05)
     assert compute_final_ratio(task, 0, 8) <= 1.02

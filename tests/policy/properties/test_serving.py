@@ -78,7 +78,7 @@ def test_fast_devices_do_not_pull_a_trained_model_from_the_slow_ones(reporting):
 def test_short_run_of_a_small_fleet_serves_its_result(seed):
     task = QuadraticTask(seed, "loss", distance=0.3)
     shapes = [tensor.shape for tensor in task.schema.tensors]
-    driver = PolicyDriver("fedpace-3", task.start, shapes=shapes)
+    driver = PolicyDriver("fedpace-4", task.start, shapes=shapes)
     for version in range(15):
         jobs = [TrainingJob(driver.parameters, i, 0, 20 * version + i) for i in range(20)]
         deltas, _, losses = zip(*(update[:3] for update in task.train(jobs)), strict=True)
@@ -91,12 +91,7 @@ def test_short_run_of_a_small_fleet_serves_its_result(seed):
     assert start - served >= 0.9 * (start - training)
 
 
-_SLOW_TRIALS = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a trial waits for two periods of the gateway"
-)
-
-
-@pytest.mark.parametrize("period_hours", [1, pytest.param(2, marks=_SLOW_TRIALS)])
+@pytest.mark.parametrize("period_hours", [1, 2])
 def test_group_behind_a_periodic_gateway_is_learned(period_hours):
     period = period_hours * HOUR
     outages = tuple(
@@ -302,7 +297,6 @@ def test_status_reports_a_problem_while_training_is_harmful():
     assert problems or list(find_ledger_problems(fleet.state, fleet.get_time()))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="trials are strict after refusals")
 def test_gain_is_served_soon_after_training_has_stopped_being_harmful():
     signs = [-1]
     task = QuadraticTask(0, "loss", distance=0.2, change_delta=lambda _, delta: signs[-1] * delta)

@@ -30,7 +30,7 @@ def train_tensors(seed, *, frozen_shape=None, frozen_scale=0.0, bias_offset=0.0)
     shapes = list(map(np.shape, tensors))
     is_trained = np.repeat(flags, list(map(math.prod, shapes)))
     parameters = np.concatenate(list(map(np.ravel, tensors)))
-    driver = PolicyDriver("fedpace-3", parameters, shapes=shapes, untrained_start=True)
+    driver = PolicyDriver("fedpace-4", parameters, shapes=shapes, untrained_start=True)
     errors = [0.1 * generator.normal(size=is_trained.sum())]
     optimum = driver.parameters[is_trained] - errors[0]
     for _ in range(30):
@@ -118,6 +118,6 @@ def test_batch_counter_does_not_silence_devices_with_more_data():
 
 def test_first_updates_of_a_sparse_model_are_not_abnormal():
     parameters = np.where(np.arange(100) % 4, 0.0, 1.0)
-    driver = PolicyDriver("fedpace-3", parameters)
+    driver = PolicyDriver("fedpace-4", parameters)
     driver.apply_updates(np.full((2, 100), 0.01))
     assert (driver.weights[0] > 0).all()

@@ -39,13 +39,19 @@ def draw_normal(*shape, seed=0):
 
 
 @pytest.mark.parametrize("unit", [1e-20, 1.0, 1e20])
-@pytest.mark.parametrize(
-    ("kind", "error"), [(storage.HalfVector, 5e-4), (storage.ByteVector, 4e-3)]
-)
-def test_stored_vector_keeps_its_precision_in_any_unit(kind, error, unit):
-    vector = np.float32(unit) * draw_normal(1000)
+def test_half_vector_keeps_its_precision_in_any_unit(unit):
+    vector, kind = np.float32(unit) * draw_normal(1000), storage.HalfVector
     restored = storage.decode_state(storage.encode_state(kind.from_vector(vector)), kind)
-    assert np.abs(restored.to_vector() - vector).max() <= error * np.abs(vector).max()
+    assert np.abs(restored.to_vector() - vector).max() <= 5e-4 * np.abs(vector).max()
+
+
+def test_byte_vector_keeps_the_precision_of_each_tensor():
+    units, shapes = np.float32([[1e-20], [1], [1e20]]), ((10, 20),) * 3
+    tensors = units * draw_normal(3, 200)
+    stored = storage.ByteVector.from_rows(storage.split_rows(tensors.ravel(), shapes))
+    restored = storage.decode_state(storage.encode_state(stored), storage.ByteVector)
+    errors = storage.join_rows(restored.to_rows(), shapes).reshape(3, 200) - tensors
+    assert (np.abs(errors).max(1) <= 4e-3 * np.abs(tensors).max(1)).all()
 
 
 def run_clock(intervals):
@@ -102,8 +108,10 @@ def test_full_window_gives_slow_updates_their_whole_share():
 def test_trajectory_recovers_base_models_from_twelve_segments():
     path, velocity = trajectory.Trajectory(np.zeros(1)), draw_normal(40_000)
     for second in range(1, 300):
-        path = trajectory.extend_trajectory(path, velocity, second, max_age_seconds=200)
-    offsets = trajectory.sum_base_offsets(path, np.array([298.0, 149.0]), np.eye(2), 40_000)
+        path = trajectory.extend_trajectory(
+            path, velocity, ((40_000,),), second, max_age_seconds=200
+        )
+    offsets = trajectory.sum_base_offsets(path, np.array([298.0, 149.0]), np.eye(2), ((40_000,),))
     assert len(path.segments) == 12
     assert_allclose(offsets / [[1], [150]], [-velocity, -velocity], atol=0.1)
 
@@ -127,7 +135,7 @@ def test_covariance_finds_the_variances_of_a_kronecker_product():
 
 def test_gain_is_the_slope_of_the_contrasts_up_to_the_stability_limit():
     fit = curvature.GainFit()
-    assert curvature.compute_gain(fit, max_curvature=2) == pytest.approx(0.25)
+    assert curvature.compute_gain(fit, max_curvature=2) == pytest.approx(0.5)
     # A negligible change of the base model says nothing, whatever the update's noise.
     fit = curvature.advance_fit(fit, 1e-30, 1e-15, 0.5, min_energy=1e-3)
     for _ in range(50):
@@ -177,16 +185,32 @@ def test_weight_decay_and_rounding_errors_are_no_training():
     assert flags == (False, False, False, True)
 
 
-@pytest.mark.parametrize(
-    ("outcomes", "expected"),
-    [([(16, False)], 1 / 8), ([(2, False)], 1), ([(0.5, True), (16, False)], 1)],
-)
-def test_only_a_far_worse_candidate_before_any_acceptance_restarts(outcomes, expected):
+def review_trials(outcomes, norms=(1.0,)):
+    """Return the state and each review's result. The served loss is 1."""
     trials = tuple(
         TrialResult(5 + index, 0, 50, loss, 1.0, 0.1, is_accepted)
         for index, (loss, is_accepted) in enumerate(outcomes)
     )
-    context = create_context(9, trials=trials, is_gated=True)
-    state, must_restart = restart.review_trials(restart.RestartState(np.ones(1, "f"), 0), context)
-    assert (state.radius_multiplier, must_restart) == (expected, expected < 1)
-    assert restart.review_trials(state, context)[1] is False
+    context, results = create_context(9, trials=trials, is_gated=True), []
+    state, average = restart.RestartState(np.ones(1, "f"), 0), np.full(1, 2, "f")
+    for norm in norms:
+        usual = weighting.WeightingState(np.array([norm]))
+        state, must_restart = restart.review_training(state, context, average, usual)
+        results.append(must_restart)
+    return state, results
+
+
+@pytest.mark.parametrize(
+    ("outcomes", "expected"),
+    [([(16, False)], 1 / 8), ([(2, False)], 1), ([(0.5, True), (16, False)], 1)],
+)
+def test_only_a_far_worse_candidate_before_any_acceptance_lowers_the_radius(outcomes, expected):
+    state, results = review_trials(outcomes, norms=(1, 1))
+    assert (state.radius_multiplier, results) == (expected, [expected < 1, False])
+
+
+@pytest.mark.parametrize(("loss", "expected"), [(2, True), (1.1, False)])
+def test_growing_updates_restart_training_only_after_a_worse_candidate(loss, expected):
+    state, results = review_trials([(0.5, True), (loss, False)], norms=(1, 9, 11, 11))
+    assert results == [False, False, expected, False]
+    assert state.start.tolist() == [2] * expected

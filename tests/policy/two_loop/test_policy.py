@@ -11,7 +11,7 @@ from tests.policy import test_outages
 from tests.policy.driver import PolicyDriver
 from tests.policy.quadratic import MIXED_STALENESS, create_cold_fleet, create_random_weights
 
-NAME = "fedpace.policy.two_loop.policy:TwoLoopPolicy"
+NAME = "fedpace-4"
 DEVICES = {"device_index": 100}
 
 
@@ -90,7 +90,7 @@ def run_random_versions(shapes, version_count, weight_scale=1.0, update_scale=0.
 def test_result_has_same_bits_on_every_machine():
     result = run_random_versions([(40, 30), (40,), (7,), (3, 2, 5)], 40)
     data = result.parameters.tobytes() + result.inference_parameters.tobytes()
-    assert hashlib.sha256(data).hexdigest()[:16] == "bdbb2bae62bf52d7"
+    assert hashlib.sha256(data).hexdigest()[:16] == "cb626b3da04c880a"
 
 
 @pytest.mark.parametrize("shapes", [[()], [(1, 1), (1,)], [(300, 2), (5,)]])

@@ -15,8 +15,8 @@ from fedpace.model.arithmetic import Float64Array, compute_dot, sum_values
 from fedpace.policy.two_loop.clock import Timing
 from fedpace.policy.two_loop.covariance import TINY
 
-# Before any evidence, a job removes this share of its error in the stiffest direction.
-_PRIOR_STIFFNESS, _PRIOR_MASS = 0.5, 0.02
+# Before any evidence, a job removes its whole error in the stiffest direction.
+_PRIOR_MASS = 0.02
 # Larger movements measure a smaller gain, so the prior fades above this multiple of `min_energy`.
 _PRIOR_ENERGY_RATIO = 100.0
 _ENERGY_WINDOW, _MIN_SPREAD = 8, 1e-3
@@ -62,5 +62,5 @@ def advance_fit(
 def compute_gain(fit: GainFit, max_curvature: float) -> float:
     """`max_curvature` is the largest variance^(3/4)."""
     limit = 1 / (max_curvature + TINY)  # No stable job removes more than its whole error.
-    agreement = max(fit.agreement, 0.0) + fit.prior_mass * _PRIOR_STIFFNESS * limit
+    agreement = max(fit.agreement, 0.0) + fit.prior_mass * limit
     return min(agreement / (fit.mass + fit.prior_mass), limit)

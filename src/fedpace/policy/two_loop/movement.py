@@ -17,7 +17,7 @@ from fedpace.policy.two_loop.loops import Loops
 from fedpace.policy.two_loop.plan import HeaderState
 from fedpace.policy.two_loop.preconditioner import BlockView, Preconditioner
 
-_RADIUS, _CORRECTION_RADIUS = 9.0, 90.0
+_RADIUS, _CORRECTION_RADIUS = 9.0, 9.0
 _TRANSPORT_RATIO = 2.5  # Of the fitted curvature.
 _PLAIN_SHARE = 0.25  # Of the updates in the recent window.
 # The radius is 0 up to this many devices, which soon overfit, and whole at twice as many.
@@ -61,9 +61,7 @@ def compute_movement(
     slow_gain *= max(0.0, 1 - header.recent.lag_seconds / full.lag_seconds)
     slow_gain *= step.compute_signal_share(corrections, spectra, loops.correction_variance)
     radius, multiplier = compute_radius(header, learning_rate), _PLAIN_SHARE * header.recent.mass
-    slow_radius = (
-        _CORRECTION_RADIUS * learning_rate * math.sqrt(full.lag_seconds / header.age_seconds)
-    )
+    slow_radius = _CORRECTION_RADIUS * math.sqrt(full.lag_seconds / header.age_seconds)
     min_variance = _MIN_UPDATE_SHARE * _MIN_UPDATE_SHARE * max(x.mean_variance for x in spectra)
     for view, spectrum, correction in zip(views, spectra, corrections, strict=True):
         offset = view.rotate_vector(distance)

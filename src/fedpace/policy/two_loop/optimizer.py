@@ -59,7 +59,9 @@ def advance_model(
 ) -> tuple[ModelState, Vector, float]:
     """Return the state, the next training weights, and the target's share of the average."""
     current, timing, header = context.parameters, plan.timing, plan.state
-    offsets = sum_base_offsets(state.trajectory, timing.base_times, plan.base_weights, len(current))
+    offsets = sum_base_offsets(
+        state.trajectory, timing.base_times, plan.base_weights, context.shapes
+    )
     loops = advance_loops(state.loops, plan, batch.norm, sums, offsets)
     preconditioner, views = advance_preconditioner(
         state.preconditioner, context, plan, sums, offsets
@@ -86,7 +88,7 @@ def advance_model(
         np.packbits(is_updated),
         HalfVector.from_vector(lagged - change),
         store_loops(loops, change),
-        extend_trajectory(state.trajectory, change, timing.now, max_age_seconds),
+        extend_trajectory(state.trajectory, change, context.shapes, timing.now, max_age_seconds),
         preconditioner,
         (1 - lagged_share) * lagged_seconds,
     )

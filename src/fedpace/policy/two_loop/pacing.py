@@ -95,9 +95,10 @@ def compute_interval(
     delays: Delays, refusals: Refusals, max_staleness: int, now_seconds: float, options: Options
 ) -> float:
     admitted = options.admitted_delay_seconds
-    admitted *= _EXTENSION_RATIO if refusals.extension_seconds else 1
-    # No delay that has not been seen yet can exceed the training time so far.
-    covered = max(_DELAY_MARGIN * delays.slowest_seconds, min(2 * now_seconds, admitted))
+    # Without refusals, no delay that has not been seen yet can exceed the training time so far.
+    unseen = min(2 * now_seconds, admitted)
+    unseen = _EXTENSION_RATIO * admitted if refusals.extension_seconds else unseen
+    covered = max(_DELAY_MARGIN * delays.slowest_seconds, unseen)
     usual = math.sqrt(delays.fast_seconds * delays.round_trip_seconds) / _VERSIONS_PER_DELAY
     return max(usual, covered / max(max_staleness, _MIN_BOUND))
 

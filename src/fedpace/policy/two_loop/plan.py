@@ -58,12 +58,13 @@ def plan_version(
 ) -> Plan:
     clock, timing = advance_clock(state.clock, context, batch, options.admitted_delay_seconds)
     delays = pacing.advance_delays(state.delays, batch, timing)
+    is_current = context.version - batch.staleness >= state.start_version
     state = state._replace(
         clock=clock,
         delays=delays,
         refusals=pacing.advance_refusals(state.refusals, context, delays, timing.elapsed, options),
         progress=advance_age(state.progress, delays, timing.elapsed, len(batch.norm)),
-        usual=weighting.advance_weighting(state.usual, batch),
+        usual=weighting.advance_weighting(state.usual, batch, is_current),
     )
     usual_seconds = 2 * max(options.admitted_delay_seconds, delays.slowest_seconds)
     horizon = min(_HORIZON_AGE_SHARE * state.progress.age_seconds, usual_seconds)
@@ -78,8 +79,8 @@ def plan_version(
         state.recent, timing, clock.interval_seconds, round_count
     )
     clipping = weighting.compute_clipping(state.usual, batch, late_discount, state.weight_norm)
-    clipping *= context.version - batch.staleness >= state.start_version
-    scaling = clipping * weighting.compute_work_scaling(batch)
+    clipping *= is_current
+    scaling = clipping * weighting.compute_work_scaling(state.usual, batch)
     contrasts = [
         compute_contrast(weights * (clipping > 0), timing)
         for weights in (np.sqrt(recent_shares), slow_shares)

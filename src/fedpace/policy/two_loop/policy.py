@@ -1,5 +1,7 @@
 """The two-loop policy. It proposes inference weights, and leaves it to the gate to serve them."""
 
+import math
+
 from fedpace.model.arithmetic import Float64Array, compute_norm
 from fedpace.model.schema import Vector
 from fedpace.policy.interface import Pace, PolicyState, StepContext, StepResult, UpdateBatch
@@ -10,7 +12,7 @@ from fedpace.policy.two_loop.options import Options
 from fedpace.policy.two_loop.plan import FULL, HeaderState, plan_version
 from fedpace.policy.two_loop.preconditioner import Preconditioner
 from fedpace.policy.two_loop.progress import measure_signal
-from fedpace.policy.two_loop.restart import RestartState, review_trials
+from fedpace.policy.two_loop.restart import RestartState, review_training
 from fedpace.policy.two_loop.storage import decode_state, encode_state
 
 
@@ -34,10 +36,10 @@ class TwoLoopPolicy(Options, frozen=True):
             recent=header.recent._replace(mass=0.0),
         )
         model = start_model(context.parameters, float(header.clock.times[-1]), model.preconditioner)
-        restart = decode_state(state["restart"], RestartState)
-        return _store_state(
-            header, model, restart._replace(start=context.parameters, version=context.version)
+        restart = decode_state(state["restart"], RestartState)._replace(
+            start=context.parameters, version=context.version, is_served=True, min_norm=math.inf
         )
+        return _store_state(header, model, restart)
 
     def compute_weights(
         self, state: PolicyState, context: StepContext, batch: UpdateBatch
@@ -59,7 +61,10 @@ class TwoLoopPolicy(Options, frozen=True):
     ) -> StepResult:
         plan = plan_version(_load_header(state), context, batch, self)
         header, timing = plan.state, plan.timing
-        restart, must_restart = review_trials(decode_state(state["restart"], RestartState), context)
+        model = decode_state(state["model"], ModelState)
+        restart, must_restart = review_training(
+            decode_state(state["restart"], RestartState), context, model.average, header.usual
+        )
         if must_restart:
             header = HeaderState(
                 header.clock,
@@ -74,7 +79,6 @@ class TwoLoopPolicy(Options, frozen=True):
             )
         else:
             rate = self.learning_rate * restart.radius_multiplier
-            model = decode_state(state["model"], ModelState)
             model, parameters, share = advance_model(model, context, batch, plan, sums, rate)
             progress = measure_signal(
                 header.progress,

@@ -1,9 +1,13 @@
-"""Returns to the starting weights if the first steps were far too large.
+"""Returns to earlier weights if the gate's trials show that training does harm.
 
 One radius does not suit every model: a large step can move it to where its gradients vanish. The
-gate's trials show that. The excess loss grows with the square of the radius, so
+excess loss grows with the square of the radius, so a far worse candidate restarts training with
 
     radius multiplier *= sqrt(served loss / candidate loss) / 2
+
+Faulty local training diverges exponentially at any radius. Once every upload exceeds
+`max_update_norm`, no step runs that could recover. After a worse candidate, training therefore also
+restarts whenever the updates have grown tenfold, without waiting for the next trial.
 """
 
 import math
@@ -12,38 +16,55 @@ from typing import NamedTuple
 import numpy as np
 
 from fedpace.model.schema import Vector
-from fedpace.policy.interface import StepContext
+from fedpace.policy.interface import StepContext, TrialResult
+from fedpace.policy.two_loop.weighting import WeightingState
 
-_MIN_LOSS_RATIO, _MIN_SCORE = 3.0, 3.0
+_MAX_LOSS_RATIO, _MAX_NORM_RATIO = 3.0, 10.0
+_MIN_SCORE = 3.0  # In standard errors.
 _MIN_MULTIPLIER, _RECOVERY_RATIO = 1e-4, 1.25
+_EMPTY = np.zeros(0, np.float32)
 
 
 class RestartState(NamedTuple):
-    start: Vector  # The served weights. Empty without a gate, and once it has accepted others.
+    # The first weights, or the inference weights when the gate found harm. An acceptance drops it.
+    start: Vector
     version: int  # Trials of candidates up to this version have been considered.
     radius_multiplier: float = 1.0
+    is_served: bool = True  # Whether `start` is the served weights.
+    is_harmful: bool = False  # Whether the latest trial found a worse candidate.
+    min_norm: float = math.inf  # The lowest median norm since the last acceptance or restart.
 
 
-def review_trials(state: RestartState, context: StepContext) -> tuple[RestartState, bool]:
+def review_training(
+    state: RestartState, context: StepContext, average: Vector, usual: WeightingState
+) -> tuple[RestartState, bool]:
     """Return the state, and whether training must return to `state.start`."""
-    empty = np.zeros(0, np.float32)
     if not context.is_gated:
-        state = state._replace(start=empty)
+        return RestartState(_EMPTY, context.version, state.radius_multiplier, False), False
     for trial in context.trials:
         if trial.candidate_version <= state.version:
             continue
-        state = state._replace(version=trial.candidate_version)
-        limit = max(
-            _MIN_LOSS_RATIO * trial.baseline_loss,
-            trial.baseline_loss + _MIN_SCORE * trial.standard_error,
-        )
+        state = state._replace(version=trial.candidate_version, is_harmful=_is_worse(trial))
         if trial.is_accepted:
             multiplier = min(1.0, _RECOVERY_RATIO * state.radius_multiplier)
-            state = state._replace(start=empty, radius_multiplier=multiplier)
-        elif len(state.start) and trial.candidate_loss > limit and trial.baseline_loss > 0:
-            multiplier = (
-                state.radius_multiplier * math.sqrt(trial.baseline_loss / trial.candidate_loss) / 2
-            )
-            if multiplier > _MIN_MULTIPLIER:
-                return RestartState(state.start, context.version, multiplier), True
-    return state, False
+            state = RestartState(_EMPTY, state.version, multiplier, False)
+        elif state.is_harmful and not len(state.start):
+            state = state._replace(start=average)
+        elif state.is_harmful and state.is_served and _is_far_worse(trial):
+            share = math.sqrt(trial.baseline_loss / trial.candidate_loss) / 2
+            multiplier = max(share * state.radius_multiplier, _MIN_MULTIPLIER)
+            return RestartState(state.start, context.version, multiplier, is_harmful=True), True
+    if not len(usual.norms):
+        return state, False
+    if state.is_harmful and usual.median_norm > _MAX_NORM_RATIO * state.min_norm:
+        return state._replace(min_norm=math.inf), True
+    return state._replace(min_norm=min(state.min_norm, usual.median_norm)), False
+
+
+def _is_worse(trial: TrialResult) -> bool:
+    excess = trial.candidate_loss - trial.baseline_loss
+    return excess > _MIN_SCORE * trial.standard_error or trial.slope_score > _MIN_SCORE
+
+
+def _is_far_worse(trial: TrialResult) -> bool:
+    return trial.candidate_loss > _MAX_LOSS_RATIO * trial.baseline_loss > 0

@@ -1,13 +1,14 @@
 """Stores typed state in a checkpoint, with 8 or 16 bits for each value that needs no more."""
 
 import math
+from functools import lru_cache
 from typing import Any, NamedTuple, TypeVar
 
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from fedpace.model.schema import Vector
+from fedpace.model.schema import Shape, Vector
 
 _State = TypeVar("_State")
 _MAX_HALF_EXPONENT, _ROW_SIZE, _MIN_SCALE = 15, 128, np.float32(1e-30)
@@ -39,19 +40,37 @@ class ByteVector(NamedTuple):
 
     values: NDArray[np.int8]
     scales: Vector
-    size: int
 
     @classmethod
-    def from_vector(cls, vector: Vector) -> "ByteVector":
-        padding = np.zeros(-len(vector) % _ROW_SIZE, np.float32)
-        rows = np.append(vector, padding).reshape(-1, _ROW_SIZE)
+    def from_rows(cls, rows: Vector) -> "ByteVector":
         scales = np.maximum(np.abs(rows).max(1, keepdims=True) / np.float32(127), _MIN_SCALE)
-        return cls(np.rint(rows / scales).astype(np.int8), scales, len(vector))
+        return cls(np.rint(rows / scales).astype(np.int8), scales)
 
-    def to_vector(self, start: int = 0, count: int | None = None) -> Vector:
-        """Return up to `count` values from `start` on. Both must be multiples of the row size."""
-        rows = slice(start // _ROW_SIZE, None if count is None else (start + count) // _ROW_SIZE)
-        return np.asarray(self.values[rows] * self.scales[rows]).ravel()[: self.size - start]
+    def to_rows(self, part: slice = slice(None)) -> Vector:
+        return np.asarray(self.values[part] * self.scales[part])
+
+
+def split_rows(vector: Vector, shapes: tuple[Shape, ...]) -> Vector:
+    """No row spans two tensors, since one tensor's rounding errors can exceed another's steps."""
+    is_value = _create_row_mask(shapes)
+    rows = np.zeros(is_value.shape, np.float32)
+    rows[is_value] = vector
+    return rows
+
+
+def join_rows(rows: Vector, shapes: tuple[Shape, ...]) -> Vector:
+    """Undo `split_rows`."""
+    return rows[_create_row_mask(shapes)]
+
+
+def get_rows_shape(shapes: tuple[Shape, ...]) -> tuple[int, ...]:
+    return _create_row_mask(shapes).shape
+
+
+@lru_cache(maxsize=4)
+def _create_row_mask(shapes: tuple[Shape, ...]) -> NDArray[np.bool_]:
+    masks = [np.arange(size + -size % _ROW_SIZE) < size for size in map(math.prod, shapes)]
+    return np.concatenate(masks).reshape(-1, _ROW_SIZE)
 
 
 def encode_state(state: object) -> NDArray[np.uint8]:

@@ -8,6 +8,7 @@ The discount is flat over the delays of ordinary jobs, so slow devices have thei
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from fedpace.model.arithmetic import Float64Array
 from fedpace.policy.interface import UpdateBatch
@@ -26,17 +27,22 @@ MIN_NORM = 1e-20
 class WeightingState(NamedTuple):
     norms: Float64Array = np.empty(0)  # The recent non-zero norms, scaled to a whole job.
     gaps: Float64Array = np.empty(0)  # The recent times between two jobs of a device.
+    work_fractions: Float64Array = np.empty(0)
 
     @property
     def median_norm(self) -> float:
         return compute_quantile(self.norms, 0.5) if len(self.norms) else 1.0
 
 
-def advance_weighting(state: WeightingState, batch: UpdateBatch) -> WeightingState:
-    norms = batch.norm / np.sqrt(batch.work_fraction)
+def advance_weighting(
+    state: WeightingState, batch: UpdateBatch, is_current: NDArray[np.bool_]
+) -> WeightingState:
+    """`is_current` is false for updates from before a restart, whose norms are another model's."""
+    norms = _compute_whole_norms(batch)
     return WeightingState(
-        _append_values(state.norms, norms[norms > MIN_NORM]),
+        _append_values(state.norms, norms[is_current & (norms > MIN_NORM)]),
         _append_values(state.gaps, batch.gap_seconds[batch.gap_seconds > 0]),
+        _append_values(state.work_fractions, _get_work_fractions(batch)),
     )
 
 
@@ -68,8 +74,7 @@ def compute_clipping(
     large for that reason alone. Faulty firmware sends weights or garbage, which would keep pushing
     in one direction if they were only clipped.
     """
-    norms = batch.norm / np.sqrt(batch.work_fraction)
-    median = state.median_norm
+    norms, median = _compute_whole_norms(batch), state.median_norm
     limits = median * (1 + _CLIP_RATIO * np.square(np.square(discount)))
     abnormal_norm = _ABNORMAL_WEIGHT_SHARE * weight_norm
     if len(state.norms) >= _MIN_MEDIAN_COUNT:  # The first update would be its own median.
@@ -77,15 +82,27 @@ def compute_clipping(
     return np.where(norms > abnormal_norm, 0.0, limits / np.maximum(norms, limits))
 
 
-def compute_work_scaling(batch: UpdateBatch) -> Float64Array:
-    """Return the multiplier that gives a partial job the noise of a whole one."""
-    fractions = batch.work_fraction
-    return np.asarray(np.minimum(1, fractions / _MIN_WORK_FRACTION) / np.sqrt(fractions))
+def compute_work_scaling(state: WeightingState, batch: UpdateBatch) -> Float64Array:
+    """Return the multiplier that gives each job the noise of one with the median work.
+
+    The median job is not scaled, because the step assumes that it removes at most its whole error.
+    """
+    ratios = _get_work_fractions(batch) / compute_quantile(state.work_fractions, 0.5)
+    return np.asarray(np.minimum(1, ratios / _MIN_WORK_FRACTION) / np.sqrt(ratios))
 
 
 def compute_quantile(values: Float64Array, probability: float) -> float:
     rank = round(probability * (len(values) - 1))
     return float(np.partition(values, rank)[rank])
+
+
+def _get_work_fractions(batch: UpdateBatch) -> Float64Array:
+    """The ledger stores float32, in which a tiny positive fraction is 0."""
+    return np.maximum(batch.work_fraction, MIN_NORM)
+
+
+def _compute_whole_norms(batch: UpdateBatch) -> Float64Array:
+    return np.asarray(batch.norm / np.sqrt(_get_work_fractions(batch)))
 
 
 def _append_values(recent: Float64Array, values: Float64Array) -> Float64Array:

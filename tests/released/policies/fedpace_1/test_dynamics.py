@@ -5,8 +5,8 @@ from numpy.testing import assert_allclose
 
 from fedpace.policy.averaging import MovingAverages
 from fedpace.released.policies.fedpace_1.dynamics import compute_gains, update_transient_offset
-from tests.policy.legacy.fleet import QuadraticFleet, create_cold_fleet
 from tests.policy.quadratic import create_trained_weights
+from tests.released.policies.fedpace_1.fleet import QuadraticFleet, create_cold_fleet
 
 
 def compute_last_offset(positions):

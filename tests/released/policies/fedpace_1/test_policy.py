@@ -6,8 +6,8 @@ import numpy as np
 import pytest
 from numpy.testing import assert_allclose
 
-from tests.policy.legacy.fleet import QuadraticFleet, create_cold_fleet
 from tests.policy.quadratic import MIXED_STALENESS, SIDE, create_random_weights
+from tests.released.policies.fedpace_1.fleet import QuadraticFleet, create_cold_fleet
 
 
 @pytest.mark.parametrize(

@@ -7,8 +7,8 @@ from fedpace.policy.interface import StepContext
 from fedpace.released.policies.fedpace_1.divergence import Guard
 from fedpace.released.policies.fedpace_1.initialization import detect_untrained
 from fedpace.released.policies.fedpace_1.policy import LegacyPolicy
-from tests.policy.legacy.fleet import QuadraticFleet
 from tests.policy.quadratic import SIDE, create_random_weights, create_trained_weights
+from tests.released.policies.fedpace_1.fleet import QuadraticFleet
 
 
 def create_layers(initializer):
