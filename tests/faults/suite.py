@@ -271,6 +271,14 @@ def _require_crashes(action: Callable[[Cluster, str], object], *prefixes: str) -
     return replace(scenario, required_failpoints=tuple(find_failpoints(*prefixes)))
 
 
+def _return_former_voters(*, old_disk_count: int, is_cut_off: bool) -> Scenario:
+    fault = functools.partial(
+        voter_faults.return_former_voters, old_disk_count=old_disk_count, is_cut_off=is_cut_off
+    )
+    guarantees = (*_LOSING_VOTERS.guarantees, REBUILD_GUARANTEE)
+    return replace(_run_once(_LOSING_VOTERS, fault), node_count=6, guarantees=guarantees)
+
+
 DEFAULT_SCENARIOS = {
     # With the default settings, a damaged record is not trimmed before a node needs it.
     **{
@@ -403,20 +411,12 @@ DEFAULT_SCENARIOS = {
     "voters.six_losses": replace(
         _run_once(_LOSING_VOTERS, voter_faults.lose_voters_in_turn),
         node_count=9,
+        exclusive_core_count=_LOSING_NODES.exclusive_core_count,
         guarantees=(*_LOSING_VOTERS.guarantees, REBUILD_GUARANTEE),
     ),
     "voters.restart": _run_once(_LOSING_VOTERS, voter_faults.restart_beside_dead_voter),
-    **{
-        f"voters.{name}": replace(
-            _run_once(
-                _LOSING_VOTERS,
-                functools.partial(voter_faults.return_former_voters, old_disk_count=count),
-            ),
-            node_count=6,
-            guarantees=(*_LOSING_VOTERS.guarantees, REBUILD_GUARANTEE),
-        )
-        for name, count in (("one_old_disk", 1), ("two_old_disks", 2))
-    },
+    "voters.one_old_disk": _return_former_voters(old_disk_count=1, is_cut_off=True),
+    "voters.two_old_disks": _return_former_voters(old_disk_count=2, is_cut_off=False),
     **{
         f"voters.flapping_{name}": replace(
             _run_once(
@@ -588,6 +588,8 @@ DEFAULT_SCENARIOS = {
     ),
 }
 SCENARIOS = DEFAULT_SCENARIOS | {
+    # Two old disks at once exceed the guarantees, and here no node can reveal them.
+    "cut_off_old_disks": _return_former_voters(old_disk_count=2, is_cut_off=True),
     "old_disk_hard_case": replace(
         _UNARCHIVED, faults=[sequences.run_old_disk_hard_case], round_count=20, seconds=3600
     ),

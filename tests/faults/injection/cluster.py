@@ -8,6 +8,7 @@ from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
+from tests.faults.checks.evidence import VOTER_COUNT
 from tests.faults.history import Event, Run
 from tests.faults.injection.isolation import Network
 from tests.faults.injection.node import Node
@@ -153,7 +154,9 @@ class Cluster:
         deadline = time.monotonic() + _RECOVERY_TIMEOUT_SECONDS
         for node in nodes or self.nodes:
             start_time = log_time = time.monotonic()
-            while not _is_restored(status := self.operator.get_status(node.index)):
+            while not _is_restored(status := self.operator.get_status(node.index)) or (
+                not nodes and 0 < len(_get_voter_names(status)) < VOTER_COUNT
+            ):
                 storage = status and status["nodes"][status["node"]]["storage"]
                 if time.monotonic() > deadline:
                     raise TimeoutError(
@@ -166,6 +169,8 @@ class Cluster:
                 time.sleep(0.1)
                 self._restart_exited_nodes()
             node.write_log("restored")
+            if len(names := _get_voter_names(status)) == VOTER_COUNT:
+                self.voters = [item for item in self.nodes if item.directory.name in names]
 
     def stop_nodes(self) -> None:
         """Kill every node, and report the errors in the logs."""
@@ -188,6 +193,11 @@ def _read_oom_kill_count() -> int:
     """Return how many processes of this machine the kernel has killed for lack of memory."""
     counts = dict(line.split() for line in Path("/proc/vmstat").read_text().splitlines())
     return int(counts["oom_kill"])
+
+
+def _get_voter_names(status: dict[str, Any] | None) -> list[str]:
+    """Return none for an embedded node or an earlier release."""
+    return list(((status or {}).get("redundancy") or {}).get("voters", []))
 
 
 def _is_restored(status: dict[str, Any] | None) -> bool:

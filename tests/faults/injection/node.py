@@ -148,10 +148,11 @@ class Node:
     def read_leader_term(self) -> int | None:
         """Return the Raft term if this node's etcd member is the leader."""
         directory = NodeDirectory(self.directory)
-        member = load_node_config(directory).get_own_member()
-        port = member.etcd_client_port or member.peer_port + 1  # The latter after a promotion.
+        member = load_node_config(directory).get_own_member().add_etcd_ports()
         context = TlsFiles(directory.credentials_directory).create_context(ssl.Purpose.SERVER_AUTH)
-        connection = http.client.HTTPSConnection(member.host, port, timeout=2, context=context)
+        connection = http.client.HTTPSConnection(
+            member.host, member.etcd_client_port, timeout=2, context=context
+        )
         with contextlib.closing(connection), contextlib.suppress(OSError, UnavailableError):
             connection.request("POST", "/v3/maintenance/status", b"{}")
             status = decode_response(connection.getresponse().read(), MemberStatus)

@@ -54,15 +54,16 @@ def restart_beside_dead_voter(cluster: Cluster) -> None:
             require_publication(cluster)
 
 
-def return_former_voters(cluster: Cluster, *, old_disk_count: int) -> None:
-    """All first voters are replaced, and return together where only devices reach them.
+def return_former_voters(cluster: Cluster, *, old_disk_count: int, is_cut_off: bool) -> None:
+    """All first voters are replaced, and return together.
 
-    So many have disks from when the three were the cluster, and the others the disks with which
-    they stopped. If they formed a second cluster, the checks would find its answers.
+    `old_disk_count` of them have disks from when the three were the cluster, and the others the
+    disks with which they stopped. With `is_cut_off`, only devices reach them at first. If they
+    formed a second cluster, the checks would find its answers.
     """
     former_voters = cluster.shuffle_voters()
-    others = [node for node in cluster.nodes if node not in former_voters]
-    restored_nodes = cluster.generator.sample(former_voters, old_disk_count)
+    # The first one's own disk also knows no later voter, so this leaves the fewest that do.
+    restored_nodes = former_voters[VOTER_COUNT - old_disk_count :]
     for node in restored_nodes:
         copy_live_disk(cluster, node)
     with contextlib.ExitStack() as stack:
@@ -74,12 +75,12 @@ def return_former_voters(cluster: Cluster, *, old_disk_count: int) -> None:
         del cluster.disk_readings[:-1]
         for node in restored_nodes:
             node.restore_old_disk()
-        with cluster.cut_off_nodes(former_voters):
+        with cluster.cut_off_nodes(former_voters if is_cut_off else []):
             for node in former_voters:
                 node.start()
             cluster.supervise_nodes(_SECOND_CLUSTER_SECONDS, _SECOND_CLUSTER_SECONDS)
-            if indexes := [n.index for n in former_voters if cluster.operator.is_ready(n.index)]:
-                raise RuntimeError(f"former voters {indexes} are ready without {len(others)} nodes")
+            if is_cut_off and any(cluster.operator.is_ready(item.index) for item in former_voters):
+                raise RuntimeError("a former voter is ready, although it reaches no current one")
 
 
 def flap_link(cluster: Cluster, *, is_whole_node: bool) -> None:
