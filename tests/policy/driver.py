@@ -39,6 +39,7 @@ class PolicyDriver:
             self.shapes,
             self.parameters,
             served_weights=self.served,
+            inference_parameters=self.served,
         )
 
     def apply_updates(

@@ -4,23 +4,18 @@ import numpy as np
 import pytest
 
 from fedpace.policy.admission import JobAdmission
-from fedpace.policy.interface import StepContext, UpdateBatch
-from fedpace.released.policies.fedpace_3 import active_timing
-from fedpace.released.policies.fedpace_3.options import PolicyOptions
-from fedpace.released.policies.fedpace_3.scheduling import Signals
 from tests.policy.driver import PolicyDriver
 from tests.policy.test_admission import request_waits
 
 HOUR_SECONDS, DAY_SECONDS = 3600.0, 86400.0
 INTERVAL_SECONDS, UPDATE_COUNT = 20.0, 16
-POLICY_NAME = "fedpace-3"
 
 
 class TimedFleet:
     """Publishes a version every INTERVAL_SECONDS, from updates that are 1 to 60 versions old."""
 
     def __init__(self):
-        self._driver = PolicyDriver(POLICY_NAME, np.ones(4), max_staleness=5000, format_version=3)
+        self._driver = PolicyDriver("fedpace-4", np.ones(4), max_staleness=5000)
         self._times, self._generator = [0.0], np.random.default_rng(0)
 
     def publish_versions(self, version_count, *, idle_seconds=0.0, late_count=0):
@@ -83,18 +78,14 @@ def test_hourly_radio_window_counts_as_delay():
 
 
 def test_one_version_of_large_similar_updates_does_not_restart_the_job_rate():
-    generator, state = np.random.default_rng(0), active_timing.initialize_timing()
-    ones, indexes, job_rates = np.ones(UPDATE_COUNT), np.arange(UPDATE_COUNT), []
+    generator, job_rates = np.random.default_rng(0), []
+    driver = PolicyDriver("fedpace-4", np.ones(64), max_staleness=5000)
     for version in range(2100):
         updates = generator.standard_normal((UPDATE_COUNT, 64))
         updates[:2] += 30 * (version == 2000)
         updates += version >= 2050  # The data drifts.
-        norms = np.linalg.norm(updates, axis=1)
-        batch = UpdateBatch(indexes, indexes, indexes, norms, ones, 100 * ones, ones, ones)
-        context = StepContext(version, 10.0, 5000, ((64,),), np.zeros(64, np.float32))
-        signals = Signals(ones / UPDATE_COUNT, updates.mean(axis=0).astype(np.float32))
-        state, pace = active_timing.advance_timing(state, context, batch, signals, PolicyOptions())
-        job_rates.append(pace.job_rate_per_second)
+        result = driver.apply_updates(0.01 * updates, min(version, 10), elapsed_seconds=10.0)
+        job_rates.append(result.pace.job_rate_per_second)
     assert max(job_rates[2000:2050]) < 1.1 * job_rates[1999]
     assert job_rates[2060] > 10 * job_rates[1999]
 

@@ -131,7 +131,12 @@ class Replica:
         )
         elapsed_seconds = float(seconds - self._times[version])
         context = StepContext(
-            version, elapsed_seconds, self._max_staleness, self._shapes, current.parameters
+            version,
+            elapsed_seconds,
+            self._max_staleness,
+            self._shapes,
+            current.parameters,
+            inference_parameters=current.inference_parameters,
         )
         weights = self._policy.compute_weights(current.state, context, batch)
         sums = weights.astype(np.float32) @ updates

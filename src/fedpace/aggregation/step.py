@@ -187,6 +187,7 @@ def plan_step(selection: Selection, parent: Checkpoint) -> StepPlan:
         max_staleness=settings.max_staleness,
         shapes=schema.parameter_shapes,
         parameters=parent.training[_get_parameter_index(schema)].copy(),
+        inference_parameters=parent.inference[_get_parameter_index(schema)].copy(),
         trials=selection.trials,
         is_validated=selection.is_validated,
         is_gated=selection.is_gated,

@@ -108,6 +108,8 @@ class StepContext:
     # The running statistics lagged the parameters before this version. A loss that was computed
     # with batch statistics does not show that. It is above `version` while they may still lag.
     statistics_version: int = 0
+    # Those of the last step, served or not. They equal `parameters` at a start or a rollback.
+    inference_parameters: Vector = field(default_factory=lambda: np.zeros(0, np.float32))
 
 
 @dataclass(frozen=True)

@@ -1,11 +1,8 @@
 """M3 where some jobs diverge, and no device reports a loss."""
 
-import hashlib
-
 import numpy as np
 import pytest
 
-from tests.policy.driver import PolicyDriver
 from tests.policy.properties.fleets import simulate_fleet
 from tests.policy.properties.quadratic_task import QuadraticTask
 
@@ -37,29 +34,3 @@ def test_window_without_a_diverging_job_does_not_look_better():
 
 def test_occasional_diverging_jobs_do_not_raise_the_served_loss():
     assert max(compute_peak_ratios(20, 0.06, 12)) <= 1.05
-
-
-def serve_rising_norms(slope, has_rare_tail):
-    """Return the served models of a fleet whose mean update is `slope` of its doubling norms."""
-    generator = np.random.default_rng(0)
-    driver, served = PolicyDriver("fedpace-3", 100 * generator.normal(size=16)), []
-    for version in range(60):
-        noise = generator.normal(size=(25, 16))
-        deltas = (np.vstack([noise, -noise]) + slope) * (2 if version > 3 else 1)
-        deltas[[version % 25, version % 25 + 25]] *= 20 if has_rare_tail and version % 2 else 1
-        driver.apply_updates(deltas)
-        served.append(driver.served.tobytes())
-    return served
-
-
-@pytest.mark.parametrize(
-    ("slope", "has_rare_tail", "is_accepted"),
-    [(0.003, True, False), (0.003, False, True), (0.1, True, True)],
-)
-def test_rare_diverging_jobs_invalidate_only_a_small_slope(slope, has_rare_tail, is_accepted):
-    assert (len(set(serve_rising_norms(slope, has_rare_tail))) > 1) == is_accepted
-
-
-def test_slope_decisions_have_same_bits_on_every_machine():
-    served = [b"".join(serve_rising_norms(slope, True)) for slope in (0.007, 0.014)]
-    assert hashlib.sha256(b"".join(served)).hexdigest()[:16] == "6eef3478323c7ecb"

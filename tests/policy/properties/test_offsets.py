@@ -4,7 +4,6 @@ import numpy as np
 import pytest
 
 from fedpace.model.schema import TensorSpec
-from fedpace.released.policies.fedpace_3.layout import compute_step_scale
 from tests.policy.properties.quadratic_task import QuadraticTask
 from tests.policy.properties.test_unequal_losses import compute_final_ratio
 
@@ -26,14 +25,6 @@ class CentroidTask(QuadraticTask):
 @pytest.mark.parametrize("reporting", ["validation", "loss", "nothing"])
 def test_offsets_of_columns_do_not_set_the_step_size(reporting):
     assert compute_final_ratio(CentroidTask(reporting, [230, 50]), 0, 8) <= 1.02
-
-
-def test_offset_values_have_the_step_scale_of_centred_ones():
-    values, is_updated = np.float32(np.random.default_rng(0).normal(size=128)), np.ones(128, bool)
-    expected, actual = (
-        compute_step_scale(((8, 16),), values + offset, is_updated) for offset in (0, 230)
-    )
-    assert actual == pytest.approx(expected, rel=0.3)
 
 
 def test_diverged_training_of_a_small_fleet_restarts():

@@ -182,9 +182,10 @@ def test_minority_that_subtracts_the_wrong_base_does_no_harm(reporting):
 
 
 @without_validation
-def test_upgrade_keeps_the_served_model_and_improves_it(reporting):
+@pytest.mark.parametrize("name", ["fedpace-2", "fedpace-3"])
+def test_upgrade_keeps_the_served_model_and_improves_it(name, reporting):
     task = QuadraticTask(0, reporting, distance=0.2, noise=0.003)
-    fleet = ControlledFleet(task, Settings(policy=PolicySpec("fedpace-2")))
+    fleet = ControlledFleet(task, Settings(policy=PolicySpec(name)))
     previous_loss = fleet.run_ticks(200)[-1]
     fleet.change_policy(PolicySpec())
     losses = fleet.run_ticks(600)

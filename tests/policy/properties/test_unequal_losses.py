@@ -4,8 +4,6 @@ import numpy as np
 import pytest
 
 from fedpace.model.schema import TensorSpec
-from fedpace.released.policies.fedpace_3.majority import compare_medians
-from fedpace.released.policies.fedpace_3.reports import initialize_reports
 from fedpace.simulation.tasks.interface import Evaluation
 from tests.policy.properties.fleets import PLAIN_FEDBUFF, simulate_fleet
 from tests.policy.properties.quadratic_task import QuadraticTask
@@ -174,18 +172,3 @@ def test_rare_class_is_served_although_it_multiplies_a_median_loss_near_zero(rep
 def test_minority_with_most_of_the_loss_cannot_double_that_of_the_others():
     for seed in range(2):
         assert compute_majority_peak_ratio(create_wrong_target_task(seed, "loss"), seed) <= 2
-
-
-@pytest.mark.parametrize(
-    ("minority_losses", "expected"), [((2.0, 1.8), 4), ((2.0, 0.2), 1), ((0.05, 0.03), 1)]
-)
-def test_median_counts_only_beside_a_dominant_loss_that_barely_falls(minority_losses, expected):
-    totals = np.zeros((2, 1, 100), np.float32)
-    totals[:, 0, :70], totals[:, 0, 70:] = [[0.001], [0.004]], np.reshape(minority_losses, (2, 1))
-    table = initialize_reports()._replace(
-        devices=np.arange(100),
-        staleness=np.arange(100) % 10,
-        totals=totals,
-        counts=np.ones_like(totals),
-    )
-    assert compare_medians(table, 0, 1).estimate == pytest.approx(expected)

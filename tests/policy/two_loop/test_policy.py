@@ -7,17 +7,11 @@ import pytest
 
 from fedpace.policy.two_loop.plan import HeaderState
 from fedpace.policy.two_loop.storage import decode_state
-from tests.policy import test_outages
 from tests.policy.driver import PolicyDriver
 from tests.policy.quadratic import MIXED_STALENESS, create_cold_fleet, create_random_weights
 
 NAME = "fedpace-4"
 DEVICES = {"device_index": 100}
-
-
-@pytest.fixture(autouse=True)
-def select_policy(monkeypatch):
-    monkeypatch.setattr(test_outages, "POLICY_NAME", NAME)
 
 
 @pytest.mark.parametrize("scales", [{}, {"unit": 1000}, {"unit": 0.001}, {"update_scale": 0.001}])
@@ -61,12 +55,6 @@ def test_drift_lowers_the_age():
         fleet.train(version_count, MIXED_STALENESS // 4, **DEVICES)
         ages.append(decode_state(fleet.driver.state["header"], HeaderState).progress.age_seconds)
     assert ages[2] < ages[0] < 0.6 * ages[1]
-
-
-@pytest.mark.parametrize("idle_seconds", [3600.0, 3 * 86400.0])
-@pytest.mark.parametrize("version_count", [0, 100])
-def test_idle_period_changes_neither_job_rate_nor_pace(version_count, idle_seconds):
-    test_outages.test_idle_period_changes_neither_job_rate_nor_pace(version_count, idle_seconds)
 
 
 def test_bound_covers_jobs_that_have_not_been_seen():

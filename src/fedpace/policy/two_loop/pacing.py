@@ -8,6 +8,8 @@ deadline is the round trip: the delay of the slow updates.
 import math
 from typing import NamedTuple
 
+import numpy as np
+
 from fedpace.model.arithmetic import compute_dot, compute_exponential, sum_values
 from fedpace.policy.interface import Pace, StepContext, UpdateBatch
 from fedpace.policy.two_loop.clock import Timing
@@ -30,7 +32,7 @@ _MAX_JOB_MULTIPLE, _MIN_JOB_MULTIPLE, _DECAY_ROUND_COUNT = 200.0, 8.0, 40.0
 _MIN_NOISE_COUNT, _MAX_NOISE_COUNT = 32.0, 64.0
 _DEADLINE_SHARE, _DEADLINE_AGE_SHARE = 0.6, 1 / 64
 _DEADLINE_NOISE_MULTIPLE, _MIN_DEADLINE_COUNT, _MAX_DEADLINE_COUNT = 8.0, 100.0, 4096.0
-_VERSION_WINDOW, _MAX_JUMP_RATIO = 20, 4.0
+_VERSION_WINDOW, _MAX_JUMP_RATIO, _SLOW_QUANTILE = 20, 4.0, 0.9
 
 
 class Delays(NamedTuple):
@@ -43,6 +45,7 @@ class Delays(NamedTuple):
     round_trip_seconds: float = 0.0  # The 90th percentile.
     # The mean weighted by the delay, over a time in which a burst counts for little.
     slowest_seconds: float = 0.0
+    late_seconds: float = 0.0  # For how long late updates have been arriving.
 
 
 class Refusals(NamedTuple):
@@ -57,8 +60,16 @@ def get_initial_pace(options: Options) -> Pace:
     return Pace(_MIN_BUFFER_SIZE, 0.0, 5.0, **schedule)  # type: ignore[arg-type]
 
 
-def advance_delays(delays: Delays, batch: UpdateBatch, timing: Timing) -> Delays:
-    values, count = timing.delays, delays.version_count + 1
+def advance_delays(delays: Delays, batch: UpdateBatch, timing: Timing, options: Options) -> Delays:
+    """Late updates count only once they have kept arriving, since an outage also delays them."""
+    admitted = options.admitted_delay_seconds
+    limit = max(admitted, _DELAY_MARGIN * delays.round_trip_seconds)
+    sign = 1 if compute_quantile(timing.delays, _SLOW_QUANTILE) > limit else -1
+    late_seconds = _clip_value(delays.late_seconds + sign * timing.elapsed, 0, 2 * admitted)
+    usual, values, count = timing.delays, timing.delays, delays.version_count + 1
+    if delays.version_count and late_seconds < admitted:
+        usual = np.where(values > limit, delays.fast_seconds, values)
+        values = np.where(values > limit, delays.round_trip_seconds, values)
     share = 2 / (min(count, 2 * _VERSION_WINDOW - 1) + 1)
 
     def blend_value(mean: float, value: float) -> float:
@@ -72,9 +83,10 @@ def advance_delays(delays: Delays, batch: UpdateBatch, timing: Timing) -> Delays
         count,
         max(delays.device_count, int(batch.device_index.max()) + 1),
         blend_value(delays.update_count, len(values)),
-        blend_value(delays.fast_seconds, compute_quantile(values, 0.1)),
-        blend_value(delays.round_trip_seconds, compute_quantile(values, 0.9)),
+        blend_value(delays.fast_seconds, compute_quantile(usual, 1 - _SLOW_QUANTILE)),
+        blend_value(delays.round_trip_seconds, compute_quantile(values, _SLOW_QUANTILE)),
         delays.slowest_seconds + slow_share * (slowest - delays.slowest_seconds),
+        late_seconds,
     )
 
 

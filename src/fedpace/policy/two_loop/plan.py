@@ -57,7 +57,7 @@ def plan_version(
     state: HeaderState, context: StepContext, batch: UpdateBatch, options: Options
 ) -> Plan:
     clock, timing = advance_clock(state.clock, context, batch, options.admitted_delay_seconds)
-    delays = pacing.advance_delays(state.delays, batch, timing)
+    delays = pacing.advance_delays(state.delays, batch, timing, options)
     is_current = context.version - batch.staleness >= state.start_version
     state = state._replace(
         clock=clock,

@@ -62,6 +62,7 @@ class TwoLoopPolicy(Options, frozen=True):
         plan = plan_version(_load_header(state), context, batch, self)
         header, timing = plan.state, plan.timing
         model = decode_state(state["model"], ModelState)
+        model = model._replace(average=context.inference_parameters)
         restart, must_restart = review_training(
             decode_state(state["restart"], RestartState), context, model.average, header.usual
         )
@@ -119,7 +120,8 @@ class TwoLoopPolicy(Options, frozen=True):
 
 
 def _store_state(header: HeaderState, model: ModelState, restart: RestartState) -> PolicyState:
-    """The weights need only the small first entry."""
+    """The weights need only the small first entry. The version itself stores the average."""
+    model = model._replace(average=model.average[:0])
     parts = {"header": header, "model": model, "restart": restart}
     return {name: encode_state(part) for name, part in parts.items()}
 
