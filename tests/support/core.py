@@ -5,6 +5,7 @@ from contextlib import suppress
 import numpy as np
 
 from fedpace.aggregation.checkpoint import Checkpoint, decode_policy, encode_policy
+from fedpace.aggregation.minimum_devices import enforce_minimum_devices
 from fedpace.aggregation.segments import build_segment_tasks, sum_segments
 from fedpace.aggregation.selection import exclude_segments, select_updates
 from fedpace.aggregation.step import StepFailedError, finish_step, plan_step, skip_step
@@ -146,6 +147,7 @@ class MemoryCoordinator:
     def prepare_publication(self, node="first", unreadable_sequences=()):
         selection = select_updates(self.state, self.get_time())
         selection = exclude_segments(selection, unreadable_sequences, unreadable_sequences)
+        selection = enforce_minimum_devices(selection, is_paused=self.state.is_paused)
         if len(selection.numbers) == 0:
             return None
         parent = self.add_served_weights(selection, self.read_checkpoint())

@@ -49,10 +49,10 @@ async def replay_publication(
 
 
 def select_logged_updates(state: LedgerState, record: PublicationRecord) -> Selection:
-    """`state` precedes `record`, which says only what was unavailable, excluded or undecided."""
+    """`state` precedes `record`, which says only what was unavailable, withheld or undecided."""
     numbers, resolutions = decode_resolutions(record)
     selection = select_updates(state, record.entry.time_seconds, numbers, len(record.decisions))
-    for outcome in (Outcome.PAYLOAD_UNAVAILABLE, Outcome.FORBIDDEN):
+    for outcome in (Outcome.PAYLOAD_UNAVAILABLE, Outcome.FORBIDDEN, Outcome.PRECONDITION_FAILED):
         selection.outcomes[resolutions["outcome"] == outcome] = outcome
     # Later check-ins may have changed the panel since the publisher chose these.
     return replace(selection, sketched_numbers=decode_sketches(record)[0])

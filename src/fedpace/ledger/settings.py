@@ -87,6 +87,8 @@ class Settings(_Section, frozen=True):
     # Bounds on the interval between versions, whatever the policy asks for.
     minimum_interval_seconds: _NonNegative = 1.0
     maximum_interval_seconds: _Positive = 3600.0
+    # The least number of distinct devices in a version; see `fedpace.aggregation.minimum_devices`.
+    minimum_device_count: Annotated[int, msgspec.Meta(ge=1, le=1000)] = 1
     # An update is rejected once the publisher has found no copy of its payload for this long.
     payload_deadline_seconds: _Positive = 3600.0
     # Records are sealed and trimmed from the log at this size, or earlier in a small fleet.

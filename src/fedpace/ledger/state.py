@@ -244,6 +244,35 @@ class LedgerState:
 
     def get_publication_time(self) -> float:
         """Return the ledger time at which the next version is due, or infinity."""
+        first_seconds, last_seconds = self._find_publication_window()
+        return min(max(self._get_paced_time(), first_seconds), last_seconds)
+
+    def _find_publication_window(self) -> tuple[float, float]:
+        """Return when `minimum_device_count` first allowed a version, and the deadline for one."""
+        metadata, settings = self.metadata, self.metadata.settings
+        if (
+            settings.minimum_device_count == 1
+            or metadata.is_paused
+            or not self.updates.pending_count
+        ):
+            return -math.inf, math.inf
+        numbers, indexes = self.updates.get_pending_numbers(), set()
+        first_seconds = float(self.updates.copy_rows(numbers[:1])["arrival_time_seconds"][0])
+        last_seconds = first_seconds + settings.maximum_interval_seconds
+        for start in range(0, len(numbers), settings.minimum_device_count):
+            rows = self.updates.copy_rows(numbers[start : start + settings.minimum_device_count])
+            for index, version, seconds in rows[
+                ["device_index", "base_version", "arrival_time_seconds"]
+            ].tolist():
+                indexes.add(index)
+                is_probe = (
+                    version >= metadata.minimum_base_version and metadata.versions[version].probe
+                )
+                if is_probe or len(indexes) == settings.minimum_device_count:
+                    return seconds, last_seconds
+        return last_seconds, last_seconds
+
+    def _get_paced_time(self) -> float:
         entry, pending_count = self.get_current_entry(), self.updates.pending_count
         if pending_count >= MAX_UPDATES_PER_VERSION or (pending_count and self.metadata.is_paused):
             return entry.time_seconds
@@ -264,7 +293,8 @@ class LedgerState:
                 due_time = min(
                     due_time, max(version_time + interval_seconds, row["arrival_time_seconds"])
                 )
-        return max(0.0, now_seconds - float(due_time))
+        first_seconds, last_seconds = self._find_publication_window()
+        return max(0.0, now_seconds - min(max(float(due_time), first_seconds), last_seconds))
 
     def find_device(self, device_id: str) -> Device | None:
         return self.devices.find_device(compute_device_key(device_id))
@@ -325,8 +355,11 @@ class LedgerState:
             pace, history, now_seconds=now_seconds, is_near_bound=is_near_bound
         )
         if metadata.is_paused or (history and history.base_version == metadata.version):
-            due_seconds = self.get_publication_time() - now_seconds
-            if math.isinf(due_seconds):
+            due_seconds = self._get_paced_time() - now_seconds
+            # Nobody knows when enough other devices will have uploaded.
+            if math.isinf(due_seconds) or (
+                due_seconds <= 0 and self.get_publication_time() > now_seconds
+            ):
                 due_seconds = pace.maximum_interval_seconds
             return max(wait_seconds, due_seconds, pace.minimum_interval_seconds, 0.001)
         return wait_seconds

@@ -25,8 +25,9 @@ class Outcome(enum.IntEnum):
     PAYLOAD_UNAVAILABLE = 3
     STEP_FAILED = 4
     ROLLED_BACK = 5
-    # By `jobs.excluded`, from format 4 on. Released clients cannot decode a new reason code.
-    FORBIDDEN = 6
+    # From format 4 on. They reuse the codes of refusals, since released clients decode no others.
+    FORBIDDEN = 6  # By `jobs.excluded`.
+    PRECONDITION_FAILED = 7  # By `minimum_device_count`.
 
     def get_status(self) -> Literal["pending", "applied", "rejected"]:
         if self is Outcome.PENDING:

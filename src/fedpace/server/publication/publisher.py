@@ -14,6 +14,7 @@ import numpy as np
 import structlog
 
 from fedpace.aggregation.checkpoint import Checkpoint, SavedPolicy, decode_policy, encode_policy
+from fedpace.aggregation.minimum_devices import enforce_minimum_devices
 from fedpace.aggregation.selection import Selection, exclude_segments, select_updates
 from fedpace.aggregation.step import Publication, StepFailedError, finish_step, plan_step, skip_step
 from fedpace.errors import CorruptionError, UnavailableError
@@ -162,6 +163,9 @@ class Publisher:
             selection = exclude_segments(selection, unreadable_sequences, lost_sequences)
             if len(selection.numbers) == 0:
                 raise UnavailableError("no pending segment is readable")
+            selection = enforce_minimum_devices(selection, is_paused=self._replica.state.is_paused)
+            if len(selection.numbers) == 0:
+                raise UnavailableError("too few segments are readable for minimum_device_count")
             if not np.any(selection.outcomes == Outcome.APPLIED):
                 return skip_step(selection, parent)
             try:

@@ -46,6 +46,11 @@ def run_simulation(
     `task` replaces the scenario's task; reusing one across runs keeps its generated data.
     With `worker_count=0`, this process trains too.
     """
+    if (count := scenario.coordinator.minimum_device_count) != 1:
+        raise InputError(
+            f"the virtual clock resolves every pending update in each version, so it cannot run "
+            f"minimum_device_count={count}; use `fedpace fleet`"
+        )
     task = task or create_task(scenario.task, scenario.seed)
     weights = task.create_weights() if initial_weights is None else initial_weights
     if weights.shape != (task.schema.size,):

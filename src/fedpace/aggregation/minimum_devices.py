@@ -1,0 +1,35 @@
+"""Enforces `minimum_device_count`, so that two consecutive versions reveal no single update.
+
+Updates wait for enough other devices, but no longer than `maximum_interval_seconds`. They are then
+rejected: the deadline for an acknowledged update holds, and so does the minimum.
+"""
+
+from dataclasses import replace
+
+import numpy as np
+
+from fedpace.aggregation.selection import Selection
+from fedpace.ledger.updates import Outcome
+
+
+def enforce_minimum_devices(selection: Selection, *, is_paused: bool) -> Selection:
+    """Leave too few devices' updates pending, or reject those that can wait no longer.
+
+    A probe's update has no weight, so it neither counts nor waits.
+    """
+    rows, settings = selection.rows, selection.settings
+    if settings.minimum_device_count == 1:
+        return selection
+    is_probe = np.isin(rows["base_version"], list(selection.base_probes))
+    is_trained = (selection.outcomes == Outcome.APPLIED) & ~is_probe
+    if len(np.unique(rows["device_index"][is_trained])) >= settings.minimum_device_count:
+        return selection
+    deadlines = rows["arrival_time_seconds"] + settings.maximum_interval_seconds
+    is_kept = ~is_trained | (deadlines <= selection.time_seconds) | is_paused
+    outcomes = np.where(is_trained, Outcome.PRECONDITION_FAILED, selection.outcomes)
+    return replace(
+        selection,
+        numbers=selection.numbers[is_kept],
+        rows=rows[is_kept],
+        outcomes=outcomes[is_kept].astype(np.uint8),
+    )
