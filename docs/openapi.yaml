@@ -298,6 +298,8 @@ components:
         candidate_compact_length: {type: integer, minimum: 2}
         position: {type: string, maxLength: 63}
         configuration: {type: object, maxProperties: 8, additionalProperties: {type: number}}
+        signature_r: {type: string, pattern: "^[0-9a-f]{64}$"}
+        signature_s: {type: string, pattern: "^[0-9a-f]{64}$"}
     ValidationReceipt:
       type: object
       required: [status]

@@ -31,6 +31,7 @@ from tests.support.protocol_vectors import (
     format_vector,
 )
 from tests.support.raw_device import DOCUMENTED_REFUSALS, RawDevice, assert_refusal
+from tests.support.signatures import MODEL_KEY, SIGNED_CHECK_INS
 from tests.support.traffic import open_device, run_json
 from tests.support.waiting import wait_until
 
@@ -504,6 +505,15 @@ def test_configuration_has_defaults_and_a_failure_is_sent_until_answered(
     assert all(b"fedpace-features: configuration\r" in request for request in requests)
 
 
+@pytest.mark.parametrize("name", SIGNED_CHECK_INS)
+def test_only_signed_inference_weights_are_offered(run_call, monkeypatch, name):
+    monkeypatch.setenv("FEDPACE_MODEL_KEY", MODEL_KEY)
+    result = run_call("check-in", SIGNED_CHECK_INS[name])
+    expected = ("ok", "") if name.startswith("signed") else ("unavailable", "invalid_signature")
+    assert (result["result"], result["reason"]) == expected
+    assert b"fedpace-features: signature" in result["requests"]
+
+
 def test_older_version_is_neither_offered_nor_downloaded(run_call):
     script = format_vector("train") + DISCONNECT + format_vector("train", version=8)
     assert run_call("check-in", script, installed_version=8, attempt_count=2)["version"] == 8
@@ -665,6 +675,7 @@ def test_meters_use_every_feature_over_tls_while_a_node_is_killed(
     settings += ["scheduling.deadline_seconds=100"]  # 20 of the meter's 64 samples.
     cluster = start_cluster(node_count=3, parameter_count=4800, settings=settings, tls="on")
     connection, meter_count, update_count = cluster.connection, 8, 15
+    model_key = run_fedpace("model", "key", cluster.directory).stdout.strip()
 
     def run_current_meter(index):
         device_id = f"meter-{index}"
@@ -675,6 +686,7 @@ def test_meters_use_every_feature_over_tls_while_a_node_is_killed(
             "FEDPACE_TOKEN": connection.get_device_token(device_id),
             "FEDPACE_CA_FILE": str(connection.authority_path),
             "FEDPACE_COHORT": "firmware-2",
+            "FEDPACE_MODEL_KEY": model_key,
         }
         return subprocess.check_output(
             command, cwd=tmp_path / device_id, env=environment, text=True, timeout=300

@@ -25,6 +25,7 @@ from tests.support.protocol_vectors import (
     format_response,
     format_vector,
 )
+from tests.support.signatures import MODEL_KEY, SIGNED_CHECK_INS
 from tests.support.waiting import wait_until_async
 
 SCHEMA = ModelSchema((TensorSpec("weight", (2, 2)), TensorSpec("mean", (3,), "statistic")))
@@ -99,6 +100,17 @@ async def test_job_gets_its_configuration_and_each_failure_is_reported_once(node
     ] == [None, "out_of_memory", "no_data", "diverged", "inference", None]
     with pytest.raises(InputError, match="code must be one of"):
         client.report_failure("a\r\nb")
+
+
+@pytest.mark.parametrize("name", SIGNED_CHECK_INS)
+async def test_check_in_without_a_valid_signature_is_retried(nodes, create_client, name):
+    client = create_client(SIGNED_CHECK_INS[name], SIGNED_CHECK_INS["signed"], model_key=MODEL_KEY)
+    assert (await client.check_in()).inference_version == 5
+    assert nodes.get_headers("fedpace-features") == ["signature"] * (
+        1 if name.startswith("signed") else 2
+    )
+    with pytest.raises(InputError, match="model_key must be"):
+        create_client(model_key=MODEL_KEY[:-2])
 
 
 async def test_check_in_announces_only_what_the_caller_names(nodes, create_client):

@@ -38,6 +38,8 @@ def test_package_has_every_module_and_dependency_that_the_client_imports():
     }
     source = "import sys, fedpace.client.flower; print(*sys.modules)"
     modules = run_program(sys.executable, "-c", source).split()
+    # Only a client with `model_key` imports it, so the others need no `cryptography`.
+    expected_modules.remove("fedpace.protocol.signatures")
     assert {name for name in modules if name.startswith("fedpace")} == expected_modules
 
 

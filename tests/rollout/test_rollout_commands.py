@@ -2,6 +2,7 @@
 
 from prometheus_client.parser import text_string_to_metric_families
 
+from fedpace.client.device import DeviceClient
 from fedpace.protocol.messages import FAILURE_HEADER
 from tests.support.installations import run_fedpace, send_request
 from tests.support.traffic import (
@@ -44,6 +45,13 @@ def test_release_is_staged_and_aborted_on_three_nodes_with_one_killed(start_clus
     run_fedpace("label", "clear", directory, "north")
     assert list_versions(connection) == [1, 0]
 
+    model_key = run_fedpace("model", "key", directory).stdout.strip()
+    for name, version in [("north", 1), ("south", 0)]:  # Each channel has its own signature.
+        token = connection.get_device_token(name)
+        with DeviceClient(
+            connection.urls, connection.model_name, name, token, model_key=model_key
+        ) as device:
+            assert device.check_in(["compact"]).inference_version == version
     stable_digest, slow_base = (
         check_in(connection, "south").inference_digest,
         check_in(connection, "slow"),
@@ -58,7 +66,9 @@ def test_release_is_staged_and_aborted_on_three_nodes_with_one_killed(start_clus
         assert device.download_inference_model(device.check_in(["compact"])).digest == stable_digest
         assert device.download_version(3).digest == stable_digest
     assert "no release" in run_fedpace("rollout", "abort", directory, expected_status=1).stderr
-    run_fedpace("rollout", "promote", directory, 5, "--to", "stable", "--yes")
+    run_fedpace("rollout", "promote", directory, 5, "--to", "100%", "--yes")
+    assert "version 3" in run_fedpace("model", "export", directory, tmp_path / "a.npz").stdout
+    run_fedpace("rollout", "promote", directory, "--to", "stable")
     assert list_versions(connection) == [5, 5]
     assert run_json("verify", directory)["verified_version_count"] == 6
     assert run_json("lineage", directory, 3)["version"]["restored_version"] == 0

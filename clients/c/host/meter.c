@@ -207,8 +207,8 @@ int main(int argument_count, char **arguments) {
     if (argument_count < 6 || !getenv("FEDPACE_TOKEN")) {
         fputs("usage: meter MODEL DEVICE_ID auto|32|16|8 UPDATE_COUNT HOST:PORT...\n"
               "  auto: validation, deadlines and compact transfers. 32|16|8: only that encoding.\n"
-              "  Environment: FEDPACE_TOKEN; optionally FEDPACE_CA_FILE for TLS, and "
-              "FEDPACE_COHORT.\n"
+              "  Environment: FEDPACE_TOKEN; optionally FEDPACE_CA_FILE for TLS, FEDPACE_COHORT,\n"
+              "  and FEDPACE_MODEL_KEY to verify the served models.\n"
               "  FEDPACE_VALUE_COUNT declares the layout of `init --parameter-count`; without it,\n"
               "  the meter treats any model as one tensor.\n",
               stderr);
@@ -218,8 +218,10 @@ int main(int argument_count, char **arguments) {
     const fedpace_encoding encoding = bit_count == 8    ? FEDPACE_INT8
                                       : bit_count == 16 ? FEDPACE_FLOAT16
                                                         : FEDPACE_FLOAT32;
-    const fedpace_platform platform = create_host_platform();
+    fedpace_platform platform = create_host_platform();
     if (getenv("FEDPACE_CA_FILE")) enable_host_tls(&platform, getenv("FEDPACE_CA_FILE"));
+    const char *model_key = getenv("FEDPACE_MODEL_KEY");
+    require_success(!model_key || enable_host_signatures(&platform, model_key), "reading the key");
     /* Real firmware has a constant table, such as FEDPACE_MODEL_LAYOUT. */
     const char *count_text = getenv("FEDPACE_VALUE_COUNT");
     const uint32_t value_count = count_text ? (uint32_t)strtoul(count_text, NULL, 10) : 0;

@@ -5,6 +5,7 @@
 #include <fcntl.h>
 #include <netdb.h>
 #include <openssl/evp.h>
+#include <openssl/ec.h>
 #include <openssl/ssl.h>
 #include <signal.h>
 #include <stdio.h>
@@ -22,6 +23,7 @@ typedef struct {
     EVP_MD_CTX *hash;
     SSL_CTX *tls_context; /* NULL: plain TCP. */
     SSL *tls;
+    EVP_PKEY *model_key;
 } host_state;
 
 static void disconnect_socket(void *context) {
@@ -123,6 +125,39 @@ void enable_host_tls(const fedpace_platform *platform, const char *authority_pat
     }
     SSL_CTX_set_verify(context, SSL_VERIFY_PEER, NULL);
     ((host_state *)platform->context)->tls_context = context;
+}
+
+static bool verify_signature(void *context, const uint8_t digest[FEDPACE_DIGEST_BYTES],
+                             const uint8_t r[FEDPACE_DIGEST_BYTES],
+                             const uint8_t s[FEDPACE_DIGEST_BYTES]) {
+    ECDSA_SIG *signature = ECDSA_SIG_new();
+    EVP_PKEY_CTX *verifier = EVP_PKEY_CTX_new(((host_state *)context)->model_key, NULL);
+    unsigned char *encoded = NULL;
+    if (!signature || !verifier || EVP_PKEY_verify_init(verifier) != 1 ||
+        !ECDSA_SIG_set0(signature, BN_bin2bn(r, FEDPACE_DIGEST_BYTES, NULL),
+                        BN_bin2bn(s, FEDPACE_DIGEST_BYTES, NULL))) {
+        abort();
+    }
+    const int length = i2d_ECDSA_SIG(signature, &encoded);
+    const bool is_valid = length > 0 && EVP_PKEY_verify(verifier, encoded, (size_t)length, digest,
+                                                        FEDPACE_DIGEST_BYTES) == 1;
+    OPENSSL_free(encoded);
+    EVP_PKEY_CTX_free(verifier);
+    ECDSA_SIG_free(signature);
+    return is_valid;
+}
+
+bool enable_host_signatures(fedpace_platform *platform, const char *model_key) {
+    host_state *state = platform->context;
+    long length = 0;
+    unsigned char *point = OPENSSL_hexstr2buf(model_key, &length);
+    /* A generated key supplies the curve, and then gets the coordinator's point. */
+    state->model_key = EVP_EC_gen("P-256");
+    const bool is_valid = point && state->model_key &&
+                          EVP_PKEY_set1_encoded_public_key(state->model_key, point, (size_t)length) == 1;
+    OPENSSL_free(point);
+    platform->verify_signature = verify_signature;
+    return is_valid;
 }
 
 fedpace_platform create_host_platform(void) {

@@ -91,6 +91,11 @@ typedef struct {
     void (*start_hash)(void *context);
     void (*update_hash)(void *context, const uint8_t *data, size_t length);
     void (*finish_hash)(void *context, uint8_t digest[FEDPACE_DIGEST_BYTES]);
+    /* Verifies ECDSA on P-256 with the key from `fedpace model key`. `r` and `s` are big-endian.
+     * NULL: the client trusts whoever answers. */
+    bool (*verify_signature)(void *context, const uint8_t digest[FEDPACE_DIGEST_BYTES],
+                             const uint8_t r[FEDPACE_DIGEST_BYTES],
+                             const uint8_t s[FEDPACE_DIGEST_BYTES]);
 } fedpace_platform;
 
 /* A region of flash. Writes are sequential; a write at offset 0 starts the region again. */
@@ -249,6 +254,7 @@ typedef struct {
     bool is_connected;
     bool has_failed;
     uint8_t schema_digest[FEDPACE_DIGEST_BYTES];
+    uint8_t verified_digest[FEDPACE_DIGEST_BYTES]; /* Of the last valid signature. */
     uint8_t buffer[FEDPACE_BUFFER_BYTES];
 } fedpace_client;
 

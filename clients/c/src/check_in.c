@@ -14,9 +14,11 @@ static void write_highest_version(fedpace_client *client) {
 }
 
 static void write_features(fedpace_client *client) {
-    static const char *const names[] = {"compact", "deadline", "validation", "configuration"};
-    const uint32_t features =
-        (client->config->features & 7) | (client->config->job_option_count ? 8 : 0);
+    static const char *const names[] = {"compact", "deadline", "validation", "configuration",
+                                        "signature"};
+    const uint32_t features = (client->config->features & 7) |
+                              (client->config->job_option_count ? 8 : 0) |
+                              (client->platform->verify_signature ? 16 : 0);
     const char *separator = "\r\nfedpace-features: ";
     for (unsigned index = 0; index < sizeof names / sizeof *names; index++) {
         if (!(features >> index & 1)) continue;
@@ -92,6 +94,42 @@ static void convert_offer(const fedpace_message *message, fedpace_offer *offer) 
     offer->inference_interval_milliseconds = GET_MILLISECONDS(message, INFERENCE_INTERVAL_SECONDS);
 }
 
+/* Hashes `text` with its terminating zero. */
+static void hash_text(const fedpace_platform *platform, const char *text) {
+    do platform->update_hash(platform->context, (const uint8_t *)text, 1);
+    while (*text++);
+}
+
+/* The signature covers the form that fedpace_download() will store, and its encoding. */
+static bool is_signed(fedpace_client *client, const fedpace_message *message) {
+    const fedpace_platform *platform = client->platform;
+    fedpace_model model;
+    uint8_t bytes[FEDPACE_DIGEST_BYTES];
+    convert_model(message, FEDPACE_INFERENCE, &model);
+    for (unsigned index = 0; index < 8; index++) {
+        bytes[7 - index] = (uint8_t)model.version;
+        model.version >>= 8;
+    }
+    bytes[8] = (uint8_t)model.encoding;
+    platform->start_hash(platform->context);
+    hash_text(platform, "fedpace-model");
+    hash_text(platform, client->config->model_name);
+    platform->update_hash(platform->context, bytes, 9);
+    platform->update_hash(platform->context, model.digest, FEDPACE_DIGEST_BYTES);
+    platform->update_hash(platform->context,
+                          model.compact_length ? model.compact_digest : model.digest,
+                          FEDPACE_DIGEST_BYTES);
+    platform->finish_hash(platform->context, bytes);
+    /* A verification is slow on a microcontroller, and most check-ins repeat the last model. */
+    if (!fedpace_is_same_digest(bytes, client->verified_digest) &&
+        !platform->verify_signature(platform->context, bytes, message->signature[0],
+                                    message->signature[1])) {
+        return false;
+    }
+    fedpace_copy_bytes(client->verified_digest, bytes, FEDPACE_DIGEST_BYTES);
+    return true;
+}
+
 static fedpace_status attempt_check_in(fedpace_client *client, fedpace_offer *offer) {
     fedpace_message message;
     fedpace_start_request(client, "GET");
@@ -119,6 +157,10 @@ static fedpace_status attempt_check_in(fedpace_client *client, fedpace_offer *of
             version < client->installed_versions[kind]) {
             return FEDPACE_UNAVAILABLE;
         }
+    }
+    if (client->platform->verify_signature && !is_signed(client, &message)) {
+        fedpace_copy_bytes(client->refusal.reason, "invalid_signature", sizeof "invalid_signature");
+        return FEDPACE_UNAVAILABLE;
     }
     convert_offer(&message, offer);
     convert_configuration(client->config, &message, offer->configuration);

@@ -96,6 +96,8 @@ typedef enum {
     FIELD_REASON,
     FIELD_POSITION, /* At most 32 fields precede it. It has no bit in field_mask. */
     FIELD_CONFIGURATION, /* An object, which has no bit either. */
+    FIELD_SIGNATURE_R,   /* Nor have these. A missing half is zero, which is never valid. */
+    FIELD_SIGNATURE_S,
     FIELD_COUNT
 } fedpace_field;
 
@@ -116,6 +118,7 @@ typedef struct {
     float weight;
     float configuration[FEDPACE_MAX_CONFIGURATION_COUNT];
     uint8_t configuration_mask;
+    uint8_t signature[2][FEDPACE_DIGEST_BYTES];
     uint8_t status;
     bool should_train;
     bool should_check_in;

@@ -40,6 +40,8 @@ static const char *const FIELD_NAMES[FIELD_COUNT] = {
     [FIELD_REASON] = "reason",
     [FIELD_POSITION] = "position",
     [FIELD_CONFIGURATION] = "configuration",
+    [FIELD_SIGNATURE_R] = "signature_r",
+    [FIELD_SIGNATURE_S] = "signature_s",
 };
 static const char *const STATUS_NAMES[STATUS_COUNT] = {"pending", "applied", "rejected", "recorded",
                                                        "ignored"};
@@ -96,6 +98,10 @@ static bool parse_field(fedpace_message *message, fedpace_field field, const cha
         if (!fedpace_equal_text(token, "null")) {
             fedpace_copy_bytes(message->position, token, fedpace_measure_position(token));
         }
+        return false;
+    case FIELD_SIGNATURE_R:
+    case FIELD_SIGNATURE_S:
+        fedpace_parse_digest(token, message->signature[field - FIELD_SIGNATURE_R]);
         return false;
     default:
         return false;

@@ -230,6 +230,7 @@ int main(int argument_count, char **arguments) {
     platform.disconnect = disconnect_script;
     platform.sleep = record_sleep;
     platform.get_random = get_zero;
+    if (getenv("FEDPACE_MODEL_KEY")) enable_host_signatures(&platform, getenv("FEDPACE_MODEL_KEY"));
     piece_bytes = (size_t)atoi(arguments[3]);
     requests = fopen("requests.bin", "wb");
 

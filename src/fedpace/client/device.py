@@ -83,6 +83,9 @@ class DeviceOptions(TypedDict, total=False):
     # The tensor layout that the caller uses. The coordinator refuses it unless it is the model's.
     # Default: the client requests the model's schema, and the caller finds its tensors by name.
     schema: ModelSchema | None
+    # The output of `fedpace model key`. A check-in then counts only if its inference weights are
+    # signed with that key. Default: the client trusts whoever answers.
+    model_key: str | None
     # The versions that the device had installed before it restarted.
     training_version: int
     inference_version: int
@@ -138,6 +141,11 @@ class AsyncDeviceClient:
         self._cohort = options.get("cohort")
         if self._cohort is not None:
             validation.validate_cohort(self._cohort)
+        self._verifier = None
+        if (model_key := options.get("model_key")) is not None:
+            from fedpace.protocol.signatures import ModelVerifier  # Its dependency is optional.
+
+            self._verifier = ModelVerifier(model_name, model_key)
         self._failure_code: FailureCode | None = None  # For the next check-in.
         self._downloaded_bytes = 0  # Since the last acknowledged upload.
 
@@ -168,7 +176,8 @@ class AsyncDeviceClient:
         "validation".
         """
         headers = dict(self._layout_headers)
-        if feature_names := sorted(parse_features(features)):
+        signature = {Feature.SIGNATURE} if self._verifier else set()
+        if feature_names := sorted(parse_features(features) | signature):
             headers[messages.FEATURES_HEADER] = ",".join(feature_names)
         if self._cohort is not None:
             headers[validation.COHORT_HEADER] = self._cohort
@@ -192,6 +201,11 @@ class AsyncDeviceClient:
         exchange = Exchange("GET", f"{self._model_path}/check-in/{self._quoted_id}", headers)
         await self._transport.send_request(url, exchange)
         check_in = exchange.decode_response(CheckIn)
+        if self._verifier is not None and not self._verifier.is_signed(check_in):
+            # Another node or path may be honest, or already run a release that signs.
+            raise TransientError(
+                f"inference_version={check_in.inference_version} is not signed with model_key"
+            )
         self._transport.has_reached_coordinator = True
         versions: dict[WeightsKind, int] = {
             "training": check_in.version,

@@ -53,7 +53,8 @@ _logger = logging.getLogger(__name__)
 class RunOptions(TypedDict, total=False):
     # Receives the tensors and the version of each served model that the device should predict with.
     install: Callable[[Tensors, int], object]
-    # Default: all others, and "validation" exactly if `validate` is given.
+    # Default: "compact", "configuration" and "deadline".
+    # "validation" is announced exactly if `validate` is given.
     features: Iterable[Feature | str]
     # The least time between two check-ins. Default: 0, so that only the coordinator paces.
     interval_seconds: float
@@ -108,7 +109,7 @@ class _Runner:
             raise TypeError(f"unexpected keyword arguments: {sorted(unknown_names)}")
         self._client, self._train, self._validate = client, train, validate
         self._options, self._call_function = options, call_function
-        features = parse_features(options.get("features", Feature))
+        features = parse_features(options.get("features", set(Feature) - {Feature.SIGNATURE}))
         self._features = features - {Feature.VALIDATION}
         if validate is not None:
             self._features |= {Feature.VALIDATION}

@@ -1,11 +1,18 @@
 """Takes a published version from a running installation, for a model file or another model."""
 
+import asyncio
+from contextlib import suppress
 from pathlib import Path
 
 from fedpace.client.device import Model, WeightsKind
 from fedpace.deployment.connection import Connection
 from fedpace.deployment.model_metadata import read_model_metadata
-from fedpace.deployment.sources import create_gateway_client, load_and_probe_connection
+from fedpace.deployment.sources import (
+    create_admin_client,
+    create_gateway_client,
+    load_and_probe_connection,
+)
+from fedpace.errors import InputError
 from fedpace.model.files import load_model, save_model, validate_export_path
 from fedpace.model.schema import ModelSchema, Vector
 
@@ -33,9 +40,18 @@ def load_served_model(source: Path) -> tuple[ModelSchema, Vector]:
     return schema, model.weights
 
 
+async def _get_stable_version(connection: Connection) -> int:
+    async with create_admin_client(connection, read_only=True) as client:
+        return (await client.get_metadata()).inference_version
+
+
 def _download_version(
     connection: Connection, version: int | None, kind: WeightsKind
 ) -> tuple[ModelSchema, Model]:
+    if version is None and kind == "inference":
+        # A check-in could put this tool in the canary channel, but needs no monitor token.
+        with suppress(InputError):
+            version = asyncio.run(_get_stable_version(connection))
     with create_gateway_client(
         connection, _DEVICE_ID, deadline_seconds=_DEADLINE_SECONDS
     ) as client:

@@ -71,6 +71,7 @@ class Feature(enum.StrEnum):
     DEADLINE = "deadline"
     COMPACT = "compact"
     CONFIGURATION = "configuration"
+    SIGNATURE = "signature"  # A client announces it by itself if it has the model's key.
 
 
 class FailureCode(enum.StrEnum):
@@ -128,6 +129,9 @@ class CheckIn(msgspec.Struct, frozen=True, omit_defaults=True):
     position: str | None = None  # See POSITION_HEADER.
     # Feature.CONFIGURATION, with "train": numbers for the training function, by name.
     configuration: dict[str, int | float] | None = None
+    # Feature.SIGNATURE: see `fedpace.protocol.signatures`. Each half has the form of a digest.
+    signature_r: str | None = None
+    signature_s: str | None = None
 
 
 class Receipt(msgspec.Struct, frozen=True, omit_defaults=True):

@@ -11,6 +11,7 @@ from typing import Protocol
 
 from fedpace.errors import InputError
 from fedpace.protocol.reasons import Reason, RefusedError
+from fedpace.protocol.signatures import ModelSigner
 from fedpace.protocol.tokens import (
     ROOT_SECRET_BYTES,
     Claims,
@@ -51,6 +52,7 @@ class Authenticator:
 
     def __init__(self, credentials_directory: Path) -> None:
         self._root_secret = read_root_secret(credentials_directory)
+        self.model_signer = ModelSigner(self._root_secret)
         # Only signatures are cached, and only valid ones. Revocation is checked on every request.
         self._verify_header = functools.lru_cache(_CACHED_HEADER_COUNT)(self._verify_signature)
 

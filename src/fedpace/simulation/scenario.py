@@ -71,7 +71,8 @@ class Cohort(_Table, frozen=True):
     fixed_time_share: _Share = 0.1  # Of `training_seconds`, which no deadline shortens.
     # An upload waits for the device's radio window, which opens at this interval. 0: always open.
     radio_period_seconds: _NonNegative = 0.0
-    features: tuple[Feature, ...] = tuple(Feature)  # What the firmware announces.
+    # What the firmware announces.
+    features: tuple[Feature, ...] = tuple(item for item in Feature if item != Feature.SIGNATURE)
     # Relative shares by class or group name. Empty: the task's own shares.
     data_mix: dict[str, _NonNegative] = {}
     labels: dict[str, str] = {}  # As an operator would give them, by name.

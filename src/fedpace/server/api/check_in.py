@@ -24,6 +24,7 @@ from fedpace.protocol.messages import (
     parse_features,
 )
 from fedpace.protocol.reasons import RefusedError
+from fedpace.protocol.signatures import encode_signed_fields
 from fedpace.rollout import membership
 from fedpace.rollout.state import Offer
 from fedpace.server.api.validation import ValidationService, parse_cohort
@@ -66,7 +67,7 @@ class CheckInService:
             job := self._validation.build_job_record(device_id, headers, features)
         ):
             await self._validation.log_jobs([job])
-        return self._add_position(reply, headers)
+        return self._add_signatures(reply, features, headers)
 
     async def answer_batch(self, requests: list[CheckInRequest]) -> list[bytes | None]:
         """Return each body, or None for a request that is refused or needs a record of its own.
@@ -98,7 +99,7 @@ class CheckInService:
                     state, features, wait_seconds, is_rollback_new=is_rollback_new, canary=canary
                 )
                 encoded_replies[key] = _JSON_ENCODER.encode(
-                    self._add_position(reply, request.headers)
+                    self._add_signatures(reply, features, request.headers)
                 )
             bodies.append(encoded_replies[key])
             if not wait_seconds and (
@@ -132,7 +133,14 @@ class CheckInService:
         release = membership.find_release(self._replica.state, compute_device_key(device_id))
         return release.offer if release else None
 
-    def _add_position(self, reply: CheckIn, headers: Mapping[str, str]) -> CheckIn:
+    def _add_signatures(
+        self, reply: CheckIn, features: Set[Feature], headers: Mapping[str, str]
+    ) -> CheckIn:
+        """Sign the inference weights and the log position, if the device has asked for that."""
+        if Feature.SIGNATURE in features:
+            fields = encode_signed_fields(self._replica.state.model_name, reply)
+            r, s = self._services.authenticator.model_signer.sign_fields(fields)
+            reply = msgspec.structs.replace(reply, signature_r=r, signature_s=s)
         if POSITION_HEADER not in headers:
             return reply
         position = self._services.stale_data_guard.sign_position()
