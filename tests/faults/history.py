@@ -31,6 +31,8 @@ METERED_PREFIX = "metered-"
 # The node index of a call of the shipped Python client, which chooses its nodes itself.
 LIBRARY_NODE_INDEX = -1
 MAX_FAILURE_FRACTION = 0.01
+# With channels, only this share and these devices are ever in the canary.
+CANARY_PERCENT, LABELLED_DEVICE_IDS = 20, [f"d0-{index}" for index in range(0, 2000, 2)]
 REVOCABLE_DEVICE_IDS = [f"revocable-{index}" for index in range(64)]
 
 
@@ -176,6 +178,13 @@ class LedgerVersion(msgspec.Struct):
     rejected_count: int = 0
     inference_digest: str | None = None
     restored_version: int | None = None
+    is_abort: bool = False
+    reissued_version: int | None = None
+
+    def __post_init__(self) -> None:
+        """Only the served weights change in an abort, so no rule for a rollback applies to it."""
+        if self.is_abort and self.restored_version is not None:
+            self.reissued_version, self.restored_version = self.restored_version, None
 
     @property
     def served_digest(self) -> str:
@@ -215,6 +224,8 @@ class LedgerRecord(msgspec.Struct, gc=False):
     decisions: list[LedgerDecision] = []
     trial: int = 0
     device_id: str = ""
+    action: str = ""
+    stage: str = ""
     candidate_loss: float | None = None
     # The record's own position. `sequence` is that of the seal which it refers to.
     log_sequence: int = 0

@@ -17,6 +17,7 @@ from tests.faults.injection.cluster import Cluster
 from tests.faults.injection.faults import Fault, crash_at_failpoint, ensure_partition
 from tests.faults.injection.isolation import Disk, Network, ThinDisk
 from tests.faults.injection.operator import STATUS_TIMEOUT_SECONDS, Changes, Operator, run_fedpace
+from tests.faults.injection.releases import run_releases
 from tests.faults.injection.stored_payloads import read_stored_bytes, search_copies, search_payloads
 from tests.faults.recording.devices import Workload
 from tests.faults.report import Report, create_report
@@ -30,6 +31,7 @@ LIBRARY_GUARANTEE, ARCHIVE_OUTAGE_GUARANTEE = 26, 27
 GATE_GUARANTEE, DATA_CAP_GUARANTEE, ERASURE_GUARANTEE = 28, 31, 32
 DOMAIN_GUARANTEE, REBUILD_GUARANTEE, PIN_GUARANTEE = 33, 34, 35
 SLOW_NODE_GUARANTEE, VOTER_GUARANTEE = 36, 37
+CHANNEL_GUARANTEE = 38
 INITIAL_MAX_STALENESS = 20
 # The resolution deadline is maximum_interval_seconds plus this.
 DEADLINE_MARGIN_SECONDS = 15.0
@@ -105,6 +107,8 @@ def run_scenario(
             try:
                 if scenario.has_operator:
                     _start_operator(stack, cluster, scenario)
+                if CHANNEL_GUARANTEE in scenario.guarantees:
+                    stack.enter_context(run_releases(cluster.operator, seed))
                 sequence = (
                     archive_faults.read_sequence(cluster) if scenario.waits_for_archive else 0
                 )
@@ -177,9 +181,10 @@ def create_cluster(scenario: Scenario, directory: Path, seed: int) -> Cluster:
         failure_domains=list(scenario.failure_domains),
         prune_after_versions=scenario.prune_after_versions,
     )
-    # As 7 does, it needs the whole history. A pin withholds accepted versions by design.
+    # As 7 does, it needs the whole history. Pins and channels withhold accepted versions.
     has_validators = any(item.validator_fraction for item in scenario.workloads)
-    if has_validators and 7 in run.guarantees and PIN_GUARANTEE not in run.guarantees:
+    is_withheld = PIN_GUARANTEE in run.guarantees or CHANNEL_GUARANTEE in run.guarantees
+    if has_validators and 7 in run.guarantees and not is_withheld:
         run.guarantees.append(GATE_GUARANTEE)
     operator = Operator(installation, run, seed, scenario.status_timeout_seconds)
     cluster = Cluster(directory, run, operator, network, seed)

@@ -25,12 +25,14 @@ from tests.faults.injection import (
 from tests.faults.injection.cluster import Cluster
 from tests.faults.injection.evaluation_hook import HOOK_SETTINGS
 from tests.faults.injection.faults import Fault, find_failpoints, get_failpoint_faults
+from tests.faults.injection.releases import RELEASE_SETTINGS
 from tests.faults.injection.resources import accumulate_versions
 from tests.faults.recording.devices import Workload
 from tests.faults.report import Report
 from tests.faults.scenario import (
     ARCHIVE_GUARANTEE,
     ARCHIVE_OUTAGE_GUARANTEE,
+    CHANNEL_GUARANTEE,
     COMMON_GUARANTEES,
     DATA_CAP_GUARANTEE,
     DOMAIN_GUARANTEE,
@@ -346,6 +348,13 @@ DEFAULT_SCENARIOS = {
         _run_once(_UNARCHIVED, *[sequences.restart_pinned_nodes] * 2),
         has_operator=False,
         guarantees=(*COMMON_GUARANTEES, 18, PIN_GUARANTEE),
+    ),
+    "channels": replace(
+        _UNARCHIVED,
+        faults=faults.PROCESS_FAULTS + faults.CLUSTER_PROCESS_FAULTS,
+        settings=(*FAST_SETTINGS, *RELEASE_SETTINGS),
+        has_operator=False,
+        guarantees=(*COMMON_GUARANTEES, CHANNEL_GUARANTEE),
     ),
     "full_log_disk": _run_once(_BASE, disk_faults.fill_log_disk),
     "firewalls.ports": _run_once(_FIREWALLED, *firewalls.PORT_PARTITIONS),

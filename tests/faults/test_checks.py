@@ -355,6 +355,12 @@ DOCTORED_HISTORIES: list[tuple[int, str, Change]] = [
     ),
     (36, "slow uploads", delay_uploads(31, 33)),
     (36, "no baseline", remove_requests(lambda item: item.kind == "upload" and item.start < 20)),
+    (38, "canary outside its stage", change_response("check_in", 2, "d0-1", inference_version=2)),
+    (38, "promotion lost", change_response("check_in", 3, "d0-0", inference_version=0)),
+    (38, "abort lost", change_response("check_in", 5, "d0-2", inference_version=2)),
+    (38, "abort to other weights", change_version(3, inference_digest="model2")),
+    (38, "abort restarts training", change_version(4, digest="model1")),
+    (38, "abort without a record", lambda history: history.records.pop()),
     (35, "pin lost", change_response("check_in", 45, inference_version=5)),
     (35, "pin of an older version", change_response("check_in", 42, inference_version=3)),
     (35, "training stopped", lambda history: set_fields(history.run.events[-1], end=43.5)),
@@ -375,6 +381,13 @@ def test_correct_history_passes_every_check() -> None:
     assert list(report.evidence_counts) == [*range(1, 22), 23, 29, 30]
     for number, create_variant in HISTORY_VARIANTS.items():
         assert CHECKS[number](Evidence(create_variant())).violations == []
+
+
+def test_with_channels_each_device_keeps_its_own_highest_version() -> None:
+    history = HISTORY_VARIANTS[38]()
+    assert not CHECKS[10](Evidence(history)).violations
+    change_response("check_in", 3, "d0-0", inference_version=1)(history)
+    assert CHECKS[10](Evidence(history)).violations
 
 
 def test_every_guarantee_has_a_doctored_history() -> None:

@@ -4,6 +4,7 @@ from collections.abc import Callable
 
 from tests.faults.checks import (
     availability,
+    channels,
     commands,
     evaluation,
     latency,
@@ -56,6 +57,7 @@ CHECKS: dict[int, Callable[[Evidence], Verdict]] = {
     35: commands.check_pins,
     36: latency.check_latency_beside_slow_node,
     37: redundancy.check_voter_losses,
+    38: channels.check_channels,
 }
 
 

@@ -111,9 +111,13 @@ def check_monotonic_reads(evidence: Evidence) -> Verdict:
         if (version := request.get_current_version()) is not None:
             received = evidence.get_received_version(request.start)
             verdict.require(version >= received, "the version decreased", received, request)
-    ends, highest_versions = [-math.inf], [-1]
+    # Channels serve different versions at once. Guarantee 38 then compares across devices.
+    has_channels = any(record.stage for record in evidence.history.records)
+    observations: dict[str, tuple[list[float], list[int]]] = {}
     for request in evidence.requests:
         if (version := request.response.inference_version) is not None:
+            key = request.device_id if has_channels else ""
+            ends, highest_versions = observations.setdefault(key, ([-math.inf], [-1]))
             received = highest_versions[bisect.bisect_left(ends, request.start) - 1]
             verdict.require(version >= received, "inference_version decreased", received, request)
             ends.append(request.end)

@@ -146,7 +146,7 @@ class Operator:
 
     def pause_uploads(self) -> None:
         start = time.monotonic()
-        is_confirmed = self._try_command(["pause"], ["--yes"])
+        is_confirmed = self.try_command(["pause"], ["--yes"])
         paused_time = time.monotonic()
         time.sleep(self._generator.uniform(0, 2))
         if is_confirmed:
@@ -204,7 +204,7 @@ class Operator:
 
     def _resume_uploads(self, pause_time: float) -> None:
         start, deadline = time.monotonic(), time.monotonic() + 180
-        while not self._try_command(["resume"], []) and time.monotonic() < deadline:
+        while not self.try_command(["resume"], []) and time.monotonic() < deadline:
             time.sleep(0.5)
         self._run.events.append(Event("resume_uploads", start, time.monotonic()))
         self._run.events.append(Event("pause_uploads", pause_time, time.monotonic()))
@@ -213,7 +213,7 @@ class Operator:
         self, kind: str, value: int | str | None, command: list[str], arguments: list[str]
     ) -> bool:
         start = time.monotonic()
-        is_confirmed = self._try_command(command, [*arguments, "--yes"])
+        is_confirmed = self.try_command(command, [*arguments, "--yes"])
         self._run.events.append(Event(kind, start, time.monotonic(), [], value, is_confirmed))
         return is_confirmed
 
@@ -221,7 +221,7 @@ class Operator:
         with self._lock:
             self._record_command(kind, value, ["config", "set"], [f"{key}={value}"])
 
-    def _try_command(self, command: list[str], arguments: list[str]) -> bool:
+    def try_command(self, command: list[str], arguments: list[str]) -> bool:
         """A command may fail during a fault, but not with a traceback or a usage error."""
         start = time.monotonic()
         try:
