@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from benchmarks.policy.scale import held_out
+from benchmarks.policy.scale import confirmation, development, held_out
 from fedpace.simulation.scenario import Interruption, Scenario, load_scenario
 
 JOB_RATE_PER_SECOND, SAMPLE_SECONDS, _DURATION_SECONDS = 2, 180, 8 * 3600
@@ -61,6 +61,10 @@ _CASES = [
     Case("factorization", "correlated", 40_000),
     Case("forecaster", "mostly_slow", 20_000),
     Case("forecaster", "correlated", 40_000),
+    Case("density", "correlated", 40_000),
+    Case("clicks", "independent", 40_000),
+    Case("gated", "mostly_slow", 20_000),
+    Case("deep", "radio_window", 20_000),
     Case("recurrent", "correlated", 40_000),
     Case("recurrent", "mostly_slow", 20_000),
     Case("attention", "independent", 40_000),
@@ -69,7 +73,8 @@ _CASES = [
     Case("experts", "independent", 40_000),
 ]
 CASE_SETS = {
-    "scale": [case for case in _CASES if case.problem not in held_out.PROBLEMS],
+    "scale": [case for case in _CASES if case.problem in development.PROBLEMS],
+    "scale_confirmation": [case for case in _CASES if case.problem in confirmation.PROBLEMS],
     "scale_held_out": [case for case in _CASES if case.problem in held_out.PROBLEMS],
 }
 

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 import numpy as np
 from numpy.typing import ArrayLike
 
-from benchmarks.policy.scale import development, held_out
+from benchmarks.policy.scale import confirmation, development, held_out
 from benchmarks.policy.scale.data import CLASSES, Array, Sample
 from benchmarks.policy.scale.graph import Graph
 from benchmarks.policy.scale.storage import load_cached_array
@@ -13,7 +13,7 @@ from benchmarks.policy.scale.trainer import ROW_COUNT, Trainer
 from fedpace.model.schema import ModelSchema, TensorSpec, Vector
 from fedpace.simulation.tasks.interface import MAJORITY, Evaluation, LocalUpdate, TrainingJob
 
-PROBLEMS = development.PROBLEMS | held_out.PROBLEMS
+PROBLEMS = development.PROBLEMS | confirmation.PROBLEMS | held_out.PROBLEMS
 # Per class. Devices whose indexes are equal modulo HOUSEHOLD_COUNT share their rows.
 HOUSEHOLD_COUNT, _TEST_HOUSEHOLD_COUNT, _VALIDATION_HOUSEHOLD_COUNT = 2700, 768, 1024
 _PRETRAINING_HOUSEHOLD_COUNT, _PRETRAINING_BATCH_SIZE, _PRETRAINING_RATE = 100, 64, 2e-3
