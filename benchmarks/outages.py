@@ -68,6 +68,7 @@ FAULTS = {
         (Drift(6.5 * HOUR, 0.6),),
     ),
     "nightly": Fault(48, (_define_outage(2, 10), _define_outage(26, 10))),
+    "two_days": Fault(48, ()),  # The control of the nightly and the permanent outage.
     "retired": Fault(36, (_define_outage(2, 1000),)),
 }
 

@@ -64,6 +64,61 @@ So training continues, and its gains are served after the group's return. An eva
 
 Serving the new weights only to the devices that are online would be safe for each device, since an offline one downloads nothing. It needs two served models, and was not built.
 
+### Rules with more knowledge than the coordinator has
+
+`python -m experiments.outage_gains 1 TASK...` runs without the hold, and maps each half hour's served weights to others. The figures are the lowest and highest loss of the whole fleet during six hours, over that at the outage's start (200 devices, one seed, `fedpace-3`'s training).
+
+| Task | Serve all | If the region's exact slope predicts a gain | A quarter of the step | Only values that the region hardly updates |
+|---|---|---|---|---|
+| `linear-1` | 0.51, 1.00 | 0.51, 1.00 | 0.81, 1.00 | 1.00, 6.92 |
+| `mlp-1` | 0.83, 1.00 | 0.83, 1.00 | 0.95, 1.00 | 1.00, 1.06 |
+| Forecaster | 0.96, 2.06 | 0.96, 2.06 | 0.98, 1.02 | 0.97, 2.26 |
+| Autoencoder | 0.95, 2.43 | 0.95, 2.43 | 0.97, 1.12 | 1.00, 3.08 |
+| Fashion-MNIST | 1.00, 5.88 | 1.00, 4.58 | 0.97, 1.02 | 0.96, 1.02 |
+
+`mlp-2` and `mlp-4` resemble `mlp-1`, and the two embedding tasks did not change. Even the exact slope admits nearly all of the harm, so no sketch of it can bound that. A fixed fraction of the step is the only promising rule, but nothing limits the step's length: a quarter already exceeds 5% on one task. None was built.
+
+### Nightly and permanent outages, with controls
+
+`python -m benchmarks.outages --faults nightly,retired,two_days --device-count 100`, and again with `--set coordinator.validation.absence_timeout_seconds=0`. One seed each (31 with validation, 32 without), on design tasks and `fedpace-3`'s training. The nights are hours 2 to 12 and 26 to 36.
+
+| Task, seed | Loss at hours 2, 26 and 48 | Without the hold | Without an outage | Peak ratio with and without the hold |
+|---|---|---|---|---|
+| `linear-1`, 32 (× 0.001) | 2.26, 0.255, 0.245 | 2.26, 0.248, 0.244 | 1.64, 0.246, 0.240 | 1.006, 1.003 |
+| `mlp-1`, 31 (never held) | 0.944, 0.627, 0.605 | 0.944, 0.626, 0.605 | 1.042, 0.645, 0.622 | 1.007, 1.003 |
+| Forecaster, 31 (× 0.01) | 4.91, 3.76, 3.76 | 4.91, 3.79, 3.85 | 5.51, 3.95, 3.95 | 1.000, 2.88 |
+| Autoencoder, 32 (× 0.01) | 4.19, 0.874, 0.874 | 4.19, 0.894, 0.813 | 3.63, 0.772, 0.680 | 1.000, 1.88 |
+
+The first day recovers the night's gains. The autoencoder served nothing on the second, and ended 7.5% above the run without a hold and 29% above that without an outage.
+
+A region that leaves for good at hour 2 held three of the four models for 24 hours. Ten hours later, the first class's loss had fallen by 44 to 87%, to that of the run without a hold or below. The loss that still includes the retired region rose 7.3 times for the forecaster, and 1.3 times for the autoencoder.
+
+## Biased subsets
+
+Every clustering tested whether the validators have their share of each cluster, and one score above 4 replaced them by probes. So did a clustering with under 30 of them, as during an outage of most devices. The scores now enter a CUSUM with the reference 3 and the alarm at 12, and the verdict lasts until the sum is 0. A new subset must pass one test, and a clustering with under 20 members is ignored.
+
+`python -m experiments.coverage_alarms 200 6` uses synthetic fleets of 200 and 600 devices, with a clustering every ten minutes. Seeds 100 to 115 chose the constants.
+
+| Subset | One clustering | CUSUM |
+|---|---|---|
+| Random; 24 runs of 48 hours, 6,912 clusterings | An alarm in 23 runs, 0.6 to 2.8% of the time | None |
+| A region of 30% loses all of its members; 12 runs | All, after a median of 2 clusterings | All, after 4 |
+| It loses three quarters of them; 12 runs of 12 hours | All, after 3 to 6, but only about half of the time from then on | 8 runs, after 6, and from then on always |
+
+My first constants, 2 and 12, gave false alarms in 2 of 48 design runs: successive clusterings share their signatures, so their scores are correlated. With 2 and 24, a biased subset took 5 to 6 clusterings. The test of whether slow devices are alike still uses one clustering.
+
+## Small regions
+
+These are the highest absence scores in six hours, over 20 synthetic fleets each. The alarm is at 10.
+
+| Offline | A region | Random devices |
+|---|---|---|
+| 5 of 15 | 0 to 8.4 | 0 to 4.2 |
+| 5 of 30 | 9.5 to 11.9 | 0 to 4.2 |
+| 5 of 100 | 13.5 to 17.4 | 0.2 to 3.8 |
+
+So five clearly distinct devices suffice from about 30 on. Among 15, a threshold of 5 would notice only 8 of 20 outages, and it was not lowered.
+
 ## Results
 
 `python -m benchmarks.outages --faults region,random --device-count 200`: ten tasks and four seeds that the design did not use, under the defaults, half of them without validation. The outage lasts from hour 3 to hour 9.

@@ -61,6 +61,6 @@ ended it at the start of `failover` and `overload`.
 | Failed | Check | Cause |
 |---|---|---|
 | `every_failpoint.cleanup`, `failed_writes.cluster` | 9: a probe's update had a weight | The operator lowered and raised `max_staleness` while the update was pending. Its base was then below `minimum_base_version`, where the step does not read version entries, so it counted as ordinary. Such updates now get the weight 0 wherever probes are possible. Keeping the entries of pending updates would be exact, but changes which entries a snapshot holds |
-| `firewalls.coordinator`, `firewalls.ports` | 28: probes accepted a version although devices validate | In a replay of both, `is_distinct` was true for the validators in one clustering only. The first guess, that the firewall had silenced the validators, was wrong. **Open.** Requiring two clusterings to agree would also delay the detection of a biased subset, which has not been measured |
+| `firewalls.coordinator`, `firewalls.ports` | 28: probes accepted a version although devices validate | In a replay of both, `is_distinct` was true for the validators in one clustering only. The first guess, that the firewall had silenced the validators, was wrong. The scores now [accumulate](census.md#biased-subsets). On `2f4ff61`, `firewalls.coordinator` passed at 11% steal time. `firewalls.ports` passed 28 but **failed** 12 at 33%, with 18% of its check-ins unanswered |
 
 Earlier, at a load average of 85, one scenario of the continuous integration (source `8a3062f`) failed check 12, with 5% of its requests unanswered.

@@ -16,7 +16,7 @@ A prototype gave each sampled device its own probe job. It served a faulty model
 | Who does not answer | The start of each probe is logged, so non-response is observed | Inferring it from updates, which cannot show a device that has never finished |
 | Probes' updates | Weight 0, hidden from the policy. Any policy can be gated | Training on them needs each policy to know their base |
 | Other policies | No probes by default: a user who names FedBuff expects FedBuff | |
-| The hook | Stays a filter before the gate. Its scores are logged, but the publisher decides on them | Moving its noise handling into the state machine was not attempted |
+| The hook | The record holds the loss of each call. One pure review tells the publisher which call is next, and the state machine repeats it, so a record with another decision is invalid | A record per call: up to 30 commits for each version |
 
 ## What each rule is for
 

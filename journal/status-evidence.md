@@ -28,6 +28,8 @@ Status therefore still has one statistic of its own, in `loss_changes.py`.
 
 A mean that one high loss cannot move does not exist: any rule that ignores k of them jumps at k + 1. Status gives the plain mean and its standard error.
 
+The paired test lowers the two highest losses, so two of 25 devices could raise the mean sevenfold unseen. A second comparison now keeps every loss under 10,000 times the median. It counts only if it shows a doubling that the pooled reports confirm, so it can only add rises.
+
 ## Measurements
 
 `python -m experiments.monitoring_alarms` assesses 14 hours every five minutes, with one seed. These eight development cases of the policy benchmark did not set any threshold: `linear-4`, `mlp-1`, `mlp-5`, `residual-1`, `normalized-2`, `embedding-3`, `adapter-2` and `density-1`. The default policy still had release 0.3.0's optimizer, so repeat this when that changes.
