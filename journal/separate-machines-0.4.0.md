@@ -52,3 +52,11 @@ In run 1 the served version never changed after the outage began. In run 2 two b
 ## Not covered
 
 Guarantees 17 to 19, 21 to 25, 27, 31, 32 and 35; two failure domains; the upgrade; certificate renewal; and full, slow, old or corrupt disks.
+
+## Second round: voters, slow nodes and the default policy
+
+Local scenarios kill processes but keep their page cache, slow a disk only by delaying system calls, and let 1,000 device processes compete with the nodes for cores. That leaves three questions.
+
+1. Are voters replaced within 90 s, with no loss and no second cluster, when machines in three sites lose power and their unsynced writes, also in the middle of a change? Three successive losses need six nodes and a recorder.
+2. If the block device of etcd's leader or of the publisher is capped, does the others' p99 return to twice its usual value within 10 s? This needs three nodes with their own disks, and a recorder.
+3. Does `fedpace-4` lower the served loss with 1,000 device processes while a node dies, and does another machine replay it bit for bit? This needs three nodes and a load machine.
