@@ -213,6 +213,10 @@ successor that can never join is tried ever more rarely.
 
 - `EMPTY_DISK_NEEDS_ALL` asks the nodes of the roster in use. A restored disk, an emptied one and a node that
   died before any of today's voters was added can still start as their old cluster, if all three are started.
+- Two old disks exceed the fault bound. A fault scenario returned three former voters with two, and they
+  served their old history. So a cold start now asks every spare node for 1 s in any case, and such a node exits
+  when it hears of the real voters. That leaves three that are cut off from every other node. Requiring half of all
+  nodes for a cold start would close that, but would stop a cluster whose spares are down, without any faulty disk.
 - A node that dies between entering the roster and its removal blocks a restart of the other two for those
   seconds, as any voter does.
 - Changes are writes, so none is possible during a `NOSPACE` alarm.

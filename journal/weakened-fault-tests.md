@@ -72,6 +72,9 @@ devices runs for two hours instead of one.
 
 `test_snapshot_during_defragmentation_replaces_the_member` failed once at a load average of 80: the
 member's log shows that it never needed a snapshot. The test now commits twice as many entries first.
-It then failed again on an idle machine, this time with a snapshot installed and no replacement, so that
-explanation was incomplete and the detection may have a gap. **The test is weakened:** it still requires
-every record after the recovery, but a missing replacement is now an expected failure.
+It then failed again on an idle machine, and was weakened for a time. Both failures were the test's: after
+it has sent a snapshot, etcd's leader compacts nothing for 30 s (`releaseDelayAfterSnapshot`), and the
+member had just received one in its rejoin. That was also the snapshot that seemed to have gone unnoticed. A
+run that committed its entries within the 30 s let the member catch up from the log. With 5,800 entries in
+29.7 s the member was not replaced; with the leadership first moved to the other voter, in 25.8 s, it was
+(one run each). The test now moves the leadership, is strict again, and also requires the guard's message.

@@ -18,7 +18,7 @@ YEAR_SECONDS = 365 * DAY_SECONDS
 async def measure_lead_years(monkeypatch, send_call):
     monkeypatch.setattr(wall_clocks, "send_call", send_call)
     members = {name: Member(name, "localhost", 1, 2, 3, 4) for name in "012"}
-    replica = SimpleNamespace(node_name="0", state=SimpleNamespace(members=members))
+    replica = SimpleNamespace(node_name="0", list_current_voters=members.values)
     measurement = await asyncio.wait_for(wall_clocks.measure_clocks(replica, object()), 30)
     return round((measurement.wall_seconds - time.time()) / YEAR_SECONDS)
 

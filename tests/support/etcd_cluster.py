@@ -7,6 +7,7 @@ import multiprocessing
 import os
 import shutil
 import signal
+import tempfile
 from collections.abc import Callable, Sequence
 from multiprocessing.process import BaseProcess
 from pathlib import Path
@@ -89,15 +90,16 @@ class EtcdCluster:
     def nodes(self) -> dict[str, Member]:
         return self.voters | self.spares
 
+    def create_rosters(self) -> RosterTracker:
+        directory = MemberDirectory(Path(tempfile.mkdtemp(dir=self.directory)))
+        voters = [node.add_etcd_ports() for node in self.nodes.values()]
+        member = Member("client", "", 0, 0)
+        return RosterTracker(directory, member, voters, self._peer_client, lambda: None)
+
     def create_changes(self) -> VoterChanges:
         """Return the membership steps as a node runs them, here in the test's process."""
-        voters = [node.add_etcd_ports() for node in self.nodes.values()]
-        client = GateClient("client", voters, self._peer_client, {})
-        directory = MemberDirectory(self.directory / f"client{len(self._changes)}")
-        rosters = RosterTracker(
-            directory, Member("client", "", 0, 0), voters, self._peer_client, lambda: None
-        )
-        self._changes.append(VoterChanges(self.gateway, client, rosters, AsyncMock()))
+        client = GateClient("client", list(self.nodes.values()), self._peer_client, {})
+        self._changes.append(VoterChanges(self.gateway, client, self.create_rosters(), AsyncMock()))
         return self._changes[-1]
 
     async def remove_voter(self, name: str) -> None:

@@ -16,8 +16,9 @@ from tests.support.waiting import poll_until, wait_until_async
 
 
 @pytest.fixture
-async def cluster(tmp_path):
-    async with contextlib.aclosing(EtcdCluster(tmp_path, spare_count=2)) as cluster:
+async def cluster(request, tmp_path):
+    spare_count = getattr(request, "param", 2)
+    async with contextlib.aclosing(EtcdCluster(tmp_path, spare_count=spare_count)) as cluster:
         await cluster.initialize_log()
         await cluster.append_records(10)
         yield cluster
@@ -29,9 +30,10 @@ def read_stored_names(cluster, name):
 
 
 async def replace_voter(cluster, name, spare_name):
+    cluster.start_nodes(spare_name)
+    await cluster.wait_for_status(spare_name, lambda status: status.roster_epoch)
     cluster.kill_nodes(name)
     await cluster.remove_voter(name)
-    cluster.start_nodes(spare_name)
     await cluster.invite_node(spare_name)
     await cluster.wait_for_status(spare_name, lambda status: status.is_running)
     await cluster.append_records(5)
@@ -76,6 +78,37 @@ async def test_former_voters_do_not_impersonate_the_cluster(cluster):
     for name in ("node2", "node3"):
         await cluster.wait_for_status(name, lambda status: "to be invited" in status.reason)
         assert not cluster.list_children(name)
+
+
+@pytest.mark.parametrize("cluster", [3], indirect=True)
+async def test_two_old_disks_start_only_if_no_node_knows_better_and_then_exit(cluster):
+    """This exceeds the fault bound. node3 was lost first, so its roster is the first one too."""
+    current_names = ["node4", "node5", "node6"]
+    for name in ("node1", "node2"):
+        cluster.save_running_disk(name)
+    for name, spare_name in zip(reversed(NAMES), current_names, strict=True):
+        await replace_voter(cluster, name, spare_name)
+    for name in ("node1", "node2"):
+        cluster.restore_disk(name)
+    for name in NAMES:
+        cluster.save_disk(name)
+    cluster.start_nodes(*NAMES)
+    await assert_no_member_starts(cluster, NAMES, "to be invited")
+
+    cluster.kill_nodes(*NAMES)
+    cluster.signal_nodes(signal.SIGSTOP, *current_names)
+    for name in NAMES:
+        cluster.restore_disk(name)
+    cluster.start_nodes(*NAMES)
+    await cluster.wait_until_running()
+    cluster.signal_nodes(signal.SIGCONT, *current_names)
+    rosters = cluster.create_rosters()
+    rosters.stored = read_roster_file(cluster.get_directory("node6").roster_path)
+    rosters.adopt_roster(rosters.stored)
+    await asyncio.gather(*(rosters.send_roster(cluster.voters[name]) for name in NAMES))
+    for name in NAMES:
+        assert await cluster.wait_for_exit(name) == 1
+        assert "formed a second cluster" in (cluster.directory / f"{name}.log").read_text()
 
 
 async def test_pair_with_an_empty_disk_starts_once_the_others_are_declared_lost(cluster):

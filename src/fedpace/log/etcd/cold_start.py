@@ -104,6 +104,7 @@ class ColdStartCoordinator:
         return False
 
     async def _start_cluster(self, attempt_count: int) -> None:
+        await self._rosters.ask_spares()
         reports = await self._stop_members()
         reach_failpoint("gate.after_stop")
         if recovery_plan.is_new_installation(reports):

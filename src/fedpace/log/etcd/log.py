@@ -38,6 +38,9 @@ class EtcdLog(LedgerLog):
         self._followers: set[Follower] = set()
         self._sequence_offset: int | None = None
 
+    def list_voters(self) -> list[Member]:
+        return self._failover.voters
+
     def set_voters(self, voters: Sequence[Member]) -> None:
         self._failover.set_voters(voters)
 

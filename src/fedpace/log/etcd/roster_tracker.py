@@ -24,6 +24,7 @@ from fedpace.transport.peers import PeerClient
 _logger = structlog.get_logger()
 
 _CALL_TIMEOUT_SECONDS = 2.0
+_OPTIONAL_TIMEOUT_SECONDS = 1.0  # A lost node delays every cold start by this.
 # The spare nodes that one search asks. All of them would cost N squared calls in an outage.
 _ASKED_SPARE_COUNT = 4
 
@@ -98,6 +99,15 @@ class RosterTracker:
             previous_voters, self._moved_voters = self.list_voters(), moved_voters
             if self.list_voters() != previous_voters:
                 self._on_change()
+
+    async def ask_spares(self) -> None:
+        """Learn of a later roster from any spare node that answers, before a cold start.
+
+        Two old disks exceed the fault bound, and would otherwise start as their earlier cluster.
+        """
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(_OPTIONAL_TIMEOUT_SECONDS):
+                await self._ask_nodes(self.newest.spares)
 
     async def confirm_roster(self, statuses: Mapping[str, SupervisorStatus]) -> None:
         """Raise unless a cold start may use the newest roster, whose nodes reported `statuses`.

@@ -268,6 +268,7 @@ class EtcdSupervisor:
         """Keep the roster file current, finish others' changes, and stop a removed member."""
         while True:
             self._read_request.clear()
+            self._check_for_second_cluster()
             try:
                 await self._read_roster()
             except FedpaceError:
@@ -277,6 +278,20 @@ class EtcdSupervisor:
             await _wait_for_event(
                 self._read_request,
                 _VOTER_READ_INTERVAL_SECONDS if self.is_in_roster else _SPARE_READ_INTERVAL_SECONDS,
+            )
+
+    def _check_for_second_cluster(self) -> None:
+        """Stop the node if its member commits, although three other nodes are the voters now.
+
+        Its replica may hold records that the real ledger lacks, and must not follow that one.
+        """
+        stored, names = self.rosters.stored, self.rosters.newest.voter_names
+        is_committing = self._phase == "running" and not self._health.has_failed_check
+        if is_committing and stored is not None and set(stored.voter_names).isdisjoint(names):
+            raise FedpaceError(
+                f"the voters are {names}, but this node voted with {stored.voter_names}. If two of "
+                "those had old disks, they formed a second cluster, whose acknowledgements are "
+                "lost. Start this node again"
             )
 
     async def _read_roster(self) -> None:
@@ -461,6 +476,7 @@ class EtcdSupervisor:
         return msgspec.msgpack.encode(self.rosters.stored_epoch)
 
     async def _handle_invite(self, body: bytes) -> bytes:
+        self._read_request.set()  # It searches for the voters if the read below fails.
         await self._prepare_member()
         if not await asyncio.to_thread(self._member.directory.has_free_space):
             raise UnavailableError(f"{self._member.directory.root} has no free space for etcd")

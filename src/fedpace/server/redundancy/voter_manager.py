@@ -15,6 +15,7 @@ import structlog
 from fedpace.errors import UnavailableError
 from fedpace.ledger.records import VOTER_COUNT, VoterRecord
 from fedpace.ledger.voters import can_change_voters
+from fedpace.log.etcd.failover import start_task
 from fedpace.log.etcd.roster import Roster, VoterState
 from fedpace.log.etcd.supervisor import EtcdSupervisor
 from fedpace.server.redundancy.voter_planner import Observation, Removal, VoterPlanner
@@ -136,7 +137,16 @@ class VoterManager:
         )
 
     async def _remove_absent_voter(self) -> None:
-        """Call it at a shutdown. The other voter may do the same, so a conflict is retried."""
+        """Call it at a shutdown. The other voter may do the same, and stop once it has finished."""
+        removal, rosters = start_task(self._repeat_removal()), self._supervisor.rosters
+        try:
+            while not removal.done() and len((rosters.stored or rosters.newest).voters) > 2:
+                await asyncio.wait([removal], timeout=_INTERVAL_SECONDS)
+            await asyncio.wait([removal], timeout=_INTERVAL_SECONDS)
+        finally:
+            removal.cancel()
+
+    async def _repeat_removal(self) -> None:
         while (state := self._changes.state) and self._supervisor.get_status().is_running:
             planner = self._create_planner(state)
             if (removal := planner.plan_removal(is_shutting_down=True)) is None:
@@ -151,12 +161,15 @@ class VoterManager:
     async def _remove_voter(self, planner: VoterPlanner, removal: Removal) -> None:
         """The remaining two must reach each other, since both may commit through the third."""
         pair = [name for name in self._client.voters if name != removal.name]
-        for name, other_name in itertools.permutations(pair, 2):
+
+        async def check_voter(name: str, other_name: str) -> None:
             reachable_names = await self._client.list_reachable_names(name)
             if removal.successors is None and removal.name in reachable_names:
                 raise UnavailableError(f"node={name} still reaches node={removal.name}")
             if other_name not in reachable_names or not await self._client.request_barrier(name):
                 raise UnavailableError(f"node={name} does not commit with node={other_name}")
+
+        await asyncio.gather(*itertools.starmap(check_voter, itertools.permutations(pair, 2)))
         _logger.warning("removing a voter", name=removal.name, reason=removal.reason)
         if removal.name in self._working_names:
             await self._changes.move_leadership_from(removal.name)

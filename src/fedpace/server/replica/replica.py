@@ -159,6 +159,10 @@ class Replica:
         member = self.state.members.get(self.node_name)
         return self.is_embedded or (member is not None and member.is_voter)
 
+    def list_current_voters(self) -> list[records.Member]:
+        """Unlike the ledger's members, these omit a removed voter that has no successor yet."""
+        return self.log.list_voters() if isinstance(self.log, EtcdLog) else []
+
     def is_fenced(self) -> bool:
         return self.state.incarnations.get(self.node_name) != self.incarnation
 

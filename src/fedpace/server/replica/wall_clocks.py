@@ -72,7 +72,7 @@ async def _measure_offsets(
             return None
         return peer_time - read_uptime()
 
-    voters = [item for item in replica.state.members.values() if item.is_voter]
+    voters = replica.list_current_voters()  # A removed one would delay a start by two timeouts.
     calls = (measure_offset(item) for item in voters if item.name != replica.node_name)
     return await _collect_answers(list(map(asyncio.create_task, calls)))
 
