@@ -224,6 +224,17 @@ def test_stage_without_further_devices_needs_no_report():
     assert coordinator.state.inference_version == 1
 
 
+def test_stage_needs_more_reports_as_a_young_fleet_becomes_known():
+    coordinator = MemoryCoordinator()
+    change_settings(coordinator, "rollout.stages=['1%', '10%']")
+    publish_update(coordinator)
+    assert apply_due_record(coordinator) == "promote"
+    coordinator.upload_updates(*((name, 1, 1.0) for name in SOUTH))
+    coordinator.publish_version()
+    assert apply_due_record(coordinator, 1e6) is None
+    assert len(collect_reports(coordinator, lambda _: 0.9)) == 32
+
+
 def test_pin_stops_every_automatic_step_and_status_names_the_harm():
     coordinator = create_fleet()
     change_channels(coordinator, "promote")

@@ -5,15 +5,20 @@ import numpy as np
 import pytest
 
 from fedpace.errors import InputError
+from fedpace.ledger.machine import apply_record
+from fedpace.ledger.records import SettingsRecord
 from fedpace.monitoring.rollout import summarize_rollout
 from fedpace.protocol.messages import FailureCode, Feature
 from fedpace.rollout.failures import FailureTally
-from fedpace.rollout.settings import RolloutSettings
+from fedpace.rollout.settings import JobSettings, RolloutSettings
 from fedpace.serving.census import panel
 from fedpace.simulation.scenario import TaskSpec
 from fedpace.simulation.tasks.interface import TrainingJob
 from fedpace.simulation.tasks.registry import create_task
+from fedpace.simulation.virtual.coordinator import VirtualCoordinator
 from fedpace.simulation.virtual.engine import run_simulation
+from tests.policy.properties.fleets import HOUR, simulate_fleet
+from tests.policy.properties.test_serving import TwoOptimaTask, create_two_cohorts
 from tests.support.core import MemoryCoordinator
 from tests.support.rollout import change_settings, check_in, store_labels
 from tests.support.simulations import MeanTask, load_small_scenario
@@ -50,6 +55,40 @@ def test_excluded_devices_leave_the_versions_and_the_census_until_they_are_inclu
     assert train_devices(lambda: change_settings(coordinator, "jobs.excluded=[]")) == (
         [None] * 3,
         3,
+    )
+
+
+def test_exclusion_of_a_region_is_no_outage(monkeypatch):
+    """An outage of the same devices holds the served model; see tests/serving/test_outages.py."""
+    publish_version, excluded = VirtualCoordinator.publish_version, ("region=minority",)
+
+    def publish_and_exclude(coordinator, now_seconds, jobs):
+        publication, state = publish_version(coordinator, now_seconds, jobs), coordinator.state
+        if now_seconds > HOUR and not state.settings.jobs.excluded:
+            settings = msgspec.structs.replace(state.settings, jobs=JobSettings(excluded=excluded))
+            assert apply_record(
+                state, state.sequence + 1, SettingsRecord(state.control_epoch, settings)
+            )
+        return publication
+
+    monkeypatch.setattr(VirtualCoordinator, "publish_version", publish_and_exclude)
+    cohorts = tuple(
+        msgspec.structs.replace(item, labels={"region": item.name}) for item in create_two_cohorts()
+    )
+    result = simulate_fleet(
+        TwoOptimaTask("validation", distance=0.0), 0, 3, device_count=100, cohorts=cohorts
+    )
+    early, last = result.samples[len(result.samples) * 2 // 3], result.samples[-1]
+    assert last.cohorts["minority"].applied_count == early.cohorts["minority"].applied_count > 0
+    assert not any(sample.absent_count for sample in result.samples)
+
+
+def test_removed_value_is_described_in_its_event():
+    coordinator = MemoryCoordinator()
+    for assignment in ("jobs.configuration.steps=2", "jobs.configuration={}"):
+        change_settings(coordinator, assignment)
+    assert (
+        coordinator.state.timeline.events[-1].description == "jobs.configuration.steps: 2 to unset"
     )
 
 

@@ -210,6 +210,7 @@ def _apply_publication(state: LedgerState, record: records.PublicationRecord) ->
     _publish_version(state, record.entry, numbers, resolutions)
     get_rules(metadata).observe_updates(state, record, rows)
     get_rules(metadata).observe_publication(state, record, rows)
+    stage_trials.observe_version(state)
     return True
 
 

@@ -27,6 +27,7 @@ _MAX_REPORT_RATIO = 8
 _CRITICAL_SCORE = 2.5
 _MIN_SCORED_COUNT = 8  # The standard error of fewer reports is unreliable.
 _MAX_REQUEST_COUNT = 2048
+_GROWTH_RATIO = 1.1
 
 
 class Change(NamedTuple):
@@ -54,6 +55,7 @@ def update_trial(state: LedgerState) -> None:
     if release.trial.stage != (stage := get_next_stage(metadata)):
         release.trial = create_trial(metadata, stage)
     trial, settings = release.trial, metadata.settings
+    release.known_count = len(state.devices)
     release.device_count = membership.count_devices(state, release.stages)
     other_selectors = [*release.stages, *settings.jobs.excluded]
     added_count = membership.count_devices(
@@ -61,11 +63,20 @@ def update_trial(state: LedgerState) -> None:
     )
     # A third of the devices can be offline, so a small stage needs only half of them.
     max_count = min(_MAX_REPORT_RATIO * settings.rollout.report_count, (added_count + 1) // 2)
-    if trial.is_worse is None or not trial.changes:
+    # A stage that seemed small may have passed with fewer reports than it now needs.
+    is_short = len(trial.changes) < min(settings.rollout.report_count, max_count)
+    if trial.is_worse is None or (is_short and not trial.is_worse):
         trial.max_report_count, trial.is_worse = max_count, None
         count = max(settings.rollout.report_count, trial.required_count)
         trial.required_count = min(count, max_count)
         _review_trial(metadata, trial)
+
+
+def observe_version(state: LedgerState) -> None:
+    """Devices without labels become known by their updates, so a young fleet's stages grow."""
+    release = state.metadata.channels.release
+    if release is not None and len(state.devices) > _GROWTH_RATIO * release.known_count:
+        update_trial(state)
 
 
 def build_request(

@@ -71,6 +71,7 @@ class Release(msgspec.Struct, forbid_unknown_fields=True):
     stage_time_seconds: float
     trial: StageTrial
     device_count: int = 0  # An estimate.
+    known_count: int = 0  # The fleet's devices with an update, as of that estimate.
     failed_keys: list[int] = []  # Of its devices that could not run the model.
 
 

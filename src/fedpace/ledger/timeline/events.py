@@ -97,6 +97,7 @@ def _describe_changes(previous: Settings, current: Settings) -> str:
     old, new = flatten_settings(previous), flatten_settings(current)
     if previous.policy.name != current.policy.name:  # Every option would be listed otherwise.
         new = {key: value for key, value in new.items() if not key.startswith("policy.options.")}
+    new |= {key: "unset" for key in old if key.startswith("jobs.") and key not in new}
     return "; ".join(
         f"{key}: {old.get(key, 'unset')} to {value}"
         for key, value in new.items()
