@@ -97,7 +97,7 @@ def test_invalid_file_names_the_cause(tmp_path, content, expected):
     [
         "device_id,region,firmware\n007,north east,2.10\n008,süd,\n",
         "\ufeffMeters\r\nFirmware;Device ID; REGION\r\n2.10;007;North  East\r\n;008;SU\u0308D\r\n",
-        "id,region,,firmware,token\n007,north east,x,2.10,a\n008,süd\n008,Süd\nTotal,2\n",
+        "id,region,,firmware,token\n007,north east,x,2.10,a\n008,süd\n008,\uff33üd\nTotal,2\n",
     ],
 )
 def test_saved_variants_give_the_same_labels(tmp_path, content):

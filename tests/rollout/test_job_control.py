@@ -7,6 +7,8 @@ import pytest
 from fedpace.errors import InputError
 from fedpace.ledger.machine import apply_record
 from fedpace.ledger.records import SettingsRecord
+from fedpace.ledger.scheduling_settings import SchedulingSettings
+from fedpace.ledger.settings import Settings
 from fedpace.monitoring.rollout import summarize_rollout
 from fedpace.protocol.messages import FailureCode, Feature
 from fedpace.rollout.failures import FailureTally
@@ -75,8 +77,15 @@ def test_exclusion_of_a_region_is_no_outage(monkeypatch):
     cohorts = tuple(
         msgspec.structs.replace(item, labels={"region": item.name}) for item in create_two_cohorts()
     )
+    # At this rate, too few check-ins are logged to show that the waiting devices are present.
+    settings = Settings(scheduling=SchedulingSettings(job_rate_per_second=0.2))
     result = simulate_fleet(
-        TwoOptimaTask("validation", distance=0.0), 0, 3, device_count=100, cohorts=cohorts
+        TwoOptimaTask("validation", distance=0.0),
+        0,
+        3,
+        device_count=100,
+        cohorts=cohorts,
+        coordinator=settings,
     )
     early, last = result.samples[len(result.samples) * 2 // 3], result.samples[-1]
     assert last.cohorts["minority"].applied_count == early.cohorts["minority"].applied_count > 0

@@ -94,7 +94,7 @@ def test_publisher_promotes_and_aborts_on_the_reports_of_devices(start_cluster, 
 
     release_version(0.5, [1, 1])
     release_version(1.5, [3, 3])
-    assert "the loss changed by +40.0%" in run_fedpace("status", directory).stdout
+    assert "the loss changed by +50.0%" in run_fedpace("status", directory).stdout
 
     def prune_versions():
         upload_and_resolve(connection, "south")

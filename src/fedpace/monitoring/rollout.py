@@ -11,7 +11,7 @@ from fedpace.protocol.labels import parse_selector
 from fedpace.protocol.rollout_status import AbortStatus, LabelStatus, ReleaseStatus, RolloutStatus
 from fedpace.rollout.channels import is_promotion_manual
 from fedpace.rollout.failures import ALL_DEVICES
-from fedpace.rollout.membership import EVERY_DEVICE, count_devices, get_share
+from fedpace.rollout.membership import EVERY_DEVICE, compute_shares, count_devices
 from fedpace.rollout.promotion import review_release
 from fedpace.rollout.state import Release
 
@@ -74,10 +74,9 @@ def _describe_release(state: LedgerState, release: Release, now_seconds: float) 
 
 def _describe_labels(state: LedgerState) -> Iterator[LabelStatus]:
     catalog, excluded_counts = state.metadata.labels, Counter[str]()
-    if selectors := state.settings.jobs.excluded:
-        for labels, count in zip(catalog.label_sets, catalog.device_counts, strict=True):
-            if get_share(selectors, labels):
-                excluded_counts.update(dict.fromkeys((ALL_DEVICES, *labels), count))
+    for index in compute_shares(catalog, state.settings.jobs.excluded).nonzero()[0].tolist():
+        for label in (ALL_DEVICES, *catalog.label_sets[index]):
+            excluded_counts[label] += catalog.device_counts[index]
     counts = {ALL_DEVICES: count_devices(state, [EVERY_DEVICE]), **catalog.count_devices()}
     for label, count in counts.items():
         failures = state.metadata.failures.counts.get(label, {})

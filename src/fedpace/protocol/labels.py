@@ -44,7 +44,7 @@ class Selector(NamedTuple):
 
 
 def normalize_name(name: str) -> str:
-    name = normalize_column_name(unicodedata.normalize("NFC", name))
+    name = normalize_column_name(unicodedata.normalize("NFKC", name))
     if not _NAME_PATTERN.fullmatch(name) or len(name.encode()) > MAX_NAME_BYTES:
         raise InputError(
             f"a label's name must have 1 to {MAX_NAME_BYTES} bytes of letters, digits and "
@@ -55,9 +55,9 @@ def normalize_name(name: str) -> str:
 
 @functools.lru_cache(maxsize=4 * MAX_LABEL_COUNT)  # A file repeats few values.
 def format_label(name: str, value: str) -> str:
-    """Return the normal form, which ignores letter case and spacing. `value` may be empty."""
-    name, value = normalize_name(name), " ".join(value.lower().split())
-    value = unicodedata.normalize("NFC", value)
+    """Return the normal form, which ignores case, width and spacing. `value` may be empty."""
+    name, value = normalize_name(name), unicodedata.normalize("NFKC", value)
+    value = " ".join(value.lower().split())
     if not value.isprintable() or "=" in value or len(value.encode()) > MAX_VALUE_BYTES:
         raise InputError(
             f"the label {name} must have at most {MAX_VALUE_BYTES} bytes of printable text "

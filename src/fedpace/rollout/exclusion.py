@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 from fedpace.ledger.rows import Rows
 from fedpace.ledger.state import LedgerState
 from fedpace.rollout.label_table import SHARD_COUNT
-from fedpace.rollout.membership import get_share, is_excluded
+from fedpace.rollout.membership import compute_shares, is_excluded
 from fedpace.serving.census import panel
 
 
@@ -29,9 +29,7 @@ def update_census(state: LedgerState, shard_indexes: Iterable[int] = range(SHARD
     metadata = state.metadata
     if not (selectors := metadata.settings.jobs.excluded):
         return
-    is_set_excluded = np.array(
-        [get_share(selectors, item) > 0 for item in metadata.labels.label_sets]
-    )
+    is_set_excluded = compute_shares(metadata.labels, selectors) > 0
     # The panel lacks the part of a key that selects its shard.
     keys = panel.get_rows(metadata.census)["key"].copy()
     is_removed = np.zeros(len(keys), np.bool_)

@@ -97,13 +97,12 @@ def apply_label_record(state: LedgerState, record: LabelRecord) -> bool:
         plan = _plan_changes(state, record)
     except InputError:
         return False
-    start = 0
+    rows, start = np.concatenate([change.previous for change in plan.shard_changes]), 0
+    rows["release_tag"] = compute_release_tags(state.metadata, rows)
+    rows["set_index"] = plan.set_indexes
     for change in plan.shard_changes:
-        rows = change.previous.copy()
-        rows["release_tag"] = compute_release_tags(state.metadata, rows)
-        rows["set_index"] = plan.set_indexes[start : start + len(rows)]
-        _store_rows(state, change, rows)
-        start += len(rows)
+        _store_rows(state, change, rows[start : start + len(change.previous)])
+        start += len(change.previous)
     state.metadata.labels = plan.catalog
     update_census(state, [change.shard_index for change in plan.shard_changes])
     update_trial(state)

@@ -1,6 +1,7 @@
 """Which devices are in the canary channel, and which are excluded from training."""
 
 import functools
+import math
 from collections.abc import Sequence
 
 import numpy as np
@@ -11,7 +12,7 @@ from fedpace.ledger.key_index import DeviceKey, IntegerColumn
 from fedpace.ledger.rows import Rows
 from fedpace.ledger.state import LedgerState, Metadata
 from fedpace.protocol.labels import MAX_LABEL_SET_COUNT, LabelSet, parse_selector
-from fedpace.rollout.state import Release
+from fedpace.rollout.state import LabelCatalog, Release
 
 EVERY_DEVICE = "100%"
 
@@ -48,10 +49,8 @@ def compute_release_tags(metadata: Metadata, rows: Rows) -> NDArray[np.uint16]:
     """Return the tags with which these label rows keep their channel under any other labels."""
     if (release := metadata.channels.release) is None:
         return np.zeros(len(rows), np.uint16)
-    indexes, inverse = np.unique(rows["set_index"], return_inverse=True)
-    stages, label_sets = tuple(release.stages), metadata.labels.label_sets
-    shares = np.array([get_share(stages, label_sets[index]) for index in indexes.tolist()])
-    is_member = compute_position(rows["key"]) < shares[inverse]
+    shares = compute_shares(metadata.labels, release.stages)[rows["set_index"]]
+    is_member = compute_position(rows["key"]) < shares
     is_member |= rows["release_tag"] == release.tag
     return np.where(is_member, release.tag, 0).astype(np.uint16)
 
@@ -76,9 +75,27 @@ def count_devices(
 
     A device without labels is known only once it has uploaded.
     """
-    catalog, total = state.metadata.labels, 0.0
+    catalog = state.metadata.labels
     counts = [max(len(state.devices) - sum(catalog.device_counts), 0), *catalog.device_counts[1:]]
-    for labels, count in zip(catalog.label_sets, counts, strict=True):
-        share = get_share(tuple(selectors), labels) - get_share(tuple(other_selectors), labels)
-        total += count * max(share, 0.0)
-    return round(total)
+    shares = compute_shares(catalog, selectors) - compute_shares(catalog, other_selectors)
+    return round(math.fsum((np.maximum(shares, 0.0) * counts).tolist()))
+
+
+def compute_shares(catalog: LabelCatalog, selectors: Sequence[str]) -> NDArray[np.float64]:
+    """Return `get_share` for each label set of `catalog`."""
+    shares = np.zeros(len(catalog.label_sets))
+    for selector in map(parse_selector, selectors):
+        indexes, match_counts = _index_labels(tuple(catalog.label_sets)), np.zeros(len(shares))
+        for label in selector.labels:
+            match_counts[indexes.get(label, [])] += 1
+        shares = np.maximum(shares, selector.share * (match_counts == len(selector.labels)))
+    return shares
+
+
+@functools.lru_cache(maxsize=1)
+def _index_labels(label_sets: tuple[LabelSet, ...]) -> dict[str, list[int]]:
+    indexes: dict[str, list[int]] = {}
+    for index, labels in enumerate(label_sets):
+        for label in labels:
+            indexes.setdefault(label, []).append(index)
+    return indexes

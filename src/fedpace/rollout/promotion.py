@@ -37,7 +37,7 @@ def review_release(metadata: Metadata, release: Release, now_seconds: float) -> 
     if trial.is_worse is None:
         return Review(None, f"{count} of {trial.required_count} {devices} have reported")
     if count:
-        mean, standard_error = stage_trials.summarize_changes(trial.changes.values())
+        mean, standard_error = stage_trials.estimate_loss_change(trial)
         explanation = f"the loss changed by {mean:+.1%} ± {standard_error:.1%} on {count} {devices}"
     if trial.is_worse:
         return Review("abort", explanation)

@@ -28,6 +28,7 @@ _CRITICAL_SCORE = 2.5
 _MIN_SCORED_COUNT = 8  # The standard error of fewer reports is unreliable.
 _MAX_REQUEST_COUNT = 2048
 _GROWTH_RATIO = 1.1
+_MIN_DIVISOR = 0.04  # A loss is shown as at most about a hundred times the stable one.
 
 
 class Change(NamedTuple):
@@ -128,7 +129,14 @@ def apply_report(metadata: Metadata, record: ValidationReportRecord) -> bool:
     return True
 
 
-def summarize_changes(changes: Collection[float]) -> Change:
+def estimate_loss_change(trial: StageTrial) -> Change:
+    """Return the change as a share of the stable loss, as an operator reads a percentage."""
+    mean, standard_error = _summarize_changes(trial.changes.values())
+    divisor = max(2 - mean, _MIN_DIVISOR)
+    return Change(2 * mean / divisor, 4 * standard_error / divisor**2)
+
+
+def _summarize_changes(changes: Collection[float]) -> Change:
     """`changes` is not empty. Each operation is correctly rounded, so every node agrees."""
     mean = math.fsum(changes) / len(changes)
     squares = math.fsum((change - mean) * (change - mean) for change in changes)
@@ -174,7 +182,7 @@ def _review_trial(metadata: Metadata, trial: StageTrial) -> None:
     if not count:
         trial.is_worse = False
         return
-    mean, standard_error = summarize_changes(trial.changes.values())
+    mean, standard_error = _summarize_changes(trial.changes.values())
     is_clear = abs(mean - tolerance) > _CRITICAL_SCORE * standard_error
     if count >= trial.max_report_count or (is_clear and count >= _MIN_SCORED_COUNT):
         trial.is_worse = mean > tolerance

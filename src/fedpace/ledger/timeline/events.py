@@ -50,7 +50,10 @@ def describe_record(
         case records.LabelRecord(changes=changes):
             names = sorted({get_label_name(label) for change in changes for label in change})
             count = count_record_devices(record)
-            return EventKind.LABELS, f"Labels of {count:,} devices changed: {', '.join(names)}"
+            return (
+                EventKind.LABELS,
+                f"Labels of {count:,} device{'s' * (count > 1)} changed: {', '.join(names)}",
+            )
         case records.CredentialsRecord(minimum_generations=generations) if generations:
             return EventKind.CREDENTIALS, _describe_subjects(list(generations), format_version)
         case _:
