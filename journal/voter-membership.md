@@ -92,16 +92,15 @@ disk has any earlier log with any earlier roster. Only the number of removals an
 | The cluster reaches a state that its current voters alone can restart | The same |
 
 Every property holds at these sizes. The first removal is always that of C, which loses nothing by symmetry.
-The times are for one core of an overloaded machine.
+The largest takes about 15 minutes.
 
-| Nodes | Changes | States | Seconds |
-|---|---|---|---|
-| 3 | 2 (in CI) | 9,129 | 3 |
-| 3 | 3 | 50,595 | 11 |
-| 3 | 4 | 229,599 | 94 |
-| 3 | 5 | 997,031 | 358 |
-| 4 | 3, the second adds C again | 613,319 | 405 |
-| 4 | 3, the second adds the spare | 1,759,185 | 840 |
+| Nodes | Changes | States |
+|---|---|---|
+| 3 | 2 (in CI) | 9,401 |
+| 3 | 3 | 54,145 |
+| 3 | 4 | 249,779 |
+| 4 | 3, the second adds C again | 617,093 |
+| 4 | 3, the second adds the spare | 1,759,185, before `is_roster_stored` was added |
 
 The last two rows together are the default of `make check-membership`. Two complete replacements by spare
 nodes need five nodes and four changes, which was not searched; only the argument above covers that.
@@ -196,7 +195,7 @@ Limits:
 | Evidence | Removal after | Why |
 |---|---|---|
 | The host refuses connections | 5 s | A restarted member rejoins empty anyway, so the removal costs nothing |
-| Neither voter gets an answer | 15 s | A voter that was only cut off can no longer stand in when a second one fails. The plan's 5 s would pay that for every short partition |
+| Neither voter gets an answer | 10 s, and 5.5 s for [the streams](#a-removal-stalled-the-ledger) | A voter that was only cut off can no longer stand in when a second one fails. The plan's 5 s would pay that for every short partition |
 | A voter shuts down beside an absent one | 2 s | It could not restart otherwise. A shutdown of all nodes at once removes nobody |
 | It answers, but does not vote | 45 s, for a successor only | It does not block a cold start |
 
@@ -208,6 +207,33 @@ A removal after a refused connection does not count. A link that fails every fiv
 times a day where no spare exists, and twice where its domain has no other node. A vacant vote waits at most ten
 minutes. A working voter is replaced only to reach one more domain, and its own removals then count too, so a
 successor that can never join is tried ever more rarely.
+
+### A removal stalled the ledger
+
+In two of four removals of a machine whose link was down, nothing was acknowledged for 8.7 and 9.6 s. The
+first guess was etcd's queue of HTTP posts, but its source cancels those, and on loopback neither a paused member
+nor dropped packets reproduced it. With send buffers of 64 KiB, five of eight removals stalled for over 2.5 s. The
+leader's stacks showed `removePeer` waiting for a stream writer, with the transport's lock held. Heartbeats to a
+silent member fill the socket after about 15 s, and that write then blocks for up to 5 s.
+
+| Option | Result |
+|---|---|
+| Remove at another time | The buffer's size and the load decide when it fills |
+| Set `TCP_USER_TIMEOUT` on etcd's listener | Needs `pidfd_getfd`, which containers forbid. Not tried |
+| Let the follower lead, wait 5.5 s, then remove | Chosen. Longest gaps of eight removals: 0.2 to 0.4 s six times, 1.4 s and 3.1 s with 64 KiB; at most 0.5 s with Linux's defaults, at which loopback had not stalled before either |
+
+A voter that shuts down skips the wait.
+
+### Results
+
+On three cores of a machine with a load average of 40, under light traffic in network namespaces:
+
+| Case | 0.3.0 | Now |
+|---|---|---|
+| Seven nodes lose a voter, and 90 s later a second | Stops for good | A spare votes after 34 to 38 s |
+| Both other voters restart, 10 s after the third was lost | Stops for good | No acknowledgement for 10.6 s, the restart included |
+
+The second took 30 to 36 s at first: each start asked the removed voter for its clock twice, with a timeout of 10 s.
 
 ### Limits
 

@@ -30,7 +30,7 @@ def create_planner(
 
 @pytest.mark.parametrize(
     ("is_stopped", "is_shutting_down", "timeout_seconds"),
-    [(True, False, 5), (False, False, 15), (False, True, 2)],
+    [(True, False, 5), (False, False, 10), (False, True, 2)],
 )
 def test_absent_voter_is_removed_at_its_timeout(is_stopped, is_shutting_down, timeout_seconds):
     def plan_removal(seconds):

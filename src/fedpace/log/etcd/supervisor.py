@@ -82,7 +82,7 @@ _MAX_TAIL_BYTES = 8 << 20
 _VOTER_READ_INTERVAL_SECONDS, _SPARE_READ_INTERVAL_SECONDS = 2.0, 60.0
 _SEARCH_INTERVAL_SECONDS, _SPARE_POLL_SECONDS = 1.0, 0.5
 _INVITATION_SECONDS = 10.0
-_BEFORE_STOP_TIMEOUT_SECONDS = 8.0
+_BEFORE_STOP_TIMEOUT_SECONDS = 12.0  # With the drain, below the node's deadline for a shutdown.
 
 
 def prepare_bootstrap(etcd_directory: Path) -> None:

@@ -27,6 +27,9 @@ from fedpace.runtime.failpoints import reach_failpoint
 
 _Result = TypeVar("_Result")
 
+# Above etcd's timeout of 5 s for a write to another member.
+_STREAM_TIMEOUT_SECONDS = 5.5
+
 _logger = structlog.get_logger()
 
 
@@ -156,6 +159,16 @@ class VoterChanges:
         with contextlib.suppress(UnavailableError):
             if voter and await membership.find_leader(self._gateway, [voter, *others]) == voter:
                 await membership.swap_leader(self._gateway, [voter, others[0]])
+
+    async def unblock_streams(self, pair: Sequence[Member]) -> None:
+        """Call it before the removal of a silent member, which could otherwise stop all commits.
+
+        etcd applies a removal only once its writes to that member have returned. The leader's
+        heartbeats fill the socket's buffer, and that write then blocks until its timeout. The
+        follower has written almost nothing, so it leads while the leader's writes time out.
+        """
+        await membership.swap_leader(self._gateway, pair)
+        await asyncio.sleep(_STREAM_TIMEOUT_SECONDS)
 
     async def add_learner(self, settled: Membership, voter: Member, pair: Sequence[Member]) -> int:
         """Return the new member's ID. `settled` is the result of `isolate_pair` for `pair`."""

@@ -1,7 +1,7 @@
 """Keeps three working voters: observes the nodes, and executes what `voter_planner.py` decides.
 
-Each of the two remaining voters removes an absent one, since either may be the one that stops
-next. The first working voter by name makes the other changes. That only avoids duplicate work.
+The first working voter by name makes the changes. That only avoids duplicate work, and any voter
+that shuts down removes an absent one itself.
 """
 
 import asyncio
@@ -110,19 +110,20 @@ class VoterManager:
             if self._is_first_voter() and len(self._working_names) == VOTER_COUNT:
                 await self._changes.start_recording(self._replica.state.members.values())
             return
+        if not self._is_first_voter():
+            return
         planner = self._create_planner(state)
         removal = planner.plan_removal()
         if removal is not None and removal.successors is None:
-            await self._remove_voter(planner, removal)
-        elif self._is_first_voter():
-            await self._reconcile_with_ledger(state)
-            if len(self._working_names) == VOTER_COUNT and removal is None:
-                self._invitation_counts.clear()
-            elif time.monotonic() >= self._next_invitation_time:
-                if removal is None:
-                    await self._invite_first_usable(planner.plan_invitations(), is_dry_run=False)
-                elif await self._invite_first_usable(removal.successors or [], is_dry_run=True):
-                    await self._remove_voter(planner, removal)
+            return await self._remove_voter_without_stall(planner, removal)
+        await self._reconcile_with_ledger(state)
+        if len(self._working_names) == VOTER_COUNT and removal is None:
+            self._invitation_counts.clear()
+        elif time.monotonic() >= self._next_invitation_time:
+            if removal is None:
+                await self._invite_first_usable(planner.plan_invitations(), is_dry_run=False)
+            elif await self._invite_first_usable(removal.successors or [], is_dry_run=True):
+                await self._remove_voter_without_stall(planner, removal)
 
     def _create_planner(self, state: VoterState) -> VoterPlanner:
         metadata = self._replica.state.metadata
@@ -158,8 +159,24 @@ class VoterManager:
                     return
                 await self._changes.read_membership()
 
+    async def _remove_voter_without_stall(self, planner: VoterPlanner, removal: Removal) -> None:
+        if removal.name in self._working_names:
+            await self._changes.move_leadership_from(removal.name)
+        elif not self._monitor.is_stopped(removal.name):
+            await self._check_remaining_voters(removal)
+            voters = self._client.voters.values()
+            await self._changes.unblock_streams(
+                [item for item in voters if item.name != removal.name]
+            )
+        await self._remove_voter(planner, removal)
+
     async def _remove_voter(self, planner: VoterPlanner, removal: Removal) -> None:
-        """The remaining two must reach each other, since both may commit through the third."""
+        await self._check_remaining_voters(removal)
+        _logger.warning("removing a voter", name=removal.name, reason=removal.reason)
+        await self._changes.remove_voter(removal.name, planner.build_removal_times(removal))
+
+    async def _check_remaining_voters(self, removal: Removal) -> None:
+        """They must reach each other, since both may commit through the third."""
         pair = [name for name in self._client.voters if name != removal.name]
 
         async def check_voter(name: str, other_name: str) -> None:
@@ -170,10 +187,6 @@ class VoterManager:
                 raise UnavailableError(f"node={name} does not commit with node={other_name}")
 
         await asyncio.gather(*itertools.starmap(check_voter, itertools.permutations(pair, 2)))
-        _logger.warning("removing a voter", name=removal.name, reason=removal.reason)
-        if removal.name in self._working_names:
-            await self._changes.move_leadership_from(removal.name)
-        await self._changes.remove_voter(removal.name, planner.build_removal_times(removal))
 
     async def _invite_first_usable(self, names: list[str], *, is_dry_run: bool) -> bool:
         """Return whether one of the nodes `names` can run etcd."""

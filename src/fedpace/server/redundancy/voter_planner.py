@@ -16,7 +16,8 @@ from fedpace.log.etcd.roster import VoterState
 # A node whose process has ended rejoins with an empty member anyway, so its removal costs nothing.
 _STOPPED_TIMEOUT_SECONDS = 5.0
 # A node that is only cut off loses its data with its vote, and cannot stand in for a second voter.
-_UNREACHABLE_TIMEOUT_SECONDS = 15.0
+# Its removal then takes another 5 s, during which it can still return.
+_UNREACHABLE_TIMEOUT_SECONDS = 10.0
 # A voter that shuts down removes an absent one first, or it could not restart without that one.
 _SHUTDOWN_TIMEOUT_SECONDS = 2.0
 # For a node that answers, but whose member does not vote. It is longer than a rejoin.
