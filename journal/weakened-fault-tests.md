@@ -78,3 +78,8 @@ member had just received one in its rejoin. That was also the snapshot that seem
 run that committed its entries within the 30 s let the member catch up from the log. With 5,800 entries in
 29.7 s the member was not replaced; with the leadership first moved to the other voter, in 25.8 s, it was
 (one run each). The test now moves the leadership, is strict again, and also requires the guard's message.
+
+`tests/deployment/test_voter_loss.py` was written as an expected failure, with a sleep of 8 s for the replacement
+and 8 s for the next check-in. Each failed once on overloaded cores, where the logs show normal progress. It now
+waits for the voters in the status, for the manual's 90 s at most, and for the check-in with the usual timeout.
+Without the fix, neither ever happens.

@@ -35,7 +35,7 @@ def start_cluster_and_lose_voter(directory, node_count):
                 cluster.kill_node(name)
 
 
-def wait_for_check_in(cluster, timeout_seconds):
+def wait_for_check_in(cluster):
     """A check-in is answered only after a barrier, so it shows that the ledger has a quorum."""
     connection = cluster.connection
 
@@ -43,7 +43,7 @@ def wait_for_check_in(cluster, timeout_seconds):
         token = connection.get_device_token("meter")
         return send_request(connection, "check-in/meter", token=token).status == 200
 
-    wait_until(is_answered, timeout_seconds)
+    wait_until(is_answered)
 
 
 def wait_for_voters(cluster, expected_names):
@@ -59,13 +59,13 @@ def test_voter_restarts_beside_a_dead_one(tmp_path):
     with start_cluster_and_lose_voter(tmp_path / "site", node_count=3) as cluster:
         cluster.stop_nodes(["node2"])
         cluster.start_node("node2")
-        wait_for_check_in(cluster, timeout_seconds=8)
+        wait_for_check_in(cluster)
 
 
 def test_spare_nodes_keep_the_quorum_through_two_successive_losses(tmp_path):
     with start_cluster_and_lose_voter(tmp_path / "site", node_count=4) as cluster:
         cluster.kill_node("node2")
-        wait_for_check_in(cluster, timeout_seconds=8)
+        wait_for_check_in(cluster)
 
 
 def test_nodes_find_the_cluster_after_every_first_voter_is_lost(start_cluster):

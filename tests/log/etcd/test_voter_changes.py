@@ -150,6 +150,17 @@ async def test_voter_that_was_removed_while_paused_waits_for_an_invitation(clust
     await cluster.verify_recovery()
 
 
+async def test_working_voter_does_not_rejoin_while_it_is_being_removed(cluster):
+    changes = cluster.create_changes()
+    pair = [cluster.voters[name] for name in ("node1", "node2")]
+    await changes.isolate_pair(await changes.finish_change(), pair)
+    await cluster.wait_for_status("node3", lambda status: not status.is_running)
+    await asyncio.sleep(2)  # The remaining steps take this long between distant sites.
+    await cluster.remove_voter("node3")
+    await cluster.wait_for_status("node3", lambda status: "to be invited" in status.reason)
+    assert "etcd is joining" not in (cluster.directory / "node3.log").read_text()
+
+
 async def test_promotion_waits_until_both_voters_store_the_roster(cluster):
     cluster.kill_nodes("node3")
     await cluster.remove_voter("node3")

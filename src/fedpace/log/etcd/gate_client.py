@@ -1,6 +1,7 @@
 """Calls to the supervisors of the voters, including this node's own."""
 
 import asyncio
+import contextlib
 import re
 import time
 from collections.abc import Mapping, Sequence
@@ -111,6 +112,16 @@ class GateClient:
         body = msgspec.msgpack.encode(is_dry_run)
         timeout_seconds = _BARRIER_TIMEOUT_SECONDS
         await self._peer_client.call(node, INVITE_CALL, body, timeout_seconds=timeout_seconds)
+
+    async def is_joining(self, node: Member) -> bool:
+        """Return whether a node, which need not be a voter yet, answers that it is joining."""
+        with contextlib.suppress(UnavailableError):
+            timeout_seconds = _BARRIER_TIMEOUT_SECONDS
+            data = await self._peer_client.call(
+                node, STATUS_CALL, b"", timeout_seconds=timeout_seconds
+            )
+            return msgspec.msgpack.decode(data, type=SupervisorStatus).phase == "joining"
+        return False
 
     async def stop_member(self, name: str) -> StopReport:
         return await self._call_voter(name, STOP_CALL, None, StopReport)

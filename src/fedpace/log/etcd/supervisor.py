@@ -82,6 +82,8 @@ _MAX_TAIL_BYTES = 8 << 20
 _VOTER_READ_INTERVAL_SECONDS, _SPARE_READ_INTERVAL_SECONDS = 2.0, 60.0
 _SEARCH_INTERVAL_SECONDS, _SPARE_POLL_SECONDS = 1.0, 0.5
 _INVITATION_SECONDS = 10.0
+# A member that another node has removed leaves that node this long to change the roster too.
+_REMOVAL_SECONDS = 15.0
 _BEFORE_STOP_TIMEOUT_SECONDS = 12.0  # With the drain, below the node's deadline for a shutdown.
 
 
@@ -150,7 +152,7 @@ class EtcdSupervisor:
         # Runs at a shutdown, while the member still votes.
         self.before_stop: Callable[[], Awaitable[None]] = _do_nothing
         self._read_request, self._invitation = asyncio.Event(), asyncio.Event()
-        self._invitation_end_time = 0.0
+        self._invitation_end_time = self._removal_end_time = 0.0
         # A voter that was removed while its node was down returns without an invitation, once.
         self._may_return = True
         self._reported_failure = ""
@@ -324,7 +326,8 @@ class EtcdSupervisor:
             if self._phase == "waiting" and (current := await self._read_quorum_of_others()):
                 async with self._lock:
                     if nonce == self._nonce:
-                        self._may_return, self._invitation_end_time = False, 0.0
+                        self._may_return = False
+                        self._invitation_end_time = self._removal_end_time = 0.0
                         others = self.client.get_other_voters()
                         rejoin = partial(self._catch_up.rejoin_cluster, current, others)
                         self._start_activity("joining", partial(self._run_member, rejoin))
@@ -359,6 +362,9 @@ class EtcdSupervisor:
             with contextlib.suppress(UnavailableError):
                 await keyspace.commit_barrier(self._gateway, others[0])
                 current = await self.changes.finish_change()
+                is_removed = self.is_in_roster and not current.is_voting(self._member.voter)
+                if is_removed and current.state and time.monotonic() < self._removal_end_time:
+                    return None
                 is_unchanged = others == self.client.get_other_voters()
                 return current if is_unchanged and self._may_vote(current.state) else None
         if absent_names := sorted(other.name for other in others if other.name not in statuses):
@@ -383,6 +389,8 @@ class EtcdSupervisor:
             await activity()
         except (FedpaceError, OSError) as error:
             self._failure_count += 1
+            if self._phase == "running":
+                self._removal_end_time = time.monotonic() + _REMOVAL_SECONDS
             _logger.warning("etcd has stopped", phase=self._phase, reason=str(error))
             await self._member.stop()
             self._set_phase("waiting", str(error))

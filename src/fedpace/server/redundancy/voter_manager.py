@@ -13,7 +13,7 @@ from typing import NoReturn
 import structlog
 
 from fedpace.errors import UnavailableError
-from fedpace.ledger.records import VOTER_COUNT, VoterRecord
+from fedpace.ledger.records import VOTER_COUNT, Member, VoterRecord
 from fedpace.ledger.voters import can_change_voters
 from fedpace.log.etcd.failover import start_task
 from fedpace.log.etcd.roster import Roster, VoterState
@@ -25,7 +25,7 @@ from fedpace.server.replica.replica import Replica
 _INTERVAL_SECONDS = 0.5
 # A longer interval means that this process was paused, which must count against no member.
 _MAX_INTERVAL_SECONDS = 2.0
-# An invited node has this long to enter the roster before another one is invited.
+# An invited node has this long to begin its join before another one is invited.
 _INVITATION_SECONDS = 5.0
 _ROSTER_SEND_INTERVAL_SECONDS = 5.0
 
@@ -41,6 +41,7 @@ class VoterManager:
         self._observations: dict[str, Observation] = {}
         self._invitation_counts: Counter[str] = Counter()
         self._next_invitation_time = 0.0
+        self._invited_node: Member | None = None
         self._working_names: list[str] = []
         self._last_failure = ""
         supervisor.before_stop = self._remove_absent_voter
@@ -121,7 +122,10 @@ class VoterManager:
             self._invitation_counts.clear()
         elif time.monotonic() >= self._next_invitation_time:
             if removal is None:
-                await self._invite_first_usable(planner.plan_invitations(), is_dry_run=False)
+                # Between distant sites, a node needs many seconds to enter the roster.
+                node, names = self._invited_node, planner.plan_invitations()
+                if names and not (node and await self._client.is_joining(node)):
+                    await self._invite_first_usable(names, is_dry_run=False)
             elif await self._invite_first_usable(removal.successors or [], is_dry_run=True):
                 await self._remove_voter_without_stall(planner, removal)
 
@@ -195,6 +199,7 @@ class VoterManager:
                 continue
             self._invitation_counts[name] += not is_dry_run
             self._next_invitation_time = time.monotonic() + _INVITATION_SECONDS
+            self._invited_node = None if is_dry_run else member
             try:
                 await self._client.invite_node(member, is_dry_run=is_dry_run)
             except UnavailableError as error:

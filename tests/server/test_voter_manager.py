@@ -1,0 +1,66 @@
+"""The order in which the first voter calls the other nodes."""
+
+from types import SimpleNamespace
+from unittest.mock import AsyncMock, Mock
+
+import pytest
+
+from fedpace.errors import UnavailableError
+from fedpace.ledger.records import Member
+from fedpace.ledger.settings import Settings
+from fedpace.log.etcd.roster import VoterState, create_roster
+from fedpace.server.redundancy import voter_manager
+from fedpace.server.redundancy.voter_planner import Observation
+
+ABSENT = Observation(absent_seconds=100, not_voting_seconds=100)
+
+
+def create_manager(voter_names, reachable_names, *, is_stopped=False):
+    """The nodes are a to e, of which c is absent. The manager is that of a."""
+    members = {name: Member(name, name, 1, 2) for name in "abcde"}
+    members |= {name: members[name].add_etcd_ports() for name in "abc"}
+    roster = create_roster(members.values()).replace_nodes(members.values(), voter_names)
+    metadata = SimpleNamespace(
+        members=members, lost_domains=[], absences={}, settings=Settings(), roster_epoch=0
+    )
+    replica = Mock(node_name="a", state=SimpleNamespace(members=members, metadata=metadata))
+    replica.clock.get_time.return_value = 0.0
+    supervisor = SimpleNamespace(
+        client=AsyncMock(voters={voter.name: voter for voter in roster.voters}),
+        changes=AsyncMock(state=VoterState(roster)),
+    )
+    supervisor.client.list_reachable_names.side_effect = lambda name: list(reachable_names[name])
+    manager = voter_manager.VoterManager(replica, supervisor, Mock(is_stopped=lambda _: is_stopped))
+    manager._working_names = ["a", "b"]
+    manager._observations = dict.fromkeys("abde", Observation(100)) | {"c": ABSENT}
+    return manager, supervisor
+
+
+@pytest.mark.parametrize(
+    ("is_stopped", "expected_calls"),
+    [(True, ["remove_voter"]), (False, ["unblock_streams", "remove_voter"])],
+)
+async def test_silent_voter_is_removed_once_no_write_to_it_blocks(is_stopped, expected_calls):
+    manager, supervisor = create_manager("abc", {"a": "b", "b": "a"}, is_stopped=is_stopped)
+    await manager._make_next_change()
+    assert [call[0] for call in supervisor.changes.method_calls] == expected_calls
+
+
+@pytest.mark.parametrize(
+    ("reachable_names", "expected_message"),
+    [({"a": "b", "b": "ac"}, "b still reaches node=c"), ({"a": "b", "b": ""}, "b does not commit")],
+)
+async def test_failed_link_removes_no_voter(reachable_names, expected_message):
+    manager, supervisor = create_manager("abc", reachable_names)
+    with pytest.raises(UnavailableError, match=expected_message):
+        await manager._make_next_change()
+    assert supervisor.changes.method_calls == []
+
+
+async def test_no_second_node_is_invited_while_the_first_is_joining(monkeypatch):
+    monkeypatch.setattr(voter_manager, "_INVITATION_SECONDS", 0)
+    manager, supervisor = create_manager("ab", {})
+    for is_joining, expected_count in ((False, 1), (True, 1), (False, 2)):
+        supervisor.client.is_joining.return_value = is_joining
+        await manager._make_next_change()
+        assert supervisor.client.invite_node.call_count == expected_count
