@@ -1,15 +1,19 @@
-"""Screens variants of the two-loop policy on the scale suite's development cases, in the replica.
+"""Screens variants of the two-loop policy on the scale suite's cases, in the replica.
 
-Usage: python -m experiments.two_loop_screening CASE_PATTERN [VARIANT ...]
+Usage: python -m experiments.two_loop_screening CASE_PATTERN SEED [VARIANT ...]
 
-A variant overrides constants, as in step._DAMPING=0.6,optimizer._MOMENTUM=0.5. A score is the tuned
-baseline's time to its six-hour loss over the policy's, or to the policy's last loss after a miss.
+A variant overrides constants, as in step._DAMPING=0.6,optimizer._MOMENTUM=0.5; the empty one is the
+default. A score is the tuned baseline's time to its six-hour loss over the policy's. After a miss,
+it is the baseline's time to the policy's last loss over the run's length.
 """
 
 import importlib
 import math
 import multiprocessing
+import os
 import sys
+from collections.abc import Iterator
+from itertools import islice
 from statistics import geometric_mean
 
 import numpy as np
@@ -22,41 +26,58 @@ from benchmarks.policy.scale.tuning import complete_options, read_trials
 from fedpace.policy.fedbuff import FedBuff
 from fedpace.policy.two_loop.policy import TwoLoopPolicy
 
-_HOURS = {"all_slow": 4, "outage": 7}
-_TARGET_INDEX = 6 * 3600 // SAMPLE_SECONDS
+_SAMPLES_PER_HOUR = 3600 // SAMPLE_SECONDS
 
 
-def compute_held_losses(case: Case, policy, max_staleness: int, hours: float) -> np.ndarray:
-    """Return the highest loss from each sample on."""
-    task = ScaleTask(0, case.problem)
-    samples = Replica(task, load_jobs(case, 0, task), policy, max_staleness).generate_samples()
-    count = 1 + int(hours * 3600 / SAMPLE_SECONDS)
-    losses = [task.evaluate(next(samples).inference_parameters).loss for _ in range(count)]
-    return np.maximum.accumulate(np.nan_to_num(losses, nan=math.inf)[::-1])[::-1]
+def generate_losses(case: Case, seed: int, policy, max_staleness: int) -> Iterator[float]:
+    task = ScaleTask(seed, case.problem)
+    replica = Replica(task, load_jobs(case, seed, task), policy, max_staleness)
+    for result in replica.generate_samples():
+        loss = task.evaluate(result.inference_parameters).loss
+        yield loss if math.isfinite(loss) else 1e30
 
 
-def score_variant(case: Case, variant: str) -> float:
+def find_crossing_index(losses: np.ndarray, target: float) -> float:
+    """Return the interpolated index from which `losses` stay at or below `target`."""
+    held = np.maximum.accumulate(losses[::-1])[::-1]
+    return float(np.interp(-target, -held, np.arange(len(held))))
+
+
+def score_variant(case: Case, seed: int, variant: str) -> float:
     for assignment in filter(None, variant.split(",")):
         path, value = assignment.split("=")
         module_name, name = path.split(".")
         module = importlib.import_module(f"fedpace.policy.two_loop.{module_name}")
         setattr(module, name, type(getattr(module, name))(value))
     options, bound = complete_options(read_trials(case)[0]["options"])
+    stream = generate_losses(case, seed, FedBuff(**options), bound)
     baseline = load_cached_array(
-        f"curve-{case.name}",
+        f"base-{case.name}-{seed}",
         repr((options, bound)).encode(),
-        lambda: compute_held_losses(case, FedBuff(**options), bound, 8),
+        lambda: np.array(list(islice(stream, 1 + 8 * _SAMPLES_PER_HOUR))),
     )
-    losses = compute_held_losses(case, TwoLoopPolicy(), 5000, _HOURS.get(case.fleet, 2))
-    target = max(baseline[_TARGET_INDEX], losses[-1])
-    return max(1, np.sum(baseline > target)) / max(1, np.sum(losses > target))
+    target, losses = baseline[6 * _SAMPLES_PER_HOUR :].max(), []
+    max_index = int((4 if case.fleet == "all_slow" else 2.5) * _SAMPLES_PER_HOUR)
+    for loss in islice(generate_losses(case, seed, TwoLoopPolicy(), 5000), 1 + max_index):
+        losses.append(loss)
+        if max(losses[-2:]) < target:
+            index = find_crossing_index(np.array(losses), target)
+            return find_crossing_index(baseline, target) / index
+    return max(0.1, find_crossing_index(baseline, losses[-1]) / max_index)
 
 
 if __name__ == "__main__":
-    cases = list_cases("scale", sys.argv[1])
+    pattern, seed, *variants = sys.argv[1:]
+    cases = list_cases("scale", pattern) + list_cases("scale_confirmation", pattern)
     print(*(case.name for case in cases))
     # A new process for each run discards the previous variant's constants.
-    with multiprocessing.get_context("spawn").Pool(maxtasksperchild=1) as pool:
-        for variant in ["", *sys.argv[2:]]:
-            scores = pool.starmap(score_variant, [(case, variant) for case in cases], chunksize=1)
-            print(f"{geometric_mean(scores):.2f}", *(f"{x:.2f}" for x in scores), variant)
+    context, process_count = multiprocessing.get_context("spawn"), len(os.sched_getaffinity(0))
+    with context.Pool(process_count, maxtasksperchild=1) as pool:
+        results = [
+            pool.starmap_async(score_variant, [(case, int(seed), item) for case in cases], 1)
+            for item in variants or [""]
+        ]
+        for variant, result in zip(variants or [""], results, strict=True):
+            scores = result.get()
+            cells = (f"{score:.2f}" for score in (geometric_mean(scores), *scores))
+            print(*cells, variant, flush=True)

@@ -9,6 +9,7 @@ from fedpace.policy.two_loop import (
     clock,
     covariance,
     curvature,
+    decay,
     growth,
     layout,
     restart,
@@ -167,7 +168,31 @@ def test_transport_follows_the_curvature_and_never_overshoots():
 def test_scale_ignores_the_offsets_of_rows_and_columns():
     values = draw_normal(40, 30)
     shifted = values + 600 * draw_normal(40, 1, seed=1) + 230 * draw_normal(30, seed=2)
-    assert step.compute_scale(shifted) == pytest.approx(1, rel=0.05)
+    assert step.compute_scale(step.remove_offsets(shifted)) == pytest.approx(1, rel=0.05)
+
+
+@pytest.mark.parametrize(
+    ("length", "noise_share", "initial_scale", "expected"),
+    [
+        (0.02, 1, 1, 3e-4),
+        (0.04, 1, 1, 12e-4),
+        (2, 1, 1, 0.03),
+        (0.02, 0.1, 1, 3e-5),
+        (0.02, 1, 2, 0),
+        (0.02, 1, 3, 0),
+    ],
+)
+def test_only_a_grown_block_decays_and_by_its_noise(length, noise_share, initial_scale, expected):
+    share = decay.compute_decay_share(length, noise_share, 2, initial_scale)
+    assert share == pytest.approx(expected)
+
+
+def test_noise_ratio_is_the_share_of_noise_in_the_whitened_power():
+    variances = np.outer(np.geomspace(0.1, 10, 60), np.ones(50))
+    spectrum = step.compute_spectrum(variances / variances.sum())
+    noise = 3 * np.sqrt(variances / variances.sum()) * draw_normal(60, 50)
+    assert step.compute_noise_ratio([noise], [spectrum], 9) == pytest.approx(1, rel=0.1)
+    assert step.compute_noise_ratio([2 * noise], [spectrum], 9) == pytest.approx(0.25, rel=0.1)
 
 
 def test_only_normalized_updates_may_not_enlarge_a_block():

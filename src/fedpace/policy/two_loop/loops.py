@@ -24,11 +24,23 @@ class Loops(NamedTuple):
     correction: Vector
     slow_base: Vector  # The mean base model of the full window's slow updates.
     correction_variance: float  # The squared norm that noise alone gives the correction.
+    # The sums of share^2 * norm^2 and of share^2 over the recent window's updates.
+    recent_power: float
+    recent_square_mass: float
+
+    def compute_recent_variance(self) -> float:
+        """Return the squared norm that noise alone gives `recent_update`."""
+        mean_power = self.recent_square_mass * compute_dot(self.recent_update, self.recent_update)
+        if mean_power >= self.recent_power or self.recent_square_mass >= 1:
+            return 0.0
+        return (self.recent_power - mean_power) / (1 - self.recent_square_mass)
 
 
 class StoredLoops(NamedTuple):
     vectors: tuple[HalfVector, ...]
     correction_variance: float = 0.0
+    recent_power: float = 0.0
+    recent_square_mass: float = 0.0
 
 
 def start_loops(size: int) -> StoredLoops:
@@ -48,17 +60,21 @@ def advance_loops(
     innovation = sums[FULL] / np.float32(plan.full_scale) - np.float32(full_share) * recent_update
     errors = (plan.full_shares - full_share / recent_share * recent_shares) * plan.scaling * norms
     retention = (1 - full_share) * (1 - full_share)
+    recent_norms = recent_shares * plan.scaling * norms
+    recent_retention = (1 - recent_share) * (1 - recent_share)
     return Loops(
         recent_update,
         advance_mean(recent_base, recent_share, offsets[RECENT]),
         advance_mean(correction, full_share, innovation),
         advance_mean(slow_base, sum_values(plan.base_weights[FULL]), offsets[FULL]),
         retention * stored.correction_variance + compute_dot(errors, errors),
+        recent_retention * stored.recent_power + compute_dot(recent_norms, recent_norms),
+        recent_retention * stored.recent_square_mass + compute_dot(recent_shares, recent_shares),
     )
 
 
 def store_loops(loops: Loops, change: Vector) -> StoredLoops:
     """Return the stored form, after the current model has moved by `change`."""
-    update, recent_base, correction, slow_base, variance = loops
+    update, recent_base, correction, slow_base, *moments = loops
     vectors = update, recent_base - change, correction, slow_base - change
-    return StoredLoops(tuple(map(HalfVector.from_vector, vectors)), variance)
+    return StoredLoops(tuple(map(HalfVector.from_vector, vectors)), *moments)

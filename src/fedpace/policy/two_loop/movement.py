@@ -1,7 +1,7 @@
 """The movement from the recent mean base model.
 
     update = recent mean update + transported correction
-    movement = plain step + preconditioned step
+    movement = plain step + preconditioned step - decay
     radius = 9 * learning_rate * (lag / age)^(3/4) * the block's scale
 
 The plain step is about as long as FedBuff's steps during one lag. It decides where the radius is
@@ -12,7 +12,7 @@ import math
 from collections.abc import Sequence
 
 from fedpace.model.schema import Vector
-from fedpace.policy.two_loop import covariance, curvature, growth, step
+from fedpace.policy.two_loop import covariance, curvature, decay, growth, step
 from fedpace.policy.two_loop.loops import Loops
 from fedpace.policy.two_loop.plan import HeaderState
 from fedpace.policy.two_loop.preconditioner import BlockView, Preconditioner
@@ -59,26 +59,37 @@ def compute_movement(
     full, distance = header.full, loops.recent_base - loops.slow_base
     slow_gain *= _TRANSPORT_RATIO * full.slow_mass / full.mass
     slow_gain *= max(0.0, 1 - header.recent.lag_seconds / full.lag_seconds)
-    slow_gain *= step.compute_signal_share(corrections, spectra, loops.correction_variance)
+    # The correction exceeds its noise if slow devices have other data than fast ones.
+    noise_ratio = step.compute_noise_ratio(corrections, spectra, loops.correction_variance)
+    slow_gain *= max(0.0, 1 - noise_ratio / 2)
+    updates = [view.rotate_vector(loops.recent_update) for view in views]
+    noise_share = min(
+        1.0, step.compute_noise_ratio(updates, spectra, loops.compute_recent_variance())
+    )
     radius, multiplier = compute_radius(header, learning_rate), _PLAIN_SHARE * header.recent.mass
     slow_radius = _CORRECTION_RADIUS * math.sqrt(full.lag_seconds / header.age_seconds)
     min_variance = _MIN_UPDATE_SHARE * _MIN_UPDATE_SHARE * max(x.mean_variance for x in spectra)
-    for view, spectrum, correction in zip(views, spectra, corrections, strict=True):
+    for view, spectrum, correction, update in zip(
+        views, spectra, corrections, updates, strict=True
+    ):
         offset = view.rotate_vector(distance)
-        scale, update = (
-            step.compute_scale(average[view.indexes]),
-            view.rotate_vector(loops.recent_update),
-        )
+        deviations = step.remove_offsets(average[view.indexes])
+        scale = step.compute_scale(deviations)
         update += step.transport_correction(
             correction, offset, spectrum, slow_gain, slow_radius * scale
         )
-        scale *= min(1.0, spectrum.mean_variance / min_variance)
-        total = step.compute_step(update, spectrum, gain, radius * scale)
+        block_radius = radius * scale * min(1.0, spectrum.mean_variance / min_variance)
+        total = step.compute_step(update, spectrum, gain, block_radius)
         total *= compute_warm_up_share(header)
+        decay_share = 0.0
+        if not view.is_small and min(deviations.shape) > 1:
+            length = step.compute_root_mean_square(total)
+            decay_share = decay.compute_decay_share(length, noise_share, scale, view.initial_scale)
         if preconditioner.kurtosis < growth.GAUSSIAN_KURTOSIS and not view.is_small:
             total = growth.remove_growth(
                 total, view.rotate_vector(average), preconditioner.kurtosis
             )
         total += step.compute_plain_step(update, spectrum, gain, max(1.0, multiplier))
-        movement[view.indexes] = covariance.restore_values(view.factors, total)
+        total = covariance.restore_values(view.factors, total)
+        movement[view.indexes] = total - decay_share * deviations
     return movement

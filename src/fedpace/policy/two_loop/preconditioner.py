@@ -23,6 +23,7 @@ class Preconditioner(NamedTuple):
     is_trained: tuple[bool, ...]  # For each tensor.
     factors: tuple[covariance.Factors, ...] = ()  # For each block of the trained tensors.
     is_small: tuple[bool, ...] = ()  # Whether each block started so small that it must grow.
+    initial_scales: tuple[float, ...] = ()  # Of each block.
     version_count: int = 0
     kurtosis: float = growth.GAUSSIAN_KURTOSIS
     fits: tuple[curvature.GainFit, ...] = (curvature.GainFit(),) * 2  # Recent, then slow.
@@ -33,6 +34,7 @@ class BlockView(NamedTuple):
     factors: covariance.Factors
     spectrum: step.Spectrum
     is_small: bool
+    initial_scale: float
 
     def rotate_vector(self, vector: Vector) -> Float64Array:
         return covariance.rotate_values(self.factors, vector[self.indexes])
@@ -61,7 +63,8 @@ def advance_preconditioner(
             samples, is_due = sums[SAMPLES:].take(block, 1), (count + index) % period == 0
             factors = covariance.advance_factors(factors, samples, share, is_due)
         spectrum = step.compute_spectrum(covariance.compute_variances(factors), count)
-        views.append(BlockView(block, factors, spectrum, state.is_small[index]))
+        is_small, initial_scale = state.is_small[index], state.initial_scales[index]
+        views.append(BlockView(block, factors, spectrum, is_small, initial_scale))
     state = state._replace(
         factors=tuple(view.factors for view in views),
         version_count=count + 1,
@@ -87,6 +90,7 @@ def _add_trained_tensors(
         is_trained,
         covariance.create_factors([block.shape for block in blocks]),
         tuple(step.is_block_small(parameters[block]) for block in blocks),
+        tuple(step.compute_scale(step.remove_offsets(parameters[block])) for block in blocks),
     )
 
 

@@ -47,35 +47,37 @@ def compute_spectrum(variances: Float64Array, version_count: float = math.inf) -
     return Spectrum(mean, floor, relative, whitening, curvatures)
 
 
-def compute_scale(values: NDArray[np.floating]) -> float:
-    """Return the size of a block's weights, without any offset that a row or a column shares.
-
-    The lower bound is about the size of a usual initialization. It lets a block of zeros grow.
-    """
+def remove_offsets(values: NDArray[np.floating]) -> Float64Array:
+    """Return a block's weights without any offset that a row or a column shares."""
     deviations = np.asarray(values, np.float64)
     for _ in range(2):
         if len(deviations) > 1 or deviations.size == 1:
             deviations = deviations - sum_rows(deviations) / len(deviations)
         deviations = deviations.T
-    return max(compute_root_mean_square(deviations), _compute_min_scale(*sorted(values.shape)))
+    return deviations
+
+
+def compute_scale(deviations: Float64Array) -> float:
+    """Return the size of a block, given the result of `remove_offsets`.
+
+    The lower bound is about the size of a usual initialization. It lets a block of zeros grow.
+    """
+    return max(compute_root_mean_square(deviations), _compute_min_scale(*sorted(deviations.shape)))
 
 
 def is_block_small(values: NDArray[np.floating]) -> bool:
     return 2 * compute_root_mean_square(values) < _compute_min_scale(*sorted(values.shape))
 
 
-def compute_signal_share(
-    corrections: Sequence[Float64Array], spectra: Sequence[Spectrum], noise_variance: float
+def compute_noise_ratio(
+    means: Sequence[Float64Array], spectra: Sequence[Spectrum], noise_variance: float
 ) -> float:
-    """Return 1 - noise / (2 * power) for the whitened correction, or 0 if that is negative.
-
-    It is about 1 if slow devices have other data than fast ones.
-    """
+    """Return noise / power for the whitened blocks of a mean of updates; about 1 for pure noise."""
     power = noise = 0.0
-    for correction, spectrum in zip(corrections, spectra, strict=True):
-        power += compute_dot(correction, correction / spectrum.variances) / spectrum.mean_variance
+    for mean, spectrum in zip(means, spectra, strict=True):
+        power += compute_dot(mean, mean / spectrum.variances) / spectrum.mean_variance
         noise += noise_variance * sum_values(1 - spectrum.floor / spectrum.variances)
-    return max(0.0, 1 - noise / (2 * power + TINY))
+    return noise / (power + TINY)
 
 
 def transport_correction(
